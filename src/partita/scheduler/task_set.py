@@ -19,6 +19,7 @@ from partita.model.task import OutputFile, TaskMetrics
 from partita.scheduler.indexes import ExchangeIndex, SourceIndex
 from partita.scheduler.layout import TaskSpec, format_task_id
 from partita.scheduler.profile import BucketHistogram
+from partita.storage.staging import select_output_files
 
 _TIMING_SAMPLE_COUNT = 64
 
@@ -267,11 +268,10 @@ def add_metrics(first: TaskMetrics, second: TaskMetrics) -> TaskMetrics:
 
 
 def list_sink_files(sink_sets: Iterable[TaskSet]) -> tuple[OutputFile, ...]:
-    """By partition directory and then in row order. Only an empty output has a file without rows."""
+    """The files that belong in the output, by partition directory and then in row order."""
     manifests = [manifest for task_set in sink_sets for manifest in task_set.list_manifests()]
-    files = [file for manifest in manifests for file in manifest.result.output_files]
-    files.sort(key=lambda file: (file.partition_directory, file.key_range.start))
-    return tuple([file for file in files if file.row_count] or files[:1])
+    files = select_output_files([file for manifest in manifests for file in manifest.result.output_files])
+    return tuple(sorted(files, key=lambda file: file.partition_directory))
 
 
 def list_file_sizes(manifest: TaskManifest) -> list[tuple[str, int]]:

@@ -54,9 +54,11 @@ def stage_output(
     output_files keep their order within one key range, and snapshots are per source. Each call uses a new directory.
     Raises LostOutputFilesError.
     """
+    if not output_files:
+        raise ValueError("output_files is empty, but even an empty result has one zero-row file")
     storage = store.storage
     commit_id = storage.generate_token()
-    selected_files = _select_files(output_files)
+    selected_files = select_output_files(output_files)
     staging_directory = create_staging_directory(store, f"{layout.STAGING_PREFIX}{epoch}-{commit_id}")
     intent = CommitIntent(commit_id, staging_directory, time.time())
     manifest_files = _name_files(selected_files, commit_id)
@@ -109,10 +111,8 @@ def _assemble_directory(
     reach_crash_point(CrashPoint.STAGING_AFTER_MANIFEST)
 
 
-def _select_files(output_files: Sequence[OutputFile]) -> list[OutputFile]:
+def select_output_files(output_files: Sequence[OutputFile]) -> list[OutputFile]:
     """Order the files by key range and drop those without rows, except one that carries an empty result's schema."""
-    if not output_files:
-        raise ValueError("output_files is empty, but even an empty result has one zero-row file")
     ordered_files = sorted(output_files, key=lambda file: file.key_range.start)
     return [file for file in ordered_files if file.row_count] or ordered_files[:1]
 
