@@ -58,9 +58,14 @@ def estimate_cost(root: Operator, context: PlanContext) -> PlanCost:
     )
 
 
+def is_preferred(cost: PlanCost, current_cost: PlanCost, *, is_forced: bool) -> bool:
+    """A forced plan replaces the current one unless it would be refused."""
+    return cost.total < (float("inf") if is_forced else current_cost.total)
+
+
 def accept_late_plan(description: str, cost: PlanCost, current_cost: PlanCost, context: PlanContext) -> bool:
     """Whether a plan with a new Fetch costs less or is forced by the settings. If so, adds a note for explain."""
-    if cost.total >= (float("inf") if context.settings.late_materialization == "on" else current_cost.total):
+    if not is_preferred(cost, current_cost, is_forced=context.settings.late_materialization == "on"):
         return False
     context.notes.append(f"{description}: the job shuffles {format_shuffle_change(cost, current_cost)}")
     return True

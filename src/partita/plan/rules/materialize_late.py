@@ -7,7 +7,7 @@ from itertools import pairwise
 from partita.model.plan import POSITION_COLUMN
 from partita.plan.chains import is_row_wise, keeps_source_rows, replace_operator
 from partita.plan.context import PlanContext
-from partita.plan.costs import PlanCost, estimate_cost, format_shuffle_change
+from partita.plan.costs import PlanCost, estimate_cost, format_shuffle_change, is_preferred
 from partita.plan.deferral import Chain, FetchBase, can_fetch_from, defer_columns
 from partita.plan.estimates import estimate_width
 from partita.plan.operators import Fetch, Operator, Scan, UnionAll, find_path, walk_operators
@@ -70,7 +70,7 @@ def _choose_plan(root: Operator, base: FetchBase, context: PlanContext, *, is_fo
     current_cost = estimate_cost(root, context)
     sources = ", ".join(dict.fromkeys(fetch.source.description for fetch in best.fetches))
     sizes = format_shuffle_change(cost, current_cost)
-    if cost.total >= (float("inf") if is_forced else current_cost.total):
+    if not is_preferred(cost, current_cost, is_forced=is_forced):
         if not isinstance(base, Fetch) and cost.total < float("inf") and current_cost.shuffle_bytes:
             context.notes.append(f"No late materialization of {sources}: it would shuffle {sizes}, and cost more")
         return root
