@@ -3,10 +3,10 @@
 import argparse
 import gc
 import os
-import resource
 import socket
 
 from partita.control.arguments import FROM_PARENT, add_node_arguments, read_storage_directory
+from partita.control.descriptors import raise_descriptor_limit
 from partita.model.errors import UsageError
 
 _WILDCARD_HOSTS = ("", "0.0.0.0", "::")
@@ -44,7 +44,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     from partita.storage.posix import PosixStorage
 
     configure_logging(arguments.log_level)
-    _raise_descriptor_limit()
+    raise_descriptor_limit()
     # A full collection stops dispatch for 0.4 s at 150,000 tasks. This allows one per 2 million new objects.
     gc.set_threshold(10_000, 10, 20)
     host, port = arguments.listen
@@ -75,9 +75,3 @@ def create_listener(host: str, port: int) -> socket.socket:
 
 def _choose_advertised_host(listen_host: str, advertised_host: str | None) -> str:
     return advertised_host or (socket.gethostname() if listen_host in _WILDCARD_HOSTS else listen_host)
-
-
-def _raise_descriptor_limit() -> None:
-    """The usual soft limit of 1,024 is less than one connection for each of 1,000 workers plus the storage threads."""
-    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))

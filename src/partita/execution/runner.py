@@ -1,6 +1,5 @@
 """Runs one attempt of a task in the calling process."""
 
-import resource
 import time
 from contextlib import ExitStack
 
@@ -39,7 +38,6 @@ _NO_METRICS = TaskMetrics()
 def execute_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
     """Returns once the task's files are fsynced. Expected failures raise the errors of partita.model.errors."""
     start_seconds, start_cpu_seconds = time.monotonic(), time.process_time()
-    _raise_open_file_limit()
     release_freed_memory(context.memory_limit_bytes)
     try:
         result = _run_task(task, plan, context)
@@ -122,9 +120,3 @@ def _list_input_versions(task: Task, plan: Plan) -> list[tuple[str, FileVersion]
 
 def _list_splits(task: Task) -> list[FileSplit]:
     return [split for splits in task.file_splits.values() for split in splits] if isinstance(task, QueryTask) else []
-
-
-def _raise_open_file_limit() -> None:
-    """A task keeps each of its exchange files open, and the usual soft limit is 1,024."""
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
