@@ -4,12 +4,10 @@ import math
 
 from partita.model.errors import UsageError
 from partita.model.functions import PythonFunction
-from partita.model.job import DEFAULT_STALL_TIMEOUT_SECONDS
+from partita.model.job import DEFAULT_STALL_TIMEOUT_SECONDS, MAX_PRIORITY
 from partita.model.record import Record
 from partita.model.settings import MAX_BUCKET_COUNT, JobSettings
 from partita.storage.layout import validate_job_id
-
-_MAX_PRIORITY = 16
 
 
 class JobRequest(Record, frozen=True):
@@ -25,7 +23,7 @@ class JobRequest(Record, frozen=True):
     def __post_init__(self) -> None:
         if self.job_id is not None:
             validate_job_id(self.job_id)
-        _check_range("the priority", self.priority, -_MAX_PRIORITY, _MAX_PRIORITY)
+        _check_range("the priority", self.priority, -MAX_PRIORITY, MAX_PRIORITY)
         _check_range("the stall timeout in seconds", self.stall_timeout_seconds, 1)
         _check_range("the bucket count", self.settings.bucket_count, 1, MAX_BUCKET_COUNT)
         _check_range("the task size in bytes", self.settings.task_size_bytes, 1)

@@ -54,7 +54,7 @@ class SourceRelation:
             leading_columns = plan.exchanges[stage_input.exchange_index].columns
         self.columns = (*leading_columns, *(source_columns[name] for name in self._stored_names))
         """The columns of read_batches."""
-        self.row_bytes = sum(self._source.estimated_column_widths.get(name, 8) for name in stage_input.column_names)
+        self.row_bytes = self._source.estimate_row_width(stage_input.column_names)
         self.split_row_count = sum(
             sum(split.file.row_group_row_counts[split.row_group_start : split.row_group_end]) for split in splits
         )

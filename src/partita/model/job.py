@@ -10,6 +10,7 @@ from partita.model.task import TaskResult
 FORMAT_VERSION = 1
 """Version of every stored record and of the output manifest."""
 DEFAULT_STALL_TIMEOUT_SECONDS = 3600.0
+MAX_PRIORITY = 16
 
 
 class JobSpec(Record, frozen=True):

@@ -5,6 +5,7 @@ In a hash exchange the routing key is the top 32 bits of the key hash. In a scan
 all row groups of the source, in listing order.
 """
 
+from collections.abc import Iterable
 from typing import Literal
 
 from partita.model.functions import PythonFunction
@@ -15,6 +16,7 @@ ROUTING_KEY_COUNT = 1 << 32
 HOT_KEY_RELATION = "__partita_hot_rows"
 POSITION_COLUMN = "__partita_position"
 """UBIGINT: (row group index in the source << 32) | row index in the row group. Unique within one scan."""
+_POSITION_WIDTH = 8.0
 ROW_INDEX_COLUMN = "__partita_row_index"
 
 
@@ -88,6 +90,10 @@ class Source(Record, frozen=True):
     """The CSV or JSON files from which DuckDB detects the schema of the whole listing."""
     schema_versions: dict[str, FileVersion] = {}
     """The planned version of each of schema_paths."""
+
+    def estimate_row_width(self, column_names: Iterable[str]) -> float:
+        """Returns decoded bytes. column_names may include POSITION_COLUMN."""
+        return sum(self.estimated_column_widths.get(name, _POSITION_WIDTH) for name in column_names)
 
 
 class ScanInput(Record, frozen=True, tag="scan"):

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from typing import Literal
 
 from partita.model.assignment import Assignment, Attempt
+from partita.model.job import MAX_PRIORITY
 from partita.scheduler.commands import StartAttempt
 from partita.scheduler.context import SchedulerContext
 from partita.scheduler.run import JobRun
@@ -14,7 +15,6 @@ from partita.scheduler.task_builder import build_task
 from partita.scheduler.task_set import RunningAttempt, TaskState
 from partita.scheduler.workers import Worker
 
-_MAX_PRIORITY = 16
 _MAX_URGENT_SHARE = 0.25
 _ASSUMED_SLOWDOWN_FACTOR = 10
 _MAX_DEFERRED_TASK_COUNT = 16
@@ -134,5 +134,5 @@ class Dispatcher:
 
 def _compute_share(run: JobRun) -> tuple[float, int]:
     """Each step of priority doubles a job's share of the slots. Ties go to the job that has waited longest."""
-    weight = 2.0 ** max(-_MAX_PRIORITY, min(run.spec.priority, _MAX_PRIORITY))
+    weight = 2.0 ** max(-MAX_PRIORITY, min(run.spec.priority, MAX_PRIORITY))
     return run.busy_slot_count / weight, run.last_dispatch_number

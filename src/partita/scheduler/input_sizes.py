@@ -9,7 +9,6 @@ from partita.scheduler.task_set import SetInput, TaskSet
 
 _FILE_COST_BYTES = 64 << 10
 """Opening an input file and parsing its footer takes about as long as processing this many bytes."""
-_DEFAULT_COLUMN_WIDTH = 8.0
 
 
 def build_input_profiles(task_set: TaskSet, plan: Plan) -> dict[int, SizeProfile]:
@@ -67,13 +66,9 @@ def list_divisible_inputs(task_set: TaskSet, plan: Plan) -> list[int]:
     ]
 
 
-def estimate_row_width(source: Source, column_names: tuple[str, ...]) -> float:
-    return sum(source.estimated_column_widths.get(name, _DEFAULT_COLUMN_WIDTH) for name in column_names)
-
-
 def _estimate_expansion(source: Source, index: SourceIndex, column_names: tuple[str, ...]) -> float:
     """Decoded bytes of the columns per stored byte of all columns. Text formats are always read whole."""
     stored_bytes = float(index.row_group_sizes.sum())
     if not index.row_count or not stored_bytes:
         return 1.0
-    return index.row_count * max(estimate_row_width(source, column_names), 1.0) / stored_bytes
+    return index.row_count * max(source.estimate_row_width(column_names), 1.0) / stored_bytes

@@ -5,7 +5,6 @@ from typing import Literal
 
 from partita.model.plan import ExchangeInput, Plan
 from partita.model.status import JobState, JobStatus, StageStatus
-from partita.scheduler.input_sizes import estimate_row_width
 from partita.scheduler.run import JobRun
 from partita.scheduler.task_set import TaskSet, add_metrics
 
@@ -103,5 +102,5 @@ def _estimate_stage_bytes(task_set: TaskSet, plan: Plan) -> float:
             total_bytes += plan.exchanges[declaration.exchange_index].estimated_bytes
         else:
             source = plan.sources[declaration.source_index]
-            total_bytes += source.estimated_row_count * estimate_row_width(source, declaration.column_names)
+            total_bytes += source.estimated_row_count * source.estimate_row_width(declaration.column_names)
     return total_bytes

@@ -99,7 +99,7 @@ class _RowGroupReader:
         }
         self._output_types = dict(zip(column_names, self._schema.types, strict=True)) | self._view_types
         self._has_compatible_types = all(is_pyarrow_compatible(columns[name], connection) for name in column_names)
-        self._estimated_width = sum(source.estimated_column_widths.get(name, 0) for name in column_names)
+        self._estimated_width = source.estimate_row_width(column_names)
 
     def read_selections(
         self, splits: Sequence[FileSplit], selections: Iterator[_Selection]
