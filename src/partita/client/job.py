@@ -15,22 +15,14 @@ from partita.control.client import DriverClient
 from partita.control.errors import DriverUnavailableError, VersionMismatchError
 from partita.control.threads import Result, start_daemon_call
 from partita.model.errors import CorruptRecordError, JobNotFoundError, PartitaError, StorageUnavailableError, UsageError
-from partita.model.job import Cancellation, JobHistory, JobSpec, OutputManifest, Resumption, RunState
-from partita.model.status import FINAL_JOB_STATES, JobError, JobState, JobStatus
+from partita.model.job import Cancellation, JobHistory, JobSpec, OutputManifest, Resumption
+from partita.model.status import FINAL_JOB_STATES, JobState, JobStatus
 from partita.storage.job_store import JobStore
 from partita.storage.output_manifest import read_output_manifest
 from partita.storage.posix import PosixStorage
 from partita.storage.reports import read_status
 from partita.storage.submission import get_user_name
 
-_JOB_STATES: dict[RunState, JobState] = {
-    "running": "pending",
-    "publishing": "committing",
-    "committed": "committed",
-    "failed": "failed",
-    "expired": "failed",
-    "cancelled": "cancelled",
-}
 _FINAL_STATUS_WAIT_SECONDS = 2.0
 _MIN_RETRY_SECONDS = 0.002
 _MAX_RETRY_SECONDS = 1.0
@@ -57,19 +49,18 @@ class JobClient:
 
     def get_status(self, wait_seconds: float = 0.0) -> JobStatus:
         """Returns when the job finishes, after wait_seconds, or at once if no driver holds the job."""
-        is_finished = _JOB_STATES[self.store.read_history().state] in FINAL_JOB_STATES
+        is_finished = self.store.read_history().has_outcome
         return self.read_recorded_status(None if is_finished else self._request_status(wait_seconds))
 
     def read_recorded_status(self, live_status: JobStatus | None) -> JobStatus:
         """Combines the job's history with a status that the driver returned earlier."""
         history = self.store.read_history()
-        state = _JOB_STATES[history.state]
-        if state in FINAL_JOB_STATES:
+        if history.has_outcome:
             return self._get_final_status(history, live_status)
         if live_status is not None and live_status.state not in FINAL_JOB_STATES:
             return live_status
         self.store.read_spec()  # An unmounted storage directory has an empty history too.
-        return replace(self._build_empty_status(state), stall_reason=self._driver_error)
+        return replace(self._build_empty_status(history.job_state), stall_reason=self._driver_error)
 
     def wait(
         self,
@@ -119,7 +110,7 @@ class JobClient:
         with self._report_unknown_outcome():
             history = self.store.commit_latest_decision(Cancellation(get_user_name(), time.time()))
         self.notify_driver()
-        return _JOB_STATES[history.state]
+        return history.job_state
 
     def resume(self) -> None:
         """Starts the next run of a failed job. Does nothing to a job that is running or committed."""
@@ -161,7 +152,7 @@ class JobClient:
 
     def _get_final_status(self, history: JobHistory, live_status: JobStatus | None) -> JobStatus:
         """Takes the state and the error message from history, and the figures from the best status available."""
-        state = _JOB_STATES[history.state]
+        state = history.job_state
         status = live_status
         if status is not None and status.state != state:
             status = self._request_status(_FINAL_STATUS_WAIT_SECONDS) or status
@@ -174,18 +165,8 @@ class JobClient:
                 manifest = read_output_manifest(self.storage, self.spec.output_path)
                 if manifest is not None and manifest.job_id == self.spec.job_id:
                     status = add_output_size(status, manifest)
-        error = None
-        if (message := history.failure_message) is not None:
-            error = status.error if status.error and status.error.message == message else JobError(message)
         finished_at = status.finished_at if status.state == state else None
-        return replace(
-            status,
-            state=state,
-            error=error,
-            stall_reason=None,
-            remaining_seconds=None,
-            finished_at=finished_at or history.decisions[-1].decided_at,
-        )
+        return replace(history.correct_status(status), finished_at=finished_at or history.decisions[-1].decided_at)
 
     def _build_empty_status(self, state: JobState) -> JobStatus:
         return JobStatus(self.spec.job_id, state, self.spec.output_path, self.spec.priority)

@@ -2,9 +2,12 @@
 
 from typing import Literal
 
+from msgspec.structs import replace
+
 from partita.model.plan import Bucketing, Column, KeyRange
 from partita.model.record import Record
 from partita.model.settings import JobSettings
+from partita.model.status import FINAL_JOB_STATES, JobError, JobState, JobStatus
 from partita.model.task import TaskResult
 
 FORMAT_VERSION = 1
@@ -133,6 +136,14 @@ _STATE_AFTER: dict[type[RunDecision], RunState] = {
     Resumption: "running",
     Expiration: "expired",
 }
+_JOB_STATES: dict[RunState, JobState] = {
+    "running": "pending",
+    "publishing": "committing",
+    "committed": "committed",
+    "failed": "failed",
+    "expired": "failed",
+    "cancelled": "cancelled",
+}
 _ALLOWED_DECISIONS: dict[RunState, tuple[type[RunDecision], ...]] = {
     "running": (CommitIntent, Failure, Cancellation),
     "publishing": (),  # Only publish_output may follow an intent, because the rename decides the outcome.
@@ -153,6 +164,16 @@ class JobHistory(Record, frozen=True):
         return _STATE_AFTER[type(self.decisions[-1])] if self.decisions else "running"
 
     @property
+    def job_state(self) -> JobState:
+        """The state that users see, unless a driver reports the progress of a pending job."""
+        return _JOB_STATES[self.state]
+
+    @property
+    def has_outcome(self) -> bool:
+        """The latest run has ended. Unlike is_final, this includes a failed job that can be resumed."""
+        return self.job_state in FINAL_JOB_STATES
+
+    @property
     def run_number(self) -> int:
         return 1 + sum(isinstance(decision, Resumption) for decision in self.decisions)
 
@@ -170,6 +191,13 @@ class JobHistory(Record, frozen=True):
 
     def allows(self, decision: RunDecision) -> bool:
         return isinstance(decision, _ALLOWED_DECISIONS[self.state])
+
+    def correct_status(self, status: JobStatus) -> JobStatus:
+        """Gives a status from before the last decision the recorded state and error. Its figures are kept."""
+        error = None
+        if (message := self.failure_message) is not None:
+            error = status.error if status.error and status.error.message == message else JobError(message)
+        return replace(status, state=self.job_state, error=error, stall_reason=None, remaining_seconds=None)
 
 
 class StageLedger(Record, frozen=True):

@@ -15,12 +15,6 @@ from partita.scheduler.storage_requests import StorageRequests
 from partita.scheduler.task_set import TaskSet
 
 _STALL_GRACE_SECONDS = 2.0
-_FINAL_STATES: dict[str, JobState] = {
-    "committed": "committed",
-    "failed": "failed",
-    "expired": "failed",
-    "cancelled": "cancelled",
-}
 
 
 class Job:
@@ -115,7 +109,7 @@ class Job:
 
     def has_status(self) -> bool:
         """False for a job that ended under another driver, or whose state has not been read yet."""
-        is_open = self._history is not None and self._history.state not in _FINAL_STATES
+        is_open = self._history is not None and not self._history.has_outcome
         return is_open or self.final_status is not None
 
     def get_timeline(self) -> list[AttemptStatus]:
@@ -125,7 +119,7 @@ class Job:
         if self._history is not None and len(history.decisions) <= len(self._history.decisions):
             if self.is_idle and self._history.state == "running":
                 self._issue(commands.LoadJob(self.job_id))
-            elif self._history.state in _FINAL_STATES and self.final_status is None:
+            elif self._history.has_outcome and self.final_status is None:
                 self._context.outbox.append(commands.NotifyJobFinished(self.job_id))
             return
         self._history = history
@@ -147,18 +141,14 @@ class Job:
             self._finish(history)
 
     def _finish(self, history: JobHistory) -> None:
-        now, state = self._context.now, _FINAL_STATES[history.state]
+        now = self._context.now
         if self.run is not None:
             self._final_timeline = self.get_timeline()
-            self.final_status = msgspec.structs.replace(
-                build_job_status(self.run, state, now), finished_at=now, remaining_seconds=None
-            )
+            status = build_job_status(self.run, history.job_state, now)
+            self.final_status = msgspec.structs.replace(status, finished_at=now)
             self.run = None
         if self.final_status is not None:
-            error, message = self.final_status.error, history.failure_message
-            if message is None or error is None or error.message != message:
-                error = None if message is None else JobError(message)
-            self.final_status = msgspec.structs.replace(self.final_status, state=state, error=error)
+            self.final_status = history.correct_status(self.final_status)
         if self.final_status is not None or history.is_final:
             self._issue(commands.FinalizeJob(self.job_id, history, self.final_status))
         for running in self._context.pool.list_attempts(self.job_id):
