@@ -107,6 +107,24 @@ def test_second_job_for_one_path_fails_and_can_be_resumed(storage, store, output
     assert (commit_job(store, [1]).state, read_values(output_path)) == ("committed", [1])
 
 
+@pytest.mark.parametrize("is_winner_removed", [False, True])
+def test_repeated_publishing_step_names_the_cause_of_the_abort(storage, store, output_path, is_winner_removed):
+    commit_intent(store, [1])
+    commit_job(create_job(storage, "other", output_path), [2])
+    with pytest.raises(StorageUnavailableError):
+        roll_forward(JobStore(intercept_once(storage, "link", "decision-1", fail_before(errno.EIO)), "job"))
+    if is_winner_removed:
+        shutil.rmtree(output_path)
+    assert "already exists, written by job other" in roll_forward(store).failure_message
+
+
+def test_abort_needs_no_space_for_its_reason(storage, store, output_path):
+    commit_intent(store, [1])
+    commit_job(create_job(storage, "other", output_path), [2])
+    client = JobStore(intercept_once(storage, "write_file", ".reason", fail_before(errno.ENOSPC)), "job")
+    assert "already exists" in roll_forward(client).failure_message
+
+
 def test_late_rename_cannot_publish_an_aborted_job(storage, store, output_path):
     def abort_and_free_the_path():
         commit_job(create_job(storage, "other", output_path), [2])

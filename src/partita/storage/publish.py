@@ -21,6 +21,8 @@ from partita.storage.interface import is_present, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.output_manifest import read_output_manifest
 from partita.storage.output_path import find_overwrite_refusal
+from partita.storage.records import create_exclusively, read_recomputable_record
+from partita.storage.reserve import NO_SPACE_ERRNOS
 
 _OCCUPIED_ERRNOS = (errno.EEXIST, errno.ENOTEMPTY, errno.ENOTDIR)
 _REFUSED_ERRNOS = (errno.EACCES, errno.EPERM, errno.EXDEV, errno.EINVAL, errno.ENAMETOOLONG, errno.ELOOP, errno.EBUSY)
@@ -52,22 +54,22 @@ class _Publication:
         self._staging_parent = posixpath.dirname(self._staging_path)
         self._is_in_commit_directory = self._staging_parent != store.job_directory
         self._aborted_path = f"{self._staging_path}.aborted"
-        self._abort_reason = "the path is not available"
+        self._reason_path = f"{self._staging_path}.reason"
 
     def run(self) -> Published | Failure:
         try:
             self._run_rounds()
-            is_aborted = self._is_present(self._aborted_path)
+            abort_reason = self._read_abort_reason()
             self._storage.sync_directory(self._staging_parent)
         except FileNotFoundError:
             if not self._is_staging_parent_removed():
                 raise
             # Either the outcome is already recorded, or someone removed the directory by hand.
             manifest = self._read_manifest()
-            is_aborted = manifest is None or manifest.commit_id != self._commit_id
-            self._abort_reason = "the directory that held its staged files was removed from storage"
-        if is_aborted:
-            return Failure(f"cannot publish output {self._output_path}: {self._abort_reason}", time.time())
+            is_published = manifest is not None and manifest.commit_id == self._commit_id
+            abort_reason = None if is_published else "the directory that held its staged files was removed from storage"
+        if abort_reason is not None:
+            return Failure(f"cannot publish output {self._output_path}: {abort_reason}", time.time())
         # Published, even if the output has since been replaced or removed.
         _capture_definite_error(lambda: self._storage.sync_directory(posixpath.dirname(self._output_path)))
         return Published(time.time())
@@ -103,10 +105,26 @@ class _Publication:
             return
         if self._overwrite and self._holds_old_output(round_index):
             raise error  # A failed job must leave the old output in place, so this one can only go forward.
-        self._abort_reason = self._describe_error(replace_error or error)
+        self._write_abort_reason(self._describe_error(replace_error or error))
         reach_crash_point(CrashPoint.ABORT_BEFORE_RENAME)
         self._move_staged_directory(staged_path, self._aborted_path)
         reach_crash_point(CrashPoint.ABORT_AFTER_RENAME)
+
+    def _write_abort_reason(self, reason: str) -> None:
+        """Another call may record the outcome, when the cause no longer exists."""
+        try:
+            create_exclusively(self._storage, self._reason_path, reason.encode())
+        except OSError as error:
+            if error.errno not in NO_SPACE_ERRNOS:  # A job must be able to end on a full file system.
+                raise
+
+    def _read_abort_reason(self) -> str | None:
+        """Return None unless the staged directory was aborted."""
+        if not self._is_present(self._aborted_path):
+            return None
+        with self._storage.open_directory(self._staging_parent) as directory:
+            reason = read_recomputable_record(directory, posixpath.basename(self._reason_path))
+        return reason.decode(errors="replace") if reason else "it already exists, or its parent is not writable"
 
     def _replace_old_output(self, round_index: int) -> OSError | None:
         """Move the old output to the round's slot, or seal the slot. Return the error if it cannot be moved."""

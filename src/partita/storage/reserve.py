@@ -10,6 +10,7 @@ from partita.storage.interface import Storage, translate_storage_errors
 from partita.storage.layout import RESERVE_DIRECTORY
 from partita.storage.records import create_exclusively, encode_record
 
+NO_SPACE_ERRNOS = (errno.ENOSPC, errno.EDQUOT)
 _RESERVED_DECISIONS = (
     Published(),
     Failure("the storage file system was full, so the cause could not be recorded. Free space, then resume the job."),
@@ -30,7 +31,7 @@ def write_reserved_decisions(storage: Storage) -> None:
 def find_reserved_decision(decision: RunDecision, error: OSError) -> str | None:
     """Return the path of the record that can stand in for a decision whose write failed with error."""
     is_reserved = any(type(decision) is type(reserved) for reserved in _RESERVED_DECISIONS)
-    if is_reserved and error.errno in (errno.ENOSPC, errno.EDQUOT):
+    if is_reserved and error.errno in NO_SPACE_ERRNOS:
         return f"{RESERVE_DIRECTORY}/{_get_name(decision)}"
     return None
 
