@@ -13,6 +13,7 @@ from tools.chaos.history import (
     Execution,
     Job,
     Leftovers,
+    LostFile,
     NodeExit,
     Observation,
     Takeover,
@@ -114,6 +115,10 @@ VIOLATING_HISTORIES: dict[str, tuple[str, list[Event]]] = {
     "id reused": ("outcome", [*COMMITTED, build_command("a", "run_changed", 11, 12, 0)]),
     "committed task ran again": ("P3", [*COMMITTED, Execution("a", TASK_ID, 0, "second", 6)]),
     "task recomputed": ("P3", [*COMMITTED, Execution("a", TASK_ID, 1, "second", 6)]),
+    "recomputed twice after one loss": (
+        "P3",
+        [*COMMITTED, LostFile("a", TASK_ID, 0, "first-0.exchange"), Execution("a", TASK_ID, 2, "third", 7)],
+    ),
     "no outcome": ("P4", [JOB, build_command("a", "run", 0, 1, 5)]),
     "traceback": ("P4", [*COMMITTED, build_command("a", "wait", 1, 2, 5, "Traceback (most recent call last)")]),
     "valid job refused": ("P4", [JOB, build_command("a", "run", 0, 1, 3)]),

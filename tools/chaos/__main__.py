@@ -2,7 +2,9 @@
 
 python -m tools.chaos prepare CRAWL               # after examples/generate_crawl.py CRAWL
 python -m tools.chaos node TRIGGER -- partita worker --storage DIR --log-level debug 2>> LOG
+python -m tools.chaos retain --storage DIR --retained DIR &
 python -m tools.chaos load HISTORY --storage DIR --data CRAWL --outputs DIR
+python -m tools.chaos inspect HISTORY --retained DIR --logs LOG...       # once all file servers are back
 python -m tools.chaos check HISTORY... --logs LOG...
 """
 
@@ -11,6 +13,7 @@ import json
 import socket
 import sys
 import tempfile
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -18,6 +21,7 @@ from tools.chaos.checker import check_history
 from tools.chaos.faults import run_node
 from tools.chaos.history import HistoryWriter, read_history
 from tools.chaos.load import SCENARIO_WEIGHTS, LoadOptions, run_load
+from tools.chaos.lost_files import find_lost_files, retain_files
 from tools.chaos.node_logs import read_node_events
 from tools.chaos.summary import summarize_history
 from tools.chaos.workload import VALID_SCRIPTS, write_expected_digests
@@ -44,9 +48,16 @@ def parse_arguments() -> argparse.Namespace:
     load.add_argument("--defaults", action="store_true", help="pass no planning options to partita run")
     for action in (prepare, load):
         action.add_argument("--queries", nargs="+", choices=VALID_SCRIPTS, default=list(VALID_SCRIPTS))
+    retain = actions.add_parser("retain", help="until killed, link every saved file so that it outlasts cleanup")
+    retain.add_argument("--storage", type=Path, required=True)
+    inspect = actions.add_parser("inspect", help="append the recomputed tasks' unreadable files to a history")
+    inspect.add_argument("history", type=Path)
+    for action in (retain, inspect):
+        action.add_argument("--retained", type=Path, required=True, help="a directory on the storage's file system")
     check = actions.add_parser("check", help="exit with 1 if the histories violate a guarantee")
     check.add_argument("histories", type=Path, nargs="+")
-    check.add_argument("--logs", type=Path, nargs="+", required=True, help="debug logs of the drivers and workers")
+    for action in (inspect, check):
+        action.add_argument("--logs", type=Path, nargs="+", required=True, help="debug logs of the drivers and workers")
     return parser.parse_args()
 
 
@@ -74,6 +85,17 @@ def main() -> int:
         )
         with tempfile.TemporaryDirectory() as script_directory:
             run_load(options, HistoryWriter(args.history), Path(script_directory))
+        return 0
+    if args.action == "retain":
+        args.retained.mkdir(exist_ok=True)
+        linked_paths: set[Path] = set()
+        while True:
+            with suppress(OSError):
+                retain_files(args.storage, args.retained, linked_paths)
+            time.sleep(0.5)
+    if args.action == "inspect":
+        for lost_file in find_lost_files(args.retained, read_node_events(args.logs)):
+            HistoryWriter(args.history).append_event(lost_file)
         return 0
     events = [event for path in args.histories for event in read_history(path)] + read_node_events(args.logs)
     print(json.dumps(summarize_history(events), indent=1))

@@ -17,6 +17,7 @@ from tools.chaos.history import (
     Execution,
     Job,
     Leftovers,
+    LostFile,
     NodeExit,
     Observation,
     Takeover,
@@ -152,10 +153,12 @@ def _check_saved_work(history: History) -> Iterator[str]:
     commit_times: dict[tuple[str, str, int], float] = {}
     for commit in sorted(history.select_events(TaskCommit), key=lambda commit: -commit.resolved_at):
         commit_times[commit.job_id, commit.task_id, commit.generation] = commit.resolved_at
+    lost_tasks = {(file.job_id, file.task_id, file.generation) for file in history.select_events(LostFile)}
     for execution in history.select_events(Execution):
         task = (execution.job_id, execution.task_id, execution.generation)
-        if execution.generation > 0:
-            yield f"{task} was recomputed, although no fault destroyed every copy of a file"
+        previous_task = (execution.job_id, execution.task_id, execution.generation - 1)
+        if execution.generation > 0 and previous_task not in lost_tasks:
+            yield f"{task} was recomputed, although none of its files was found unreadable"
         if execution.dispatched_at is not None and task in commit_times:
             delay = execution.dispatched_at - commit_times[task]
             if delay > CLOCK_TOLERANCE_SECONDS:

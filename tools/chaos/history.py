@@ -91,6 +91,15 @@ class TaskCommit(msgspec.Struct, frozen=True, tag=True):
     resolved_at: float
 
 
+class LostFile(msgspec.Struct, frozen=True, tag=True):
+    """The record of this generation of a task, or a file that it names, was unreadable after the faults had ended."""
+
+    job_id: str
+    task_id: str
+    generation: int
+    file_name: str
+
+
 class Takeover(msgspec.Struct, frozen=True, tag=True):
     """From a driver's log: it became the active driver."""
 
@@ -110,7 +119,9 @@ class NodeExit(msgspec.Struct, frozen=True, tag=True):
     exit_code: int
 
 
-Event = Job | Command | Observation | Content | Leftovers | Execution | TaskCommit | Takeover | Fault | NodeExit
+Event = (
+    Job | Command | Observation | Content | Leftovers | Execution | TaskCommit | LostFile | Takeover | Fault | NodeExit
+)
 
 
 class HistoryWriter:
