@@ -66,8 +66,8 @@ class FaultyStorage:
             raise self._inject("no space", "write", (path,), errno.ENOSPC)
         self._call("write", lambda entry: self._file_system.write_file(entry, data), path)
 
-    def read_file(self, path: str, offset: int = 0) -> bytes:
-        return self._call("read", self._file_system.read_file, path)[offset:]
+    def read_file(self, path: str, offset: int = 0, max_bytes: int | None = None) -> bytes:
+        return self._call("read", self._file_system.read_file, path)[offset:][:max_bytes]
 
     def get_info(self, path: str) -> FileInfo:
         node = self._call("stat", self._file_system.get_node, path)
@@ -101,7 +101,9 @@ class FaultyStorage:
         self._service.token_count += 1
         return f"{self._service.token_count:06x}"
 
-    def run_parallel(self, function: Callable[[Item], Result], items: Sequence[Item]) -> list[Result]:
+    def run_parallel(
+        self, function: Callable[[Item], Result], items: Sequence[Item], *, may_block: bool = False
+    ) -> list[Result]:
         indexes = self._kernel.random.sample(range(len(items)), len(items))
         results = {index: function(items[index]) for index in indexes}
         return [results[index] for index in range(len(items))]

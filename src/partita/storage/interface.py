@@ -1,5 +1,6 @@
 """The operations that the commit protocol needs from a shared file system."""
 
+import sys
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from typing import NamedTuple, Protocol, TypeVar
@@ -32,8 +33,8 @@ class Storage(Protocol):
     def write_file(self, path: str, data: bytes, *, is_secret: bool = False) -> None:
         """Create a file under a name that no other process uses, and fsync it."""
 
-    def read_file(self, path: str, offset: int = 0) -> bytes:
-        """Read from offset to the end."""
+    def read_file(self, path: str, offset: int = 0, max_bytes: int = sys.maxsize) -> bytes:
+        """Read max_bytes from offset, or fewer at the end of the file."""
 
     def get_info(self, path: str) -> FileInfo:
         """Describe the path itself, not the target of a symbolic link."""
@@ -60,8 +61,13 @@ class Storage(Protocol):
     def generate_token(self) -> str:
         """Return hexadecimal digits that no other call on any machine returns."""
 
-    def run_parallel(self, function: Callable[[Item], Result], items: Sequence[Item]) -> list[Result]:
-        """Apply a function that blocks on storage to each item, and return the results in order."""
+    def run_parallel(
+        self, function: Callable[[Item], Result], items: Sequence[Item], *, may_block: bool = False
+    ) -> list[Result]:
+        """Apply a function that uses storage to each item, and return the results in order.
+
+        With may_block, the items are not batched, so that a slow call delays no other.
+        """
 
 
 @contextmanager

@@ -4,6 +4,7 @@ import copy
 import os
 import secrets
 import stat
+import sys
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -13,6 +14,7 @@ from partita.storage.interface import FileInfo, Item, Result
 
 _READ_SIZE_BYTES = 256 << 10
 _THREAD_COUNT = 32
+_BLOCKING_THREAD_COUNT = 64
 _MIN_ITEMS_PER_THREAD = 4
 _PATH_MAX = 4096
 
@@ -53,12 +55,16 @@ class PosixStorage:
                 remaining_data = remaining_data[os.write(descriptor, remaining_data) :]
             os.fsync(descriptor)
 
-    def read_file(self, path: str, offset: int = 0) -> bytes:
+    def read_file(self, path: str, offset: int = 0, max_bytes: int = sys.maxsize) -> bytes:
         # The built-in open() adds two fstat calls, each a round trip on a mount without an attribute cache.
         with self._open(path, os.O_RDONLY) as descriptor:
             if offset:
                 os.lseek(descriptor, offset, os.SEEK_SET)
-            return b"".join(iter(lambda: os.read(descriptor, _READ_SIZE_BYTES), b""))
+            blocks = []
+            while max_bytes and (block := os.read(descriptor, min(max_bytes, _READ_SIZE_BYTES))):
+                blocks.append(block)
+                max_bytes -= len(block)
+            return b"".join(blocks)
 
     def get_info(self, path: str) -> FileInfo:
         status = self._call(os.lstat, path)
@@ -94,7 +100,12 @@ class PosixStorage:
     def generate_token(self) -> str:
         return secrets.token_hex(8)
 
-    def run_parallel(self, function: Callable[[Item], Result], items: Sequence[Item]) -> list[Result]:
+    def run_parallel(
+        self, function: Callable[[Item], Result], items: Sequence[Item], *, may_block: bool = False
+    ) -> list[Result]:
+        if may_block:
+            with ThreadPoolExecutor(_BLOCKING_THREAD_COUNT, thread_name_prefix="storage") as pool:
+                return list(pool.map(function, items))
         thread_count = min(_THREAD_COUNT, len(items) // _MIN_ITEMS_PER_THREAD)
         if thread_count <= 1:
             return [function(item) for item in items]

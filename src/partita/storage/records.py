@@ -1,7 +1,9 @@
 """The stored form of a record, and the one primitive that safety rests on: exclusive create of a complete record."""
 
 import errno
+import math
 import posixpath
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, TypeVar
@@ -18,6 +20,8 @@ from partita.storage.layout import TEMPORARY_SUFFIX
 Value = TypeVar("Value")
 _MAGIC = b"partita"
 _UNREADABLE_AFTER_READ_COUNT = 3
+_MAX_PROBE_SECONDS = 2.0
+"""A slower write may have waited for the end of an outage."""
 
 
 def frame_payload(payload: bytes) -> bytes:
@@ -94,23 +98,38 @@ def create_exclusively(
 
 
 def read_recomputable_record(directory: Storage, name: str, offset: int = 0) -> bytes | None:
-    """Like read_if_present, but a record that stays unreadable while storage works is returned as empty, so corrupt.
+    """Like read_if_present, but a record that stays unreadable is returned as empty, so corrupt."""
+    return read_unless_lost(directory, lambda: directory.read_file(name, offset))
 
-    A file service gives EIO or ENXIO both for a file whose blocks are lost and during an outage.
+
+def read_unless_lost(
+    directory: Storage, read_file: Callable[[], bytes], conclusive_seconds: float = math.inf
+) -> bytes | None:
+    """Return None if the file is absent, and no bytes if it stays unreadable while writes to directory succeed.
+
+    A file service gives EIO or ENXIO both for a file whose blocks are lost and during an outage. A read that
+    fails only after conclusive_seconds is not repeated.
     """
-    for read_index in range(_UNREADABLE_AFTER_READ_COUNT):
-        if read_index:
-            probe_name = f"probe.{directory.generate_token()}{TEMPORARY_SUFFIX}"
-            directory.write_file(probe_name, _MAGIC)
-            directory.remove_file(probe_name)
+    for _ in range(_UNREADABLE_AFTER_READ_COUNT):
+        started_at = time.monotonic()
         try:
-            return directory.read_file(name, offset)
+            return read_file()
         except FileNotFoundError:
             return None
         except OSError as error:
             if error.errno not in (errno.EIO, errno.ENXIO):
                 raise
+        failed_at = time.monotonic()
+        probe_write(directory)
+        if failed_at - started_at >= conclusive_seconds and time.monotonic() - failed_at <= _MAX_PROBE_SECONDS:
+            break
     return b""
+
+
+def probe_write(directory: Storage) -> None:
+    name = f"probe.{directory.generate_token()}{TEMPORARY_SUFFIX}"
+    directory.write_file(name, _MAGIC)
+    directory.remove_file(name)
 
 
 def replace_file(storage: Storage, path: str, data: bytes) -> None:
