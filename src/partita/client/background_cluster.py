@@ -12,10 +12,11 @@ import msgspec
 import psutil
 
 from partita.client.errors import ClusterStartError
-from partita.client.local_cluster import ClusterSize, build_node_command, format_log_tail
+from partita.client.local_cluster import ClusterSize, format_log_tail
 from partita.control.client import DriverClient
 from partita.control.errors import DriverUnavailableError
 from partita.control.messages import ClusterStatus
+from partita.control.spawn import build_module_command
 from partita.model.errors import UsageError
 from partita.model.record import Record
 from partita.storage.posix import PosixStorage
@@ -42,10 +43,10 @@ class BackgroundCluster:
         """Starts the nodes that are not running, and waits until the driver has all workers."""
         self._storage.create_directory(self.node_directory.name)
         storage_arguments = ["--storage", self._storage.directory]
-        commands = {"driver": build_node_command("driver", [*storage_arguments, *driver_arguments])}
+        commands = {"driver": build_module_command("partita.driver", [*storage_arguments, *driver_arguments])}
         for index in range(size.worker_count):
             worker_arguments = [*storage_arguments, *size.format_worker_arguments()]
-            commands[f"worker{index}"] = build_node_command("worker", worker_arguments)
+            commands[f"worker{index}"] = build_module_command("partita.worker", worker_arguments)
         running_names = self.find_processes().keys()
         children = {name: self._start_node(name, commands[name]) for name in commands if name not in running_names}
         try:

@@ -5,7 +5,6 @@ They start before the script is parsed, so that their imports overlap planning. 
 
 import os
 import subprocess
-import sys
 import tempfile
 import threading
 from collections.abc import Sequence
@@ -13,6 +12,7 @@ from contextlib import suppress
 from typing import NamedTuple, Self
 
 from partita.client.errors import ClusterStartError
+from partita.control.spawn import start_module
 from partita.worker.resources import choose_slots
 
 _MAX_RESTART_COUNT = 3
@@ -33,11 +33,6 @@ class ClusterSize(NamedTuple):
         return ["--slots", str(slot_count), "--task-memory", str(task_memory_bytes)]
 
 
-def build_node_command(role: str, arguments: Sequence[str]) -> list[str]:
-    """-P keeps modules in the working directory from shadowing those that the node imports."""
-    return [sys.executable, "-P", "-m", f"partita.{role}", *arguments]
-
-
 def format_log_tail(descriptor: int) -> str:
     offset = max(0, os.fstat(descriptor).st_size - _LOG_TAIL_BYTES)
     return os.pread(descriptor, _LOG_TAIL_BYTES, offset).decode(errors="replace").strip()
@@ -46,13 +41,14 @@ def format_log_tail(descriptor: int) -> str:
 class LocalCluster:
     """A node reads the storage directory from its standard input, and exits when that pipe closes."""
 
-    def __init__(self, size: ClusterSize) -> None:
+    def __init__(self, size: ClusterSize, *, may_skip_exec: bool = False) -> None:
+        """may_skip_exec is that of start_module."""
         self.size = size
         self._storage_directory: str | None = None
         self._restart_count = 0
         # Workers come first, because their executors take the longest to start.
-        self._nodes = [_Node("worker", size.format_worker_arguments()) for _ in range(size.worker_count)]
-        self._nodes.append(_Node("driver", ["--listen", "127.0.0.1:0"]))
+        self._nodes = [_Node("worker", size.format_worker_arguments(), may_skip_exec) for _ in range(size.worker_count)]
+        self._nodes.append(_Node("driver", ["--listen", "127.0.0.1:0"], may_skip_exec))
 
     def __enter__(self) -> Self:
         return self
@@ -90,18 +86,20 @@ class LocalCluster:
 
 
 class _Node:
-    def __init__(self, role: str, arguments: Sequence[str]) -> None:
+    def __init__(self, role: str, arguments: Sequence[str], may_skip_exec: bool = False) -> None:
         self.role = role
         self.arguments = arguments
         self.log = tempfile.TemporaryFile()  # noqa: SIM115
         # In its own session the node does not receive the terminal's Ctrl-C, so the client controls the shutdown.
-        self.process = subprocess.Popen(
-            build_node_command(role, ["--storage", "-", *arguments]),
+        self.process = start_module(
+            f"partita.{role}",
+            ["--storage", "-", *arguments],
+            {"OPENBLAS_NUM_THREADS": "1"},
+            may_skip_exec=may_skip_exec,
             stdin=subprocess.PIPE,
             stdout=self.log,
             stderr=self.log,
             bufsize=0,
-            env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
             start_new_session=True,
         )
 

@@ -7,6 +7,8 @@ import os
 import socket
 from functools import partial
 
+import numpy.ma  # noqa: F401  np.unique imports it on first use, which would delay the first job.
+
 from partita.control.messages import DriverStatus
 from partita.control.process import (
     generate_node_id,

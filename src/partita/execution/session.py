@@ -106,6 +106,6 @@ def open_session(plan: Plan, context: TaskContext) -> Iterator[Session]:
 
 
 def warm_up() -> None:
-    """Opens the database that the next new session will use. The process must not fork afterwards."""
+    """Opens the database that the next new session will use. It has no threads, so the process may fork."""
     if not _unused_databases:
         _unused_databases.append(duckdb.connect(config=_DATABASE_SETTINGS))

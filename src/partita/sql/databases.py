@@ -14,6 +14,10 @@ _DATABASE_SETTINGS: dict[str, Any] = {
 _idle_databases: list[duckdb.DuckDBPyConnection] = []
 
 
+def add_idle_database() -> None:
+    _idle_databases.append(duckdb.connect(config=_DATABASE_SETTINGS))
+
+
 @contextmanager
 def borrow_database(*, is_reusable: bool = True) -> Iterator[duckdb.DuckDBPyConnection]:
     """Lends a connection to a database that no other thread uses.

@@ -7,7 +7,6 @@ import threading
 import time
 from pathlib import Path
 
-from partita.execution.session import warm_up
 from partita.worker.attempt import AttemptRunner
 from partita.worker.pipe import ExecutorReport, ExecutorStarted, ProgressMade, encode_message, receive_request
 
@@ -42,5 +41,4 @@ class _Executor:
 def serve_attempts(connection: socket.socket, spill_directory: Path) -> None:
     """Returns when the supervisor closes the connection."""
     faulthandler.enable()
-    warm_up()
     _Executor(connection, spill_directory).serve_requests()

@@ -5,7 +5,6 @@ When that socket closes, which includes SIGKILL of the supervisor, it kills the 
 
 import contextlib
 import ctypes
-import gc
 import os
 import select
 import shutil
@@ -13,20 +12,26 @@ import signal
 import socket
 import sys
 import traceback
+from collections.abc import Callable
 from pathlib import Path
 from typing import NoReturn
 
 from partita.control.logs import configure_logging
-from partita.worker.executor import serve_attempts
+from partita.control.start_up import freeze_new_objects, run_during_block
 from partita.worker.pipe import ExecutorExited, encode_message
 from partita.worker.spill import create_spill_root
 
 _PR_SET_PDEATHSIG = 1
+_M_TRIM_THRESHOLD = -1
+_M_MMAP_THRESHOLD = -3
 _libc = ctypes.CDLL(None)
+
+_ExecutorMain = Callable[[socket.socket, Path], None]
 
 
 class _ForkServer:
-    def __init__(self, requests: socket.socket, spill_root: Path) -> None:
+    def __init__(self, requests: socket.socket, spill_root: Path, serve_attempts: _ExecutorMain) -> None:
+        self._serve_attempts = serve_attempts
         self._requests = requests
         self._spill_root = spill_root
         self._sockets: dict[int, socket.socket] = {}
@@ -72,7 +77,7 @@ class _ForkServer:
             os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
             os.dup2(log_descriptor, 1)
             os.dup2(log_descriptor, 2)
-            serve_attempts(connection, self._spill_root / str(os.getpid()))
+            self._serve_attempts(connection, self._spill_root / str(os.getpid()))
             os._exit(0)
         except BaseException:
             traceback.print_exc()
@@ -90,16 +95,29 @@ class _ForkServer:
             shutil.rmtree(self._spill_root / str(process_id), ignore_errors=True)
 
 
+@freeze_new_objects()
+def _load_executor() -> _ExecutorMain:
+    """Imports what an executor needs, and opens the database that each one inherits."""
+    from partita.execution.session import warm_up
+
+    with run_during_block(warm_up):
+        from partita.worker.executor import serve_attempts
+    return serve_attempts
+
+
 def main() -> None:
     # A terminal or a service manager signals the whole process group, but the supervisor decides when attempts end.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
     spill_directory, log_level = sys.argv[1:]
     configure_logging(log_level)
-    gc.freeze()  # Otherwise each executor's first collection copies the pages of every imported object.
+    # DuckDB's Arrow buffers come from malloc, which would return each one to the kernel.
+    _libc.mallopt(_M_MMAP_THRESHOLD, 32 << 20)
+    _libc.mallopt(_M_TRIM_THRESHOLD, 64 << 20)
+    serve_attempts = _load_executor()
     requests = socket.socket(fileno=0)
     with create_spill_root(Path(spill_directory)) as spill_root:
-        _ForkServer(requests, spill_root).serve_requests()
+        _ForkServer(requests, spill_root, serve_attempts).serve_requests()
     os._exit(0)  # The supervisor waits for this process, and unloading the libraries is slow.
 
 

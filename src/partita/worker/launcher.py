@@ -1,9 +1,8 @@
 """The supervisor's side of the fork server. Imports little, so that the fork server can be started first."""
 
-import os
 import socket
-import subprocess
-import sys
+
+from partita.control.spawn import start_module
 
 _EXECUTOR_ENVIRONMENT = {
     # An executor owns one core. These also size PyArrow's thread pool and those of libraries that UDFs import.
@@ -14,9 +13,6 @@ _EXECUTOR_ENVIRONMENT = {
     "MIMALLOC_PURGE_DELAY": "10000",
     # A virtual machine must fetch a fresh huge page from its host, which is slow (journal/main-job-speed.md).
     "MIMALLOC_ALLOW_THP": "0",
-    # DuckDB's Arrow buffers come from malloc, which would return each one to the kernel.
-    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
-    "MALLOC_TRIM_THRESHOLD_": str(64 << 20),
     "PYTHONUNBUFFERED": "1",
 }
 
@@ -44,8 +40,10 @@ class ExecutorLauncher:
     def _start_fork_server(self) -> None:
         self._socket, server_socket = socket.socketpair()
         with server_socket:
-            self._process = subprocess.Popen(
-                [sys.executable, "-P", "-m", "partita.worker.fork_server", *self._arguments],
+            self._process = start_module(
+                "partita.worker.fork_server",
+                self._arguments,
+                _EXECUTOR_ENVIRONMENT,
+                may_skip_exec=True,
                 stdin=server_socket.fileno(),
-                env=os.environ | _EXECUTOR_ENVIRONMENT,
             )

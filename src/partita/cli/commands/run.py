@@ -9,6 +9,7 @@ from partita.cli.exit_codes import ExitCode
 from partita.cli.terminal import print_message
 from partita.cli.watchdog import exit_when_blocked
 from partita.client.local_cluster import LocalCluster
+from partita.control.start_up import freeze_new_objects, run_during_block
 from partita.model.errors import UsageError
 
 if TYPE_CHECKING:
@@ -49,11 +50,20 @@ def run_command(arguments: argparse.Namespace) -> ExitCode:
     if arguments.detach:
         raise UsageError("--detach needs a cluster that keeps running. Use `partita cluster start` and --storage.")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    with LocalCluster(options.get_cluster_size(arguments)) as cluster:
+    with LocalCluster(options.get_cluster_size(arguments), may_skip_exec=True) as cluster:
         return _run_on_local_cluster(cluster, arguments)
 
 
+@freeze_new_objects()
+def _load_planner() -> None:
+    from partita.sql.databases import add_idle_database
+
+    with run_during_block(add_idle_database):
+        import partita.client.submission  # noqa: F401
+
+
 def _run_on_shared_cluster(arguments: argparse.Namespace) -> ExitCode:
+    _load_planner()
     from partita.cli.outcome import follow_job, report_detached_job
     from partita.client.submission import submit_to_cluster
 
@@ -70,6 +80,7 @@ def _run_on_shared_cluster(arguments: argparse.Namespace) -> ExitCode:
 
 
 def _run_on_local_cluster(cluster: LocalCluster, arguments: argparse.Namespace) -> ExitCode:
+    _load_planner()
     from partita.cli.outcome import report_outcome
     from partita.cli.progress import open_progress_display
     from partita.client.local_run import LocalRun
