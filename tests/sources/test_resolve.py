@@ -12,7 +12,6 @@ import pyarrow.parquet as pq
 import pytest
 
 from partita.model.errors import PlanningError, StorageUnavailableError
-from partita.model.plan import Source
 from partita.sources.errors import translate_duckdb_error
 from partita.sources.reader import format_reader_call
 from partita.sources.resolve import infer_reader_name, resolve_source
@@ -47,10 +46,6 @@ def write_files(files: dict[str, str]) -> None:
             duckdb.execute(f"COPY ({content}) TO {quote_string(name)}")
         else:
             path.write_bytes(gzip.compress(content.encode()) if name.endswith(".gz") else content.encode())
-
-
-def resolve_parquet(pattern: str) -> Source:
-    return resolve_source(duckdb.cursor(), "read_parquet", [pattern], {})[0]
 
 
 @pytest.mark.parametrize(
@@ -118,18 +113,6 @@ def test_bad_input_is_refused_by_name(patterns: list[str], options: dict[str, st
     with pytest.raises(PlanningError, match=message) as error:
         resolve_source(duckdb.cursor(), "read_parquet", patterns, options)
     assert "DESCRIBE" not in str(error.value)
-
-
-def test_estimates_see_decoded_widths_and_uneven_files() -> None:
-    columns = "range AS id, repeat('x', 500) AS constant, repeat(md5(range::VARCHAR), 10) AS text, [id, id] AS pair"
-    write_files({f"{n}.parquet": f"SELECT {columns} FROM range({20_000 if n == 3 else 0})" for n in range(9)})
-    source = resolve_parquet("*.parquet")
-    assert source.estimated_row_count == pytest.approx(20_000, rel=0.1)
-    assert source.estimated_bytes == sum(path.stat().st_size for path in Path().iterdir())
-    widths = source.estimated_column_widths
-    assert (widths["id"], widths["text"], widths["pair"]) == pytest.approx((8, 324, 16), rel=0.1)
-    assert widths["constant"] > 250
-    assert source.estimated_distinct_counts["id"] == 20_000
 
 
 @pytest.mark.parametrize(

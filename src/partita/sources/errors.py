@@ -17,10 +17,14 @@ def translate_os_error(subject: str, error: OSError) -> PartitaError:
 
 
 def translate_duckdb_error(subject: str, error: duckdb.Error) -> PartitaError:
+    error_type = StorageUnavailableError if is_storage_fault(error) else PlanningError
+    return error_type(f"cannot read {subject}: {_shorten_message(error)}")
+
+
+def is_storage_fault(error: duckdb.Error) -> bool:
     """DuckDB gives the errno of a failed call only as text."""
     message = _shorten_message(error)
-    is_fault = isinstance(error, duckdb.IOException) and any(f": {text}" in message for text in _FAULT_MESSAGES)
-    return (StorageUnavailableError if is_fault else PlanningError)(f"cannot read {subject}: {message}")
+    return isinstance(error, duckdb.IOException) and any(f": {text}" in message for text in _FAULT_MESSAGES)
 
 
 def _shorten_message(error: duckdb.Error) -> str:
