@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -60,11 +61,25 @@ def test_users_text_stays_text(page: Page, web_cluster: Any) -> None:
 
 
 def test_workers_page_and_unknown_job(page: Page, web_cluster: Any) -> None:
+    page.goto(f"{web_cluster.url}#job/{web_cluster.committed_job_id}")
+    expect(page.locator("h1 .badge")).to_have_text("committed")
     page.goto(f"{web_cluster.url}#job/missing")
     expect(page.get_by_role("alert")).to_contain_text("no job has the id 'missing'")
+    expect(page.locator("main")).to_be_empty()
     page.get_by_role("link", name="Workers").click()
     expect(page.locator("tbody .badge")).to_have_text("active")
     expect(page.get_by_role("alert")).to_be_hidden()
+
+
+def test_unanswered_request_is_reported_and_repeated(page: Page, web_cluster: Any) -> None:
+    page.clock.install()
+    page.route("**/api/cluster", lambda route: None, times=1)
+    with page.expect_request("**/api/cluster"):
+        page.goto(web_cluster.url)
+    page.clock.pause_at(time.time() + 3600)
+    expect(page.get_by_role("alert")).to_contain_text("timed out")
+    page.clock.resume()
+    expect(page.locator("h1")).to_have_text("Jobs")
 
 
 def test_job_of_an_earlier_driver_is_read_from_storage(page: Page, web_cluster: Any) -> None:

@@ -2,6 +2,7 @@ import asyncio
 import base64
 import http.client
 import json
+from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -12,8 +13,12 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from partita.driver.web.access import create_access_middleware
 from partita.driver.web.metrics import format_metrics
+from partita.model.job import Expiration, Failure
 from partita.model.status import JobStatus
 from partita.storage.cluster import load_secret
+from partita.storage.mount import initialize_storage
+from tests.support.cluster import Cluster
+from tests.support.jobs import create_job
 
 
 def send_request(url: str, path: str, method: str = "GET", **headers: str) -> tuple[int, str]:
@@ -58,6 +63,22 @@ def test_request_for_another_host_name_needs_the_secret(web_cluster: Any) -> Non
     for path in ("/", "/metrics", "/api/cluster"):
         assert send_request(web_cluster.url, path, Host="driver.test")[0] == 401
         assert send_request(web_cluster.url, path, Host="driver.test", Authorization=f"Bearer {secret}")[0] == 200
+
+
+@pytest.mark.parametrize("header_name", ["Forwarded", "X-Forwarded-For"])
+def test_forwarded_request_needs_the_secret(web_cluster: Any, header_name: str) -> None:
+    assert send_request(web_cluster.url, "/api/cluster", **{header_name: "unknown"})[0] == 401
+
+
+def test_records_show_the_outcome_of_a_job_whose_driver_stored_no_status(tmp_path: Path) -> None:
+    with Cluster(tmp_path) as cluster:
+        store = create_job(initialize_storage(cluster.storage.directory), "old", tmp_path / "output")
+        store.commit_latest_decision(Failure("the cause"))
+        store.commit_latest_decision(Expiration())
+        cluster.start_driver("--web", "127.0.0.1:0")
+        cluster.wait_for_workers(0)
+        records = json.loads(send_request(cluster.get_status().driver.web_url, "/api/jobs/old/records")[1])
+    assert (records["state"], records["status"]["error"]["message"]) == ("failed", "the cause")
 
 
 @pytest.mark.parametrize(

@@ -5,20 +5,22 @@ import hmac
 import ipaddress
 from collections.abc import Callable
 
-from aiohttp import web
+from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler, Middleware
 
 
 def create_access_middleware(listen_host: str, get_secret: Callable[[], bytes]) -> Middleware:
     """The secret is optional only for a loopback listener that the request also names as loopback.
 
-    The Host check stops a web page that has rebound its own domain name to the loopback address.
+    The Host check stops a web page that has rebound its own domain name to the loopback address. A reverse proxy may
+    replace Host by the loopback address, so a request that is marked as forwarded needs the secret too.
     """
     is_loopback_listener = _is_loopback(listen_host)
 
     @web.middleware
     async def check_access(request: web.Request, handler: Handler) -> web.StreamResponse:
-        is_local = is_loopback_listener and _is_loopback(_get_request_host(request))
+        is_forwarded = any(name in request.headers for name in (hdrs.FORWARDED, hdrs.X_FORWARDED_FOR))
+        is_local = is_loopback_listener and not is_forwarded and _is_loopback(_get_request_host(request))
         secret = get_secret()  # Empty until the driver has read it from storage.
         if not (is_local or (secret and hmac.compare_digest(_get_password(request), secret))):
             raise web.HTTPUnauthorized(

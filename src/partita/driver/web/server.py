@@ -104,8 +104,9 @@ class _Routes:
                 {"description": source.description, "file_count": source.file_count}
                 for source in store.read_plan().sources
             ]
-            status = read_status(store, history, JobStatus)
-            return _build_json_response(spec=spec, inputs=inputs, state=history.state, status=status)
+            if (status := read_status(store, history, JobStatus)) is not None or history.failure_message is not None:
+                status = history.correct_status(status or JobStatus(spec.job_id, history.job_state))
+            return _build_json_response(spec=spec, inputs=inputs, state=history.job_state, status=status)
 
         try:
             return await run_in_thread(read_records)

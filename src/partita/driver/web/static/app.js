@@ -7,6 +7,7 @@ import {
 } from "./elements.js";
 
 const POLL_MILLISECONDS = 2000;
+const REQUEST_TIMEOUT_MILLISECONDS = 30_000;
 const FINAL_STATES = ["committed", "failed", "cancelled"];
 const SKEW_ACTIONS = {
   split_by_key: "split by key range",
@@ -15,7 +16,8 @@ const SKEW_ACTIONS = {
 };
 
 async function fetchJson(path) {
-  const response = await fetch(new URL(path, location.origin + location.pathname));
+  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS);
+  const response = await fetch(new URL(path, location.origin + location.pathname), { signal });
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }
@@ -231,5 +233,12 @@ async function pollDriver() {
   setTimeout(pollDriver, POLL_MILLISECONDS);
 }
 
-addEventListener("hashchange", refreshPage);
+// If the new page cannot be loaded, the previous one must not be taken for it.
+function changePage() {
+  drawnContent = null;
+  replaceMain(createHtml("main"));
+  refreshPage();
+}
+
+addEventListener("hashchange", changePage);
 pollDriver();
