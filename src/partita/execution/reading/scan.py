@@ -27,7 +27,9 @@ def build_scan_sql(
         nulls = ", ".join(f"CAST(NULL AS {types[name]}) AS {quote_identifier(name)}" for name in column_names)
         return f"SELECT {nulls} WHERE false"
     context.counters.input_bytes += sum(
-        map_concurrently(lambda split: _check_split(split, column_names, context), splits)
+        map_concurrently(
+            lambda split: _check_split(split, column_names, context), splits, lambda split: split.file.path
+        )
     )
     context.counters.files_opened += 2 * len(splits)
     groups = _group_splits(source, splits, POSITION_COLUMN in column_names)

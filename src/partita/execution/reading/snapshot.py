@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from io import FileIO
+from operator import attrgetter, itemgetter
 from typing import TypeVar
 
 import pyarrow.parquet as pq
@@ -15,6 +16,7 @@ from partita.model.errors import PermanentTaskError, StorageUnavailableError
 from partita.model.plan import FileVersion, InputFile, Plan
 from partita.model.task import FileSnapshot, SnapshotTask
 from partita.sources.versions import read_file_version
+from partita.storage.file_systems import is_on_network_mount
 
 _Item = TypeVar("_Item")
 _Result = TypeVar("_Result")
@@ -25,7 +27,7 @@ _MAX_CLOCK_SKEW_SECONDS = 10
 def snapshot_files(task: SnapshotTask, plan: Plan, context: TaskContext) -> tuple[FileSnapshot, ...]:
     is_parquet = plan.sources[task.source_index].format == "parquet"
     context.counters.files_opened += len(task.files)
-    snapshots = map_concurrently(lambda file: _snapshot_file(file, is_parquet, context), task.files)
+    snapshots = map_concurrently(lambda file: _snapshot_file(file, is_parquet, context), task.files, attrgetter("path"))
     if any(map(_can_change_unnoticed, snapshots)):
         time.sleep(1)  # All tasks read after this, when a write gets a later modification time.
     return tuple(snapshots)
@@ -52,12 +54,14 @@ def verify_unchanged(versions: Sequence[tuple[str, FileVersion]], context: TaskC
         with _translate_errors(path, context):
             _check_version(path, version, read_file_version(path))
 
-    map_concurrently(lambda entry: verify_file(*entry), versions)
+    map_concurrently(lambda entry: verify_file(*entry), versions, itemgetter(0))
 
 
-def map_concurrently(function: Callable[[_Item], _Result], items: Sequence[_Item]) -> list[_Result]:
-    """Overlaps the round trips that metadata operations cost on a network mount."""
-    if len(items) <= 1:
+def map_concurrently(
+    function: Callable[[_Item], _Result], items: Sequence[_Item], get_path: Callable[[_Item], str]
+) -> list[_Result]:
+    """Overlaps the round trips of metadata operations. On a local disk, threads would only contend for the GIL."""
+    if len(items) <= 1 or not is_on_network_mount(get_path(items[0])):
         return [function(item) for item in items]
     with ThreadPoolExecutor(_METADATA_THREAD_COUNT) as pool:
         return list(pool.map(function, items))
