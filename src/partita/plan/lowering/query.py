@@ -67,7 +67,7 @@ class _Lowering:
         self._cte_reference_counts = Counter(node.get("cte_index") for node in _walk_nodes(script.plan))
 
     def lower(self, node: Json) -> Relation:
-        match kind := node["type"].removeprefix("LOGICAL_"):
+        match node["type"].removeprefix("LOGICAL_"):
             case "MATERIALIZED_CTE":
                 self._define_cte(node)
                 return self.lower(node["children"][1])
@@ -78,8 +78,7 @@ class _Lowering:
         if node["type"] in _REFUSALS:
             raise UnsupportedQueryError(*_REFUSALS[node["type"]])
         children = [self.lower(child) for child in node["children"]]
-        is_random = len(children) == 1 and (kind == "SAMPLE" or _calls_random_function(node))
-        if is_random and not has_free_domain(children[0].operator):
+        if len(children) == 1 and _draws_random_values(node) and not has_free_domain(children[0].operator):
             operator, self._reader.row_id = add_row_id(children[0].operator, self._context)
             children[0] = replace(children[0], operator=operator)
         relation = self._lower_node(node, children)
@@ -144,6 +143,13 @@ class _Lowering:
         definition = self.lower(node["children"][0])
         reference_count = self._cte_reference_counts[node["table_index"]]
         is_forced = node["materialize"] == "CTE_MATERIALIZE_ALWAYS"
+        is_inlined = node["materialize"] == "CTE_MATERIALIZE_NEVER"
+        if reference_count > 1 and is_inlined and any(map(_draws_random_values, _walk_nodes(node["children"][0]))):
+            raise UnsupportedQueryError(
+                "A NOT MATERIALIZED CTE with random values that is read twice",
+                "its readers would share the values that DuckDB draws for each of them",
+                "use a view for independent values, or remove NOT MATERIALIZED for shared ones",
+            )
         if reference_count > 1 and (is_forced or not is_cheap(definition.operator, self._context)):
             if has_free_domain(definition.operator):
                 raise UnsupportedQueryError(
@@ -287,6 +293,10 @@ def _walk_nodes(node: Json) -> Iterator[Json]:
     yield node
     for child in node["children"]:
         yield from _walk_nodes(child)
+
+
+def _draws_random_values(node: Json) -> bool:
+    return node["type"] == "LOGICAL_SAMPLE" or _calls_random_function(node)
 
 
 def _calls_random_function(value: Any) -> bool:

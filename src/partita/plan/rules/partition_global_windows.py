@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from partita.plan.context import PlanContext
 from partita.plan.estimates import is_provably_small
-from partita.plan.lowering.order_inheritance import inherit_window_orders
+from partita.plan.lowering.order_inheritance import inherit_aggregate_orders, inherit_window_orders
 from partita.plan.operators import (
     Aggregate,
     Filter,
@@ -162,9 +162,8 @@ def _join_totals(
     child: Operator, orders: tuple[SortKey, ...], calls: Mapping[Attribute, WindowCall], context: PlanContext
 ) -> Operator:
     rows = make_repeatable(child, context)
-    totals, mapping = copy_operator(
-        Aggregate(rows, (), {result: call.function for result, call in calls.items()}), context
-    )
+    functions = {result: inherit_aggregate_orders(call.function, call.orders) for result, call in calls.items()}
+    totals, mapping = copy_operator(Aggregate(rows, (), functions), context)
     for rule in (split_distinct_aggregates, rank_global_quantiles, partition_global_windows):
         totals = rule(totals, context)
     join = Join(rows, totals, "inner")
