@@ -204,6 +204,11 @@ def build_coalesce(arguments: Sequence[Expression]) -> Call:
     return Call("COALESCE", tuple(arguments), arguments[0].type, ("COALESCE(", *[", "] * (len(arguments) - 1), ")"))
 
 
+def build_total_predicate(predicate: Expression) -> Call:
+    """Returns a predicate that cannot fail. It holds where predicate is true or raises an error."""
+    return build_coalesce([Call("TRY", (build_coalesce([predicate, FALSE]),), "BOOLEAN", ("TRY(", ")")), TRUE])
+
+
 def build_string(value: str) -> Literal:
     return Literal(quote_string(value), "VARCHAR")
 

@@ -136,6 +136,8 @@ def can_fail(expression: Expression) -> bool:
         return any(map(can_fail, expression.arguments))
     if expression.name == "CAST":
         is_total = _is_total_cast(expression.arguments[0].type, expression.type)
+    elif expression.name in ("+", "-", "*"):
+        is_total = expression.type == "DOUBLE"  # It overflows to infinity.
     elif expression.name in _TOTAL_WITH_CONSTANT_OPTIONS:
         is_total = not find_attributes(*expression.arguments[1:])
     else:

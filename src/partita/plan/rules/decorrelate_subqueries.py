@@ -15,14 +15,15 @@ from partita.plan.operators import (
     Unnest,
     extend_operator,
     filter_operator,
+    find_path,
     map_children,
     transform_bottom_up,
     walk_operators,
 )
-from partita.plan.sharing import copy_operator, make_repeatable
+from partita.plan.sharing import copy_operator, has_free_domain, make_repeatable
 from partita.plan.uniqueness import split_equality
 from partita.sql.expressions import NULL_SAFE_EQUAL, Attribute, Call, Expression, build_cast, build_infix
-from partita.sql.function_properties import is_integer_widening
+from partita.sql.function_properties import can_fail, is_integer_widening
 
 _SELECTIVE_DOMAIN_RATIO = 10
 """A domain this many times smaller than the rows that it is joined with is worth computing, to filter them."""
@@ -46,6 +47,8 @@ def decorrelate_subqueries(root: Operator, context: PlanContext) -> Operator:
             for rows, scan in (operator.children, operator.children[::-1]):
                 is_selective = outer_row_count * _SELECTIVE_DOMAIN_RATIO < estimate_row_count(rows, context)
                 if isinstance(scan, DomainScan) and scan.domain_id == join.domain_id and not is_selective:
+                    if _can_fail_above(scan, join.right) and not has_free_domain(rows):
+                        return operator
                     return _derive_domain(rows, scan, operator.conditions) or operator
         return operator
 
@@ -56,6 +59,11 @@ def decorrelate_subqueries(root: Operator, context: PlanContext) -> Operator:
     if scans:
         join = _compute_domain(join, scans, context)
     return replace(join, right=decorrelate_subqueries(join.right, context), domain_id=None, domain=())
+
+
+def _can_fail_above(scan: DomainScan, subquery: Operator) -> bool:
+    """Whether an operator above the parent of scan could fail on rows that match no outer row."""
+    return any(can_fail(operand) for operator in find_path(subquery, scan)[2:] for operand in operator.operands)
 
 
 def _derive_domain(rows: Operator, scan: DomainScan, conditions: tuple[Expression, ...]) -> Operator | None:

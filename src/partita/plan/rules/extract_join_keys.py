@@ -5,8 +5,19 @@ from dataclasses import replace
 from partita.plan.context import Definitions, PlanContext
 from partita.plan.operators import Join, JoinKey, Operator, filter_operator, transform_bottom_up
 from partita.plan.uniqueness import split_equality
-from partita.sql.expressions import NULL_SAFE_EQUAL, Call
-from partita.sql.function_properties import can_fail
+from partita.sql.expressions import (
+    NULL,
+    NULL_SAFE_EQUAL,
+    Attribute,
+    Call,
+    Expression,
+    build_case,
+    build_cast,
+    build_infix,
+    build_total_predicate,
+    find_attributes,
+)
+from partita.sql.function_properties import can_fail, is_volatile
 
 
 def extract_join_keys(root: Operator, context: PlanContext) -> Operator:
@@ -17,13 +28,14 @@ def extract_join_keys(root: Operator, context: PlanContext) -> Operator:
 def _extract(join: Join, context: PlanContext) -> Operator:
     left_attributes, right_attributes = set(join.left.attributes), set(join.right.attributes)
     left, right = Definitions(context), Definitions(context)
-    keys, conditions = list(join.keys), []
-    for condition in join.conditions:
-        if pair := split_equality(condition, left_attributes, right_attributes):
+    pairs = {condition: split_equality(condition, left_attributes, right_attributes) for condition in join.conditions}
+    keys, conditions = list(join.keys), [condition for condition, pair in pairs.items() if not pair]
+    for condition, pair in pairs.items():
+        if pair:
             is_null_safe = isinstance(condition, Call) and condition.name == NULL_SAFE_EQUAL
-            keys.append(JoinKey(left.define(pair[0]), right.define(pair[1]), is_null_safe))
-        else:
-            conditions.append(condition)
+            left_key = left.define(_guard_key(pair[0], conditions, left_attributes))
+            right_key = right.define(_guard_key(pair[1], conditions, right_attributes))
+            keys.append(JoinKey(left_key, right_key, is_null_safe))
     # DuckDB evaluates each side of a join's comparison for all rows of that input, also those without an equal key.
     is_filterable = join.kind == "inner" and keys and not join.asof_condition
     predicates = [condition for condition in conditions if is_filterable and can_fail(condition)]
@@ -35,3 +47,11 @@ def _extract(join: Join, context: PlanContext) -> Operator:
         conditions=tuple(condition for condition in conditions if condition not in predicates),
     )
     return filter_operator(join, predicates)
+
+
+def _guard_key(key: Expression, conditions: list[Expression], attributes: set[Attribute]) -> Expression:
+    """Makes a key that can fail NULL in the rows that fail a condition on attributes alone, and so cannot match."""
+    guards = [build_total_predicate(c) for c in conditions if find_attributes(c) <= attributes and not is_volatile(c)]
+    if not guards or not can_fail(key):
+        return key
+    return build_case([(build_infix("AND", guards), key)], build_cast(NULL, key.type))

@@ -31,9 +31,9 @@ from partita.sql.expressions import (
     Call,
     Expression,
     build_cast,
-    build_coalesce,
     build_infix,
     build_not,
+    build_total_predicate,
     find_attributes,
     split_conjuncts,
     substitute_attributes,
@@ -173,8 +173,7 @@ def _extract_predicates(
         (below if is_safe(predicate) or is_key_of_side else above).append(predicate)
     for predicate in above:
         if find_attributes(predicate) <= attributes and _is_worth_copying(predicate, side, operands, context):
-            is_true = build_coalesce([predicate, FALSE])
-            below.append(build_coalesce([Call("TRY", (is_true,), "BOOLEAN", ("TRY(", ")")), TRUE]))
+            below.append(build_total_predicate(predicate))
             continue
         terms = [list(filter(is_safe, split_conjuncts(term))) for term in split_conjuncts(predicate, "OR")]
         if len(terms) > 1 and all(terms):

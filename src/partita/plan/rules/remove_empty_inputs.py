@@ -1,4 +1,4 @@
-"""Removes the operators below LIMIT 0 or a filter that is never true, so that no task reads or evaluates their rows."""
+"""Removes the operators below LIMIT 0 or a false constant, and the joins with them, so that no task evaluates those."""
 
 from contextlib import suppress
 
@@ -6,15 +6,33 @@ from partita.model.errors import PlanningError
 from partita.plan import operators as op
 from partita.plan.context import PlanContext
 from partita.plan.sharing import calls_python
-from partita.sql.expressions import find_attributes
+from partita.sql.expressions import FALSE, NULL, build_cast, find_attributes
 
 
 def remove_empty_inputs(root: op.Operator, context: PlanContext) -> op.Operator:
-    return op.transform_bottom_up(root, lambda n: op.build_empty(n.attributes) if _has_no_rows(n, context) else n)
+    return op.transform_bottom_up(root, lambda operator: _simplify_operator(operator, context))
+
+
+def _simplify_operator(operator: op.Operator, context: PlanContext) -> op.Operator:
+    if _has_no_rows(operator, context):
+        return op.build_empty(operator.attributes)
+    if not isinstance(operator, op.Join) or not any(map(_is_empty, operator.children)):
+        return operator
+    rows = operator.left if _is_empty(operator.right) else operator.right
+    padding = {
+        attribute: FALSE if attribute == operator.mark else build_cast(NULL, attribute.type)
+        for attribute in operator.attributes
+        if attribute not in rows.attributes
+    }
+    return op.extend_operator(rows, padding)
+
+
+def _is_empty(operator: op.Operator) -> bool:
+    return isinstance(operator, op.Constant) and operator.row_count == 0
 
 
 def _has_no_rows(operator: op.Operator, context: PlanContext) -> bool:
-    are_empty = [isinstance(child, op.Constant) and child.row_count == 0 for child in operator.children]
+    are_empty = list(map(_is_empty, operator.children))
     match operator:
         case op.Leaf() | op.Output() | op.Aggregate(keys=()):
             return False
