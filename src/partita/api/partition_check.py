@@ -91,7 +91,7 @@ class _Checker:
 def _check_join(join: op.Join, left: Distribution, right: Distribution) -> None:
     if left.is_single or right.is_single:
         # The unmatched rows of a side that every partition sees would be returned once for each partition.
-        is_valid = join.kind == "inner" and not join.asof_condition
+        is_valid = join.is_symmetric
         is_valid |= right.is_single and (left.is_single or join.kind != "full")
     else:
         is_valid = 0 < len(left.hash_keys) == len(right.hash_keys) and all(

@@ -18,8 +18,7 @@ _MAX_INLINED_NODE_COUNT = 100
 def keeps_source_rows(operator: Operator, child: Operator) -> bool:
     """Whether each row of the operator holds one unchanged row of child."""
     if isinstance(operator, Join):
-        is_symmetric = operator.kind == "inner" and operator.asof_condition is None
-        return is_symmetric or (operator.kind != "full" and child is operator.left)
+        return operator.is_symmetric or (operator.kind != "full" and child is operator.left)
     return isinstance(operator, Filter | Project | TopK | Window | Unnest)
 
 

@@ -76,7 +76,7 @@ def estimate_selectivity(predicate: Expression) -> float:
             return min(1.0, max(_EQUALITY_SELECTIVITY, 1 / distinct_count) * max(1, len(predicate.arguments) - 1))
         case "COALESCE" if isinstance(test := predicate.arguments[0], Call) and test.name == "TRY":
             return 1.0  # The predicate that it repeats is counted.
-        case "<>" | "NOT IN" | "IS NOT NULL" | "IS DISTINCT FROM" | "!~~":
+        case "<>" | "IS NOT NULL" | "IS DISTINCT FROM" | "!~~":
             return 1 - _EQUALITY_SELECTIVITY
         case "~~" | "~~*" | "contains" | "prefix" | "starts_with":
             return _PATTERN_SELECTIVITY
@@ -204,7 +204,7 @@ def bound_row_count(operator: Operator, context: PlanContext) -> float:
             return sum(bound_row_count(branch, context) for branch in operator.branches)
         case Join():
             left, right = (bound_row_count(child, context) for child in operator.children)
-            if operator.kind in ("semi", "anti", "mark") or operator.asof_condition:
+            if operator.is_existence_test or operator.asof_condition:
                 return left
             return (left if is_lookup_join(operator) else left * max(1, right)) + (
                 right if operator.kind == "full" else 0

@@ -224,9 +224,19 @@ class Join(Operator):
     def children(self) -> tuple[Operator, ...]:
         return (self.left, self.right)
 
+    @property
+    def is_symmetric(self) -> bool:
+        """The two sides can be exchanged."""
+        return self.kind == "inner" and self.asof_condition is None
+
+    @property
+    def is_existence_test(self) -> bool:
+        """The result depends only on whether a left row has a match."""
+        return self.kind in ("semi", "anti", "mark")
+
     @cached_property
     def attributes(self) -> tuple[Attribute, ...]:
-        if self.kind in ("semi", "anti", "mark"):
+        if self.is_existence_test:
             return (*self.left.attributes, *([self.mark] if self.mark else []))
         return (*self.left.attributes, *self.right.attributes)
 

@@ -39,7 +39,7 @@ def is_unique(operator: Operator, attributes: set[Attribute]) -> bool:
 
 def is_lookup_join(join: Join) -> bool:
     """Whether the result holds each left row at most once."""
-    if join.kind in ("semi", "anti", "mark") or join.asof_condition:
+    if join.is_existence_test or join.asof_condition:
         return True
     left, right = set(join.left.attributes), set(join.right.attributes)
     values = [pair[1] for condition in join.conditions if (pair := split_equality(condition, left, right))]

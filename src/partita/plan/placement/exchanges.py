@@ -132,14 +132,13 @@ def _place_output(output: Output, context: PlanContext) -> Output:
 
 
 def _place_join(join: Join, context: PlanContext) -> Join:
-    is_symmetric = join.kind == "inner" and not join.asof_condition
-    if is_symmetric and estimate_bytes(join.left, context) < estimate_bytes(join.right, context):
+    if join.is_symmetric and estimate_bytes(join.left, context) < estimate_bytes(join.right, context):
         join = _swap_sides(join)
     left, right = (derive_distribution(child, context) for child in join.children)
     if left.is_single and right.is_single:
         return join
     if not join.keys:
-        return _place_join_without_keys(join, is_symmetric, context)
+        return _place_join_without_keys(join, context)
     keys = _find_aligned_keys(join.keys, left, [key.left for key in join.keys])
     keys = keys or _find_aligned_keys(join.keys, right, [key.right for key in join.keys]) or join.keys
     left_keys, right_keys = tuple(key.left for key in keys), tuple(key.right for key in keys)
@@ -153,12 +152,12 @@ def _place_join(join: Join, context: PlanContext) -> Join:
     )
 
 
-def _place_join_without_keys(join: Join, is_symmetric: bool, context: PlanContext) -> Join:
-    if join.kind in ("semi", "anti", "mark") and not join.operands:
+def _place_join_without_keys(join: Join, context: PlanContext) -> Join:
+    if join.is_existence_test and not join.operands:
         first_row = TopK(Project(join.right, (), {}), (), (), 1)
         is_single = derive_distribution(join.right, context).is_single
         join = replace(join, right=first_row if is_single else _place_grouping(first_row, context))
-    if is_symmetric and not is_provably_small(join.right, context):
+    if join.is_symmetric and not is_provably_small(join.right, context):
         join = _swap_sides(join)
     if not is_provably_small(join.right, context) or (
         join.kind == "full" and not is_provably_small(join.left, context)

@@ -19,7 +19,7 @@ def inline_correlations(root: Operator, context: PlanContext) -> Operator:
 
     Each outer row matches exactly one domain row, so the filters can compare X with the outer row itself.
     """
-    if isinstance(root, Join) and root.domain and root.kind in ("mark", "semi", "anti"):
+    if isinstance(root, Join) and root.domain and root.is_existence_test:
         root = _inline_correlation(root) or root
     return map_children(root, lambda child: inline_correlations(child, context))
 

@@ -238,7 +238,7 @@ def _can_widen_output(root: Operator, leaf: Operator) -> bool:
 
 def _distributes_over_union(operator: Operator, child_index: int) -> bool:
     if isinstance(operator, Join):
-        return operator.kind != "full" if child_index == 0 else operator.kind == "inner" and not operator.asof_condition
+        return operator.kind != "full" if child_index == 0 else operator.is_symmetric
     if isinstance(operator, Aggregate | TopK):
         return operator.is_partial
     return isinstance(operator, Filter | Project | Unnest)
