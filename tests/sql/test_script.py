@@ -22,12 +22,12 @@ def test_setup_statements_keep_their_order_names_and_bodies() -> None:
         create view if not exists v(p, "q r") as select 1, (select 2 as x);
         COPY (SELECT ';' -- )
         ) TO '/out' (FORMAT parquet) -- no final semicolon""")
-    assert [(s.kind, s.name, s.body, s.column_names) for s in script.setup_statements] == [
-        ("setting", "TimeZone", "'Europe/Paris'", ()),
-        ("variable", "n", "1 + 2", ()),
-        ("setting", "TimeZone", "'UTC'", ()),
-        ("macro", 'a;"b', "(x) AS x || ';'", ()),
-        ("view", "v", "select 1, (select 2 as x)", ("p", "q r")),
+    assert [(s.kind, s.name, s.body) for s in script.setup_statements] == [
+        ("setting", "TimeZone", "'Europe/Paris'"),
+        ("variable", "n", "1 + 2"),
+        ("setting", "TimeZone", "'UTC'"),
+        ("macro", 'a;"b', "(x) AS x || ';'"),
+        ("view", "v", "select 1, (select 2 as x)"),
     ]
     assert script.query == "SELECT ';'"
 

@@ -38,7 +38,7 @@ def build_sql_function(
     if isinstance(parameter_types, str) or not parameter_types:
         raise UsageError(f"function {name} needs a list of at least one parameter type, such as ['VARCHAR']")
     return_type = return_type or _get_annotated_type(function, "return")
-    return PythonFunction(name, kind, tuple(parameter_types), return_type, _serialize(function), PYTHON_VERSION)
+    return PythonFunction(name, kind, tuple(parameter_types), return_type, _serialize_code(function), PYTHON_VERSION)
 
 
 def build_batch_function(
@@ -51,7 +51,7 @@ def build_batch_function(
             relation = connection.from_arrow(schema.empty_table())
         output_columns = list(map(Column, relation.columns, map(str, relation.types)))
     parameter_type, return_type = _format_row_type(columns), f"{_format_row_type(output_columns)}[]"
-    code = _serialize((function, schema))
+    code = _serialize_code((function, schema))
     name = f"map_batches_{xxhash.xxh3_64_hexdigest(code + parameter_type.encode())}"
     return PythonFunction(name, "batch", (parameter_type,), return_type, code, PYTHON_VERSION)
 
@@ -72,7 +72,7 @@ def _get_annotated_type(function: Callable[..., Any], name: str) -> str:
         ) from error
 
 
-def _serialize(value: object) -> bytes:
+def _serialize_code(value: object) -> bytes:
     """Code from installed packages is stored by name. All other code is stored by value, and so identifies the job."""
     import cloudpickle
 

@@ -48,7 +48,7 @@ def prune_attributes(operator: Operator, required: set[Attribute]) -> Operator:
     operator = map_children(operator, lambda child: prune_attributes(child, needed))
     if isinstance(operator, Project):
         return _simplify_projection(operator)
-    outputs = _keep(operator.attributes, required)
+    outputs = _keep_attributes(operator.attributes, required)
     return (
         operator if isinstance(operator, Output) or outputs == operator.attributes else Project(operator, outputs, {})
     )
@@ -57,12 +57,12 @@ def prune_attributes(operator: Operator, required: set[Attribute]) -> Operator:
 def _drop_results(operator: Operator, required: set[Attribute]) -> Operator:
     match operator:
         case Scan():
-            return replace(operator, outputs=_keep(operator.outputs, required | set(operator.bucket_keys)))
+            return replace(operator, outputs=_keep_attributes(operator.outputs, required | set(operator.bucket_keys)))
         case SharedScan():
             origins = _keep_items(dict(zip(operator.outputs, operator.origins, strict=True)), required)
             return replace(operator, outputs=tuple(origins), origins=tuple(origins.values()))
         case Project():
-            outputs = _keep(operator.outputs, required)
+            outputs = _keep_attributes(operator.outputs, required)
             return replace(operator, outputs=outputs, definitions=_keep_items(operator.definitions, set(outputs)))
         case Aggregate():
             calls = _keep_items(operator.calls, required)
@@ -73,7 +73,7 @@ def _drop_results(operator: Operator, required: set[Attribute]) -> Operator:
         case Join(kind="mark") if operator.mark not in required:
             return _drop_results(operator.left, required)
         case Fetch():
-            fetched = _keep(operator.fetched, required)
+            fetched = _keep_attributes(operator.fetched, required)
             return replace(operator, fetched=fetched) if fetched else _drop_results(operator.child, required)
         case Unnest():
             elements = {attribute for attribute in operator.lists if attribute.name != ORDINAL_NAME}
@@ -81,7 +81,7 @@ def _drop_results(operator: Operator, required: set[Attribute]) -> Operator:
         case UnionAll():
             indexes = [index for index, output in enumerate(operator.outputs) if output in required]
             branch_origins = tuple(tuple(row[index] for index in indexes) for row in operator.origins)
-            return replace(operator, outputs=_keep(operator.outputs, required), origins=branch_origins)
+            return replace(operator, outputs=_keep_attributes(operator.outputs, required), origins=branch_origins)
     return operator
 
 
@@ -93,7 +93,7 @@ def _simplify_projection(project: Project) -> Operator:
     return project.child if is_identity else project
 
 
-def _keep(attributes: Iterable[Attribute], required: set[Attribute]) -> tuple[Attribute, ...]:
+def _keep_attributes(attributes: Iterable[Attribute], required: set[Attribute]) -> tuple[Attribute, ...]:
     return tuple(attribute for attribute in attributes if attribute in required)
 
 

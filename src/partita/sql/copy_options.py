@@ -127,7 +127,7 @@ def _validate_with_duckdb(text: str, values: dict[str, Sequence[Token]], partiti
         for name, tokens in values.items()
     )
     suffix = f"({option_list})" if option_list else ""
-    _execute(f"EXPLAIN COPY (SELECT {column_list}) TO 'unused.parquet' {suffix}")
+    _execute_query(f"EXPLAIN COPY (SELECT {column_list}) TO 'unused.parquet' {suffix}")
 
 
 def _format_value(description: str, text: str, tokens: Sequence[Token]) -> str:
@@ -146,10 +146,10 @@ def _evaluate_constant(description: str, text: str, tokens: Sequence[Token], typ
 
 
 def _fetch_value(expression: str) -> Any:
-    return _execute(f"SELECT {expression}")[0][0]
+    return _execute_query(f"SELECT {expression}")[0][0]
 
 
-def _execute(sql: str) -> list[Any]:
+def _execute_query(sql: str) -> list[Any]:
     try:
         with borrow_database() as connection:
             return connection.execute(sql).fetchall()

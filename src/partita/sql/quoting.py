@@ -7,6 +7,10 @@ def quote_identifier(name: str) -> str:
     return '"' + name.replace('"', '""') + '"'
 
 
+def unquote_identifier(text: str) -> str:
+    return text[1:-1].replace('""', '"') if text.startswith('"') else text
+
+
 def quote_string(value: str) -> str:
     return "'" + value.replace("'", "''") + "'"
 

@@ -27,8 +27,6 @@ class SetupStatement(Record, frozen=True):
     """The whole statement, without a semicolon."""
     body: str
     """The value of a setting or variable, a view's SELECT, or the text after a macro's name (parameters first)."""
-    column_names: tuple[str, ...] = ()
-    """The column aliases of a view."""
 
 
 class Script(Record, frozen=True):
@@ -113,9 +111,7 @@ def _parse_definition(text: str, sql: str, tokens: Sequence[Token]) -> SetupStat
         return SetupStatement("macro", name_token.name, sql, get_text(text, definition))
     as_index = find_token(definition, "AS")
     assert as_index is not None
-    aliases = definition[1 : find_token(definition, ")")] if definition[0].text == "(" else []
-    column_names = tuple(alias[0].name for alias in split_tokens(aliases, ","))
-    return SetupStatement("view", name_token.name, sql, get_text(text, definition[as_index + 1 :]), column_names)
+    return SetupStatement("view", name_token.name, sql, get_text(text, definition[as_index + 1 :]))
 
 
 def _parse_copy(text: str, tokens: Sequence[Token], setup_statements: tuple[SetupStatement, ...]) -> Script:

@@ -5,6 +5,8 @@ from dataclasses import dataclass
 
 import duckdb
 
+from partita.sql.quoting import unquote_identifier
+
 _OPENING_BRACKETS = ("(", "[", "{")
 _CLOSING_BRACKETS = (")", "]", "}")
 
@@ -32,7 +34,7 @@ class Token:
     @property
     def name(self) -> str:
         """The identifier without its quotes."""
-        return self.text[1:-1].replace('""', '"') if self.text.startswith('"') else self.text
+        return unquote_identifier(self.text)
 
 
 def tokenize(text: str) -> list[Token]:

@@ -8,6 +8,8 @@ from partita.sql.quoting import quote_identifier, quote_string
 
 Json = dict[str, Any]
 
+_NAME, _TYPE = "first", "second"
+"""The keys of a serialized member of a nested type."""
 INTEGER_TYPES = frozenset(
     prefix + name for prefix in ("", "U") for name in ("TINYINT", "SMALLINT", "INTEGER", "BIGINT", "HUGEINT")
 )
@@ -50,20 +52,15 @@ def format_type(serialized: Json) -> str:
         case "ARRAY":
             return f"{format_type(details['child_type'])}[{details['size']}]"
         case "MAP":
-            return (
-                f"MAP({', '.join(format_type(m['second']) for m in details['child_type']['type_info']['child_types'])})"
-            )
+            return f"MAP({', '.join(format_type(m[_TYPE]) for m in details['child_type']['type_info']['child_types'])})"
         case "TUPLE":
-            return f"TUPLE({', '.join(format_type(member['second']) for member in details['child_types'])})"
+            return f"TUPLE({', '.join(format_type(member[_TYPE]) for member in details['child_types'])})"
         case "STRUCT" | "UNION":
             members = details["child_types"][1:] if name == "UNION" else details["child_types"]
             return f"{name}({', '.join(f'{quote_identifier(m[_NAME])} {format_type(m[_TYPE])}' for m in members)})"
         case "ENUM":
             return f"ENUM({', '.join(map(quote_string, details['values']))})"
     return name
-
-
-_NAME, _TYPE = "first", "second"
 
 
 def has_collation(serialized: Json) -> bool:

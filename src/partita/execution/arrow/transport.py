@@ -54,14 +54,14 @@ class Transport:
         projections = [] if leading_projection is None else [leading_projection]
         for column, column_type in zip(self.columns, self._types, strict=True):
             name = quote_identifier(column.name)
-            projections.append(f"{_encode(f'typed.{name}', column_type)} AS {name}")
+            projections.append(f"{_encode_value(f'typed.{name}', column_type)} AS {name}")
         return f"SELECT {', '.join(projections)} FROM ({self._build_typed_query(query)}) AS typed"
 
     def build_decode_query(self, relation: str) -> str:
         """Returns a SELECT that restores the rows of an imported relation, which has at least the encoded columns."""
         projections = []
         for column, column_type in zip(self.columns, self._types, strict=True):
-            value = _decode(f"encoded.{quote_identifier(column.name)}", column_type)
+            value = _decode_value(f"encoded.{quote_identifier(column.name)}", column_type)
             projections.append(f"CAST({value} AS {column.type}) AS {quote_identifier(column.name)}")
         return f"SELECT {', '.join(projections)} FROM {quote_identifier(relation)} AS encoded"
 
@@ -80,7 +80,7 @@ def _needs_encoding(data_type: DuckDBPyType) -> bool:
     return data_type.id in _ENCODED_TYPE_IDS or any(child_results)
 
 
-def _encode(value: str, data_type: DuckDBPyType) -> str:
+def _encode_value(value: str, data_type: DuckDBPyType) -> str:
     if not _needs_encoding(data_type):
         return value
     match data_type.id:
@@ -97,17 +97,17 @@ def _encode(value: str, data_type: DuckDBPyType) -> str:
             )
         case "union":
             members = [
-                _encode(f"system.main.union_extract({value}, {quote_string(name)})", member_type)
+                _encode_value(f"system.main.union_extract({value}, {quote_string(name)})", member_type)
                 for name, member_type in _get_children(data_type)
             ]
             return _build_struct([f"CAST(system.main.union_tag({value}) AS VARCHAR)", *members])
         case "struct" | "tuple":
-            return _propagate_null(value, _build_struct(_convert_fields(value, data_type, _encode)))
+            return _propagate_null(value, _build_struct(_convert_fields(value, data_type, _encode_value)))
         case _:
-            return _convert_elements(value, data_type, _encode)
+            return _convert_elements(value, data_type, _encode_value)
 
 
-def _decode(value: str, data_type: DuckDBPyType) -> str:
+def _decode_value(value: str, data_type: DuckDBPyType) -> str:
     """Returns an expression that a cast turns into data_type."""
     if not _needs_encoding(data_type):
         return value
@@ -123,15 +123,15 @@ def _decode(value: str, data_type: DuckDBPyType) -> str:
         case "union":
             branches = [
                 f"WHEN {quote_string(name)} THEN CAST(system.main.union_value({quote_identifier(name)} := "
-                f"CAST({_decode(_extract_field(value, index), member_type)} AS {member_type})) AS {data_type})"
+                f"CAST({_decode_value(_extract_field(value, index), member_type)} AS {member_type})) AS {data_type})"
                 for index, (name, member_type) in enumerate(_get_children(data_type), start=1)
             ]
             return f"CASE {_extract_field(value, 0)} {' '.join(branches)} END"
         case "struct" | "tuple":
-            fields = ", ".join(_convert_fields(value, data_type, _decode))
+            fields = ", ".join(_convert_fields(value, data_type, _decode_value))
             return _propagate_null(value, f'system.main."row"({fields})')
         case _:
-            return _convert_elements(value, data_type, _decode)
+            return _convert_elements(value, data_type, _decode_value)
 
 
 def _convert_fields(value: str, data_type: DuckDBPyType, convert: _Converter) -> list[str]:
@@ -144,7 +144,7 @@ def _convert_elements(value: str, data_type: DuckDBPyType, convert: _Converter) 
     if data_type.id != "map":
         return f"system.main.list_transform({value}, lambda element: {convert('element', children[0][1])})"
     entry = _build_struct(_convert_fields("element", data_type, convert))
-    if convert is _encode:
+    if convert is _encode_value:
         return f"system.main.list_transform(system.main.map_entries({value}), lambda element: {entry})"
     return f"system.main.map_from_entries(system.main.list_transform({value}, lambda element: {entry}))"
 

@@ -51,14 +51,14 @@ def derive_distribution(operator: Operator, context: PlanContext) -> Distributio
         case SharedScan():
             definition = context.shared[operator.shared_id]
             provided = derive_distribution(definition, context) if isinstance(definition, Shuffle) else ARBITRARY
-            return _rename(provided, dict(zip(operator.outputs, operator.origins, strict=True)))
+            return _rename_keys(provided, dict(zip(operator.outputs, operator.origins, strict=True)))
         case UnionAll():
             return Distribution(is_single=all(derive_distribution(b, context).is_single for b in operator.branches))
         case Join():
             return _derive_join_distribution(operator, context)
     assert isinstance(operator, Unary)
     definitions = operator.definitions if isinstance(operator, Project) else {}
-    return _rename(
+    return _rename_keys(
         derive_distribution(operator.child, context), {a: definitions.get(a, a) for a in operator.attributes}
     )
 
@@ -81,7 +81,7 @@ def _hash_on(keys: Iterable[Attribute]) -> Distribution:
     return Distribution(hash_keys=tuple(frozenset({key}) for key in keys))
 
 
-def _rename(distribution: Distribution, values: Mapping[Attribute, Expression]) -> Distribution:
+def _rename_keys(distribution: Distribution, values: Mapping[Attribute, Expression]) -> Distribution:
     hash_keys = tuple(
         frozenset(output for output, value in values.items() if value in members) for members in distribution.hash_keys
     )

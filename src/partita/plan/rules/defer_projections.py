@@ -11,10 +11,10 @@ _MAX_ROW_COUNT = 8192
 
 
 def defer_projections(root: Operator, context: PlanContext) -> Operator:
-    return transform_bottom_up(root, _defer)
+    return transform_bottom_up(root, _defer_projection)
 
 
-def _defer(operator: Operator) -> Operator:
+def _defer_projection(operator: Operator) -> Operator:
     if not isinstance(operator, TopK) or operator.keys or operator.count > _MAX_ROW_COUNT:
         return operator
     child, needed, deferred = operator.child, find_attributes(*operator.operands), []

@@ -23,10 +23,12 @@ def expand_in_subqueries(root: Operator, context: PlanContext) -> Operator:
     The first join can be partitioned on the compared value. The second only needs to know whether the subquery has a
     NULL and whether it has any row, so its right side has at most two rows per correlated value.
     """
-    return transform_bottom_up(root, lambda n: _expand(n, context) if isinstance(n, Join) and n.in_comparisons else n)
+    return transform_bottom_up(
+        root, lambda n: _expand_subquery(n, context) if isinstance(n, Join) and n.in_comparisons else n
+    )
 
 
-def _expand(join: Join, context: PlanContext) -> Operator:
+def _expand_subquery(join: Join, context: PlanContext) -> Operator:
     assert join.mark
     right = make_repeatable(join.right, context)
     has_match, has_unknown = context.copy_attribute(join.mark), context.copy_attribute(join.mark)

@@ -15,10 +15,10 @@ def prune_partitions(root: Operator, context: PlanContext) -> Operator:
 
     A scan that already has positions is left alone, because another scan may rely on seeing the same ones.
     """
-    return transform_bottom_up(root, lambda node: _prune(node, context) if isinstance(node, Filter) else node)
+    return transform_bottom_up(root, lambda node: _prune_scan(node, context) if isinstance(node, Filter) else node)
 
 
-def _prune(operator: Filter, context: PlanContext) -> Filter:
+def _prune_scan(operator: Filter, context: PlanContext) -> Filter:
     scan = operator.child
     if not isinstance(scan, Scan) or any(attribute.name == POSITION_COLUMN for attribute in scan.outputs):
         return operator

@@ -32,10 +32,12 @@ _INTERPOLATION = (
 
 def rank_global_quantiles(root: Operator, context: PlanContext) -> Operator:
     """partition_global_windows then spreads the running count over all tasks."""
-    return transform_bottom_up(root, lambda node: _rewrite(node, context) if isinstance(node, Aggregate) else node)
+    return transform_bottom_up(
+        root, lambda node: _rewrite_aggregate(node, context) if isinstance(node, Aggregate) else node
+    )
 
 
-def _rewrite(aggregate: Aggregate, context: PlanContext) -> Operator:
+def _rewrite_aggregate(aggregate: Aggregate, context: PlanContext) -> Operator:
     if aggregate.keys or is_provably_small(aggregate.child, context):
         return aggregate
     quantiles = {result: call for result, call in aggregate.calls.items() if _is_supported(call)}

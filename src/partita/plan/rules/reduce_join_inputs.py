@@ -31,10 +31,10 @@ _MAX_TRIAL_KEY_COUNT = 100_000
 def reduce_join_inputs(root: Operator, context: PlanContext) -> Operator:
     """A semi-join reduction. It helps where the small side cannot be broadcast itself, because it is too wide or
     the join returns its unmatched rows. It applies only to a side whose unmatched rows the join discards."""
-    return transform_bottom_up(root, lambda node: _reduce(node, context) if isinstance(node, Join) else node)
+    return transform_bottom_up(root, lambda node: _reduce_join(node, context) if isinstance(node, Join) else node)
 
 
-def _reduce(join: Join, context: PlanContext) -> Join:
+def _reduce_join(join: Join, context: PlanContext) -> Join:
     if join.kind == "full":
         return join
     mirrored_keys = tuple(JoinKey(key.right, key.left, key.is_null_safe) for key in join.keys)

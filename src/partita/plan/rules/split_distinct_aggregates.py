@@ -14,10 +14,10 @@ _Signature = tuple[frozenset[Attribute], Expression | None]
 
 def split_distinct_aggregates(root: Operator, context: PlanContext) -> Operator:
     """Removes duplicates of (keys, arguments) first. Calls with different arguments are joined on the keys."""
-    return transform_bottom_up(root, lambda node: _split(node, context) if isinstance(node, Aggregate) else node)
+    return transform_bottom_up(root, lambda node: _split_calls(node, context) if isinstance(node, Aggregate) else node)
 
 
-def _split(aggregate: Aggregate, context: PlanContext) -> Operator:
+def _split_calls(aggregate: Aggregate, context: PlanContext) -> Operator:
     groups: dict[_Signature | None, dict[Attribute, AggregateCall]] = {}
     for result, call in aggregate.calls.items():
         is_splittable = call.is_distinct and not call.orders and find_attributes(*call.arguments)

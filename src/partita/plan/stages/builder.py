@@ -49,7 +49,7 @@ from partita.plan.stages.row_indexes import (
 )
 from partita.plan.stages.sql import Select, build_select
 from partita.sql.expressions import TRUE, Attribute, SortKey, build_sort_key, find_attributes, format_list
-from partita.sql.quoting import quote_identifier
+from partita.sql.quoting import quote_identifier, unquote_identifier
 from partita.sql.types import get_fixed_width, has_exact_sort_key
 
 _BUCKET_COUNTS = (256, 8192)
@@ -259,7 +259,9 @@ def _add_row_wise_form(
     stage: Stage, root: Operator, columns: NamedColumns, leaf: Operator, leaf_select: Select
 ) -> Stage:
     origins = {index: _trace_attribute(root, attribute, leaf) for index, (attribute, _) in enumerate(columns)}
-    passthrough_columns = {index: _unquote(leaf_select.values[origin]) for index, origin in origins.items() if origin}
+    passthrough_columns = {
+        index: unquote_identifier(leaf_select.values[origin]) for index, origin in origins.items() if origin
+    }
     if not passthrough_columns:
         return msgspec.structs.replace(stage, is_row_wise=True)
     computed = [column for index, column in enumerate(columns) if index not in passthrough_columns]
@@ -279,10 +281,6 @@ def _trace_attribute(operator: Operator, attribute: Attribute, leaf: Operator) -
             return None
         operator, attribute = operator.children[0], value
     return attribute
-
-
-def _unquote(name: str) -> str:
-    return name[1:-1].replace('""', '"') if name.startswith('"') else name
 
 
 def _describe_stage(root: Operator, is_sorted: bool) -> str:
