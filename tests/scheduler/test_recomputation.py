@@ -1,7 +1,12 @@
 """Lost intermediate files, lineage, and the deletion of files that nothing can need."""
 
+import errno
+from unittest.mock import Mock
+
 import pytest
 
+from partita.scheduler.commands import CheckFiles, StopAttempt
+from partita.storage.posix import PosixStorage
 from tests.scheduler import plans
 from tests.scheduler.fake_cluster import JOB_ID, FakeCluster
 
@@ -57,7 +62,48 @@ def test_files_lost_together_are_recomputed_together(cluster):
     cluster.run_to_commit()
 
 
+def fail_reads(monkeypatch, paths: list, error_number: int = errno.EIO) -> None:
+    names, read_file = [path.name for path in paths], PosixStorage.read_file
+
+    def read_or_fail(storage, path, *arguments, **options):
+        if path in names:
+            raise OSError(error_number, "injected")
+        return read_file(storage, path, *arguments, **options)
+
+    monkeypatch.setattr(PosixStorage, "read_file", read_or_fail)
+
+
+def test_first_read_error_finds_the_unreadable_files_of_all_inputs(cluster, monkeypatch):
+    cluster.submit_job(plans.build_join_plan())
+    start = cluster.run_to_set("stage2")
+    paths = [*list_files(cluster, "stage0")[:2], *list_files(cluster, "stage1")[:1]]
+    fail_reads(monkeypatch, paths)
+    cluster.fail_attempt(start, "storage", paths[0].name)
+    assert cluster.get_status().recomputed_task_count == 3
+    consumer_ids = {other.assignment.attempt.attempt_id for other in cluster.list_running("stage2")}
+    assert consumer_ids and consumer_ids == {command.attempt_id for command in cluster.list_commands(StopAttempt)}
+    assert cluster.run_to_commit().recomputed_task_count == 3
+
+
+@pytest.mark.parametrize("fault", ["outage", "dead mount", "unmounted"])
+def test_check_by_a_driver_without_storage_causes_no_recomputation(cluster, monkeypatch, tmp_path, fault):
+    cluster.submit_job(plans.build_shuffle_plan())
+    start = cluster.run_to_set("stage1")
+    paths = list_files(cluster, "stage0")
+    with monkeypatch.context() as patch:
+        if fault == "unmounted":
+            patch.setattr(cluster, "storage", PosixStorage(tmp_path / "absent"))
+        else:
+            fail_reads(patch, paths, errno.EIO if fault == "outage" else errno.ENOTCONN)
+        if fault == "outage":
+            patch.setattr(PosixStorage, "write_file", Mock(side_effect=OSError(errno.EIO, "injected")))
+        cluster.fail_attempt(start, "storage", paths[0].name)
+    assert cluster.list_commands(CheckFiles)
+    assert cluster.run_to_commit().recomputed_task_count == 0
+
+
 def test_file_that_stays_unreadable_is_recomputed(cluster):
+    """The driver's samples of it are readable."""
     cluster.submit_job(plans.build_shuffle_plan())
     cluster.run_to_set("stage1")
     unreadable_path = list_files(cluster, "stage0")[0].name

@@ -69,7 +69,7 @@ class WriteCheckpoint(StorageCommand, frozen=True):
 
 
 class CheckFiles(StorageCommand, frozen=True):
-    """Find which files of a task set are missing or have the wrong size."""
+    """Find which of these files are missing or unreadable, or have the wrong size."""
 
     file_sizes: tuple[tuple[str, int], ...]
 

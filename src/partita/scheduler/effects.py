@@ -13,8 +13,9 @@ from partita.model.status import JobStatus
 from partita.scheduler import commands, events
 from partita.scheduler.layout import decode_layout, encode_decision
 from partita.storage.cleanup import clean_up_job, remove_intermediate_files
-from partita.storage.interface import Storage, translate_storage_errors
+from partita.storage.interface import Storage
 from partita.storage.job_store import JobStore
+from partita.storage.lost_files import find_lost_files
 from partita.storage.publish import publish_output
 from partita.storage.reports import write_status
 from partita.storage.staging import LostOutputFilesError, stage_output
@@ -53,7 +54,7 @@ def _run_command(store: JobStore, command: commands.StorageCommand) -> events.St
             with suppress(StorageUnavailableError):  # Recovery then reads the originals.
                 store.write_checkpoint(command.records)
         case commands.CheckFiles():
-            return events.FilesChecked(command, _find_lost_files(store, command.file_sizes))
+            return events.FilesChecked(command, find_lost_files(store, command.file_sizes))
         case commands.DeleteFiles():
             remove_intermediate_files(store, command.paths)
         case commands.CommitJob():
@@ -97,16 +98,3 @@ def _try_write_status(store: JobStore, history: JobHistory, status: JobStatus) -
     """No guarantee depends on the status, so a full disk must not keep a job from ending."""
     with suppress(StorageUnavailableError):
         write_status(store, history, status)
-
-
-@translate_storage_errors()
-def _find_lost_files(store: JobStore, file_sizes: tuple[tuple[str, int], ...]) -> tuple[str, ...]:
-    def is_lost(file_size: tuple[str, int]) -> bool:
-        path, size_bytes = file_size
-        try:
-            return store.storage.get_info(f"{store.job_directory}/{path}").size_bytes != size_bytes
-        except FileNotFoundError:
-            return True
-
-    results = store.storage.run_parallel(is_lost, file_sizes)
-    return tuple(path for (path, _), result in zip(file_sizes, results, strict=True) if result)

@@ -167,10 +167,7 @@ class Job:
                 run.adopt_attempt(running)
 
     def _stop_attempts(self, run: JobRun) -> None:
-        for task in list(run.running_tasks.values()):
-            for running in task.attempts:
-                run.detach_attempt(running, "superseded")
-                stop_attempt(running, self._context)
+        run.stop_attempts(run.running_tasks.values())
 
     def _commit(self, run: JobRun, history: JobHistory) -> None:
         graph = run.graph

@@ -20,7 +20,7 @@ from partita.scheduler.speculation import is_on_slow_worker
 from partita.scheduler.stage_planner import StagePlanner
 from partita.scheduler.stall import Stall, StorageFailureTracker
 from partita.scheduler.storage_requests import StorageRequests
-from partita.scheduler.task_set import RunningAttempt, TaskSet, TaskState, list_file_sizes, list_sink_files
+from partita.scheduler.task_set import RunningAttempt, TaskSet, TaskState, list_sink_files
 from partita.scheduler.timeline import Outcome, Timeline
 
 
@@ -129,6 +129,7 @@ class JobRun:
         self.detach_attempt(running, "failed", failure.message)
         if not self.is_dispatching or task.wait_reason == "split":
             return
+        has_failed_on_file = failure.path in self.graph.tasks_by_path
         if failure.kind == "storage":
             self.storage_failures.record_failure(failure.message, self._context.now)
         if failure.kind == "memory":
@@ -140,6 +141,8 @@ class JobRun:
             producer = self._find_lost_producer(failure, running.worker_id)
             reaction = retry_policy.react_to_failure(task, running.worker_id, failure, producer, self._context.config)
         self._carry_out(reaction, task, running.worker_id, failure.log)
+        if has_failed_on_file and self.is_dispatching:
+            self._check_files()
 
     def handle_worker_loss(self, running: RunningAttempt, reason: str) -> None:
         if (task := running.task) is not None:
@@ -153,13 +156,24 @@ class JobRun:
         self.progressed_at = self._context.now
 
     def recompute_lost_files(self, paths: Iterable[str]) -> None:
+        producer_sets = set()
         for path in paths:
             if (producer := self.graph.tasks_by_path.get(path)) is not None:
-                reaction = retry_policy.react_to_lost_file(producer, f"{path} is missing", self._context.config)
+                producer_sets.add(producer.task_set)
+                message = f"{path} is missing or unreadable"
+                reaction = retry_policy.react_to_lost_file(producer, message, self._context.config)
                 if isinstance(reaction, retry_policy.Fail):
                     self.fail(JobError(reaction.message, producer.task_id))
                 else:
                     self.graph.invalidate_task(producer)
+        # A read of a lost file can block until the mount's timeout, while the producers need its slot.
+        tasks = self.running_tasks.values()
+        self.stop_attempts(task for task in tasks if not producer_sets.isdisjoint(task.task_set.list_upstream_sets()))
+
+    def stop_attempts(self, tasks: Iterable[TaskState]) -> None:
+        for running in [running for task in tasks for running in task.attempts]:
+            self.detach_attempt(running, "superseded")
+            stop_attempt(running, self._context)
 
     def end_expired_backoffs(self) -> None:
         while self._backoff_queue and self._backoff_queue[0][0] <= self._context.now:
@@ -237,7 +251,6 @@ class JobRun:
                 self._requests.issue(CommitSplit(self.spec.job_id, record), now)
             case retry_policy.Recompute(producer):
                 self.graph.invalidate_task(producer)
-                self._check_files(producer.task_set)
             case retry_policy.Fail(message):
                 self.fail(JobError(message, task.task_id, worker_id, log))
 
@@ -249,11 +262,10 @@ class JobRun:
             return None
         return self.graph.tasks_by_path[failure.path]
 
-    def _check_files(self, task_set: TaskSet) -> None:
+    def _check_files(self) -> None:
         """Files are often lost together, and each consumer attempt would find only one of them."""
-        file_sizes = tuple(item for manifest in task_set.list_manifests() for item in list_file_sizes(manifest))
-        if file_sizes and not self._requests.is_pending(CheckFiles):
-            self._requests.issue(CheckFiles(self.spec.job_id, file_sizes), self._context.now)
+        if not self._requests.is_pending(CheckFiles) and (file_sizes := self.graph.list_needed_files()):
+            self._requests.issue(CheckFiles(self.spec.job_id, tuple(file_sizes)), self._context.now)
 
     def _find_unfinished_task(self, task_id: str, generation: int) -> TaskState | None:
         task = self.graph.tasks.get(task_id)
