@@ -8,7 +8,7 @@ import duckdb
 import pytest
 
 from partita.execution.reading import snapshot
-from partita.model.errors import PermanentTaskError
+from partita.model.errors import InputFileError, PermanentTaskError
 from partita.model.settings import JobSettings
 from partita.model.task import QueryTask
 from partita.plan.planner import plan_job
@@ -64,3 +64,19 @@ def test_snapshot_waits_while_a_rewrite_could_keep_the_modification_time(
     monkeypatch.setattr(snapshot.time, "sleep", delays.append)
     plan_copy(tmp_path, f"'{path}'").run()
     assert (sum(delays) >= 1) == is_wait_expected
+
+
+@pytest.mark.parametrize("damaged_range", [slice(4, 200), slice(2000, 3000)])
+@pytest.mark.parametrize("width", [1, 100], ids=["DuckDB", "PyArrow"])
+def test_undecodable_input_is_told_from_an_sql_error(tmp_path, damaged_range, width):
+    """Only the former is confirmed by other workers before the job fails."""
+    path = tmp_path / "a.parquet"
+    duckdb.sql(f"SELECT repeat(md5(i::TEXT), {width}) AS text FROM range(1000) r(i)").write_parquet(str(path))
+    with pytest.raises(PermanentTaskError, match="Conversion Error") as raised:
+        plan_copy(tmp_path, f"'{path}' SELECT text::INTEGER").run()
+    assert not isinstance(raised.value, InputFileError)
+    content = bytearray(path.read_bytes())
+    content[damaged_range] = bytes(len(content[damaged_range]))
+    (tmp_path / "b.parquet").write_bytes(content)
+    with pytest.raises(InputFileError, match=r"b\.parquet"):
+        plan_copy(tmp_path, f"'{tmp_path}/*.parquet'").run()

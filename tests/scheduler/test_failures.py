@@ -324,3 +324,20 @@ def test_job_commits_under_duplicate_contradictory_and_reordered_reports(cluster
     cluster.submit_job(plans.build_join_plan())
     status = cluster.run_to_commit(end_attempt=end_attempt)
     assert status.committed_task_count == status.task_count
+
+
+@pytest.mark.parametrize(("faulty_worker_ids", "expected_state"), [("a", "committed"), ("ab", "failed")])
+def test_bad_input_fails_the_job_only_if_another_worker_confirms_it(cluster, faulty_worker_ids, expected_state):
+    def end_attempt(start):
+        if start.worker_id in faulty_worker_ids:
+            cluster.fail_attempt(start, "input")
+        else:
+            cluster.finish_attempt(start)
+
+    cluster.submit_job(plans.build_scan_plan())
+    status = cluster.run_to_end(end_attempt=end_attempt)
+    assert status.state == expected_state
+    assert status.error is None or (status.error.message, cluster.get_stage("snapshot0").attempt_count) == (
+        "input error",
+        3,
+    )

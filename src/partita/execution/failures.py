@@ -8,13 +8,16 @@ import duckdb
 
 from partita.execution.context import TaskContext
 from partita.model.errors import (
+    InputFileError,
     LocalDiskError,
     PartitaError,
     PermanentTaskError,
     StorageUnavailableError,
     TaskMemoryError,
 )
+from partita.sources.reader import SCHEMA_PATH_PREFIX
 
+_DECODER_ERROR_PREFIXES = ("IO Error: ", "Invalid Error: ", "TProtocolException")
 _ERROR_PREFIX = re.compile(r"([A-Za-z][A-Za-z ]*) Error: ")
 _QUERY_EXCERPT = re.compile(r"\s*\nLINE \d+: .*", re.DOTALL)
 _SYSTEM_MESSAGES = (*map(os.strerror, errno.errorcode), "No files found that match")
@@ -40,10 +43,13 @@ def _classify_duckdb_error(message: str, context: TaskContext, input_paths: list
         return TaskMemoryError(message.splitlines()[0])
     if message.startswith("IO Error: ") and any(text in message for text in _SYSTEM_MESSAGES):
         return _build_file_system_error(message, context)
-    if input_paths and not any(path in message for path in input_paths):
-        others = f" or one of the {len(input_paths) - 1} files after it" if len(input_paths) > 1 else ""
-        message += f"\nwhile reading {input_paths[0]}{others}"
-    return PermanentTaskError(message)
+    if not input_paths:
+        return PermanentTaskError(message)
+    if SCHEMA_PATH_PREFIX in message or any(path in message for path in input_paths):
+        return InputFileError(message)
+    others = f" or one of the {len(input_paths) - 1} files after it" if len(input_paths) > 1 else ""
+    error_type = InputFileError if message.startswith(_DECODER_ERROR_PREFIXES) else PermanentTaskError
+    return error_type(f"{message}\nwhile reading {input_paths[0]}{others}")
 
 
 def _build_file_system_error(message: str, context: TaskContext) -> PartitaError:

@@ -25,9 +25,10 @@ class Assignment(Record, frozen=True):
     """Digest of the content of the task's inputs, to be copied into the manifest."""
 
 
-FailureKind = Literal["permanent", "memory", "intermediate", "storage", "disk", "crash", "aborted"]
+FailureKind = Literal["permanent", "input", "memory", "intermediate", "storage", "disk", "crash", "aborted"]
 """
 permanent: PermanentTaskError. The job fails.
+input: InputFileError or CorruptRecordError. The job fails once retries, on other workers if possible, confirm it.
 memory: TaskMemoryError, or the resident memory limit. The task is split or given more slots.
 intermediate: IntermediateFileError. The file's producer runs again.
 storage: shared storage is unreachable or full, or the commit's outcome is unknown. Spends no retry budget.
@@ -41,6 +42,6 @@ class AttemptFailure(Record, frozen=True, omit_defaults=True):
     kind: FailureKind
     message: str
     path: str | None = None
-    """IntermediateFileError.path, for kind "intermediate"."""
+    """The intermediate file that the attempt could not read."""
     log: str = ""
     """The traceback or the end of the executor's log."""

@@ -21,7 +21,11 @@ class UnsupportedQueryError(PlanningError):
 
 
 class PermanentTaskError(PartitaError):
-    """A retry would fail in the same way (an SQL error, a corrupt or changed input file), so the job fails."""
+    """A retry would fail in the same way (an SQL error, for example), so the job fails."""
+
+
+class InputFileError(PermanentTaskError):
+    """An input file is missing, changed or corrupt. A faulty mount can give that impression, so retries confirm it."""
 
 
 class TaskMemoryError(PartitaError):

@@ -22,6 +22,7 @@ class SchedulerConfig(Record, frozen=True):
     min_backoff_seconds: float = 0.1
     max_backoff_seconds: float = 5.0
     max_task_failures: int = 6
+    max_task_input_failures: int = 3
     max_task_worker_losses: int = 6
     max_task_recomputations: int = 6
     quarantine_failure_count: int = 3

@@ -49,6 +49,11 @@ def react_to_failure(
     if failure.kind == "storage":
         task.storage_failure_count += 1
         return Retry(compute_backoff_seconds(task.storage_failure_count, config))
+    if failure.kind == "input":
+        task.input_failure_count += 1
+        if task.input_failure_count >= config.max_task_input_failures:
+            return Fail(failure.message)
+        return Retry(compute_backoff_seconds(task.input_failure_count, config))
     task.failure_count += 1
     if task.failure_count >= config.max_task_failures:
         return Fail(f"task {task.task_id} failed {task.failure_count} times, last with: {failure.message}")

@@ -61,6 +61,7 @@ class TaskState:
     slot_count: int = 1
     attempt_count: int = 0
     failure_count: int = 0
+    input_failure_count: int = 0
     storage_failure_count: int = 0
     worker_loss_count: int = 0
     worker_lost_at: float | None = None

@@ -6,7 +6,7 @@ from partita.model.plan import Source
 from partita.sql.quoting import quote_identifier, quote_string
 
 FILENAME_COLUMN = "__partita_filename"
-_SCHEMA_PATH_PREFIX = "/./././."
+SCHEMA_PATH_PREFIX = "/./././."
 """Gives a file a second spelling, by which a filter tells a schema file from the same file as an input."""
 
 
@@ -20,13 +20,13 @@ def format_reader_call(source: Source, paths: Sequence[str]) -> str:
         return format_function_call(source.format, format_path_list(paths), source.options)
     # No option pins all that DuckDB detects in CSV and JSON files. So the files that it would sample come first, and
     # a filter on the file name removes them before the scan starts.
-    path_list = format_path_list([*(_SCHEMA_PATH_PREFIX + path for path in source.schema_paths), *paths])
+    path_list = format_path_list([*(SCHEMA_PATH_PREFIX + path for path in source.schema_paths), *paths])
     options = {"filename": quote_string(FILENAME_COLUMN), **source.options}
     filename_column = options["filename"][1:-1].replace("''", "'")
     column_list = ", ".join(quote_identifier(column.name) for column in source.columns)
     return (
         f"(SELECT {column_list} FROM {format_function_call(source.format, path_list, options)} "
-        f"WHERE NOT starts_with({quote_identifier(filename_column)}, {quote_string(_SCHEMA_PATH_PREFIX)}))"
+        f"WHERE NOT starts_with({quote_identifier(filename_column)}, {quote_string(SCHEMA_PATH_PREFIX)}))"
     )
 
 

@@ -31,6 +31,7 @@ _FAILURE_KINDS: tuple[tuple[type[Exception] | tuple[type[Exception], ...], Failu
     (errors.IntermediateFileError, "intermediate"),
     (errors.LocalDiskError, "disk"),
     (errors.StorageUnavailableError, "storage"),
+    ((errors.InputFileError, errors.CorruptRecordError), "input"),
     (errors.PartitaError, "permanent"),
 )
 
@@ -135,7 +136,7 @@ def _commit_manifest(store: JobStore, manifest: TaskManifest) -> TaskRecord:
 def _describe_failure(error: Exception, store: JobStore) -> AttemptFailure:
     kind: FailureKind = next((kind for error_types, kind in _FAILURE_KINDS if isinstance(error, error_types)), "crash")
     message = str(error) if isinstance(error, errors.PartitaError) else f"{type(error).__name__}: {error}"
-    if kind in ("permanent", "intermediate", "crash") and not _is_storage_readable(store):
+    if kind in ("permanent", "input", "intermediate", "crash") and not _is_storage_readable(store):
         # Without its mount a worker finds every file missing, which says nothing about the job.
         kind, message = "storage", f"the storage directory is unreadable on this worker: {message}"
     path = error.path if isinstance(error, errors.IntermediateFileError | errors.UnreadableFileError) else None

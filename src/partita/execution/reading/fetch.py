@@ -17,7 +17,7 @@ from partita.execution.context import TaskContext
 from partita.execution.parquet.types import convert_array, has_same_values, is_pyarrow_compatible
 from partita.execution.reading.scan import ROW_INDEX_BITS, build_scan_sql
 from partita.execution.reading.split_reader import SplitReader
-from partita.model.errors import PermanentTaskError, StorageUnavailableError
+from partita.model.errors import InputFileError, StorageUnavailableError
 from partita.model.memory import divide_memory
 from partita.model.plan import POSITION_COLUMN, Source
 from partita.model.task import FileSplit
@@ -168,7 +168,7 @@ class _RowGroupReader:
                 yield batch
         except (pa.ArrowInvalid, OSError) as error:
             # PyArrow reports corrupt pages as an OSError without errno.
-            error_type = StorageUnavailableError if getattr(error, "errno", None) else PermanentTaskError
+            error_type = StorageUnavailableError if getattr(error, "errno", None) else InputFileError
             raise error_type(f"input file {path} is unreadable: {error}") from error
 
     def _read_with_duckdb(self, split: FileSplit, row_count: int, selection: _Selection) -> Iterator[pa.RecordBatch]:
@@ -192,7 +192,7 @@ class _RowGroupReader:
             if end == len(selection.row_indexes):
                 return
             first_row_index, start = first_row_index + batch.num_rows, end
-        raise PermanentTaskError(f"row group {selection.routing_key} of {self._source.description} lacks rows")
+        raise InputFileError(f"row group {selection.routing_key} of {self._source.description} lacks rows")
 
     def _combine_batches(self, batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
         """Small batches decode fastest, and large ones make all later steps cheap. Views join without a copy."""

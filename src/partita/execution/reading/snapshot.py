@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 
 from partita.execution.context import TaskContext
 from partita.execution.parquet.footer import ParquetFooter, read_footer
-from partita.model.errors import PermanentTaskError, StorageUnavailableError
+from partita.model.errors import InputFileError, StorageUnavailableError
 from partita.model.plan import FileVersion, InputFile, Plan
 from partita.model.task import FileSnapshot, SnapshotTask
 from partita.sources.versions import read_file_version
@@ -77,7 +77,7 @@ def _snapshot_file(file: InputFile, is_parquet: bool, context: TaskContext) -> F
         metadata = footer.parse_metadata()
     footer_hash = footer.compute_hash()
     if file.size_bytes not in (None, version.size_bytes) or file.footer_hash not in (None, footer_hash):
-        raise PermanentTaskError(f"input file {file.path} differs from the file that its _manifest.json describes")
+        raise InputFileError(f"input file {file.path} differs from the file that its _manifest.json describes")
     row_groups = [metadata.row_group(index) for index in range(metadata.num_row_groups)]
     context.counters.progress_bytes += version.size_bytes
     return FileSnapshot(
@@ -106,8 +106,8 @@ def _check_version(path: str, expected: FileVersion, actual: FileVersion) -> Non
         raise _build_change_error(path, "size" if actual.size_bytes != expected.size_bytes else "modification time")
 
 
-def _build_change_error(path: str, attribute: str) -> PermanentTaskError:
-    return PermanentTaskError(f"input file {path} changed after the job started: its {attribute} differs")
+def _build_change_error(path: str, attribute: str) -> InputFileError:
+    return InputFileError(f"input file {path} changed after the job started: its {attribute} differs")
 
 
 @contextmanager
@@ -115,9 +115,9 @@ def _translate_errors(path: str, context: TaskContext) -> Iterator[None]:
     try:
         yield
     except ValueError as error:
-        raise PermanentTaskError(f"input file {path} is unreadable: {error}") from error
+        raise InputFileError(f"input file {path} is unreadable: {error}") from error
     except OSError as error:
         # After an unmount every path is absent, including the job directory.
         is_permanent = isinstance(error, FileNotFoundError | PermissionError | IsADirectoryError)
-        error_type = PermanentTaskError if is_permanent and context.job_directory.is_dir() else StorageUnavailableError
+        error_type = InputFileError if is_permanent and context.job_directory.is_dir() else StorageUnavailableError
         raise error_type(f"input file {path} is unreadable: {error.strerror}") from error
