@@ -58,3 +58,42 @@ value formats. Each input gave DuckDB's rows or was refused as by DuckDB, and th
 | Lustre reports an incomplete listing of a striped directory only from `close` | `os.scandir` discards that error, and no Lustre was available to test a replacement |
 | A non-ASCII path gives a traceback if Python's UTF-8 mode and locale coercion are both turned off | Plain `LC_ALL=C` works |
 | Polars refuses an output directory because of `_manifest.json` | It reads the glob |
+
+## Third audit: size estimates, the web UI and the structure
+
+`sources/estimates.py` was run on 35 kinds of Parquet input with extreme or missing statistics, unusual encodings and
+ambiguous names. `driver/web` was read against aiohttp and the records that it shows. Users' text reaches the page only
+as text nodes, and reaches the estimates' SQL only through `quote_string`.
+
+| Finding | Fix |
+|---|---|
+| Bounds of ±10^38 in any `DOUBLE`, `DECIMAL` or text column overflowed a subtraction, which refused the job | Only integer columns have a range |
+| `parquet_metadata` fails on a millisecond timestamp near 2^63, although DuckDB reads the file's other columns | That file is left out of the sample. Without any footer, the size gives the estimate. |
+| The last file is always sampled, so an incomplete file in the newest hive partition refused a job on an older one | The same. Outside hive partitions every file is read, so the early refusal stays. |
+| PyArrow omits bounds above 4 KiB. Repeated 20 kB strings counted as 4 bytes, and a task exceeded 1 GB. | They count as 4 KiB, and the job commits |
+| A `DECIMAL` between 0 and 1 had 2 distinct values, prefix-encoded 500-byte strings had 4 bytes, and a column whose case varies between files had a ninth of its width | Corrected. The plans of TPC-H, the main job and the 14 other jobs did not change. |
+| The manual recommended a TLS proxy before a loopback UI. A proxy that rewrites `Host` made every request local, so none needed the secret. | A request with `Forwarded` or `X-Forwarded-For` needs it, and the manual states what the proxy must send |
+| An unanswered request stopped the polling, and the page showed old figures without a notice | A 30 s timeout |
+| A job of an earlier driver showed the internal states `expired` and `publishing`, lacked its error without a stored status, and, if expired, was read from storage at every poll | The UI, the client and the scheduler share `JobHistory.correct_status` |
+| A link to an unknown job kept showing the previous job | The page is cleared |
+| The documented alert `sum(partita_driver_active) < 1` has no series, and so does not fire, when all drivers are down | `absent(...)`. Not run against Prometheus. |
+
+Left: a sample of 256 files can miss the few that have rows; a dictionary without any statistics, or of fixed-length
+binary values, still hides its width; and the HTTP server, unlike the control port, does not limit idle connections.
+
+All of `src/`, the benchmarks and `tools/chaos` were then read for structure. vulture and a search for repeated blocks
+also covered the tests. They found only imports, field lists and members that a library or the page reads, so every
+finding below came from reading.
+
+| Written more than once, or unused | Now |
+|---|---|
+| The visible state and error of a job, three times | `JobHistory` |
+| Dropping zero-row output files | `staging.select_output_files` |
+| The cost test of late materialization | `costs.is_preferred` |
+| The width of a source's row, three times | `Source.estimate_row_width` |
+| Raising the descriptor limit, the priority limit, unquoting a name, two conditions on joins | One definition each |
+| A view's column aliases were parsed and never read | Removed |
+
+`_run_queries` rightly defines its source views for each key range: each range of a divided scan has other files.
+`ExchangeInput.is_scanned_twice` stays, because stored plans of 0.1.0 set it. Only the DuckDB peer has `--two-pass`,
+and `benchmarks/crawl.py` uses it.

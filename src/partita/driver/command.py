@@ -26,6 +26,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="HOST",
         help="the name or address that other nodes connect to (default: the --listen host, or this machine's name)",
     )
+    # Gives people the UI and Prometheus its metrics. Off, because it opens a port and adds 0.3 s of imports to a local
+    # run. Turn it on for any lasting cluster (journal/web-ui.md).
     parser.add_argument(
         "--web",
         type=parse_address,

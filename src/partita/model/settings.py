@@ -14,5 +14,10 @@ class JobSettings(Record, frozen=True):
     task_size_bytes: int | None = None
     broadcast_limit_bytes: int | None = None
     late_materialization: Literal["auto", "on", "off"] = "auto"
+    """Force a path where the cost estimate is wrong for the data (journal/late-materialization.md)."""
     bucket_output_by: tuple[str, ...] = ()
+    """Spares later jobs an exchange on these columns. Off, because this job must then exchange whole rows.
+
+    Set it for a narrow table that many jobs join on one key (journal/bucketed-outputs.md).
+    """
     shuffle_compression: Literal["auto", "none", "fast", "zstd"] = "auto"
