@@ -146,6 +146,30 @@ def test_fetch_rejects_invalid_utf8_as_duckdb_does(tmp_path):
         SnapshotSource(tmp_path).fetch(["x"], [0, 1])
 
 
+def test_fetch_joins_wide_rows_of_files_with_different_encodings(tmp_path):
+    texts = [str(index) * 1000 for index in range(14)]
+    dictionary = pa.dictionary(pa.int32(), pa.string())
+    duckdb_only = pa.dictionary(pa.int8(), pa.string())
+    types = [pa.string(), pa.string(), duckdb_only, pa.large_string(), dictionary, dictionary, pa.string()]
+    for index, data_type in enumerate(types):
+        columns = {"text": texts[2 * index : 2 * index + 2], "name": [None, f"file {index}"]}
+        table = pa.table({name: pa.array(values, data_type) for name, values in columns.items()})
+        pq.write_table(table, tmp_path / f"{index}.parquet")
+    pairs = [(0, 1), (1, 0), (1, 1), (1, 1), (1, 1), (2, 1), (3, 0), (4, 1), (5, 1), (6, 1)]
+    rows = SnapshotSource(tmp_path).fetch(["text", "name"], build_positions(*pairs))
+    assert [row[1:] for row in rows] == [
+        (texts[2 * file + row], f"file {file}" if row else None) for file, row in pairs
+    ]
+
+
+def test_fetch_names_the_file_with_invalid_utf8_among_joined_files(tmp_path):
+    for name, value in {"a": b"ok", "b": b"\xff\xfe", "c": b"ok"}.items():
+        array = pa.array([value * 1000]).view(pa.string())
+        write_row_groups(tmp_path / f"{name}.parquet", "x", [array], write_statistics=False)
+    with pytest.raises(PermanentTaskError, match=r"b\.parquet is unreadable.*UTF"):
+        SnapshotSource(tmp_path).fetch(["x"], build_positions((0, 0), (1, 0), (2, 0)))
+
+
 def test_a_rewritten_file_with_the_same_size_and_time_is_detected(tmp_path):
     path = tmp_path / "a.parquet"
     write_row_groups(path, "x", [[1, 2]])

@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from partita.execution.arrow.batches import group_batches, zip_batches
+from partita.execution.arrow.batches import concatenate_batches, group_batches, zip_batches
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.arrow.string_views import VIEW_TYPES, take_rows
 from partita.execution.context import TaskContext
@@ -148,4 +148,4 @@ class ExchangeSlice:
         table = pa.Table.from_batches(batches).remove_column(0)
         for index, field in self._view_fields.items():
             table = table.set_column(index, field, table.column(index).cast(field.type))
-        return pa.concat_batches(pieces) if len(pieces := table.to_batches()) > 1 else pieces[0]
+        return concatenate_batches(table.to_batches())

@@ -3,13 +3,21 @@
 import itertools
 from collections import deque
 from collections.abc import Iterable, Iterator
+from typing import Protocol, TypeVar
 
 import pyarrow as pa
 
 
-def group_batches(batches: Iterable[pa.RecordBatch], group_bytes: int) -> Iterator[deque[pa.RecordBatch]]:
+class _HasBuffers(Protocol):
+    def get_total_buffer_size(self) -> int: ...
+
+
+_Batch = TypeVar("_Batch", bound=_HasBuffers)
+
+
+def group_batches(batches: Iterable[_Batch], group_bytes: int) -> Iterator[deque[_Batch]]:
     """A group ends with the batch that takes the size of its buffers to group_bytes. The caller may empty it."""
-    group: deque[pa.RecordBatch] = deque()
+    group: deque[_Batch] = deque()
     byte_count = 0
     for batch in batches:
         group.append(batch)
@@ -20,6 +28,11 @@ def group_batches(batches: Iterable[pa.RecordBatch], group_bytes: int) -> Iterat
             group, byte_count = deque(), 0
     if group:
         yield group
+
+
+def concatenate_batches(batches: list[pa.RecordBatch]) -> pa.RecordBatch:
+    """Does not copy a single batch."""
+    return pa.concat_batches(batches) if len(batches) > 1 else batches[0]
 
 
 def split_stream(batches: Iterable[pa.RecordBatch], size_bytes: int) -> Iterator[Iterator[pa.RecordBatch]]:

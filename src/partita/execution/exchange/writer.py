@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 
 from partita.execution.arrow.allocator import release_freed_memory
+from partita.execution.arrow.batches import concatenate_batches
 from partita.execution.arrow.row_sizes import compute_row_sizes
 from partita.execution.context import TaskContext, TaskCounters
 from partita.execution.exchange.format import compute_checksum, encode_block, encode_index
@@ -146,9 +147,7 @@ class _BlockWriter:
 
     def _flush_block(self) -> None:
         pieces, self._open_block = self._open_block, []
-        stored, entry = encode_block(
-            pieces[0] if len(pieces) == 1 else pa.concat_batches(pieces), self._compression, self._stored_bytes
-        )
+        stored, entry = encode_block(concatenate_batches(pieces), self._compression, self._stored_bytes)
         self._write(stored)
         self._entries.append(entry)
         padding = bytes(-stored.size % 8)  # Keeps the buffers of an uncompressed block aligned.

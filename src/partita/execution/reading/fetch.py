@@ -3,14 +3,15 @@
 import bisect
 import itertools
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Generator, Iterator, Sequence
+from contextlib import closing, contextmanager
 from dataclasses import dataclass
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from partita.execution.arrow.batches import group_batches
+from partita.execution.arrow.batches import concatenate_batches, group_batches
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.arrow.string_views import VIEW_TYPES, take_rows
 from partita.execution.context import TaskContext
@@ -35,6 +36,20 @@ class _Selection:
     routing_key: int
     rows: pa.RecordBatch
     row_indexes: np.ndarray
+
+
+@dataclass(frozen=True, slots=True)
+class _DecodedBatch:
+    """Consecutive source rows, the exchange rows that name some of them, and their indexes in batch."""
+
+    batch: pa.RecordBatch
+    rows: pa.RecordBatch
+    row_indexes: np.ndarray
+    path: str
+    needs_validation: bool
+
+    def get_total_buffer_size(self) -> int:
+        return int(self.batch.get_total_buffer_size() + self.rows.nbytes)
 
 
 def fetch_rows(
@@ -104,13 +119,23 @@ class _RowGroupReader:
     def read_selections(
         self, splits: Sequence[FileSplit], selections: Iterator[_Selection]
     ) -> Iterator[pa.RecordBatch]:
+        """Small batches decode fastest, and large ones make all later steps cheap. Views join without a copy."""
+        group_bytes = divide_memory(self._context.memory_limit_bytes).prefetch_bytes // 2 if self._view_types else 0
+        with closing(self._decode_selections(splits, selections)) as decoded:
+            for _, run in itertools.groupby(decoded, lambda item: (item.batch.schema, item.needs_validation)):
+                for group in group_batches(run, group_bytes):
+                    yield from self._select_rows(group)
+
+    def _decode_selections(
+        self, splits: Sequence[FileSplit], selections: Iterator[_Selection]
+    ) -> Generator[_DecodedBatch]:
         """Requests the following row groups, also those of other files, before it decodes one."""
         split_ends = [split.first_routing_key + split.row_group_end for split in splits]
         max_bytes = divide_memory(self._context.memory_limit_bytes).prefetch_bytes
         files: deque[SplitReader] = deque()
         pending: deque[tuple[SplitReader, _Selection, int]] = deque()
 
-        def read_oldest_selection() -> Iterator[pa.RecordBatch]:
+        def read_oldest_selection() -> Iterator[_DecodedBatch]:
             file, selection, _ = pending.popleft()
             if files[0] is not file:
                 files.popleft().close()
@@ -133,14 +158,23 @@ class _RowGroupReader:
             for file in files:
                 file.close()
 
-    def _read_selection(self, file: SplitReader, selection: _Selection) -> Iterator[pa.RecordBatch]:
-        split = file.split
-        index = selection.routing_key - split.first_routing_key
+    def _read_selection(self, file: SplitReader, selection: _Selection) -> Iterator[_DecodedBatch]:
+        index = selection.routing_key - file.split.first_routing_key
         row_count = self._choose_batch_row_count(file.parquet_file.metadata.row_group(index))
-        if file.can_use_pyarrow:
-            return self._read_with_pyarrow(file.parquet_file, split.file.path, index, row_count, selection)
-        row_group = FileSplit(split.file, index, index + 1, split.first_routing_key)
-        return self._read_with_duckdb(row_group, row_count, selection)
+        read_batches = self._read_with_pyarrow if file.can_use_pyarrow else self._read_with_duckdb
+        first_row_index = start = 0
+        with closing(read_batches(file, index, row_count)) as batches:
+            for batch in batches:
+                self._context.counters.progress_bytes += batch.get_total_buffer_size()
+                end = int(selection.row_indexes.searchsorted(first_row_index + len(batch)))
+                if start < end:
+                    rows, row_indexes = selection.rows[start:end], selection.row_indexes[start:end] - first_row_index
+                    batch = self._convert_to_views(batch)
+                    yield _DecodedBatch(batch, rows, row_indexes, file.split.file.path, file.can_use_pyarrow)
+                if end == len(selection.row_indexes):
+                    return
+                first_row_index, start = first_row_index + len(batch), end
+        raise InputFileError(f"row group {selection.routing_key} of {self._source.description} lacks rows")
 
     def _can_use_pyarrow(self, parquet_file: pq.ParquetFile) -> bool:
         schema = parquet_file.schema_arrow
@@ -158,50 +192,61 @@ class _RowGroupReader:
         width = max(1, self._estimated_width, row_group.total_byte_size / row_group.num_rows)
         return max(1, min(_MAX_BATCH_ROW_COUNT, int(_BATCH_BYTES / width)))
 
-    def _read_with_pyarrow(
-        self, parquet_file: pq.ParquetFile, path: str, index: int, row_count: int, selection: _Selection
-    ) -> Iterator[pa.RecordBatch]:
-        batches = parquet_file.iter_batches(row_count, [index], self._names, use_threads=False)
-        try:
-            for batch in self._select_rows(batches, selection):
-                batch.validate(full=True)  # DuckDB rejects invalid UTF-8, and PyArrow's decoder does not check it.
-                yield batch
-        except (pa.ArrowInvalid, OSError) as error:
-            # PyArrow reports corrupt pages as an OSError without errno.
-            error_type = StorageUnavailableError if getattr(error, "errno", None) else InputFileError
-            raise error_type(f"input file {path} is unreadable: {error}") from error
+    def _read_with_pyarrow(self, file: SplitReader, index: int, row_count: int) -> Generator[pa.RecordBatch]:
+        with _translate_decoding_errors(file.split.file.path):
+            yield from file.parquet_file.iter_batches(row_count, [index], self._names, use_threads=False)
 
-    def _read_with_duckdb(self, split: FileSplit, row_count: int, selection: _Selection) -> Iterator[pa.RecordBatch]:
+    def _read_with_duckdb(self, file: SplitReader, index: int, row_count: int) -> Generator[pa.RecordBatch]:
+        split = FileSplit(file.split.file, index, index + 1, file.split.first_routing_key)
         sql = self._transport.build_encode_query(build_scan_sql(self._source, self._names, [split], self._context))
         # One thread reads one row group, so the rows arrive in file order.
         with self._connection.sql(sql).to_arrow_reader(row_count) as batches:
-            yield from self._select_rows(iter(batches), selection)
-
-    def _select_rows(self, batches: Iterator[pa.RecordBatch], selection: _Selection) -> Iterator[pa.RecordBatch]:
-        names = selection.rows.schema.names + self._names
-        first_row_index = start = 0
-        for batch in self._combine_batches(batches) if self._view_types else batches:
-            self._context.counters.progress_bytes += batch.nbytes
-            end = int(np.searchsorted(selection.row_indexes, first_row_index + batch.num_rows))
-            arrays = [convert_array(batch[name], type) for name, type in self._output_types.items() if start < end]
-            # A position that occurs many times must not multiply the size of a batch.
-            for offset in range(start, end, max(1, batch.num_rows)):
-                row_indexes = selection.row_indexes[offset : min(end, offset + batch.num_rows)] - first_row_index
-                selected = take_rows(arrays, row_indexes)
-                yield pa.record_batch(selection.rows.slice(offset, len(row_indexes)).columns + selected, names)
-            if end == len(selection.row_indexes):
-                return
-            first_row_index, start = first_row_index + batch.num_rows, end
-        raise InputFileError(f"row group {selection.routing_key} of {self._source.description} lacks rows")
-
-    def _combine_batches(self, batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
-        """Small batches decode fastest, and large ones make all later steps cheap. Views join without a copy."""
-        group_bytes = divide_memory(self._context.memory_limit_bytes).prefetch_bytes
-        for group in group_batches(map(self._convert_to_views, batches), group_bytes):
-            yield pa.concat_batches([group.popleft() for _ in range(len(group))])
+            yield from batches
 
     def _convert_to_views(self, batch: pa.RecordBatch) -> pa.RecordBatch:
         for name, view_type in self._view_types.items():
-            array = convert_array(convert_array(batch[name], self._schema.field(name).type), view_type)
-            batch = batch.set_column(batch.schema.get_field_index(name), name, array)
+            array = batch[name]
+            if pa.types.is_dictionary(array.type):
+                array = array.cast(self._schema.field(name).type)
+            batch = batch.set_column(batch.schema.get_field_index(name), name, convert_array(array, view_type))
         return batch
+
+    def _select_rows(self, group: deque[_DecodedBatch]) -> Iterator[pa.RecordBatch]:
+        """Empties group."""
+        needs_validation = group[0].needs_validation
+        first_row_indexes = itertools.accumulate((len(item.batch) for item in group), initial=0)
+        row_indexes = np.concatenate([item.row_indexes + next(first_row_indexes) for item in group])
+        paths = np.array([item.path for item in group], object).repeat([len(item.rows) for item in group])
+        rows = concatenate_batches([item.rows for item in group])
+        batch = concatenate_batches([group.popleft().batch for _ in range(len(group))])
+        arrays = [convert_array(batch[name], type) for name, type in self._output_types.items()]
+        # A position that occurs many times must not multiply the size of a batch.
+        for start in range(0, len(rows), len(batch)):
+            row_slice = slice(start, start + len(batch))
+            selected = take_rows(arrays, row_indexes[row_slice])
+            if needs_validation:
+                _validate_arrays(selected, paths[row_slice])
+            yield pa.record_batch(rows[row_slice].columns + selected, rows.schema.names + self._names)
+
+
+def _validate_arrays(arrays: list[pa.Array], paths: np.ndarray) -> None:
+    """DuckDB rejects invalid UTF-8, and PyArrow's decoder does not check it. paths holds the file of each row."""
+    try:
+        for array in arrays:
+            array.validate(full=True)
+    except pa.ArrowInvalid:
+        for path in dict.fromkeys(paths):
+            with _translate_decoding_errors(path):
+                for array in take_rows(arrays, np.flatnonzero(paths == path)):
+                    array.validate(full=True)
+        raise
+
+
+@contextmanager
+def _translate_decoding_errors(path: str) -> Iterator[None]:
+    try:
+        yield
+    except (pa.ArrowInvalid, OSError) as error:
+        # PyArrow reports corrupt pages as an OSError without errno.
+        error_type = StorageUnavailableError if getattr(error, "errno", None) else InputFileError
+        raise error_type(f"input file {path} is unreadable: {error}") from error
