@@ -41,6 +41,7 @@ from partita.model.task import (
 )
 from partita.plan.planner import plan_job
 from partita.sql.script import parse_script
+from partita.storage.staging import select_output_files
 
 DEFAULT_MEMORY_LIMIT_BYTES = 2 << 30
 _DEFAULT_RANGE_COUNT = 3
@@ -93,16 +94,17 @@ class InlineJob:
         with tempfile.TemporaryDirectory(prefix="job-", dir=output_directory.parent) as directory:
             self._job_directory = Path(directory)
             self._snapshots = [
-                self._execute(SnapshotTask(index, listing)).snapshots
+                self._execute_task(SnapshotTask(index, listing)).snapshots
                 for index, listing in enumerate(self.planned_job.listings)
             ]
             output_files = [file for index in range(len(self.plan.stages)) for file in self._run_stage(index)]
-            for index, file in enumerate([file for file in output_files if file.row_count] or output_files[:1]):
+            self.output_files = select_output_files(output_files)
+            for index, file in enumerate(self.output_files):
                 path = output_directory / file.partition_directory / f"part-{index:06d}.parquet"
                 path.parent.mkdir(parents=True, exist_ok=True)
                 (self._job_directory / file.path).rename(path)
 
-    def _execute(self, task: Task) -> TaskResult:
+    def _execute_task(self, task: Task) -> TaskResult:
         context = TaskContext(
             self._job_directory, str(len(self.results)), self.memory_limit_bytes, _get_spill_directory()
         )
@@ -130,7 +132,7 @@ class InlineJob:
             for part_index in range(2 if divided else 1):
                 part_files = files | ({divided: files[divided][part_index::2]} if divided else {})
                 splits = self._select_splits(stage, key_range)
-                result = self._execute(QueryTask(stage_index, key_range, splits, part_files))
+                result = self._execute_task(QueryTask(stage_index, key_range, splits, part_files))
                 for relation in files:
                     if relation in broadcast:
                         row_counts[relation] = result.input_row_counts[relation]
@@ -153,7 +155,7 @@ class InlineJob:
         if len(files) < 2 or not self._flip_coin():
             return files
         key = self._random.choice(files).key_range.end - 1
-        results = [self._execute(MergeTask(exchange_index, part, files)) for part in _cut_key_space([key])]
+        results = [self._execute_task(MergeTask(exchange_index, part, files)) for part in _cut_key_space([key])]
         return tuple(result.exchange_file for result in results if result.exchange_file)
 
     def _choose_key_ranges(self, stage: Stage) -> list[KeyRange]:

@@ -12,7 +12,6 @@ from tests.support.inline import run_script
 def write_output_with_manifest(query: str, directory: Path, settings: JobSettings, options: str = "") -> None:
     text = f"COPY ({query}) TO '{{output}}' (FORMAT parquet, {options})"
     job = run_script(text, settings, {"output": str(directory)})
-    output_files = [file for _, result in job.results for file in result.output_files]
     paths = sorted(directory.rglob("*.parquet"), key=lambda path: path.name)
     files = tuple(
         ManifestFile(
@@ -23,7 +22,7 @@ def write_output_with_manifest(query: str, directory: Path, settings: JobSetting
             file.row_count,
             file.key_range,
         )
-        for path, file in zip(paths, [file for file in output_files if file.row_count] or output_files[:1], strict=True)
+        for path, file in zip(paths, job.output_files, strict=True)
     )
     manifest = OutputManifest(
         format_version=FORMAT_VERSION,
