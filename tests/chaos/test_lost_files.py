@@ -27,8 +27,8 @@ def retained_directory(tmp_path: Path) -> Path:
     retained_directory.mkdir()
     for name in ("first", "second"):
         exchange_file = ExchangeFile(f"{name}-0.exchange", 0, "", 0, KeyRange(0, 1))
-        output_file = OutputFile(f"{name}-1.parquet", 0, "", "", 0, KeyRange(0, 1))
-        for file_name in (exchange_file.path, output_file.path, f"{name}-unused.parquet"):
+        output_file = OutputFile(f"{name}-1.part", 0, "", "", 0, KeyRange(0, 1))
+        for file_name in (exchange_file.path, output_file.path, f"{name}-unused.part"):
             (job_directory / file_name).touch()
         result = TaskResult(TaskMetrics(), exchange_file=exchange_file, output_files=(output_file,))
         JobStore(PosixStorage(str(tmp_path)), "a").commit_task(TaskManifest(name, 0, name, "", result, "worker", 0, 0))
@@ -53,7 +53,7 @@ def list_violated_guarantees(retained_directory: Path) -> list[str]:
     return [violation.guarantee for violation in check_history([RECOMPUTATION, *lost_files])]
 
 
-@pytest.mark.parametrize("name", ["first.0.task", "first-0.exchange", "first-1.parquet"])
+@pytest.mark.parametrize("name", ["first.0.task", "first-0.exchange", "first-1.part"])
 def test_recomputation_of_a_lost_file_passes(
     retained_directory: Path, monkeypatch: pytest.MonkeyPatch, name: str
 ) -> None:
@@ -61,7 +61,7 @@ def test_recomputation_of_a_lost_file_passes(
     assert list_violated_guarantees(retained_directory) == []
 
 
-@pytest.mark.parametrize("name", ["no file", "first-unused.parquet", "second.0.task", "second-0.exchange"])
+@pytest.mark.parametrize("name", ["no file", "first-unused.part", "second.0.task", "second-0.exchange"])
 def test_recomputation_of_intact_files_is_reported(
     retained_directory: Path, monkeypatch: pytest.MonkeyPatch, name: str
 ) -> None:

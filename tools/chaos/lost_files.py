@@ -1,7 +1,7 @@
 """Finds out, without asking Partita, whether the saved files of a recomputed task were really lost.
 
 A second link keeps each file beyond its job's cleanup. It is read after the faults have ended, because during an outage
-an intact file gives the same errors as a lost one.
+an intact file gives the same errors as a lost one. The caller must confirm that every file server is back.
 """
 
 import errno
@@ -13,8 +13,7 @@ from pathlib import Path
 
 from tools.chaos.history import Event, Execution, LostFile
 
-_RETAINED_SUFFIXES = (".task", ".exchange", ".parquet")
-_RECORD_FILE_NAME = re.compile(r'"([\w-]+\.(?:exchange|parquet))"')
+_RECORD_FILE_NAME = re.compile(r'"([\w-]+\.\w+)"')
 """Does not match the input files in a record, whose paths are absolute."""
 
 
@@ -23,7 +22,7 @@ def retain_files(storage_directory: Path, retained_directory: Path, linked_paths
     for job_directory in storage_directory.glob("work-*"):
         with suppress(OSError):
             for path in job_directory.iterdir():
-                if path.suffix in _RETAINED_SUFFIXES and path not in linked_paths:
+                if path not in linked_paths and path.suffix != ".tmp" and path.is_file():
                     with suppress(FileExistsError, FileNotFoundError):
                         os.link(path, retained_directory / f"{job_directory.name}.{path.name}")
                     linked_paths.add(path)
@@ -55,7 +54,7 @@ def find_lost_files(retained_directory: Path, events: Sequence[Event]) -> Iterat
 
 
 def _probe_storage(directory: Path) -> None:
-    """Raises OSError, or blocks, during an outage."""
+    """Raises OSError, or blocks, during a complete outage."""
     with (directory / "probe").open("wb", buffering=0) as file:
         file.write(b"probe")
         os.fsync(file.fileno())
