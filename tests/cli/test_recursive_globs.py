@@ -1,19 +1,23 @@
-"""A recursive glob above an output reads only published files, at every step of a local run's commit."""
+"""A recursive glob above an output reads only published files, at every step of a commit."""
 
 import os
 import shutil
 import stat
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 import duckdb
 import pyarrow.dataset
 import pytest
 
+from partita.storage.cleanup import clean_up_job
 from partita.storage.crash_points import CrashPoint
 from partita.storage.mount import initialize_storage
+from partita.storage.posix import PosixStorage
+from partita.storage.publish import publish_output
 from tests.support.command import Workspace, run_command, write_pages
-from tests.support.jobs import commit_intent, create_job
+from tests.support.jobs import commit_intent, create_job, stage_files, write_output_file
 from tests.support.local_job import SMALL_CLUSTER, find_commit_directory, interrupt_job, run_job
 
 OTHER_ROW_COUNT, OUTPUT_ROW_COUNT = 1000, 700
@@ -106,3 +110,26 @@ def test_staged_files_of_a_cluster_are_refused_as_input(workspace):
     commit_intent(create_job(initialize_storage(workspace.directory / "storage"), "job", workspace.output), [1])
     workspace.script.write_text(workspace.script.read_text().replace("pages/*", "**/*"))
     assert "working files of another job" in run_command(*workspace.get_arguments(*SMALL_CLUSTER), exit_code=3).stderr
+
+
+def test_glob_over_the_storage_of_a_cluster_fails_or_is_exact(tmp_path, monkeypatch):
+    """Reads after each change to storage, during a commit, an overwrite and their cleanups."""
+    storage, output_path = initialize_storage(tmp_path / "storage"), tmp_path / "output"
+
+    def add_check(method):
+        def call_and_check(*arguments):
+            method(*arguments)
+            with suppress(duckdb.InvalidInputException, duckdb.IOException):
+                assert count_rows(tmp_path) == output_path.exists()
+
+        return call_and_check
+
+    for name in ("link", "rename", "remove_file"):
+        monkeypatch.setattr(PosixStorage, name, add_check(getattr(PosixStorage, name)))
+    for job_id in ("first", "second"):
+        store = create_job(storage, job_id, output_path, overwrite=True)
+        files = [write_output_file(store, "a.part", [1])]
+        stage_files(store, files)  # By a driver that dies before its intent.
+        history = store.commit_decision(store.read_history(), stage_files(store, files))
+        clean_up_job(store, publish_output(store, store.read_spec(), history))
+        assert count_rows(tmp_path) == 1

@@ -15,6 +15,7 @@ from partita.client.submission import submit_to_cluster
 from partita.model.errors import PartitaError, UsageError
 from partita.model.status import JobStatus
 from partita.storage import layout
+from partita.storage.commit_directory import create_glob_guard
 
 
 class JobFailedError(PartitaError):
@@ -137,6 +138,7 @@ class JobLauncher:
         else:
             directory = self._target.resolve_path(f"{layout.RESULT_PREFIX}{self._target.generate_token()}")
             self._target.create_directory(directory)
+            create_glob_guard(self._target, directory)
         try:
             yield directory
         finally:

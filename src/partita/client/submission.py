@@ -13,7 +13,6 @@ from partita.model.errors import (
     CorruptRecordError,
     FormatVersionError,
     JobNotFoundError,
-    PlanningError,
     StorageUnavailableError,
     UsageError,
 )
@@ -23,7 +22,6 @@ from partita.model.version import __version__
 from partita.plan.planner import plan_job
 from partita.sources.versions import read_file_version
 from partita.sql.script import Script, parse_script
-from partita.storage import layout
 from partita.storage.interface import is_present, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.output_path import check_output_path
@@ -53,7 +51,6 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
     if request.job_id is not None and (job := _find_job(storage, request.job_id)) is not None:
         return _repeat_named_job(job, request, script)
     planned_job = plan_job(script, request.settings)
-    _refuse_unfinished_inputs(planned_job)
     spec = _build_spec(request.job_id or generate_job_id(), request, planned_job)
     if request.job_id is None and (job := _find_resumable_job(storage, spec)) is not None:
         return _continue_job(job)
@@ -148,13 +145,3 @@ def _has_changed_input(store: JobStore) -> bool:
     manifests = [record for record in store.load_saved_work().task_records if isinstance(record, TaskManifest)]
     versions |= {snapshot.path: snapshot.version for manifest in manifests for snapshot in manifest.result.snapshots}
     return any(store.storage.run_parallel(is_changed, list(versions)))
-
-
-def _refuse_unfinished_inputs(planned_job: PlannedJob) -> None:
-    """A ** glob descends into the storage directory of any cluster, where it would read uncommitted output."""
-    for directory in {file.path.rpartition("/")[0] for listing in planned_job.listings for file in listing}:
-        if layout.UNPUBLISHED_DIRECTORY_PATTERN.search(directory):
-            raise PlanningError(
-                f"input directory {directory} holds working files of another job. "
-                "Narrow the glob, so that it does not enter the storage directory."
-            )

@@ -14,7 +14,7 @@ from partita.sources.listing import expand_path
 from partita.sources.manifests import CommittedFile, find_committed_files, find_common_bucketing
 from partita.sources.schema import resolve_schema
 from partita.sql.variables import PLACEHOLDER
-from partita.storage.layout import OUTPUT_MANIFEST_NAME
+from partita.storage.layout import GLOB_GUARD_NAME, OUTPUT_MANIFEST_NAME, UNPUBLISHED_DIRECTORY_PATTERN
 
 READER_FORMATS: dict[str, Literal["parquet", "csv", "json"]] = {
     "read_parquet": "parquet",
@@ -121,7 +121,18 @@ def _list_files(function_name: str, patterns: Sequence[str]) -> tuple[list[str],
     except UnicodeEncodeError as error:
         name_part = error.object[max(0, error.start - 40) : error.end + 20]
         raise PlanningError(f"the name of an input file is not UTF-8, near {name_part!a}: rename the file") from error
+    _refuse_unpublished_files(paths)
     return paths, committed_files
+
+
+def _refuse_unpublished_files(paths: Sequence[str]) -> None:
+    """A ** glob descends into the storage directory of any cluster, where it would read uncommitted output."""
+    directories = filter(UNPUBLISHED_DIRECTORY_PATTERN.search, {path.rpartition("/")[0] for path in paths})
+    for directory in (*directories, *(os.path.dirname(path) for path in paths if path.endswith(GLOB_GUARD_NAME))):
+        raise PlanningError(
+            f"input directory {directory} holds working files of another job. "
+            "Narrow the glob, so that it does not enter the storage directory."
+        )
 
 
 def _build_input_file(path: str, file: CommittedFile | None, version: FileVersion | None) -> InputFile:

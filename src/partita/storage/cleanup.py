@@ -27,12 +27,14 @@ def remove_replaced_outputs(store: JobStore) -> int:
     """Empty the slots of a final job, except for their seals."""
     storage = store.storage
     file_count = 0
-    for name in storage.list_directory(store.record_directory):
+    names = storage.list_directory(store.record_directory)
+    for name in names:
         if name.startswith(layout.REPLACED_PREFIX):
             slot_path = f"{store.record_directory}/{name}"
             if entries := [entry for entry in storage.list_directory(slot_path) if entry != layout.SEAL_NAME]:
                 seal_slot(storage, slot_path)
                 file_count += _remove_entries(storage, slot_path, entries)
+    _remove_glob_guard(storage, store.record_directory, names)
     return file_count
 
 
@@ -63,10 +65,19 @@ def discard_directory(storage: Storage, path: str) -> int:
 
 def remove_tree(storage: Storage, path: str) -> int:
     """Remove a directory tree, which others may be removing too. Return the number of files that this call removed."""
-    file_count = _remove_entries(storage, path, list_if_present(storage, path))
+    names = list_if_present(storage, path)
+    file_count = _remove_entries(storage, path, [name for name in names if name != layout.GLOB_GUARD_NAME])
+    _remove_glob_guard(storage, path, names)
     with suppress(FileNotFoundError):
         storage.remove_directory(path)
     return file_count
+
+
+def _remove_glob_guard(storage: Storage, directory_path: str, names: Sequence[str]) -> None:
+    """Call after removing the Parquet files below the directory."""
+    if layout.GLOB_GUARD_NAME in names:
+        with suppress(FileNotFoundError):
+            storage.remove_file(f"{directory_path}/{layout.GLOB_GUARD_NAME}")
 
 
 def _remove_entries(storage: Storage, directory_path: str, names: Sequence[str]) -> int:

@@ -5,6 +5,7 @@ One rename can publish only files that already have their final names, and DuckD
 - The commit directory lies as far above the output as a rename allows, and readers that start lower never list it.
 - Its files lie below *padding* directories that exceed PATH_MAX, so a reader that does list it cannot open them.
 
+A cluster has no such directory, and a guard file makes those readers fail.
 journal/recursive-globs.md has the alternatives.
 """
 
@@ -70,10 +71,14 @@ def prepare_commit_directory(storage: PosixStorage, output_path: str) -> None:
     )
 
 
-def create_staging_directory(store: JobStore, name: str) -> str:
+def create_staging_directory(store: JobStore, name: str, overwrite: bool) -> str:
     """Return the staging_directory of a CommitIntent."""
     storage = store.storage
     directory = read_commit_directory(storage)
+    if directory is None:
+        create_glob_guard(storage, store.job_directory)
+        if overwrite:
+            create_glob_guard(storage, store.record_directory)
     # Created here, it inherits the group and default ACL of a local run's output parent, and a rename keeps them.
     storage.create_directory(f"{store.job_directory}/{name}")
     if directory is None:
@@ -82,6 +87,12 @@ def create_staging_directory(store: JobStore, name: str) -> str:
     storage.rename(f"{store.job_directory}/{name}", f"{paths[-1]}/{name}")
     storage.run_parallel(storage.sync_directory, [os.path.dirname(directory.path), directory.path, *paths])
     return f"{paths[-1]}/{name}"
+
+
+def create_glob_guard(storage: Storage, directory: str) -> None:
+    """Call before creating the subdirectory to guard: DuckDB lists a directory's files after its subdirectories."""
+    with suppress(FileExistsError):  # A resent create.
+        storage.write_file(f"{directory}/{layout.GLOB_GUARD_NAME}", b"")
 
 
 @translate_storage_errors()

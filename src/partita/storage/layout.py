@@ -44,6 +44,8 @@ STAGING_PREFIX = "output-"
 
 TEMPORARY_SUFFIX = ".tmp"
 OUTPUT_MANIFEST_NAME = "_manifest.json"
+GLOB_GUARD_NAME = "part-exclude-the-partita-storage-directory-from-this-glob.parquet"
+"""An empty file above unpublished Parquet files, so that a recursive glob fails instead of returning their rows."""
 OUTPUT_FILE_PATTERN = re.compile(r"part-\d{5,}-\w+\.parquet")
 UNPUBLISHED_DIRECTORY_PATTERN = re.compile(
     rf"/({JOB_DIRECTORY_PREFIX}[^/]+/{STAGING_PREFIX}\d+-|{JOBS_DIRECTORY}/[^/]+/{REPLACED_PREFIX}"

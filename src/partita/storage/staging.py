@@ -59,7 +59,7 @@ def stage_output(
     storage = store.storage
     commit_id = storage.generate_token()
     selected_files = select_output_files(output_files)
-    staging_directory = create_staging_directory(store, f"{layout.STAGING_PREFIX}{epoch}-{commit_id}")
+    staging_directory = create_staging_directory(store, f"{layout.STAGING_PREFIX}{epoch}-{commit_id}", spec.overwrite)
     intent = CommitIntent(commit_id, staging_directory, time.time())
     manifest_files = _name_files(selected_files, commit_id)
     manifest = OutputManifest(
