@@ -209,6 +209,10 @@ class MooseFs:
         """Runs a MooseFS client tool such as mfssetgoal or mfssetquota, and returns its output."""
         return subprocess.check_output(self._wrap_command(command), env=_build_environment(), text=True)
 
+    def build_client_command(self, command: Sequence[str]) -> list[str]:
+        """Returns a command that can use MooseFS's client tools, as on a real client, and keeps its process id."""
+        return self._wrap_command(["env", f"PATH={_build_environment()['PATH']}", *command])
+
     @property
     def _namespace(self) -> str:
         return "moosefs-" + hashlib.sha256(bytes(self.state_directory.resolve())).hexdigest()[:12]
@@ -236,6 +240,8 @@ class MooseFs:
     def _start_server(self, name: str, command: list[str], settings: dict[str, object]) -> None:
         directory = self._create_directory(name)
         self._stop_process(name)
+        with (directory / f".{command[0]}.lock").open("a") as lock_file:
+            fcntl.lockf(lock_file, fcntl.LOCK_EX)  # A killed server holds it until its last thread has exited.
         user = getpass.getuser()
         settings = {
             "WORKING_USER": user,

@@ -1,6 +1,7 @@
 """A cluster on MooseFS in which the client, the driver and each worker have a mount of their own."""
 
 import os
+import shlex
 import shutil
 import subprocess
 import sys
@@ -12,7 +13,7 @@ import pytest
 
 from tests.moosefs.cluster import MOUNT_TIMEOUT_SECONDS, NODE_NAMES, MooseFsCluster
 from tools.chaos.workload import write_expected_digests
-from tools.moosefs import get_skip_reason, run_local_moosefs
+from tools.moosefs import MooseFs, get_skip_reason, run_local_moosefs
 
 
 @pytest.fixture(scope="session")
@@ -27,9 +28,17 @@ def crawl_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return directory
 
 
+def write_partita_wrapper(service: MooseFs, directory: Path) -> Path:
+    """Returns a directory whose partita command runs as a client of service."""
+    directory.mkdir()
+    command = service.build_client_command([str(Path(sys.executable).with_name("partita"))])
+    (directory / "partita").write_text(f'#!/bin/sh\nexec {shlex.join(command)} "$@"\n')
+    (directory / "partita").chmod(0o755)
+    return directory
+
+
 @pytest.fixture
 def cluster(crawl_directory: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[MooseFsCluster]:
-    monkeypatch.setenv("PATH", str(Path(sys.executable).parent), prepend=os.pathsep)
     state_directory = tmp_path / "moosefs"
     with ExitStack() as stack:
         stack.callback(shutil.rmtree, state_directory, ignore_errors=True)
@@ -38,6 +47,7 @@ def cluster(crawl_directory: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPat
         service, mounts = stack.enter_context(
             run_local_moosefs(state_directory, 1 + len(NODE_NAMES), MOUNT_TIMEOUT_SECONDS)
         )
+        monkeypatch.setenv("PATH", str(write_partita_wrapper(service, tmp_path / "bin")), prepend=os.pathsep)
         shutil.copytree(crawl_directory, mounts[0] / "data")
         cluster = MooseFsCluster(service, mounts, tmp_path)
         node_stack.callback(cluster.stop)

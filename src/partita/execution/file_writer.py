@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from types import TracebackType
@@ -19,15 +20,17 @@ class DurableFileWriter:
 
     Full buffers bypass the page cache where the file system allows it. No process on this machine reads the file
     again, and filling the cache costs six times the CPU of a direct write (journal/parquet-sink.md).
+    observe_buffer receives the file's content in order, in full buffers and a final remainder.
     """
 
     closed = False  # PyArrow reads this attribute of an output stream.
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, observe_buffer: Callable[[memoryview], None] = lambda data: None) -> None:
         # No O_EXCL: the name is unique to the attempt, and a resent create may report EEXIST.
         self.descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_TRUNC, 0o666)
         self.size_bytes = 0
         self._hash = xxhash.xxh3_64()
+        self._observe_buffer = observe_buffer
         self._buffers = [memoryview(allocate_pages(0, _BUFFER_BYTES)).cast("B") for _ in range(2)]
         self._buffered_bytes = 0
         self._thread = ThreadPoolExecutor(1)
@@ -72,5 +75,6 @@ class DurableFileWriter:
         self._buffered_bytes = 0
 
     def _write_fully(self, data: memoryview) -> None:
+        self._observe_buffer(data)
         while data:
             data = data[os.write(self.descriptor, data) :]

@@ -17,12 +17,11 @@ from partita.execution.file_writer import DurableFileWriter
 from partita.execution.parquet.footer import read_footer
 from partita.execution.parquet.types import is_pyarrow_compatible
 from partita.execution.parquet.writer import PYARROW_CODECS, choose_row_group_bytes, cut_row_groups, write_row_groups
-from partita.execution.read_back import verify_written_file
+from partita.execution.write_verifier import WriteVerifier
 from partita.model.memory import divide_memory
 from partita.model.plan import KeyRange, ParquetOptions, Sink
 from partita.model.task import OutputFile
 from partita.sql.quoting import quote_identifier, quote_string
-from partita.storage.file_systems import is_on_network_mount
 
 _RELATION = "__partita_output"
 
@@ -141,12 +140,12 @@ def create_output_file(
 ) -> OutputFile:
     path = context.allocate_file_path(".part")  # Not matched by a glob for Parquet files until it is published.
     full_path = context.job_directory / path
-    with DurableFileWriter(full_path) as file:
+    verifier = WriteVerifier(full_path)
+    with DurableFileWriter(full_path, verifier.observe_buffer) as file:
         write_content(file)
         checksum = file.finish()
         footer = read_footer(file.descriptor, file.size_bytes)
-    if is_on_network_mount(str(full_path)):
-        verify_written_file(full_path, file.size_bytes, checksum)
+    verifier.verify_file(file.size_bytes, checksum)
     context.counters.output_bytes += file.size_bytes
     row_count = footer.parse_metadata().num_rows
     return OutputFile(

@@ -31,7 +31,7 @@ class Storage(Protocol):
         """
 
     def write_file(self, path: str, data: bytes, *, is_secret: bool = False) -> None:
-        """Create a file under a name that no other process uses, and fsync it."""
+        """Create a file under a name that no other process uses, fsync it and verify that it is readable."""
 
     def read_file(self, path: str, offset: int = 0, max_bytes: int = sys.maxsize) -> bytes:
         """Read max_bytes from offset, or fewer at the end of the file."""

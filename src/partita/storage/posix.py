@@ -1,6 +1,7 @@
 """The Storage implementation for a mounted POSIX file system."""
 
 import copy
+import errno
 import os
 import secrets
 import stat
@@ -47,13 +48,17 @@ class PosixStorage:
 
     def write_file(self, path: str, data: bytes, *, is_secret: bool = False) -> None:
         # No O_EXCL: the name is unique, and a resent create can report EEXIST for the caller's own file.
-        with self._open(path, os.O_WRONLY | os.O_CREAT, 0o600 if is_secret else 0o666) as descriptor:
+        with self._open(path, os.O_RDWR | os.O_CREAT, 0o600 if is_secret else 0o666) as descriptor:
             if (group_id := self._root.shared_group_id) is not None:
                 _share_with_group(descriptor, group_id, stat.S_IRGRP | stat.S_IWGRP)
             remaining_data = memoryview(data)
             while remaining_data:
                 remaining_data = remaining_data[os.write(descriptor, remaining_data) :]
             os.fsync(descriptor)
+            # fsync can succeed for an unreadable file, which must not become a record (journal/read-back.md).
+            os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+            if os.pread(descriptor, len(data), 0) != data:
+                raise OSError(errno.EIO, "the file differs from what was written", self.resolve_path(path))
 
     def read_file(self, path: str, offset: int = 0, max_bytes: int = sys.maxsize) -> bytes:
         # The built-in open() adds two fstat calls, each a round trip on a mount without an attribute cache.

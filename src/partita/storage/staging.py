@@ -1,6 +1,5 @@
 """Assembles a job's complete output in a private directory, from which one rename publishes it."""
 
-import errno
 import posixpath
 import time
 from collections.abc import Sequence
@@ -103,10 +102,7 @@ def _assemble_directory(
     if lost_paths := tuple(file.path for file, is_intact in zip(files, results, strict=True) if not is_intact):
         raise LostOutputFilesError(lost_paths)
     reach_crash_point(CrashPoint.STAGING_BEFORE_MANIFEST)
-    manifest_path, content = f"{staging_path}/{layout.OUTPUT_MANIFEST_NAME}", encode_output_manifest(manifest)
-    job_directory.write_file(manifest_path, content)
-    if job_directory.read_file(manifest_path) != content:
-        raise OSError(errno.EIO, "the file differs from what was written", manifest_path)
+    job_directory.write_file(f"{staging_path}/{layout.OUTPUT_MANIFEST_NAME}", encode_output_manifest(manifest))
     job_directory.run_parallel(job_directory.sync_directory, [*directories, ""])
     reach_crash_point(CrashPoint.STAGING_AFTER_MANIFEST)
 

@@ -1,0 +1,59 @@
+import os
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from partita.execution.sink import create_output_file
+from partita.model.errors import StorageUnavailableError
+from partita.model.plan import ALL_KEYS
+from partita.storage.posix import PosixStorage
+from partita.storage.records import create_exclusively
+from tests.support.tasks import create_context
+
+ROW_COUNT = 2_500_000
+
+
+@pytest.fixture(autouse=True)
+def use_network_mount(monkeypatch):
+    monkeypatch.setattr("partita.execution.write_verifier.is_on_network_mount", lambda path: True)
+
+
+def write_numbers(file):
+    pq.write_table(pa.table({"n": pa.arange(0, ROW_COUNT)}), file, compression="none", use_dictionary=False)
+
+
+def test_intact_file_is_accepted(tmp_path):
+    assert create_output_file(write_numbers, ALL_KEYS, "", create_context(tmp_path)).row_count == ROW_COUNT
+
+
+@pytest.mark.parametrize("offset", [100, 9 << 20, 18 << 20])
+def test_file_that_was_damaged_before_fsync_returned_is_rejected(tmp_path, monkeypatch, offset):
+    monkeypatch.setattr(os, "fsync", lambda descriptor: os.pwrite(descriptor, b"damage", offset))
+    with pytest.raises(StorageUnavailableError, match="differs from what was written"):
+        create_output_file(write_numbers, ALL_KEYS, "", create_context(tmp_path))
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "echo 'not MFS object'; exit 1",
+        r"printf '\n\tchunk 0: 1_1\n\t\tno valid copies !!!\n'",
+        r"printf '\n\tchunk 0: 1_1\n\t\tcopy 1: host:9422 (status:VALID) - no checksum\n'",
+        "echo 'an unknown format'",
+    ],
+)
+def test_file_is_read_back_if_its_stored_checksums_are_unavailable(tmp_path, monkeypatch, script):
+    program = tmp_path / "mfsfileinfo"
+    program.write_text(f"#!/bin/sh\n{script}\n")
+    program.chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path))
+    test_intact_file_is_accepted(tmp_path)
+    test_file_that_was_damaged_before_fsync_returned_is_rejected(tmp_path, monkeypatch, 100)
+
+
+def test_record_that_was_damaged_before_fsync_returned_is_not_linked(tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "fsync", lambda descriptor: os.pwrite(descriptor, b"damage", 0))
+    with pytest.raises(OSError, match="differs from what was written"):
+        create_exclusively(PosixStorage(tmp_path), "record", b"the record's content")
+    assert not (tmp_path / "record").exists()
