@@ -212,7 +212,8 @@ def test_command_exits_while_its_first_storage_call_blocks(
     record_directory.mkdir()
     os.mkfifo(record_directory / "spec")
     arguments = workspace.get_arguments("--stall-timeout", "1s", "--job-id") if command == "run" else [command]
-    code = "from partita.cli import main, watchdog; watchdog.MIN_TIMEOUT_SECONDS = 1; main.main()"
+    code = "from partita.cli import main; from partita.client import watchdog; "
+    code += "watchdog.MIN_TIMEOUT_SECONDS = 1; main.main()"
     command_line = [sys.executable, "-c", code, *arguments, "night", "--storage", cluster.storage.directory]
     result = subprocess.run(command_line, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
     assert result.returncode == 5 and "has not returned" in result.stderr

@@ -2,9 +2,9 @@
 
 import contextlib
 import os
-import shutil
 import tempfile
 from collections.abc import Callable, Iterator
+from functools import partial
 
 from partita.client.discovery import wait_for_cluster
 from partita.client.job import JobClient
@@ -12,10 +12,13 @@ from partita.client.local_cluster import ClusterSize, LocalCluster
 from partita.client.local_run import LocalRun
 from partita.client.request import JobRequest
 from partita.client.submission import submit_to_cluster
+from partita.client.watchdog import call_unless_blocked
 from partita.model.errors import PartitaError, UsageError
 from partita.model.status import JobStatus
 from partita.storage import layout
+from partita.storage.cleanup import remove_tree
 from partita.storage.commit_directory import create_glob_guard
+from partita.storage.posix import PosixStorage
 
 
 class JobFailedError(PartitaError):
@@ -72,13 +75,13 @@ class Job:
             return status.state != "committed"
         client = self._require_client()
         with contextlib.closing(JobClient(client.storage, client.spec)) as own_client:
-            return own_client.cancel() not in ("committing", "committed")
+            return call_unless_blocked(own_client.cancel) not in ("committing", "committed")
 
     def resume(self) -> None:
         """Continues a failed job on a shared cluster from its committed tasks."""
         if self._local_run is not None:
             raise UsageError("a local job resumes when the same dataset is written again")
-        self._require_client().resume()
+        call_unless_blocked(self._require_client().resume)
 
     def close(self) -> None:
         """Stops the job's local cluster. A job on a shared cluster continues."""
@@ -106,9 +109,16 @@ class JobLauncher:
     def __init__(self, cluster: LocalCluster | str | os.PathLike[str]) -> None:
         self._local_jobs: list[Job] = []
         self._idle_cluster = cluster if isinstance(cluster, LocalCluster) else None
-        self._target = cluster.size if isinstance(cluster, LocalCluster) else wait_for_cluster(os.fspath(cluster))
+        self._target = (
+            cluster.size
+            if isinstance(cluster, LocalCluster)
+            else call_unless_blocked(partial(wait_for_cluster, os.fspath(cluster)))
+        )
 
     def submit(self, request: JobRequest) -> Job:
+        return call_unless_blocked(partial(self._submit_request, request), request.stall_timeout_seconds)
+
+    def _submit_request(self, request: JobRequest) -> Job:
         if not isinstance(self._target, ClusterSize):
             client = submit_to_cluster(self._target.directory, request).job
             return Job(client.spec.job_id, client)
@@ -128,7 +138,7 @@ class JobLauncher:
     def open_job(self, job_id: str) -> Job:
         if isinstance(self._target, ClusterSize):
             raise UsageError("a local session keeps no job records. Connect to a cluster's storage directory.")
-        return Job(job_id, JobClient.open(self._target, job_id))
+        return Job(job_id, call_unless_blocked(partial(JobClient.open, self._target, job_id)))
 
     @contextlib.contextmanager
     def create_result_directory(self) -> Iterator[str]:
@@ -137,12 +147,13 @@ class JobLauncher:
             directory = tempfile.mkdtemp(prefix="partita-result-")
         else:
             directory = self._target.resolve_path(f"{layout.RESULT_PREFIX}{self._target.generate_token()}")
-            self._target.create_directory(directory)
-            create_glob_guard(self._target, directory)
+            call_unless_blocked(partial(self._target.create_directory, directory))
+            call_unless_blocked(partial(create_glob_guard, self._target, directory))
         try:
             yield directory
         finally:
-            shutil.rmtree(directory, ignore_errors=True)
+            with contextlib.suppress(OSError):
+                call_unless_blocked(partial(remove_tree, PosixStorage(directory), directory))
 
     def close(self) -> None:
         for job in self._local_jobs:

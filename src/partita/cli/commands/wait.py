@@ -6,9 +6,10 @@ import time
 from partita.cli import options
 from partita.cli.exit_codes import ExitCode
 from partita.cli.outcome import follow_job
-from partita.cli.watchdog import MIN_TIMEOUT_SECONDS, exit_when_blocked
+from partita.cli.watchdog import exit_when_blocked
 from partita.client.discovery import open_storage
 from partita.client.job import JobClient
+from partita.client.watchdog import MIN_TIMEOUT_SECONDS
 from partita.model.errors import StorageUnavailableError
 
 _RETRY_SECONDS = 0.5

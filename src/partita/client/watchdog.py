@@ -1,0 +1,60 @@
+"""Detects a call that is blocked on a hung mount, where it returns no error and cannot be interrupted.
+
+Progress is measured in CPU time. Unlike a deadline, that does not limit how many files a call may list or remove.
+"""
+
+import threading
+import time
+from collections.abc import Callable, Collection
+from concurrent.futures import Future, wait
+from typing import Any
+
+from partita.client.errors import OutcomeUnknownError
+from partita.control.threads import Result, start_daemon_call
+
+MIN_TIMEOUT_SECONDS = 60.0
+_POLL_SECONDS = 1.0
+
+
+def call_unless_blocked(function: Callable[[], Result], timeout_seconds: float = 0.0) -> Result:
+    """Calls function in a thread. After OutcomeUnknownError or Ctrl-C, it is interrupted as soon as it can be."""
+    thread_ids: list[int] = []
+
+    def call_function() -> Result:
+        thread_ids.append(threading.get_ident())
+        return function()
+
+    other_threads = threading.enumerate()
+    future = start_daemon_call(call_function)
+    try:
+        wait_unless_blocked(future, timeout_seconds, other_threads)
+    except BaseException:
+        import ctypes
+
+        if thread_ids and not future.done():
+            ctypes.pythonapi.PyThreadState_SetAsyncExc(
+                ctypes.c_ulong(thread_ids[0]), ctypes.py_object(KeyboardInterrupt)
+            )
+            wait([future], _POLL_SECONDS)
+        raise
+    return future.result()
+
+
+def wait_unless_blocked(
+    future: Future[Any], timeout_seconds: float, ignored_threads: Collection[threading.Thread]
+) -> None:
+    """Raises OutcomeUnknownError once no other thread has run for timeout_seconds, or MIN_TIMEOUT_SECONDS if longer."""
+    timeout_seconds = max(timeout_seconds, MIN_TIMEOUT_SECONDS)
+    ignored_ids = {thread.native_id for thread in ignored_threads}
+    progress_at, previous_times = time.monotonic(), None
+    while wait([future], _POLL_SECONDS).not_done:
+        import psutil  # Most calls return before they need it.
+
+        times = {thread for thread in psutil.Process().threads() if thread.id not in ignored_ids}
+        if times != previous_times:
+            progress_at, previous_times = time.monotonic(), times
+        elif time.monotonic() - progress_at >= timeout_seconds:
+            raise OutcomeUnknownError(
+                f"a call to the file system has not returned for {timeout_seconds:.0f} s, so the outcome of "
+                "this command is unknown. Check the mount, then repeat the command or run `partita status`."
+            )
