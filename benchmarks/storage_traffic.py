@@ -26,6 +26,13 @@ def sum_file_sizes(directory: Path) -> int:
     return sum(path.stat().st_size for path in directory.rglob("*.parquet"))
 
 
+def format_traffic(counts: Counter[str], minimum_bytes: int) -> str:
+    read_bytes = counts["read_bytes"] - counts["replicated_bytes"]
+    written_bytes = (counts["written_bytes"] - counts["replicated_bytes"]) / COPY_COUNT
+    sizes = " | ".join(f"{size_bytes / 1e9:.2f}" for size_bytes in (read_bytes, written_bytes, minimum_bytes))
+    return f"{sizes} | {(read_bytes + written_bytes) / minimum_bytes:.3f}"
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("data_directory", type=Path, help="written by examples/generate_crawl.py")
@@ -40,24 +47,23 @@ def main() -> None:
     cores = ",".join(map(str, select_cores(args.cores)))
     print("| Variant | Wall seconds | GB read | GB written per copy | Minimum GB | Ratio |\n|---|---|---|---|---|---|")
     with tempfile.TemporaryDirectory() as directory, run_local_moosefs(Path(directory)) as (service, [root]):
-        data, output = shutil.copytree(args.data_directory, root / "data"), root / "output"
-        job = [sys.executable, "-m", "partita", "run", str(SCRIPT_PATH), f"--var=data={data}", f"--var=output={output}"]
-        for name, environment in [*variants.items()] * args.repeats:
-            command = service.build_client_command(["taskset", "-c", cores, "env", *environment, *job])
-            counts_before = Counter(service.read_byte_counts())
-            drop_caches()
-            started_at = time.perf_counter()
-            subprocess.run(command, check=True, capture_output=True)
-            seconds = time.perf_counter() - started_at
-            counts = Counter(service.read_byte_counts()) - counts_before
-            if (actual := fingerprint_output(output)) != expected:
-                sys.exit(f"{name} returned {actual}, expected {expected}")
-            read_bytes = counts["read_bytes"] - counts["replicated_bytes"]
-            written_bytes = (counts["written_bytes"] - counts["replicated_bytes"]) / COPY_COUNT
-            minimum_bytes = sum_file_sizes(data) + sum_file_sizes(output)
-            sizes = " | ".join(f"{size / 1e9:.2f}" for size in (read_bytes, written_bytes, minimum_bytes))
-            print(f"| {name} | {seconds:.1f} | {sizes} | {(read_bytes + written_bytes) / minimum_bytes:.3f} |")
-            shutil.rmtree(output)
+        data = shutil.copytree(args.data_directory, root / "data")
+        for _ in range(args.repeats):
+            counts = Counter(service.read_byte_counts())
+            for name, environment in variants.items():
+                command = ["taskset", "-c", cores, "env", *environment, sys.executable, "-m", "partita", "run"]
+                command += [str(SCRIPT_PATH), f"--var=data={data}", f"--var=output={root / name}"]
+                drop_caches()
+                started_at = time.perf_counter()
+                subprocess.run(service.build_client_command(command), check=True, capture_output=True)
+                seconds = time.perf_counter() - started_at
+                counts_before, counts = counts, Counter(service.read_byte_counts())
+                traffic = format_traffic(counts - counts_before, sum_file_sizes(data) + sum_file_sizes(root / name))
+                print(f"| {name} | {seconds:.1f} | {traffic} |", flush=True)
+            for name in variants:  # After all counts of the round, because this reads the outputs.
+                if (actual := fingerprint_output(root / name)) != expected:
+                    sys.exit(f"{name} returned {actual}, expected {expected}")
+                shutil.rmtree(root / name)
 
 
 if __name__ == "__main__":
