@@ -131,8 +131,8 @@ class JobGraph:
         return paths
 
     def list_needed_files(self) -> list[tuple[str, int]]:
-        """Return the path and size of each file of a set that has an unfinished consumer."""
-        consumers = [task_set for task_set in self.task_sets if task_set.has_unfinished_tasks]
+        """Return the path and size of each file that an unfinished consumer or the output needs."""
+        consumers = [task_set for task_set in (*self.task_sets, self.compaction_set) if task_set.has_unfinished_tasks]
         producers = dict.fromkeys(item for task_set in consumers for item in task_set.list_upstream_sets())
         manifests = [manifest for task_set in producers for manifest in task_set.list_manifests()]
         return [item for manifest in manifests for item in list_file_sizes(manifest)]
