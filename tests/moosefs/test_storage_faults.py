@@ -1,5 +1,6 @@
 """A job on the real file service survives its faults with exact output, and reruns no saved work."""
 
+import os
 import signal
 import time
 from collections.abc import Callable
@@ -7,6 +8,9 @@ from pathlib import Path
 
 import pytest
 
+from partita.storage.job_store import JobStore
+from partita.storage.lost_files import find_lost_files
+from partita.storage.posix import PosixStorage
 from tests.moosefs.cluster import JOB_ID, MOUNT_TIMEOUT_SECONDS, MooseFsCluster
 from tests.support.cluster import wait_until
 from tests.support.command import Workspace
@@ -121,6 +125,23 @@ def test_damaged_intermediate_file_is_recomputed(cluster: MooseFsCluster, damage
     damage_file(cluster.list_exchange_files()[0])
     cluster.signal_workers(signal.SIGCONT)
     assert cluster.assert_job_commits()["recomputed_task_count"] == 1
+
+
+def test_files_without_a_valid_copy_are_found_together(cluster: MooseFsCluster) -> None:
+    store = JobStore(PosixStorage(cluster.storage_directory), JOB_ID)
+    cluster.job_directory.mkdir()
+    size_bytes = 1 << 20
+    for name in "abc":
+        with (cluster.job_directory / name).open("wb", buffering=0) as file:
+            file.write(name.encode() * size_bytes)
+            os.fsync(file.fileno())
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    for chunk_path in cluster.service.state_directory.glob("chunkserver*/disk/*/chunk_*.mfs"):
+        if chunk_path.read_bytes().endswith((b"a" * size_bytes, b"c" * size_bytes)):
+            with chunk_path.open("r+b") as chunk:
+                chunk.seek(-size_bytes, os.SEEK_END)
+                chunk.write(b"x" * size_bytes)
+    assert find_lost_files(store, [(name, size_bytes) for name in "abc"]) == ("a", "c")
 
 
 def test_every_client_scenario_keeps_the_guarantees(cluster: MooseFsCluster, tmp_path: Path) -> None:

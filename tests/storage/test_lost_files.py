@@ -1,0 +1,37 @@
+import errno
+from types import SimpleNamespace
+
+import pytest
+
+from partita.storage import records
+from partita.storage.lost_files import find_lost_files
+from partita.storage.posix import PosixStorage
+
+
+def test_files_of_another_size_or_without_a_name_are_lost(store):
+    for name in ("intact", "truncated", "extended"):
+        store.storage.write_file(f"{store.job_directory}/{name}", b"12345")
+    file_sizes = [("intact", 5), ("truncated", 6), ("extended", 4), ("missing", 5)]
+    assert find_lost_files(store, file_sizes) == ("truncated", "extended", "missing")
+
+
+@pytest.mark.parametrize(
+    ("read_seconds", "write_seconds", "failure_count", "is_lost"),
+    [(0, 0, 2, False), (0, 0, 3, True), (30, 0, 1, True), (30, 10, 1, False)],
+    ids=["transient errors", "persistent errors", "timeout while writes succeed", "timeout in an outage"],
+)
+def test_read_errors(store, monkeypatch, read_seconds, write_seconds, failure_count, is_lost):
+    store.storage.write_file(f"{store.job_directory}/file", b"1")
+    durations, errors = [], [OSError(errno.EIO, "injected")] * failure_count
+
+    def read_file(*arguments, **options):
+        if errors:
+            durations.append(read_seconds)
+            raise errors.pop()
+        return b"1"
+
+    monkeypatch.setattr(PosixStorage, "read_file", read_file)
+    monkeypatch.setattr(records, "probe_write", lambda directory: durations.append(write_seconds))
+    monkeypatch.setattr("partita.storage.lost_files.probe_write", lambda directory: None)
+    monkeypatch.setattr(records, "time", SimpleNamespace(monotonic=lambda: sum(durations)))
+    assert bool(find_lost_files(store, [("file", 1)])) == is_lost
