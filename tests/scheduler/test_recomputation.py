@@ -1,11 +1,14 @@
 """Lost intermediate files, lineage, and the deletion of files that nothing can need."""
 
 import errno
+from functools import partial
 from unittest.mock import Mock
 
 import pytest
 
-from partita.scheduler.commands import CheckFiles, StopAttempt
+from partita.model.job import Resumption
+from partita.scheduler.commands import CheckFiles, StartAttempt, StopAttempt
+from partita.scheduler.events import JobChanged
 from partita.storage.posix import PosixStorage
 from tests.scheduler import plans
 from tests.scheduler.fake_cluster import JOB_ID, FakeCluster
@@ -62,13 +65,13 @@ def test_files_lost_together_are_recomputed_together(cluster):
     cluster.run_to_commit()
 
 
-def fail_reads(monkeypatch, paths: list, error_number: int = errno.EIO) -> None:
+def fail_reads(monkeypatch, paths: list, error_number: int = errno.EIO, damaged_offset: int | None = None) -> None:
     names, read_file = [path.name for path in paths], PosixStorage.read_file
 
-    def read_or_fail(storage, path, *arguments, **options):
-        if path in names:
+    def read_or_fail(storage, path, offset=0, max_bytes=1 << 30, **options):
+        if path in names and (damaged_offset is None or offset <= damaged_offset < offset + max_bytes):
             raise OSError(error_number, "injected")
-        return read_file(storage, path, *arguments, **options)
+        return read_file(storage, path, offset, max_bytes, **options)
 
     monkeypatch.setattr(PosixStorage, "read_file", read_or_fail)
 
@@ -102,19 +105,56 @@ def test_check_by_a_driver_without_storage_causes_no_recomputation(cluster, monk
     assert cluster.run_to_commit().recomputed_task_count == 0
 
 
-def test_file_that_stays_unreadable_is_recomputed(cluster):
-    """The driver's samples of it are readable."""
+def end_attempt_unless_it_reads(cluster: FakeCluster, path: str, start: StartAttempt) -> None:
+    if path in [file.path for file in start.assignment.task.exchange_files.get("rows", ())]:
+        cluster.fail_attempt(start, "storage", path)
+    else:
+        cluster.finish_attempt(start)
+
+
+def test_file_with_an_unreadable_block_between_the_samples_is_recomputed(cluster, monkeypatch):
     cluster.submit_job(plans.build_shuffle_plan())
     cluster.run_to_set("stage1")
-    unreadable_path = list_files(cluster, "stage0")[0].name
+    path = list_files(cluster, "stage0")[0]
+    fail_reads(monkeypatch, [path], damaged_offset=path.stat().st_size // 2)
+    status = cluster.run_to_commit(end_attempt=partial(end_attempt_unless_it_reads, cluster, path.name))
+    assert status.recomputed_task_count == 1
 
-    def end_attempt(start):
-        if unreadable_path in [file.path for file in start.assignment.task.exchange_files.get("rows", ())]:
-            cluster.fail_attempt(start, "storage", unreadable_path)
-        else:
-            cluster.finish_attempt(start)
 
-    assert cluster.run_to_commit(end_attempt=end_attempt).recomputed_task_count == 1
+def test_stall_timeout_waits_for_a_slow_check(cluster, monkeypatch):
+    cluster.submit_job(plans.build_shuffle_plan(), stall_timeout_seconds=10)
+    cluster.run_to_set("stage1")
+    path, check_end = list_files(cluster, "stage0")[0], cluster.now + 60
+    fail_reads(monkeypatch, [path])
+    cluster.held_command_types = (CheckFiles,)
+    cluster.run_until(lambda: cluster.now > check_end, lambda start: cluster.fail_attempt(start, "storage", path.name))
+    assert cluster.get_status().state == "stalled"
+    cluster.release_held_commands()
+    cluster.advance_time(1)
+    assert cluster.run_to_commit().recomputed_task_count == 1
+
+
+def test_file_that_only_workers_cannot_read_stalls_each_run_without_a_recomputation(cluster):
+    cluster.submit_job(plans.build_shuffle_plan(), stall_timeout_seconds=10)
+    cluster.run_to_set("stage1")
+    end_attempt = partial(end_attempt_unless_it_reads, cluster, list_files(cluster, "stage0")[0].name)
+    for _ in range(2):
+        assert "stalled for 10 seconds" in cluster.run_to_end(end_attempt=end_attempt).error.message
+        cluster.get_store().commit_latest_decision(Resumption("user", cluster.now))
+        cluster.send_event(JobChanged(JOB_ID))
+    cluster.run_to_commit()
+    assert count_reruns(cluster, "stage0") == 0
+
+
+def test_slow_check_does_not_take_released_files_for_lost(cluster):
+    cluster.submit_job(plans.build_shuffle_plan(3))
+    start = cluster.run_to_set("stage1")
+    cluster.held_command_types = (CheckFiles,)
+    cluster.fail_attempt(start, "storage", list_files(cluster, "stage0")[0].name)
+    cluster.run_to_set("stage3")
+    assert not list_files(cluster, "stage0")
+    cluster.release_held_commands()
+    assert cluster.run_to_commit().recomputed_task_count == 0
 
 
 def test_read_errors_of_an_outage_cause_no_recomputation(cluster):

@@ -92,7 +92,7 @@ def test_driver_of_an_earlier_run_cannot_decide(store):
     store.commit_decision(JobHistory(), Failure("first"))
     store.commit_latest_decision(Resumption())
     history = store.commit_decision(JobHistory(), Failure("late"))
-    assert (history.state, history.run_number, history.decisions[0].message) == ("running", 2, "first")
+    assert (history.state, len(history.decisions), history.decisions[0].message) == ("running", 2, "first")
 
 
 def test_cancel_follows_a_failure_that_it_lost_to(storage, store):

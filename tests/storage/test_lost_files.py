@@ -17,8 +17,8 @@ def test_files_of_another_size_or_without_a_name_are_lost(store):
 
 @pytest.mark.parametrize(
     ("read_seconds", "write_seconds", "failure_count", "is_lost"),
-    [(0, 0, 2, False), (0, 0, 3, True), (30, 0, 1, True), (30, 10, 1, False)],
-    ids=["transient errors", "persistent errors", "timeout while writes succeed", "timeout in an outage"],
+    [(0, 0, 2, False), (0, 0, 3, True), (30, 0, 2, True), (30, 10, 1, False), (30, 0, 1, False)],
+    ids=["transient errors", "persistent errors", "two timeouts", "timeout in an outage", "timeout after an outage"],
 )
 def test_read_errors(store, monkeypatch, read_seconds, write_seconds, failure_count, is_lost):
     store.storage.write_file(f"{store.job_directory}/file", b"1")

@@ -103,7 +103,7 @@ def test_second_job_for_one_path_fails_and_can_be_resumed(storage, store, output
     assert "already exists, written by job other" in roll_forward(store).failure_message
     assert read_values(output_path) == [2]
     shutil.rmtree(output_path)
-    assert store.commit_latest_decision(Resumption()).run_number == 2
+    assert store.commit_latest_decision(Resumption()).state == "running"
     assert (commit_job(store, [1]).state, read_values(output_path)) == ("committed", [1])
 
 

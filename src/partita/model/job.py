@@ -174,10 +174,6 @@ class JobHistory(Record, frozen=True):
         return self.job_state in FINAL_JOB_STATES
 
     @property
-    def run_number(self) -> int:
-        return 1 + sum(isinstance(decision, Resumption) for decision in self.decisions)
-
-    @property
     def is_final(self) -> bool:
         """No decision can follow, so the job directory may be removed."""
         return self.state in ("committed", "cancelled", "expired")

@@ -72,6 +72,8 @@ class CheckFiles(StorageCommand, frozen=True):
     """Find which of these files are missing or unreadable, or have the wrong size."""
 
     file_sizes: tuple[tuple[str, int], ...]
+    failed_paths: tuple[str, ...]
+    """An attempt could not read these, so they are read in full instead of sampled."""
 
 
 class DeleteFiles(StorageCommand, frozen=True):

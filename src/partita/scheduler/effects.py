@@ -54,7 +54,7 @@ def _run_command(store: JobStore, command: commands.StorageCommand) -> events.St
             with suppress(StorageUnavailableError):  # Recovery then reads the originals.
                 store.write_checkpoint(command.records)
         case commands.CheckFiles():
-            return events.FilesChecked(command, find_lost_files(store, command.file_sizes))
+            return events.FilesChecked(command, find_lost_files(store, command.file_sizes, command.failed_paths))
         case commands.DeleteFiles():
             remove_intermediate_files(store, command.paths)
         case commands.CommitJob():

@@ -61,11 +61,11 @@ class Job:
                 self._adopt_attempts(run)
             case events.SplitCommitted(), JobRun() as run:
                 run.handle_record(event.record)
-            case events.FilesChecked(), JobRun() as run:
-                if isinstance(event.command, commands.CommitJob) and run.phase == "committing":
-                    run.phase = "running"
-                if run.phase == "running":
-                    run.recompute_lost_files(event.lost_paths)
+            case events.FilesChecked(command=commands.CheckFiles()), JobRun(phase="running") as run:
+                run.handle_file_check(event.lost_paths)
+            case events.FilesChecked(command=commands.CommitJob()), JobRun(phase="committing") as run:
+                run.phase = "running"
+                run.recompute_lost_files(event.lost_paths)
         if self._is_history_outdated:
             self.read_history()
 
@@ -156,8 +156,7 @@ class Job:
         self._context.outbox.append(commands.NotifyJobFinished(self.job_id))
 
     def _start_run(self, event: events.JobLoaded) -> None:
-        assert self._history is not None
-        self.run = JobRun(event, self._history.run_number, self._requests, self._context)
+        self.run = JobRun(event, self._requests, self._context)
         self.run.advance()  # This plans the compaction tasks, whose attempts may be running too.
         self._adopt_attempts(self.run)
 
@@ -213,11 +212,7 @@ class Job:
         if (run := self.run) is not None:
             progressed_at = run.progressed_at
             if run.phase == "running":
-                stalls += [
-                    run.storage_failures.find_stall(now),
-                    self._context.pool.find_stall(now),
-                    run.find_slot_stall(),
-                ]
+                stalls += [run.find_storage_stall(), self._context.pool.find_stall(now), run.find_slot_stall()]
         stalls_since_progress = [stall._replace(since=max(stall.since, progressed_at)) for stall in stalls if stall]
         longest = max(stalls_since_progress, key=lambda stall: stall.observed_at - stall.since, default=None)
         return longest if longest and now - longest.since >= _STALL_GRACE_SECONDS else None

@@ -37,8 +37,8 @@ Reaction = Retry | Split | Recompute | Fail
 def react_to_failure(
     task: TaskState, worker_id: str, failure: AttemptFailure, producer: TaskState | None, config: SchedulerConfig
 ) -> Reaction:
-    """For any kind but "memory". producer is the task whose current file the failure showed to be unusable."""
-    if producer is not None:
+    """For any kind but "memory". producer is the task whose current file the failure names."""
+    if producer is not None and failure.kind == "intermediate":
         return react_to_lost_file(producer, failure.message, config)
     if failure.kind == "permanent":
         return Fail(failure.message)

@@ -1,6 +1,7 @@
 """One run of a job: applies the outcomes of attempts to the graph, and decides what must be committed next."""
 
 import heapq
+from collections import deque
 from collections.abc import Iterable
 from typing import Literal
 
@@ -23,11 +24,12 @@ from partita.scheduler.storage_requests import StorageRequests
 from partita.scheduler.task_set import RunningAttempt, TaskSet, TaskState, list_sink_files
 from partita.scheduler.timeline import Outcome, Timeline
 
+_MAX_FAILED_PATH_COUNT = 16
+"""Limits the files that one check reads in full."""
+
 
 class JobRun:
-    def __init__(
-        self, loaded: JobLoaded, run_number: int, requests: StorageRequests, context: SchedulerContext
-    ) -> None:
+    def __init__(self, loaded: JobLoaded, requests: StorageRequests, context: SchedulerContext) -> None:
         self.spec = loaded.spec
         self.listings = loaded.listings
         self.graph = JobGraph(loaded.plan, list(map(len, loaded.listings)), loaded.saved_work.task_records)
@@ -42,7 +44,8 @@ class JobRun:
         self.busy_slot_count = 0
         self.last_dispatch_number = -1
         self.timeline = Timeline()
-        self.storage_failures = StorageFailureTracker(self.spec.stall_timeout_seconds, is_resumed=run_number > 1)
+        self._storage_failures = StorageFailureTracker()
+        self._failed_paths: deque[str] = deque(maxlen=_MAX_FAILED_PATH_COUNT)
         self._requests = requests
         self._context = context
         self._checkpoint = CheckpointBuilder()
@@ -116,7 +119,7 @@ class JobRun:
                 if winner is not None and is_on_slow_worker(running, winner, now):
                     self._context.pool.workers[running.worker_id].record_slow_attempt(now)
         self.progressed_at = now
-        self.storage_failures.record_progress(reporter.worker_id if reporter else None, now)
+        self._storage_failures.record_progress()
         histogram = task.task_set.histogram
         self._checkpoint.add_record(record, task.task_set.name, histogram.bucket_count if histogram else 0)
         if self._checkpoint.record_count >= self._context.config.checkpoint_record_count:
@@ -129,20 +132,19 @@ class JobRun:
         self.detach_attempt(running, "failed", failure.message)
         if not self.is_dispatching or task.wait_reason == "split":
             return
-        has_failed_on_file = failure.path in self.graph.tasks_by_path
+        producer = self.graph.tasks_by_path.get(failure.path or "")
         if failure.kind == "storage":
-            self.storage_failures.record_failure(failure.message, self._context.now)
+            self._storage_failures.record_failure(failure.message, self._context.now)
         if failure.kind == "memory":
             max_slot_count = self._context.pool.get_max_slot_count()
             reaction = retry_policy.react_to_memory_failure(
                 task, running, failure.message, max_slot_count, self.graph.plan
             )
         else:
-            producer = self._find_lost_producer(failure, running.worker_id)
             reaction = retry_policy.react_to_failure(task, running.worker_id, failure, producer, self._context.config)
         self._carry_out(reaction, task, running.worker_id, failure.log)
-        if has_failed_on_file and self.is_dispatching:
-            self._check_files()
+        if failure.path is not None and producer is not None and self.is_dispatching:
+            self._check_files(failure.path)
 
     def handle_worker_loss(self, running: RunningAttempt, reason: str) -> None:
         if (task := running.task) is not None:
@@ -155,6 +157,12 @@ class JobRun:
         self.graph.apply_layout(task_set, event.layout)
         self.progressed_at = self._context.now
 
+    def handle_file_check(self, lost_paths: Iterable[str]) -> None:
+        """During a slow check, consumers may have finished, and their inputs may have been deleted for that reason."""
+        self._storage_failures.has_checked_files = True
+        needed_sizes = dict(self.graph.list_needed_files())
+        self.recompute_lost_files(path for path in lost_paths if path in needed_sizes)
+
     def recompute_lost_files(self, paths: Iterable[str]) -> None:
         producer_sets = set()
         for path in paths:
@@ -166,6 +174,7 @@ class JobRun:
                     self.fail(JobError(reaction.message, producer.task_id))
                 else:
                     self.graph.invalidate_task(producer)
+                    self._storage_failures.record_progress()
         # A read of a lost file can block until the mount's timeout, while the producers need its slot.
         tasks = self.running_tasks.values()
         self.stop_attempts(task for task in tasks if not producer_sets.isdisjoint(task.task_set.list_upstream_sets()))
@@ -181,6 +190,13 @@ class JobRun:
             if task is not None and task.wait_reason == "backoff":
                 task.wait_reason = None
                 task.task_set.enqueue(task)
+
+    def find_storage_stall(self) -> Stall | None:
+        """Its time counts only after a check for lost files, which a short stall timeout would always interrupt."""
+        stall = self._storage_failures.find_stall(self._context.now)
+        if stall and not self._storage_failures.has_checked_files and self._requests.is_pending(CheckFiles):
+            return stall._replace(observed_at=stall.since)
+        return stall
 
     def find_slot_stall(self) -> Stall | None:
         """Nothing runs, because a task needs more slots than any active worker has."""
@@ -254,18 +270,14 @@ class JobRun:
             case retry_policy.Fail(message):
                 self.fail(JobError(message, task.task_id, worker_id, log))
 
-    def _find_lost_producer(self, failure: AttemptFailure, worker_id: str) -> TaskState | None:
-        if failure.path is None or failure.path not in self.graph.tasks_by_path:
-            return None
-        now = self._context.now
-        if failure.kind == "storage" and not self.storage_failures.is_file_unreadable(failure.path, worker_id, now):
-            return None
-        return self.graph.tasks_by_path[failure.path]
-
-    def _check_files(self) -> None:
+    def _check_files(self, failed_path: str) -> None:
         """Files are often lost together, and each consumer attempt would find only one of them."""
+        if failed_path not in self._failed_paths:
+            self._failed_paths.append(failed_path)
         if not self._requests.is_pending(CheckFiles) and (file_sizes := self.graph.list_needed_files()):
-            self._requests.issue(CheckFiles(self.spec.job_id, tuple(file_sizes)), self._context.now)
+            command = CheckFiles(self.spec.job_id, tuple(file_sizes), tuple(self._failed_paths))
+            self._requests.issue(command, self._context.now)
+            self._failed_paths.clear()
 
     def _find_unfinished_task(self, task_id: str, generation: int) -> TaskState | None:
         task = self.graph.tasks.get(task_id)

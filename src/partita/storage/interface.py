@@ -33,8 +33,8 @@ class Storage(Protocol):
     def write_file(self, path: str, data: bytes, *, is_secret: bool = False) -> None:
         """Create a file under a name that no other process uses, fsync it and verify that it is readable."""
 
-    def read_file(self, path: str, offset: int = 0, max_bytes: int = sys.maxsize) -> bytes:
-        """Read max_bytes from offset, or fewer at the end of the file."""
+    def read_file(self, path: str, offset: int = 0, max_bytes: int = sys.maxsize, *, use_cache: bool = True) -> bytes:
+        """Read max_bytes from offset, or fewer at the end of the file. The page cache can hide a lost file."""
 
     def get_info(self, path: str) -> FileInfo:
         """Describe the path itself, not the target of a symbolic link."""

@@ -60,9 +60,11 @@ class PosixStorage:
             if os.pread(descriptor, len(data), 0) != data:
                 raise OSError(errno.EIO, "the file differs from what was written", self.resolve_path(path))
 
-    def read_file(self, path: str, offset: int = 0, max_bytes: int = sys.maxsize) -> bytes:
+    def read_file(self, path: str, offset: int = 0, max_bytes: int = sys.maxsize, *, use_cache: bool = True) -> bytes:
         # The built-in open() adds two fstat calls, each a round trip on a mount without an attribute cache.
         with self._open(path, os.O_RDONLY) as descriptor:
+            if not use_cache:
+                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
             if offset:
                 os.lseek(descriptor, offset, os.SEEK_SET)
             blocks = []

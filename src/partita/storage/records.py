@@ -1,7 +1,6 @@
 """The stored form of a record, and the one primitive that safety rests on: exclusive create of a complete record."""
 
 import errno
-import math
 import posixpath
 import time
 from collections.abc import Callable
@@ -20,8 +19,8 @@ from partita.storage.layout import TEMPORARY_SUFFIX
 Value = TypeVar("Value")
 _MAGIC = b"partita"
 _UNREADABLE_AFTER_READ_COUNT = 3
-_MAX_PROBE_SECONDS = 2.0
-"""A slower write may have waited for the end of an outage."""
+_CONCLUSIVE_READ_SECONDS = 20.0
+"""A read that fails after this long was already repeated by the mount."""
 
 
 def frame_payload(payload: bytes) -> bytes:
@@ -102,15 +101,13 @@ def read_recomputable_record(directory: Storage, name: str, offset: int = 0) -> 
     return read_unless_lost(directory, lambda: directory.read_file(name, offset))
 
 
-def read_unless_lost(
-    directory: Storage, read_file: Callable[[], bytes], conclusive_seconds: float = math.inf
-) -> bytes | None:
+def read_unless_lost(directory: Storage, read_file: Callable[[], bytes]) -> bytes | None:
     """Return None if the file is absent, and no bytes if it stays unreadable while writes to directory succeed.
 
-    A file service gives EIO or ENXIO both for a file whose blocks are lost and during an outage. A read that
-    fails only after conclusive_seconds is not repeated.
+    A file service gives EIO or ENXIO both for a file whose blocks are lost and during an outage. The first failure
+    is never conclusive, because a read that began in an outage can fail after its end.
     """
-    for _ in range(_UNREADABLE_AFTER_READ_COUNT):
+    for read_index in range(_UNREADABLE_AFTER_READ_COUNT):
         started_at = time.monotonic()
         try:
             return read_file()
@@ -119,9 +116,9 @@ def read_unless_lost(
         except OSError as error:
             if error.errno not in (errno.EIO, errno.ENXIO):
                 raise
-        failed_at = time.monotonic()
+        read_seconds = time.monotonic() - started_at
         probe_write(directory)
-        if failed_at - started_at >= conclusive_seconds and time.monotonic() - failed_at <= _MAX_PROBE_SECONDS:
+        if read_index > 0 and read_seconds >= _CONCLUSIVE_READ_SECONDS:
             break
     return b""
 
