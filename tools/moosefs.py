@@ -20,6 +20,7 @@ import getpass
 import hashlib
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -27,7 +28,8 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -182,6 +184,26 @@ class MooseFs:
             self._stop_process(name)
         if self._namespace_path.exists():
             subprocess.run(["ip", "netns", "delete", self._namespace], check=True)
+
+    def count_chunkservers(self) -> int:
+        """Counts those that are connected to the master. The row of any other has no version and no sizes."""
+        return sum(len(row) > 5 for row in self._query_master("-SCS"))
+
+    def count_ready_disks(self) -> int:
+        """Counts those whose chunkserver answers and has scanned their chunks."""
+        return sum("ok" in row for row in self._query_master("-SHD"))
+
+    def find_files_without_copy(self, paths: Collection[Path]) -> list[Path]:
+        """Returns the files with a chunk that no connected chunkserver holds. Omits a file whose query fails."""
+
+        def check_files(batch: Sequence[Path]) -> list[str]:
+            command = self._wrap_command(["mfscheckfile", *map(str, batch)])
+            output = subprocess.run(command, env=_build_environment(), capture_output=True, text=True).stdout
+            return re.findall(r"^(.+):\n chunks with 0 copies:", output, re.MULTILINE)
+
+        batches = [list(paths)[start : start + 200] for start in range(0, len(paths), 200)]
+        with ThreadPoolExecutor(16) as pool:
+            return [Path(name) for names in pool.map(check_files, batches) for name in names]
 
     def read_operation_counts(self) -> dict[str, int]:
         """Returns the master's counts over all mounts. They cover the current and the previous clock hour."""

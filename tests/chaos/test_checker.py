@@ -34,6 +34,11 @@ def build_commits(*task_ids: str) -> list[Event]:
     return [TaskCommit("a", task_id, 0, task_id, task_id, 5) for task_id in task_ids]
 
 
+def build_recomputation(set_name: str, cause: str, observed_at: float | None = None) -> list[Event]:
+    task_id = f"{set_name}-00000000-ffffffff"
+    return [LostFile("a", task_id, 0, "file", cause, observed_at), Execution("a", task_id, 1, set_name, 6)]
+
+
 TASK_ID = "stage0-00000000-ffffffff"
 DIGEST = Digest((("url", "VARCHAR"),), 10, "123")
 JOB = Job("a", "/out", "clean", (), DIGEST)
@@ -69,6 +74,15 @@ CORRECT_HISTORIES: dict[str, list[Event]] = {
     ],
     "divided task": build_commits(f"{TASK_ID}-i0p0of2", f"{TASK_ID}-i0p1of4", f"{TASK_ID}-i0p3of4"),
     "takeover after a kill": [Takeover(1, "a:1"), Takeover(1, "a:1"), NodeExit(-9), Takeover(2, "b:1")],
+    "servers of one file unreachable": build_recomputation("stage0", "unreachable", 5),
+    "deleted file restored for a lost one": [
+        *build_recomputation("stage3-merge0-1", "deleted", 2),
+        *build_recomputation("stage3", "unreadable"),
+    ],
+    "input changed after a loss": [
+        *build_recomputation("stage2", "unreadable"),
+        *build_recomputation("stage10-merge1-1", "outdated"),
+    ],
     "reader outage": [*COMMITTED, Observation("/out", "error", 21, 22), replace(COMPLETE, last_started_at=30)],
 }
 VIOLATING_HISTORIES: dict[str, tuple[str, list[Event]]] = {
@@ -118,6 +132,17 @@ VIOLATING_HISTORIES: dict[str, tuple[str, list[Event]]] = {
     "recomputed twice after one loss": (
         "P3",
         [*COMMITTED, LostFile("a", TASK_ID, 0, "first-0.exchange"), Execution("a", TASK_ID, 2, "third", 7)],
+    ),
+    "unreachable only after the recomputation": ("P3", build_recomputation("stage0", "unreachable", 7)),
+    "deleted file restored without a loss": ("P3", build_recomputation("stage0", "deleted", 2)),
+    "deleted file restored for an earlier stage": (
+        "P3",
+        [*build_recomputation("stage0", "unreadable"), *build_recomputation("stage1", "deleted", 2)],
+    ),
+    "input changed without a loss": ("P3", build_recomputation("stage1", "outdated")),
+    "input changed by a later stage": (
+        "P3",
+        [*build_recomputation("stage0", "outdated"), *build_recomputation("compaction", "unreadable")],
     ),
     "no outcome": ("P4", [JOB, build_command("a", "run", 0, 1, 5)]),
     "traceback": ("P4", [*COMMITTED, build_command("a", "wait", 1, 2, 5, "Traceback (most recent call last)")]),

@@ -2,10 +2,10 @@
 
 python -m tools.chaos prepare CRAWL               # after examples/generate_crawl.py CRAWL
 python -m tools.chaos node TRIGGER -- partita worker --storage DIR --log-level debug 2>> LOG
-python -m tools.chaos retain --storage DIR --retained DIR &
+python -m tools.chaos retain FILES --storage DIR --retained DIR --master HOST --chunkservers N &
 python -m tools.chaos load HISTORY --storage DIR --data CRAWL --outputs DIR
-python -m tools.chaos inspect HISTORY --retained DIR --logs LOG...       # once all file servers are back
-python -m tools.chaos check HISTORY... --logs LOG...
+python -m tools.chaos inspect FILES --retained DIR --master HOST --chunkservers N --logs LOG...
+python -m tools.chaos check HISTORY... FILES --logs LOG...
 """
 
 import argparse
@@ -13,7 +13,6 @@ import json
 import socket
 import sys
 import tempfile
-import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -21,10 +20,12 @@ from tools.chaos.checker import check_history
 from tools.chaos.faults import run_node
 from tools.chaos.history import HistoryWriter, read_history
 from tools.chaos.load import SCENARIO_WEIGHTS, LoadOptions, run_load
-from tools.chaos.lost_files import find_lost_files, retain_files
+from tools.chaos.lost_files import find_lost_files
 from tools.chaos.node_logs import read_node_events
+from tools.chaos.retention import FileRetainer
 from tools.chaos.summary import summarize_history
 from tools.chaos.workload import VALID_SCRIPTS, write_expected_digests
+from tools.moosefs import MooseFs, wait_until
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -50,9 +51,11 @@ def parse_arguments() -> argparse.Namespace:
         action.add_argument("--queries", nargs="+", choices=VALID_SCRIPTS, default=list(VALID_SCRIPTS))
     retain = actions.add_parser("retain", help="until killed, link every saved file so that it outlasts cleanup")
     retain.add_argument("--storage", type=Path, required=True)
-    inspect = actions.add_parser("inspect", help="append the recomputed tasks' unreadable files to a history")
-    inspect.add_argument("history", type=Path)
+    inspect = actions.add_parser("inspect", help="after the faults, record which recomputed tasks had lost a file")
     for action in (retain, inspect):
+        action.add_argument("history", type=Path, help="on a local disk; the same for retain and inspect")
+        action.add_argument("--master", required=True, metavar="HOST", help="MooseFS's master")
+        action.add_argument("--chunkservers", type=int, required=True, help="number of chunkservers without faults")
         action.add_argument("--retained", type=Path, required=True, help="a directory on the storage's file system")
     check = actions.add_parser("check", help="exit with 1 if the histories violate a guarantee")
     check.add_argument("histories", type=Path, nargs="+")
@@ -88,13 +91,13 @@ def main() -> int:
         return 0
     if args.action == "retain":
         args.retained.mkdir(exist_ok=True)
-        linked_paths: set[Path] = set()
-        while True:
-            with suppress(OSError):
-                retain_files(args.storage, args.retained, linked_paths)
-            time.sleep(0.5)
+        args.history.touch()
+        retainer = FileRetainer(args.storage, args.retained, HistoryWriter(args.history))
+        retainer.run_polls(MooseFs(Path(), args.master), args.chunkservers)
     if args.action == "inspect":
-        for lost_file in find_lost_files(args.retained, read_node_events(args.logs)):
+        service = MooseFs(Path(), args.master)
+        wait_until(lambda: service.count_ready_disks() >= args.chunkservers, f"{args.chunkservers} chunkservers")
+        for lost_file in find_lost_files(args.retained, read_history(args.history) + read_node_events(args.logs)):
             HistoryWriter(args.history).append_event(lost_file)
         return 0
     events = [event for path in args.histories for event in read_history(path)] + read_node_events(args.logs)

@@ -25,10 +25,11 @@ from tools.chaos.history import (
 )
 
 CLOCK_TOLERANCE_SECONDS = 0.5
-"""Applies only between a driver's log and a worker's."""
+"""Applies only between a driver's log and the events of another machine."""
 _OUTCOME_BY_EXIT_CODE = {0: "committed", 1: "failed", 3: "refused", 4: "cancelled"}
 _STALL_FAILURE = re.compile(r"failed: .*stalled")
 _TASK_ID = re.compile(r"(.+)-([0-9a-f]{8})-([0-9a-f]{8})(?:-i(\d+)p(\d+)of(\d+))?")
+_STORAGE_LOSS_CAUSES = ("unreadable", "unreachable")
 EventType = TypeVar("EventType")
 
 
@@ -48,6 +49,9 @@ class History:
         for observation in self.select_events(Observation):
             if observation.result != "error":
                 self.observations[observation.output_path].append(observation)
+        self._lost_files: dict[str, list[LostFile]] = defaultdict(list)
+        for file in self.select_events(LostFile):
+            self._lost_files[file.job_id].append(file)
 
     def select_events(self, event_type: type[EventType]) -> list[EventType]:
         return [event for event in self._events if isinstance(event, event_type)]
@@ -68,6 +72,33 @@ class History:
             if job.output_path == output_path and "--overwrite" in job.options and ends:
                 intervals.append((self.commands[job.job_id][0].started_at, min(ends)))
         return intervals
+
+    def find_recomputation_cause(self, execution: Execution) -> str | None:
+        """Only a loss in a later stage can need a deleted file, and only one in an earlier stage changes an input."""
+        deadline = (execution.dispatched_at or math.inf) + CLOCK_TOLERANCE_SECONDS
+        files = [file for file in self._lost_files[execution.job_id] if (file.observed_at or 0) <= deadline]
+        previous_task = (execution.task_id, execution.generation - 1)
+        causes = {file.cause for file in files if (file.task_id, file.generation) == previous_task}
+        index = _get_task_set_index(execution.task_id)
+        loss_indexes = [_get_task_set_index(file.task_id) for file in files if file.cause in _STORAGE_LOSS_CAUSES]
+        accepted_causes = list(_STORAGE_LOSS_CAUSES)
+        if any(loss_index > index for loss_index in loss_indexes):
+            accepted_causes.append("deleted")
+        if any(loss_index < index for loss_index in loss_indexes):
+            accepted_causes.append("outdated")
+        return next((cause for cause in accepted_causes if cause in causes), None)
+
+
+def _get_task_set_index(task_id: str) -> tuple[float, ...]:
+    """A topological order: snapshots, each stage after its merge levels, then the compaction."""
+    match [int(number) for number in re.findall(r"\d+", _TASK_ID.fullmatch(task_id)[1])]:
+        case _ if task_id.startswith("snapshot"):
+            return (-1,)
+        case [stage_index, _, depth]:
+            return (stage_index, depth)
+        case [stage_index]:
+            return (stage_index, math.inf)
+    return (math.inf,)
 
 
 def _get_outcome(command: Command) -> str | None:
@@ -153,12 +184,10 @@ def _check_saved_work(history: History) -> Iterator[str]:
     commit_times: dict[tuple[str, str, int], float] = {}
     for commit in sorted(history.select_events(TaskCommit), key=lambda commit: -commit.resolved_at):
         commit_times[commit.job_id, commit.task_id, commit.generation] = commit.resolved_at
-    lost_tasks = {(file.job_id, file.task_id, file.generation) for file in history.select_events(LostFile)}
     for execution in history.select_events(Execution):
         task = (execution.job_id, execution.task_id, execution.generation)
-        previous_task = (execution.job_id, execution.task_id, execution.generation - 1)
-        if execution.generation > 0 and previous_task not in lost_tasks:
-            yield f"{task} was recomputed, although none of its files was found unreadable"
+        if execution.generation > 0 and history.find_recomputation_cause(execution) is None:
+            yield f"{task} was recomputed, although none of its files was found lost"
         if execution.dispatched_at is not None and task in commit_times:
             delay = execution.dispatched_at - commit_times[task]
             if delay > CLOCK_TOLERANCE_SECONDS:

@@ -91,13 +91,26 @@ class TaskCommit(msgspec.Struct, frozen=True, tag=True):
     resolved_at: float
 
 
+class UnavailableFile(msgspec.Struct, frozen=True, tag=True):
+    """While its job ran, a saved file had no copy on the connected chunkservers, or its name was removed."""
+
+    job_id: str
+    file_name: str
+    cause: Literal["unreachable", "deleted"]
+    observed_at: float
+
+
 class LostFile(msgspec.Struct, frozen=True, tag=True):
-    """The record of this generation of a task, or a file that it names, was unreadable after the faults had ended."""
+    """Evidence against the record of this generation of a task, or a file that it names."""
 
     job_id: str
     task_id: str
     generation: int
     file_name: str
+    cause: Literal["unreadable", "unreachable", "deleted", "outdated"] = "unreadable"
+    """unreadable: after the faults had ended. outdated: the next generation consumed other content."""
+    observed_at: float | None = None
+    """That of the UnavailableFile."""
 
 
 class Takeover(msgspec.Struct, frozen=True, tag=True):
@@ -120,7 +133,18 @@ class NodeExit(msgspec.Struct, frozen=True, tag=True):
 
 
 Event = (
-    Job | Command | Observation | Content | Leftovers | Execution | TaskCommit | LostFile | Takeover | Fault | NodeExit
+    Job
+    | Command
+    | Observation
+    | Content
+    | Leftovers
+    | Execution
+    | TaskCommit
+    | UnavailableFile
+    | LostFile
+    | Takeover
+    | Fault
+    | NodeExit
 )
 
 

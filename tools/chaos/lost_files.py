@@ -1,56 +1,65 @@
-"""Finds out, without asking Partita, whether the saved files of a recomputed task were really lost.
+"""Finds out, without asking Partita, whether the saved work of a recomputed task was really unusable.
 
-A second link keeps each file beyond its job's cleanup. It is read after the faults have ended, because during an outage
-an intact file gives the same errors as a lost one. The caller must confirm that every file server is back.
+The retained files are read after the faults have ended, because during an outage an intact file gives the same errors
+as a lost one. The caller must confirm that every file server is back.
 """
 
 import errno
 import os
 import re
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from tools.chaos.history import Event, Execution, LostFile
+from tools.chaos.history import Event, Execution, LostFile, UnavailableFile
+from tools.chaos.retention import get_retained_path
 
 _RECORD_FILE_NAME = re.compile(r'"([\w-]+\.\w+)"')
 """Does not match the input files in a record, whose paths are absolute."""
-
-
-def retain_files(storage_directory: Path, retained_directory: Path, linked_paths: set[Path]) -> None:
-    """Links each job's saved files that are not in linked_paths into retained_directory, and adds them to that set."""
-    for job_directory in storage_directory.glob("work-*"):
-        with suppress(OSError):
-            for path in job_directory.iterdir():
-                if path not in linked_paths and path.suffix != ".tmp" and path.is_file():
-                    with suppress(FileExistsError, FileNotFoundError):
-                        os.link(path, retained_directory / f"{job_directory.name}.{path.name}")
-                    linked_paths.add(path)
+_LINEAGE_DIGEST = re.compile(rb'"lineage_digest":"(\w+)"')
 
 
 def find_lost_files(retained_directory: Path, events: Sequence[Event]) -> Iterator[LostFile]:
-    """For each recomputation, reads the previous generation's record and the files that it names."""
+    """For each recomputation, examines the previous generation's record and the files that it names."""
+    unavailable_files = defaultdict(list)
+    for event in events:
+        if isinstance(event, UnavailableFile):
+            unavailable_files[event.job_id, event.file_name].append(event)
     previous_tasks = {
         (event.job_id, event.task_id, event.generation - 1)
         for event in events
         if isinstance(event, Execution) and event.generation > 0
     }
-    for job_id, task_id, generation in sorted(previous_tasks):
-        names = [f"{task_id}.{generation}.task"]
+    for task in sorted(previous_tasks):
+        job_id, task_id, generation = task
+        record_name = f"{task_id}.{generation}.task"
+        names = [record_name]
         while names:
             name = names.pop()
+            for file in unavailable_files[job_id, name]:
+                yield LostFile(*task, name, file.cause, file.observed_at)
             try:
-                content = (retained_directory / f"work-{job_id}.{name}").read_bytes()
+                content = get_retained_path(retained_directory, job_id, name).read_bytes()
             except FileNotFoundError:
                 continue  # A file that was never linked is no evidence.
             except OSError as error:
                 if error.errno not in (errno.EIO, errno.ENXIO):
                     raise
                 _probe_storage(retained_directory)
-                yield LostFile(job_id, task_id, generation, name)
+                yield LostFile(*task, name)
                 break
-            if name.endswith(".task"):
+            if name == record_name:
                 names = _RECORD_FILE_NAME.findall(content.decode())
+                next_path = get_retained_path(retained_directory, job_id, f"{task_id}.{generation + 1}.task")
+                if _has_other_lineage(content, next_path):
+                    yield LostFile(*task, name, "outdated")
+
+
+def _has_other_lineage(record: bytes, next_record_path: Path) -> bool:
+    with suppress(OSError):
+        return len(set(_LINEAGE_DIGEST.findall(record + next_record_path.read_bytes()))) == 2
+    return False
 
 
 def _probe_storage(directory: Path) -> None:

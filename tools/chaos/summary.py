@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from typing import Any
 
 from tools.chaos.checker import History
-from tools.chaos.history import Command, Event, Execution, Fault, LostFile, Observation, Takeover, TaskCommit
+from tools.chaos.history import Command, Event, Execution, Fault, Observation, Takeover, TaskCommit
 
 _COUNTER_NAMES = ("recovered_task_count", "failed_attempt_count", "speculative_attempt_count", "split_task_count")
 
@@ -14,6 +14,7 @@ def summarize_history(events: Sequence[Event]) -> dict[str, object]:
     history = History(events)
     commands, executions = history.select_events(Command), history.select_events(Execution)
     commits = history.select_events(TaskCommit)
+    recomputations = {(e.job_id, e.task_id, e.generation): e for e in executions if e.generation > 0}
     reports = {c.job_id: c.report for c in commands if c.report and c.report["state"] == "committed"}
     default_reports = [report for job_id, report in reports.items() if not history.jobs[job_id].options]
     polls: Counter[str] = Counter()
@@ -31,7 +32,7 @@ def summarize_history(events: Sequence[Event]) -> dict[str, object]:
         "executions_without_dispatch_time": sum(execution.dispatched_at is None for execution in executions),
         "task_count": len({(commit.job_id, commit.task_id) for commit in commits}),
         "lost_commit_count": sum(commit.attempt_id != commit.winner_id for commit in commits),
-        "lost_file_count": len(history.select_events(LostFile)),
+        "recomputation_causes": Counter(map(history.find_recomputation_cause, recomputations.values())),
         "mechanisms": _count_mechanisms(list(reports.values())),
         "mechanisms_without_options": _count_mechanisms(default_reports),
     }
