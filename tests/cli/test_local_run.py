@@ -13,6 +13,7 @@ import pytest
 
 from partita.client.background_cluster import is_running
 from partita.storage.crash_points import CRASH_POINT_VARIABLE, CrashPoint
+from tests.support.cluster import wait_until
 from tests.support.command import Workspace, finish_command, run_command, write_pages
 from tests.support.local_job import SMALL_CLUSTER, find_commit_directory, interrupt_job, run_job, start_paused_job
 
@@ -66,6 +67,21 @@ def test_ctrl_c_stops_all_processes_and_a_repeated_run_resumes(workspace: Worksp
     assert report["recovered_task_count"] == report["task_count"] > 0
     workspace.assert_output_is_exact()
     assert not workspace.list_local_storage()
+
+
+def test_sigkill_of_the_command_alone_stops_all_processes_and_a_repeated_run_resumes(workspace: Workspace) -> None:
+    command, driver = start_paused_job(workspace, CrashPoint.DECISION_BEFORE_LINK, "--workers", 2)
+    descendants = psutil.Process(command.pid).children(recursive=True)
+    others = [process for process in descendants if process != driver]
+    command.kill()
+    finish_command(command)  # Returns only if no node holds the command's stdout or stderr.
+    wait_until(lambda: not any(map(is_running, others)), "the workers exit although the driver is stopped")
+    driver.kill()
+    wait_until(lambda: not is_running(driver), "the driver exits")
+
+    report = run_job(workspace)
+    assert report["recovered_task_count"] == report["task_count"] > 0
+    workspace.assert_output_is_exact()
 
 
 def test_ctrl_c_after_the_commit_decision_publishes_the_output(workspace: Workspace) -> None:

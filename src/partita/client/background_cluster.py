@@ -73,10 +73,11 @@ class BackgroundCluster:
     def find_processes(self) -> dict[str, psutil.Process]:
         processes = {}
         for path in sorted(self.node_directory.glob("*.json")):
-            with suppress(psutil.NoSuchProcess, msgspec.DecodeError):
+            with suppress(psutil.NoSuchProcess, ProcessLookupError, msgspec.DecodeError):
                 record = msgspec.json.decode(path.read_bytes(), type=NodeRecord)
                 process = psutil.Process(record.process_id)
-                if process.cmdline() == record.command:
+                # A worker's executors have its command line, but do not lead a session.
+                if process.cmdline() == record.command and os.getsid(process.pid) == process.pid:
                     processes[path.stem] = process
         return processes
 

@@ -4,9 +4,9 @@ import gc
 import io
 import os
 import runpy
+import signal
 import subprocess
 import sys
-import threading
 from collections.abc import Mapping, Sequence
 from functools import partial
 from typing import Any, NoReturn
@@ -30,9 +30,14 @@ def start_module(
     With may_skip_exec, the forked child keeps this interpreter if that is safe, which saves its start and imports.
     Only Partita's own commands may pass it, because the state of another program is unknown.
     """
-    if may_skip_exec and threading.active_count() == 1 and sys.modules.keys().isdisjoint(_FORK_UNSAFE_MODULES):
+    if may_skip_exec and _is_fork_safe():
         options |= {"preexec_fn": partial(_run_module, module_name, arguments, variables), "restore_signals": False}
     return subprocess.Popen(build_module_command(module_name, arguments), env={**os.environ, **variables}, **options)
+
+
+def _is_fork_safe() -> bool:
+    """The threading module would not count the threads of native libraries."""
+    return len(os.listdir("/proc/self/task")) == 1 and sys.modules.keys().isdisjoint(_FORK_UNSAFE_MODULES)
 
 
 def _run_module(module_name: str, arguments: Sequence[str], variables: Mapping[str, str]) -> NoReturn:
@@ -43,6 +48,8 @@ def _run_module(module_name: str, arguments: Sequence[str], variables: Mapping[s
         gc.enable()
         # This also closes the pipe on which Popen waits for the exec.
         os.closerange(3, max(map(int, os.listdir("/proc/self/fd"))) + 1)
+        if callable(signal.getsignal(signal.SIGTERM)):
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)
         os.environ.update(variables)
         sys.path[:] = _SAFE_PATH
         sys.argv[1:] = arguments
