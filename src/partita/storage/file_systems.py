@@ -29,5 +29,5 @@ def find_file_system(path: Path, mount_table: bytes) -> str | None:
     for line in mount_table.splitlines():
         _, mount_point, file_system, *_ = line.split(b" ")
         mount_point = _OCTAL_ESCAPE.sub(lambda match: bytes([int(match[1], 8)]), mount_point)
-        file_systems[Path(os.fsdecode(mount_point))] = os.fsdecode(file_system)
-    return next((file_systems[parent] for parent in (path, *path.parents) if parent in file_systems), None)
+        file_systems[os.fsdecode(mount_point)] = os.fsdecode(file_system)
+    return next((file_systems[parent] for parent in map(str, (path, *path.parents)) if parent in file_systems), None)
