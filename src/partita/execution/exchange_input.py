@@ -92,7 +92,7 @@ class ExchangeSlice:
 
     def select_rows(self, cursor: Cursor, selection_sql: str) -> None:
         """Restricts read_batches to the rows whose indexes selection_sql returns."""
-        self._selected_indexes = np.sort(cursor.connection.sql(selection_sql).to_arrow_table().column(0).to_numpy())
+        self._selected_indexes = np.sort(cursor.read_table(selection_sql).column(0).to_numpy())
         self.estimated_row_count = len(self._selected_indexes)
 
     def read_batches(self) -> Iterator[pa.RecordBatch]:

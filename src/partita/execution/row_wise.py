@@ -37,7 +37,7 @@ def select_rows(
         table = table.append_column(ROW_INDEX_COLUMN, pa.arange(0, table.num_rows))
         relation = stage.inputs[0].relation
         cursor.define_stream_view(relation, (*input_columns, _ROW_INDEX), table.to_batches, view_schema=table.schema)
-        selection = cursor.connection.sql(query).to_arrow_table()
+        selection = cursor.read_table(query)
         if (np.diff(selection[ROW_INDEX_COLUMN].to_numpy()) < 0).any():  # Sorting copies the computed columns.
             selection = selection.sort_by(ROW_INDEX_COLUMN)
         cursor.release_streams()
@@ -74,7 +74,7 @@ def _add_routing_keys(
     if not batch_list:
         return []
     cursor.define_stream_view(_OUTPUT_RELATION, columns, lambda: batch_list)
-    keys = cursor.connection.sql(f"SELECT {routing_key} FROM {_OUTPUT_RELATION}").to_arrow_table()
+    keys = cursor.read_table(f"SELECT {routing_key} FROM {_OUTPUT_RELATION}")
     return list(
         pa.Table.from_batches(batch_list).add_column(0, keys.field(0), keys.column(0).combine_chunks()).to_batches()
     )

@@ -66,8 +66,12 @@ class Cursor:
         self.connection.execute("PRAGMA disable_verify_parallelism")  # After an error, the session is closed.
 
     def read_batches(self, query: str, batch_row_count: int) -> Iterator[pa.RecordBatch]:
-        with self.connection.sql(query).to_arrow_reader(batch_row_count) as reader:
+        # connection.sql would parse and bind the query twice, and connection.execute would not stream it.
+        with self.connection._submit(query, None, "stream", batch_row_count).arrow_reader() as reader:
             yield from reader
+
+    def read_table(self, query: str) -> pa.Table:
+        return self.connection._submit(query, None, "arrow").arrow_table()
 
     def release_streams(self) -> None:
         for source in self._sources.values():

@@ -74,7 +74,7 @@ def _select_rows(
     hot_rows = hot_rows.append_column(ROW_INDEX_COLUMN, pa.array(row_indexes, pa.int64()))
     indexed_columns = (*columns, Column(ROW_INDEX_COLUMN, "BIGINT"))
     cursor.define_stream_view(HOT_KEY_RELATION, indexed_columns, hot_rows.to_batches, hot_rows.num_rows)
-    return np.asarray(cursor.connection.sql(hot_key_filter.sql).to_arrow_table().column(0), np.int64)
+    return np.asarray(cursor.read_table(hot_key_filter.sql).column(0), np.int64)
 
 
 def _keep_rows(batch: pa.RecordBatch, is_kept: NDArray[np.bool_]) -> Iterator[pa.RecordBatch]:
