@@ -1,7 +1,9 @@
 import errno
+import itertools
 import os
 
 import duckdb
+import numpy as np
 import psutil
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -84,6 +86,29 @@ def test_positions_name_the_row_group_and_the_row(tmp_path, name):
     assert source.scan([POSITION_COLUMN, name]) == expected
     assert source.scan([POSITION_COLUMN, name], [FileSplit(source.splits[2].file, 1, 2, 4)]) == expected[9:11]
     assert source.fetch([name], positions) == expected
+
+
+@pytest.mark.parametrize(
+    ("layouts", "reader_count"),
+    [
+        ([[3, 3, 3], [2], [3, 1], [3], [3, 3, 2]], 1),
+        ([[3, 3], [2, 2, 1], [2, 2, 3], [1], [3, 2]], 3),
+        ([[2, 2, 5], [5, 5, 1], [4]], 2),
+        ([[1, 1, 1], [1]], 1),
+    ],
+)
+def test_files_with_equal_row_groups_share_a_reader(tmp_path, layouts, reader_count):
+    row_group_indexes = itertools.count()
+    for file_index, row_counts in enumerate(layouts):
+        row_groups = [np.arange(row_count) + (next(row_group_indexes) << 32) for row_count in row_counts]
+        write_row_groups(tmp_path / f"{file_index}.parquet", "expected", row_groups)
+    source = SnapshotSource(tmp_path)
+    names = [POSITION_COLUMN, "expected"]
+    assert build_scan_sql(source.source, names, source.splits, source.context).count("read_parquet") == reader_count
+    partial_splits = [FileSplit(source.splits[0].file, 1, len(layouts[0]), 0), *source.splits[1:]]
+    for splits, skipped_row_count in ((source.splits, 0), (partial_splits, layouts[0][0])):
+        positions, expected = zip(*source.scan(names, splits), strict=True)
+        assert positions == expected and len(positions) == sum(map(sum, layouts)) - skipped_row_count
 
 
 def test_fetch_repeats_positions_and_casts_drifted_files(tmp_path):

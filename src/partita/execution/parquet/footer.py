@@ -1,6 +1,6 @@
 """Reads the footer of a Parquet file through an open descriptor."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Self
 
@@ -50,13 +50,16 @@ def read_footer(descriptor: int, size_bytes: int) -> ParquetFooter:
     return ParquetFooter(tail[-footer_bytes:])
 
 
-def list_column_ranges(
-    metadata: pq.FileMetaData, row_group_indexes: Iterable[int], column_names: Iterable[str]
-) -> list[range]:
-    """Returns the byte range of each chunk of the named columns in the row groups."""
+def list_leaf_indexes(metadata: pq.FileMetaData, column_names: Iterable[str]) -> list[int]:
     prefixes = tuple(f"{name.lower()}." for name in column_names)
     paths = (f"{metadata.schema.column(index).path.lower()}." for index in range(metadata.num_columns))
-    leaf_indexes = [index for index, path in enumerate(paths) if path.startswith(prefixes)]
+    return [index for index, path in enumerate(paths) if path.startswith(prefixes)]
+
+
+def list_column_ranges(
+    metadata: pq.FileMetaData, row_group_indexes: Iterable[int], leaf_indexes: Sequence[int]
+) -> list[range]:
+    """Returns the byte range of each chunk of the leaf columns in the row groups."""
     ranges = []
     for row_group in map(metadata.row_group, row_group_indexes):
         for chunk in map(row_group.column, leaf_indexes):

@@ -101,7 +101,7 @@ class _RowGroupReader:
         self, cursor: Cursor, source: Source, column_names: Sequence[str], use_views: bool, context: TaskContext
     ) -> None:
         columns = {column.name: column for column in source.columns}
-        self._connection = connection = cursor.connection
+        self._cursor = cursor
         self._source = source
         self._names = list(column_names)
         self._context = context
@@ -113,7 +113,10 @@ class _RowGroupReader:
             if use_views and field.type in VIEW_TYPES and source.estimated_column_widths.get(name, 0) >= _MIN_VIEW_WIDTH
         }
         self._output_types = dict(zip(column_names, self._schema.types, strict=True)) | self._view_types
-        self._has_compatible_types = all(is_pyarrow_compatible(columns[name], connection) for name in column_names)
+        self._has_compatible_types = all(
+            is_pyarrow_compatible(columns[name], cursor.connection) for name in column_names
+        )
+        self._last_compatible_schema: pa.Schema | None = None
         self._estimated_width = source.estimate_row_width(column_names)
 
     def read_selections(
@@ -178,6 +181,13 @@ class _RowGroupReader:
 
     def _can_use_pyarrow(self, parquet_file: pq.ParquetFile) -> bool:
         schema = parquet_file.schema_arrow
+        if self._last_compatible_schema is None or not schema.equals(self._last_compatible_schema):
+            if not self._is_compatible_schema(schema):
+                return False
+            self._last_compatible_schema = schema
+        return True
+
+    def _is_compatible_schema(self, schema: pa.Schema) -> bool:
         lowercase_names = [name.lower() for name in schema.names]
         return self._has_compatible_types and all(
             name in schema.names
@@ -200,8 +210,7 @@ class _RowGroupReader:
         split = FileSplit(file.split.file, index, index + 1, file.split.first_routing_key)
         sql = self._transport.build_encode_query(build_scan_sql(self._source, self._names, [split], self._context))
         # One thread reads one row group, so the rows arrive in file order.
-        with self._connection.sql(sql).to_arrow_reader(row_count) as batches:
-            yield from batches
+        yield from self._cursor.read_batches(sql, row_count)
 
     def _convert_to_views(self, batch: pa.RecordBatch) -> pa.RecordBatch:
         for name, view_type in self._view_types.items():

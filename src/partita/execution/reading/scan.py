@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Sequence
 
 from partita.execution.context import TaskContext
-from partita.execution.parquet.footer import list_column_ranges
+from partita.execution.parquet.footer import list_column_ranges, list_leaf_indexes
 from partita.execution.reading.snapshot import map_concurrently, open_unchanged
 from partita.model.plan import POSITION_COLUMN, Source
 from partita.model.task import FileSplit
@@ -32,8 +32,9 @@ def build_scan_sql(
         )
     )
     context.counters.files_opened += 2 * len(splits)
-    groups = _group_splits(source, splits, POSITION_COLUMN in column_names)
-    return _build_union([_build_group_sql(source, column_names, group) for group in groups])
+    full_row_count = max(count for split in splits for count in (1, *split.file.row_group_row_counts))
+    groups = _group_splits(source, splits, POSITION_COLUMN in column_names, full_row_count)
+    return _build_union([_build_group_sql(source, column_names, group, full_row_count) for group in groups])
 
 
 def list_partial_file_boundaries(splits: Sequence[FileSplit]) -> list[int]:
@@ -48,10 +49,19 @@ def _check_split(split: FileSplit, column_names: Sequence[str], context: TaskCon
         if footer is None:
             return split.file.size_bytes
         row_group_indexes = range(split.row_group_start, split.row_group_end)
-        return sum(map(len, list_column_ranges(footer.parse_metadata(), row_group_indexes, column_names)))
+        metadata = footer.parse_metadata()
+        return sum(map(len, list_column_ranges(metadata, row_group_indexes, list_leaf_indexes(metadata, column_names))))
 
 
-def _group_splits(source: Source, splits: Sequence[FileSplit], needs_positions: bool) -> list[list[FileSplit]]:
+def _get_irregular_row_counts(split: FileSplit, full_row_count: int) -> tuple[int, ...]:
+    """Returns the row counts of all row groups but the file's last, or () if each is full_row_count."""
+    row_counts = split.file.row_group_row_counts[:-1]
+    return () if row_counts.count(full_row_count) == len(row_counts) else row_counts
+
+
+def _group_splits(
+    source: Source, splits: Sequence[FileSplit], needs_positions: bool, full_row_count: int
+) -> list[list[FileSplit]]:
     """Groups consecutive whole files that one reader call can serve."""
     # DuckDB renumbers file_index when a filter on a generated column removes files.
     has_file_index = _has_virtual_columns(source) and not source.generated_column_names
@@ -59,8 +69,8 @@ def _group_splits(source: Source, splits: Sequence[FileSplit], needs_positions: 
     def can_share_reader(first: FileSplit, second: FileSplit) -> bool:
         if not (_is_whole_file(first) and _is_whole_file(second)):
             return False
-        has_same_layout = first.file.row_group_row_counts[:-1] == second.file.row_group_row_counts[:-1]
-        return not needs_positions or (has_file_index and has_same_layout)
+        first_layout, second_layout = (_get_irregular_row_counts(split, full_row_count) for split in (first, second))
+        return not needs_positions or (has_file_index and first_layout == second_layout)
 
     groups = [[splits[0]]]
     for split in splits[1:]:
@@ -71,13 +81,15 @@ def _group_splits(source: Source, splits: Sequence[FileSplit], needs_positions: 
     return groups
 
 
-def _build_group_sql(source: Source, column_names: Sequence[str], group: Sequence[FileSplit]) -> str:
+def _build_group_sql(
+    source: Source, column_names: Sequence[str], group: Sequence[FileSplit], full_row_count: int
+) -> str:
     first = group[0]
     row_starts = list(itertools.accumulate(first.file.row_group_row_counts, initial=0))
     expressions = dict(source.column_expressions)
     rows_sql = format_reader_call(source, [split.file.path for split in group])
     if POSITION_COLUMN in column_names or not _is_whole_file(first):
-        expressions[POSITION_COLUMN] = _build_position_sql(group, row_starts)
+        expressions[POSITION_COLUMN] = _build_position_sql(group, row_starts, full_row_count)
         if _has_virtual_columns(source):
             rows_sql = f"(SELECT *, file_index AS {_FILE_INDEX}, file_row_number AS {_ROW_NUMBER} FROM {rows_sql})"
         else:
@@ -93,10 +105,14 @@ def _build_group_sql(source: Source, column_names: Sequence[str], group: Sequenc
     return sql
 
 
-def _build_position_sql(group: Sequence[FileSplit], row_starts: Sequence[int]) -> str:
+def _build_position_sql(group: Sequence[FileSplit], row_starts: Sequence[int], full_row_count: int) -> str:
+    """No row group has more than full_row_count rows."""
     file_bases = [split.first_routing_key << ROW_INDEX_BITS for split in group]
     list_index = f"CAST({_FILE_INDEX} AS BIGINT) + 1" if len(group) > 1 else "1"
-    offset_sql = _build_row_group_offset_sql(row_starts, group[0].row_group_start, group[0].row_group_end)
+    if _get_irregular_row_counts(group[0], full_row_count):
+        offset_sql = _build_row_group_offset_sql(row_starts, group[0].row_group_start, group[0].row_group_end)
+    else:
+        offset_sql = f"CAST({_ROW_NUMBER} // {full_row_count} * {(1 << ROW_INDEX_BITS) - full_row_count} AS UBIGINT)"
     return f"CAST({file_bases} AS UBIGINT[])[{list_index}] + {offset_sql} + CAST({_ROW_NUMBER} AS UBIGINT)"
 
 

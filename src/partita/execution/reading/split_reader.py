@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 
 from partita.execution.context import TaskContext
 from partita.execution.direct_io import bypass_page_cache
-from partita.execution.parquet.footer import list_column_ranges
+from partita.execution.parquet.footer import list_column_ranges, list_leaf_indexes
 from partita.execution.reading.prefetch import PrefetchedFile
 from partita.execution.reading.snapshot import open_unchanged
 from partita.model.memory import divide_memory
@@ -30,7 +30,6 @@ class SplitReader:
         context: TaskContext,
     ) -> None:
         self.split = split
-        self._column_names = column_names
         self._counters = context.counters
         self._counters.files_opened += 1
         self._prefetched_file: PrefetchedFile | None = None
@@ -38,6 +37,7 @@ class SplitReader:
             file, footer = stack.enter_context(open_unchanged(split.file, context))
             assert footer is not None, "the planner fetches only from Parquet sources"
             metadata = footer.parse_metadata()
+            self._leaf_indexes = list_leaf_indexes(metadata, column_names)
             stream = stack.enter_context(pa.OSFile(os.dup(file.fileno())))
             self.parquet_file = pq.ParquetFile(
                 stream, metadata=metadata, buffer_size=_READ_BUFFER_BYTES, pre_buffer=False
@@ -72,4 +72,4 @@ class SplitReader:
         return all(sum(map(len, self._list_ranges(index))) <= max_bytes for index in indexes)
 
     def _list_ranges(self, index: int) -> list[range]:
-        return list_column_ranges(self.parquet_file.metadata, [index], self._column_names)
+        return list_column_ranges(self.parquet_file.metadata, [index], self._leaf_indexes)
