@@ -70,6 +70,13 @@ def test_existing_output(workspace: Workspace, arguments: tuple[str, ...], remed
     assert [path.name for path in workspace.output.iterdir()] == ["notes.txt"] and not workspace.list_local_storage()
 
 
+def test_output_at_the_root_directory(workspace: Workspace) -> None:
+    workspace.output.symlink_to("/")
+    result = run_command(*workspace.get_arguments("--slots", 1), exit_code=3)
+    assert_one_message(result, "contains the storage directory", "another output path")
+    assert not workspace.list_local_storage()
+
+
 @pytest.mark.parametrize(
     ("command_line", "cause", "remedy"),
     [

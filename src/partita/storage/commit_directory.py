@@ -109,7 +109,7 @@ def remove_commit_directory(storage: PosixStorage) -> None:
 
 def find_table_root(output_path: str) -> Path:
     """Return the directory from which a reader would glob the output and its siblings: above any key=value name."""
-    return next(parent for parent in Path(output_path).resolve().parents if "=" not in parent.name)
+    return next((parent for parent in Path(output_path).resolve().parents if "=" not in parent.name), Path("/"))
 
 
 def _find_own_commit_directory(storage: PosixStorage) -> CommitDirectory | None:
