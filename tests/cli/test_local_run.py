@@ -194,3 +194,9 @@ def test_local_cluster_starts_before_slow_imports() -> None:
         "print(sorted({'duckdb', 'pyarrow', 'numpy', 'msgspec', 'rich', 'asyncio'} & set(sys.modules)))"
     )
     assert subprocess.check_output([sys.executable, "-c", code], text=True) == "[]\n"
+
+
+@pytest.mark.parametrize("redirection", ["<&- >&- 2>&-", ">/dev/full", "2>/dev/full"])
+def test_exit_code_reports_the_commit_whatever_the_standard_streams(workspace: Workspace, redirection: str) -> None:
+    run_command(*workspace.get_arguments("--slots", 1), launcher=["sh", "-c", f'exec "$@" {redirection}', "sh"])
+    workspace.assert_output_is_exact()

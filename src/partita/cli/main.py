@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from typing import NoReturn
 
 from partita.cli.exit_codes import ExitCode, get_error_exit_code
-from partita.cli.terminal import print_message
+from partita.cli.terminal import print_message, reopen_closed_streams
 from partita.model.errors import PartitaError
 from partita.model.version import __version__
 
@@ -40,6 +40,7 @@ class _ArgumentParser(argparse.ArgumentParser):
 def main() -> NoReturn:
     # NumPy would otherwise start one spinning BLAS thread for each core.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    reopen_closed_streams()
     try:
         exit_code = run_command_line(sys.argv[1:])
         sys.stdout.flush()

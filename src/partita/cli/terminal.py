@@ -10,6 +10,15 @@ from contextlib import suppress
 _CONTROL_ESCAPES = {code: f"\\x{code:02x}" for code in (*range(0x20), *range(0x7F, 0xA0)) if chr(code) not in "\n\t"}
 
 
+def reopen_closed_streams() -> None:
+    """Python sets a closed standard stream to None, and the next opened file would take its descriptor."""
+    for name in ("stdin", "stdout", "stderr"):
+        if getattr(sys, name) is None:
+            descriptor = os.open(os.devnull, os.O_RDWR)
+            os.set_inheritable(descriptor, True)
+            setattr(sys, name, os.fdopen(descriptor, "r+", closefd=False))
+
+
 def escape_control_characters(text: str) -> str:
     return text.replace("\r\n", "\n").translate(_CONTROL_ESCAPES).encode(errors="backslashreplace").decode()
 
@@ -28,8 +37,10 @@ def print_outcome(text: str) -> None:
     """Like print_result, for a command whose exit code must report the job's outcome even if nobody reads it."""
     try:
         print_result(text)
-    except BrokenPipeError:
+    except OSError as error:
         os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        if not isinstance(error, BrokenPipeError):
+            print_message(f"warning: cannot write to standard output: {error.strerror}")
 
 
 def format_json(value: object) -> str:
