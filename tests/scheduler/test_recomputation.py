@@ -146,6 +146,33 @@ def test_file_that_only_workers_cannot_read_stalls_each_run_without_a_recomputat
     assert count_reruns(cluster, "stage0") == 0
 
 
+def test_failure_on_an_unhealthy_worker_starts_a_check(cluster, monkeypatch):
+    cluster.submit_job(plans.build_shuffle_plan())
+    start = cluster.run_to_set("stage1")
+    path = list_files(cluster, "stage0")[0]
+    fail_reads(monkeypatch, [path])
+    cluster.unhealthy_reasons[start.worker_id] = "a read has not returned"
+    cluster.advance_time(1)
+    cluster.fail_attempt(start, "storage", path.name)
+    assert cluster.get_status().recomputed_task_count == 1
+
+
+def test_resumed_run_starts_no_consumer_of_a_lost_file(cluster, monkeypatch):
+    cluster.submit_job(plans.build_shuffle_plan())
+    cluster.fail_attempt(cluster.run_to_set("stage1"), "permanent")
+    cluster.running.clear()
+    cluster.restart_driver()
+    fail_reads(monkeypatch, list_files(cluster, "stage0")[:1])
+    cluster.held_command_types = (CheckFiles,)
+    cluster.get_store().commit_latest_decision(Resumption("user", cluster.now))
+    cluster.send_event(JobChanged(JOB_ID))
+    cluster.advance_time(5)
+    assert not cluster.running
+    cluster.release_held_commands()
+    assert cluster.list_running("stage0") and not cluster.list_running("stage1")
+    assert cluster.run_to_commit().recomputed_task_count == 1
+
+
 def test_slow_check_does_not_take_released_files_for_lost(cluster):
     cluster.submit_job(plans.build_shuffle_plan(3))
     start = cluster.run_to_set("stage1")

@@ -158,6 +158,8 @@ class Job:
     def _start_run(self, event: events.JobLoaded) -> None:
         self.run = JobRun(event, self._requests, self._context)
         self.run.advance()  # This plans the compaction tasks, whose attempts may be running too.
+        if self._history is not None and self._history.decisions:
+            self.run.check_files_before_dispatch()
         self._adopt_attempts(self.run)
 
     def _adopt_attempts(self, run: JobRun) -> None:

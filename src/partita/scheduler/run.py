@@ -46,6 +46,7 @@ class JobRun:
         self.timeline = Timeline()
         self._storage_failures = StorageFailureTracker()
         self._failed_paths: deque[str] = deque(maxlen=_MAX_FAILED_PATH_COUNT)
+        self._is_check_required = False
         self._requests = requests
         self._context = context
         self._checkpoint = CheckpointBuilder()
@@ -61,6 +62,8 @@ class JobRun:
 
     def pop_ready_task(self) -> TaskState | None:
         """Upstream sets come first, because more work waits for them."""
+        if self._is_check_required and self._requests.is_pending(CheckFiles):
+            return None
         for task_set in self.graph.task_sets:
             if (task := task_set.pop_ready_task()) is not None:
                 return task
@@ -127,24 +130,19 @@ class JobRun:
             self._checkpoint = CheckpointBuilder()
 
     def handle_failure(self, running: RunningAttempt, failure: AttemptFailure) -> None:
-        if (task := running.task) is None:
-            return
-        self.detach_attempt(running, "failed", failure.message)
-        if not self.is_dispatching or task.wait_reason == "split":
-            return
+        """A detached attempt's file is checked too: reads of lost files can hang a mount, and so make it unhealthy."""
         producer = self.graph.tasks_by_path.get(failure.path or "")
-        if failure.kind == "storage":
-            self._storage_failures.record_failure(failure.message, self._context.now)
-        if failure.kind == "memory":
-            max_slot_count = self._context.pool.get_max_slot_count()
-            reaction = retry_policy.react_to_memory_failure(
-                task, running, failure.message, max_slot_count, self.graph.plan
-            )
-        else:
-            reaction = retry_policy.react_to_failure(task, running.worker_id, failure, producer, self._context.config)
-        self._carry_out(reaction, task, running.worker_id, failure.log)
+        if running.task is not None:
+            self._react_to_failure(running.task, running, failure, producer)
         if failure.path is not None and producer is not None and self.is_dispatching:
-            self._check_files(failure.path)
+            if failure.path not in self._failed_paths:
+                self._failed_paths.append(failure.path)
+            self._check_files()
+
+    def check_files_before_dispatch(self) -> None:
+        """Otherwise attempts that block on lost files could stall a resumed run as they stalled the previous one."""
+        self._is_check_required = True
+        self._check_files()
 
     def handle_worker_loss(self, running: RunningAttempt, reason: str) -> None:
         if (task := running.task) is not None:
@@ -160,6 +158,7 @@ class JobRun:
     def handle_file_check(self, lost_paths: Iterable[str]) -> None:
         """During a slow check, consumers may have finished, and their inputs may have been deleted for that reason."""
         self._storage_failures.has_checked_files = True
+        self._is_check_required = False
         needed_sizes = dict(self.graph.list_needed_files())
         self.recompute_lost_files(path for path in lost_paths if path in needed_sizes)
 
@@ -255,6 +254,23 @@ class JobRun:
             command = CommitLayout(self.spec.job_id, task_set.plan_index, task_set.name, layout)
             self._requests.issue(command, self._context.now)
 
+    def _react_to_failure(
+        self, task: TaskState, running: RunningAttempt, failure: AttemptFailure, producer: TaskState | None
+    ) -> None:
+        self.detach_attempt(running, "failed", failure.message)
+        if not self.is_dispatching or task.wait_reason == "split":
+            return
+        if failure.kind == "storage":
+            self._storage_failures.record_failure(failure.message, self._context.now)
+        if failure.kind == "memory":
+            max_slot_count = self._context.pool.get_max_slot_count()
+            reaction = retry_policy.react_to_memory_failure(
+                task, running, failure.message, max_slot_count, self.graph.plan
+            )
+        else:
+            reaction = retry_policy.react_to_failure(task, running.worker_id, failure, producer, self._context.config)
+        self._carry_out(reaction, task, running.worker_id, failure.log)
+
     def _carry_out(self, reaction: retry_policy.Reaction, task: TaskState, worker_id: str, log: str = "") -> None:
         now = self._context.now
         match reaction:
@@ -270,10 +286,8 @@ class JobRun:
             case retry_policy.Fail(message):
                 self.fail(JobError(message, task.task_id, worker_id, log))
 
-    def _check_files(self, failed_path: str) -> None:
+    def _check_files(self) -> None:
         """Files are often lost together, and each consumer attempt would find only one of them."""
-        if failed_path not in self._failed_paths:
-            self._failed_paths.append(failed_path)
         if not self._requests.is_pending(CheckFiles) and (file_sizes := self.graph.list_needed_files()):
             command = CheckFiles(self.spec.job_id, tuple(file_sizes), tuple(self._failed_paths))
             self._requests.issue(command, self._context.now)

@@ -104,7 +104,10 @@ class Scheduler:
         if (ended := self._end_attempt(event.worker_id, event.attempt_id)) is None:
             return
         worker, running = ended
-        if running.task is None or (run := self._find_run(running)) is None:
+        if (run := self._find_run(running)) is None:
+            return
+        if running.task is None:
+            run.handle_failure(running, event.failure)
             return
         worker.failed_attempt_count += event.failure.kind != "aborted"
         if event.failure.kind in ("storage", "disk", "crash"):

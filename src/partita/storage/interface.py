@@ -66,7 +66,7 @@ class Storage(Protocol):
     ) -> list[Result]:
         """Apply a function that uses storage to each item, and return the results in order.
 
-        With may_block, the items are not batched, so that a slow call delays no other.
+        With may_block, the items are not batched, and so few run at once that the mount stays usable if all block.
         """
 
 

@@ -7,7 +7,7 @@ import secrets
 import stat
 import sys
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from contextlib import contextmanager, suppress
 from functools import cached_property
 
@@ -15,9 +15,11 @@ from partita.storage.interface import FileInfo, Item, Result
 
 _READ_SIZE_BYTES = 256 << 10
 _THREAD_COUNT = 32
-_BLOCKING_THREAD_COUNT = 64
+_BLOCKING_THREAD_COUNT = 6
+"""For the whole process. Ten blocked reads occupy all threads of a libfuse 3.12 mount, which then answers no call."""
 _MIN_ITEMS_PER_THREAD = 4
 _PATH_MAX = 4096
+_blocking_pool = ThreadPoolExecutor(_BLOCKING_THREAD_COUNT, "storage")  # Starts its threads on first use.
 
 
 class PosixStorage:
@@ -65,6 +67,7 @@ class PosixStorage:
         with self._open(path, os.O_RDONLY) as descriptor:
             if not use_cache:
                 os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)  # Read-ahead would add blocked reads.
             if offset:
                 os.lseek(descriptor, offset, os.SEEK_SET)
             blocks = []
@@ -111,8 +114,10 @@ class PosixStorage:
         self, function: Callable[[Item], Result], items: Sequence[Item], *, may_block: bool = False
     ) -> list[Result]:
         if may_block:
-            with ThreadPoolExecutor(_BLOCKING_THREAD_COUNT, thread_name_prefix="storage") as pool:
-                return list(pool.map(function, items))
+            futures = [_blocking_pool.submit(function, item) for item in items]
+            wait(futures, return_when=FIRST_EXCEPTION)
+            wait([future for future in futures if not future.cancel()])  # No call may outlive the caller's descriptor.
+            return [future.result() for future in futures]
         thread_count = min(_THREAD_COUNT, len(items) // _MIN_ITEMS_PER_THREAD)
         if thread_count <= 1:
             return [function(item) for item in items]
