@@ -32,8 +32,8 @@ def select_mount_type(request, monkeypatch):
 class SnapshotSource:
     """The Parquet files below a directory, planned and snapshotted as a job would."""
 
-    def __init__(self, directory):
-        text = f"COPY (FROM '{directory}/**/*.parquet') TO '{directory}/output' (FORMAT parquet)"
+    def __init__(self, directory, extension="parquet"):
+        text = f"COPY (FROM '{directory}/**/*.{extension}') TO '{directory}/output' (FORMAT parquet)"
         job = plan_job(parse_script(text), JobSettings())
         self.source = job.plan.sources[0]
         self.context = TaskContext(directory, "attempt", 1 << 30, directory)
@@ -109,6 +109,15 @@ def test_files_with_equal_row_groups_share_a_reader(tmp_path, layouts, reader_co
     for splits, skipped_row_count in ((source.splits, 0), (partial_splits, layouts[0][0])):
         positions, expected = zip(*source.scan(names, splits), strict=True)
         assert positions == expected and len(positions) == sum(map(sum, layouts)) - skipped_row_count
+
+
+@pytest.mark.parametrize(("extension", "header", "row_format"), [("csv", "x\n", "%d\n"), ("jsonl", "", '{"x": %d}\n')])
+def test_text_file_is_one_row_group(tmp_path, extension, header, row_format):
+    expected = [build_positions(*((file_index, row) for row in range(3))) for file_index in range(2)]
+    for file_index, positions in enumerate(expected):
+        (tmp_path / f"{file_index}.{extension}").write_text(header + "".join(row_format % x for x in positions))
+    rows = SnapshotSource(tmp_path, extension).scan([POSITION_COLUMN, "x"])
+    assert rows == [(position, position) for position in itertools.chain(*expected)]
 
 
 def test_fetch_repeats_positions_and_casts_drifted_files(tmp_path):

@@ -32,7 +32,8 @@ def build_scan_sql(
         )
     )
     context.counters.files_opened += 2 * len(splits)
-    full_row_count = max(count for split in splits for count in (1, *split.file.row_group_row_counts))
+    # A text file is one row group of unknown length, which its snapshot records as 0.
+    full_row_count = max(count for split in splits for count in split.file.row_group_row_counts) or 1 << ROW_INDEX_BITS
     groups = _group_splits(source, splits, POSITION_COLUMN in column_names, full_row_count)
     return _build_union([_build_group_sql(source, column_names, group, full_row_count) for group in groups])
 
