@@ -17,6 +17,7 @@ from partita.model.units import format_size, parse_size
 _PAGES = "read_parquet('{data}/*.parquet')"
 _DEDUPLICATION = f"FROM {_PAGES} QUALIFY row_number() OVER (PARTITION BY url ORDER BY id DESC) = 1"
 _NUMBERING = f"SELECT *, row_number() OVER (PARTITION BY url ORDER BY id DESC) AS version FROM {_PAGES}"
+_PREVIOUS_TEXT = f"SELECT *, lag(text) OVER (PARTITION BY url ORDER BY hash(id)) AS previous_text FROM {_PAGES}"
 _SORT_IN_ONE_RANGE = f"FROM {_PAGES} ORDER BY repeat('-', 300) || text"
 """The boundaries of the sort ranges are shorter than the common prefix."""
 _PAYLOAD_SHUFFLE = ("--late-materialization=off", "--broadcast-limit=0")
@@ -54,6 +55,14 @@ CASES = {
     "one key, window and join": Case(
         f"FROM ({_NUMBERING}) JOIN (SELECT url, count(*) AS row_count FROM {_PAGES} GROUP BY url) USING (url)",
         _PAYLOAD_SHUFFLE,
+        url_sql="''",
+    ),
+    "one key, lag of the text": Case(_PREVIOUS_TEXT, _PAYLOAD_SHUFFLE, url_sql="''"),
+    "one key, lag of megabyte pages": Case(_PREVIOUS_TEXT, _PAYLOAD_SHUFFLE, page_bytes=1 << 20, url_sql="''"),
+    "one key, join and window on megabyte pages": Case(
+        f"{_NUMBERING} JOIN (SELECT url, count(*) AS row_count FROM {_PAGES} GROUP BY url) USING (url)",
+        _PAYLOAD_SHUFFLE,
+        page_bytes=1 << 20,
         url_sql="''",
     ),
     "one key, HUGEINT output": Case(

@@ -9,12 +9,16 @@ import pytest
 
 from partita.execution import stage_query
 from partita.execution.external_sort import sort_batches
+from partita.execution.spill import ValueFile
 from partita.model.plan import ExchangeInput
 from partita.model.settings import JobSettings
+from tests.fuzz.scaling import shrink_buffers
 from tests.support.inline import InlineJob, run_script
 from tests.support.oracle import assert_matches_duckdb, run_in_duckdb
 
 NEWEST = "row_number() OVER (PARTITION BY url ORDER BY day DESC, id)"
+BY_ID = "OVER (PARTITION BY url ORDER BY id)"
+COUNTS = "(SELECT url, count(*) AS row_count FROM pages GROUP BY url)"
 PAGES_SQL = """
 SELECT
   id,
@@ -34,10 +38,12 @@ def pages_path(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return path
 
 
-def check_query(query: str, pages_path: Path, tmp_path: Path) -> InlineJob:
+def check_query(query: str, pages_path: Path, tmp_path: Path, broadcast_limit_bytes: int | None = None) -> InlineJob:
     """The low memory limit makes the single bucket run as several queries."""
     script = f"COPY (WITH pages AS NOT MATERIALIZED (FROM '{pages_path}') {query}) TO '{{output}}' (FORMAT parquet)"
-    settings = JobSettings(bucket_count=1, task_size_bytes=1, late_materialization="off")
+    settings = JobSettings(
+        bucket_count=1, task_size_bytes=1, broadcast_limit_bytes=broadcast_limit_bytes, late_materialization="off"
+    )
     job = run_script(script, settings, {"output": str(tmp_path / "output")}, memory_limit_bytes=200 << 20)
     assert assert_matches_duckdb(script, tmp_path / "output") > 0
     return job
@@ -76,6 +82,26 @@ def test_top_k_selects_rows_by_index(query: str, pages_path: Path, tmp_path: Pat
 )
 def test_window_results_are_attached_by_position(query: str, pages_path: Path, tmp_path: Path) -> None:
     assert any(item.window_sql for item in list_exchange_inputs(check_query(query, pages_path, tmp_path)))
+
+
+@pytest.mark.parametrize(
+    ("query", "is_opaque"),
+    [
+        (f"SELECT *, lag(text) {BY_ID}, lead(text, 2 IGNORE NULLS) {BY_ID} FROM pages", True),
+        (f"SELECT id, url, nth_value(encode(text[33:]), 2) {BY_ID}, text FROM pages ORDER BY id", True),
+        (f"SELECT *, {NEWEST} FROM pages LEFT JOIN {COUNTS} USING (url)", True),
+        (f"FROM pages JOIN {COUNTS} USING (url) QUALIFY {NEWEST} <= 2", True),
+        (f"SELECT id, count(*) OVER (PARTITION BY day), lag(text) {BY_ID}, text FROM pages", True),
+        (f"SELECT id, lag(text, 1, '0 9') {BY_ID} FROM pages", False),
+        (f"FROM pages QUALIFY text > lag(text) {BY_ID}", False),
+        (f"SELECT id, lag(text) {BY_ID}, first_value(id ORDER BY text, id) {BY_ID} FROM pages", False),
+        (f"SELECT *, count(*) OVER (PARTITION BY t) FROM (SELECT id, first(text) {BY_ID} AS t FROM pages)", False),
+    ],
+)
+def test_hot_key_sorts_references_to_values(query: str, is_opaque: bool, pages_path: Path, tmp_path: Path) -> None:
+    with shrink_buffers(16), mock.patch.object(stage_query, "ValueFile", wraps=ValueFile) as value_file:
+        check_query(query, pages_path, tmp_path, broadcast_limit_bytes=0)
+    assert value_file.called == is_opaque
 
 
 @pytest.mark.parametrize(

@@ -20,7 +20,14 @@ SETTINGS = {
 }
 _OUTPUT_NAMES = ("__partita_position", "file_row_number", "file_index", 'a "b"', "é", "select", "routing_key", "a.b")
 _RANKING_FUNCTIONS = ("row_number()", "row_number()", "row_number()", "rank()", "dense_rank()")
-_FRAMES = ("", "ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING", "ROWS UNBOUNDED PRECEDING", "GROUPS 1 PRECEDING")
+_FRAMES = (
+    "",
+    "ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING",
+    "ROWS UNBOUNDED PRECEDING",
+    "GROUPS 1 PRECEDING",
+    "ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING",
+    "ROWS BETWEEN CURRENT ROW AND 2 FOLLOWING EXCLUDE CURRENT ROW",
+)
 
 
 @dataclass(frozen=True)
@@ -198,6 +205,7 @@ class QueryGenerator:
                 f"WHERE {text} IN (FROM {numbers})",
                 f"SEMI JOIN {numbers} ON {cast} = strlen({number}) WHERE {guard}",
                 f"WHERE {guard} AND {cast} NOT IN (SELECT strlen({number}) FROM {numbers})",
+                f"WHERE EXISTS (FROM {numbers} WHERE {guard} AND {cast} = strlen({number})) OR {text} = '07'",
             ]
         )
         return self._extend(child, cast, "integer", clause)
@@ -251,6 +259,9 @@ class QueryGenerator:
                 ),
                 (f"lag({value}) OVER ({partition} {order})", family),
                 (f"last_value({value} IGNORE NULLS) OVER ({partition} {order} {frame})", family),
+                (f"any_value({value}) OVER ({partition} {order} {frame})", family),
+                (f"nth_value({value}, 2) OVER ({partition} {order} {frame})", family),
+                (f"lag({value}, 1, {value}) OVER ({partition} {order})", family),
                 (f"lead({value}, 2) OVER ({partition} {order})", family),
                 (f"min({value}) OVER ({partition} {order} {frame})", family),
                 (f"dense_rank() OVER ({partition} ORDER BY coalesce({value}))", "integer"),

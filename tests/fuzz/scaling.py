@@ -8,6 +8,7 @@ from dataclasses import replace
 from typing import Any
 from unittest import mock
 
+from partita.model import memory
 from partita.model.memory import MemoryBudget
 from partita.sources.estimates import SourceEstimate, estimate_source
 
@@ -18,6 +19,7 @@ _THRESHOLD_NAMES = (
     "_MAX_EXTENT_BYTES",
     "_MIN_BLOCK_BYTES",
     "_MIN_KEY_WIDTH",
+    "_MIN_OPAQUE_WIDTH",
     "_MIN_PREFETCH_BYTES",
     "_MIN_SAVED_BYTES",
     "_MIN_SELECTED_WIDTH",
@@ -56,6 +58,9 @@ def shrink_buffers(divisor: int) -> Iterator[None]:
     modules = [module for name, module in sys.modules.items() if name.startswith(("partita.execution", "partita.plan"))]
     with ExitStack() as stack:
         stack.enter_context(mock.patch("partita.model.memory.MemoryBudget", create_budget))
+        stack.enter_context(
+            mock.patch.object(memory, "_DUCKDB_SORT_ROW_COUNT", memory._DUCKDB_SORT_ROW_COUNT * divisor)
+        )
         stack.enter_context(mock.patch("partita.plan.rules.reduce_join_inputs._MAX_TRIAL_KEY_COUNT", 3))
         for module in modules:
             for name in vars(module).keys() & _THRESHOLD_NAMES:

@@ -1,6 +1,6 @@
 """An exchange as the input relation of a stage, with the exact row count that the ledger needs."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack
 
 import numpy as np
@@ -14,7 +14,7 @@ from partita.execution.context import TaskContext
 from partita.execution.exchange.format import ROUTING_KEY_FIELD
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.session import Session
-from partita.execution.spill import SpillFile
+from partita.execution.spill import SpillFile, ValueFile
 from partita.model.memory import divide_memory
 from partita.model.plan import ROW_INDEX_COLUMN, Column, Exchange, KeyRange
 from partita.model.task import ExchangeFile
@@ -53,8 +53,12 @@ def open_exchange(
 class ExchangeSlice:
     """The rows of a reader in one key range. DuckDB may scan them any number of times, and may stop a scan early."""
 
-    def __init__(self, reader: ExchangeReader, key_range: KeyRange, cache_limit_bytes: int) -> None:
+    def __init__(
+        self, reader: ExchangeReader, key_range: KeyRange, cache_limit_bytes: int, value_files: Mapping[str, ValueFile]
+    ) -> None:
         """A slice of at most cache_limit_bytes is read from storage only once."""
+        self.value_files = value_files
+        """By column name. The batches hold references to these files in place of the values."""
         self._reader = reader
         self._key_range = key_range
         self.estimated_row_count = reader.estimate_row_count(key_range)
@@ -116,6 +120,7 @@ class ExchangeSlice:
 
     def release_cache(self) -> None:
         self._cached_batches = self._attached_columns = None
+        self.value_files = {}
 
     def _read_indexed_batches(self) -> Iterator[pa.RecordBatch]:
         first_index = 0
@@ -128,7 +133,10 @@ class ExchangeSlice:
         if self._cached_batches is not None:
             yield from self._cached_batches
             return
-        groups = group_batches(self._reader.read_batches(self._key_range), self._group_bytes)
+        batches = self._reader.read_batches(self._key_range)
+        for column_name, file in self.value_files.items():
+            batches = file.store_values(batches, column_name)
+        groups = group_batches(batches, self._group_bytes)
         cached_batches = []
         row_count = 0
         for batch in map(self._combine_batches, groups):

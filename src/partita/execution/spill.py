@@ -1,5 +1,6 @@
-"""Keeps Arrow batches on the worker's local disk."""
+"""Keeps Arrow batches and wide values on the worker's local disk."""
 
+import os
 import tempfile
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
@@ -37,3 +38,46 @@ class SpillFile:
         if self._file.tell():
             with translate_spill_errors(self._directory), pa.OSFile(self._file.name) as source:
                 yield from pa.ipc.open_stream(source)
+
+
+class ValueFile:
+    """Holds a column of large strings or blobs. In place of each value, a query sees the reference "OFFSET LENGTH"."""
+
+    def __init__(self, spill_directory: Path) -> None:
+        self._directory = spill_directory
+        with translate_spill_errors(spill_directory):
+            self._file = tempfile.TemporaryFile(dir=spill_directory)  # noqa: SIM115
+        self._size_bytes = 0
+
+    def store_values(self, batches: Iterable[pa.RecordBatch], column_name: str) -> Iterator[pa.RecordBatch]:
+        """Replaces the column by references of the same type, and keeps NULLs. All calls must pass the same rows."""
+        offset = 0
+        for batch in batches:
+            references: list[bytes | None] = []
+            with translate_spill_errors(self._directory):
+                for value in batch[column_name].view(pa.large_binary()).to_pylist():
+                    references.append(None if value is None else b"%d %d" % (offset, len(value)))
+                    if value and offset == self._size_bytes:  # Otherwise an earlier scan has written it.
+                        self._size_bytes += self._file.write(value)
+                    offset += len(value or b"")
+                self._file.flush()
+            batch = _replace_column(batch, batch.schema.get_field_index(column_name), references)
+            yield batch.take(pa.arange(0, batch.num_rows))  # The other columns share a buffer with the values.
+
+    def load_values(self, batch: pa.RecordBatch, column_index: int) -> pa.RecordBatch:
+        """Replaces the references in one column by their values."""
+        with translate_spill_errors(self._directory):
+            values = [reference and self._read_value(reference) for reference in batch.column(column_index).to_pylist()]
+        return _replace_column(batch, column_index, values)
+
+    def _read_value(self, reference: str | bytes) -> bytes:
+        offset, length = map(int, reference.split())
+        value = os.pread(self._file.fileno(), length, offset)
+        if len(value) != length:
+            raise OSError(f"read {len(value)} bytes at offset {offset}, expected {length}")
+        return value
+
+
+def _replace_column(batch: pa.RecordBatch, column_index: int, values: list[bytes | None]) -> pa.RecordBatch:
+    field = batch.field(column_index)
+    return batch.set_column(column_index, field, pa.array(values, pa.large_binary()).view(field.type))

@@ -19,7 +19,7 @@ from partita.execution.external_sort import sort_batches
 from partita.execution.row_wise import select_rows
 from partita.execution.session import Session
 from partita.execution.source_input import SourceRelation
-from partita.execution.spill import SpillFile
+from partita.execution.spill import SpillFile, ValueFile
 from partita.model.memory import divide_memory
 from partita.model.plan import ALL_KEYS, Column, ExchangeInput, FetchInput, KeyRange, Plan
 from partita.model.task import QueryTask
@@ -117,7 +117,7 @@ class StageQuery:
             if sum(rows.size_bytes for rows in (slices or broadcast_slices).values()) <= self._budget.max_range_bytes:
                 yield from self._cursor.read_batches(query, self._batch_row_count)
             else:
-                yield from self._run_spilling_query(query)
+                yield from self._load_values(self._run_spilling_query(query), slices)
             self._finish_slices(slices)
             release_freed_memory(self._context.memory_limit_bytes)
         self._finish_slices(broadcast_slices)
@@ -139,6 +139,33 @@ class StageQuery:
             for batch in sort_batches(rows, self._budget.sort_bytes, self._context.spill_directory):
                 self._context.counters.progress_bytes += batch.nbytes
                 yield batch.remove_column(0)
+
+    def _create_value_files(self, item: ExchangeInput, key_range: KeyRange) -> dict[str, ValueFile]:
+        """Keeps the opaque columns of a key range on local disk if DuckDB could not sort them."""
+        reader = self._readers[item]
+        is_oversized = not item.is_broadcast and reader.estimate_size(key_range) > self._budget.max_range_bytes
+        if not is_oversized or self._budget.can_hold_sort_partition(reader.row_bytes):
+            return {}
+        return {name: ValueFile(self._context.spill_directory) for name in {name for _, name in item.opaque_columns}}
+
+    def _load_values(
+        self, batches: Iterator[pa.RecordBatch], slices: dict[ExchangeInput, ExchangeSlice]
+    ) -> Iterator[pa.RecordBatch]:
+        files = {
+            output_index + (self._routing_key is not None): rows.value_files[name]
+            for item, rows in slices.items()
+            for output_index, name in item.opaque_columns
+            if rows.value_files
+        }
+        if not files:
+            yield from batches
+            return
+        for batch in batches:
+            for start in range(0, batch.num_rows, self._batch_row_count):
+                result = batch.slice(start, self._batch_row_count)
+                for column_index, file in files.items():
+                    result = file.load_values(result, column_index)
+                yield result
 
     def _read_ahead(self, batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
         """Overlaps the query with the writing of its result. A hot key outlasts the other tasks, so cores are idle."""
@@ -170,7 +197,9 @@ class StageQuery:
         columns = self._plan.exchanges[item.exchange_index].columns
         if item.selection_sql or item.window_sql or item.is_scanned_twice:
             cache_limit_bytes = self._budget.max_range_bytes
-        rows = ExchangeSlice(self._readers[item], key_range, cache_limit_bytes)
+        rows = ExchangeSlice(
+            self._readers[item], key_range, cache_limit_bytes, self._create_value_files(item, key_range)
+        )
         if item.selection_sql or item.window_sql:
             cursor = self._session.get_cursor("scan")
             rows.define_indexed_view(cursor, item.relation, columns)

@@ -135,6 +135,8 @@ class ExchangeInput(Record, frozen=True, tag="exchange"):
     """The stage's SQL sees them after the exchange's columns."""
     can_widen_output: bool = True
     """False if no variable-width output of the stage derives from these rows."""
+    opaque_columns: tuple[tuple[int, str], ...] = ()
+    """Pairs of an output index and the column whose values it holds. The stage sorts those, but never inspects them."""
 
 
 class FetchInput(Record, frozen=True, tag="fetch"):

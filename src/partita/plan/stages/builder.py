@@ -40,6 +40,7 @@ from partita.plan.operators import (
 )
 from partita.plan.placement.distribution import derive_distribution, format_hash_routing_key
 from partita.plan.stages.input_selection import format_input_selection, is_input_selection
+from partita.plan.stages.opaque_columns import find_opaque_columns
 from partita.plan.stages.row_indexes import (
     ROW_INDEX,
     build_indexed_select,
@@ -90,7 +91,7 @@ class StageBuilder:
         if not child.attributes:
             child = extend_operator(child, {self.context.create_attribute("is_row", TRUE): TRUE})
         columns = [(attribute, attribute.sql) for attribute in child.attributes]
-        stages = [self._build_stage(branch, columns, ()) for branch in self._split_unions(child)]
+        stages = [self._build_stage(branch, columns, (), shuffle.keys) for branch in self._split_unions(child)]
         index = self._exchange_indexes[shuffle] = len(self.exchanges)
         self.exchanges.append(self._describe_exchange(shuffle, child.attributes))
         self.stages += [msgspec.structs.replace(stage, output_exchange_index=index) for stage in stages]
@@ -128,16 +129,24 @@ class StageBuilder:
             first, *others = operator.children
             yield from (operator.replace_children([tree, *others]) for tree in self._split_unions(first))
 
-    def _build_stage(self, root: Operator, columns: NamedColumns, orders: Sequence[SortKey]) -> Stage:
+    def _build_stage(
+        self, root: Operator, columns: NamedColumns, orders: Sequence[SortKey], routing_keys: Sequence[Attribute] = ()
+    ) -> Stage:
         inputs: dict[Operator, tuple[StageInput, Select]] = {}
         for operator, is_divisible in _find_inputs(root, is_divisible=not orders):
             inputs[operator] = self._build_input(operator, f"input_{len(inputs)}", is_divisible)
         for scan in _find_filtered_scans(root):
             if isinstance(item := inputs[scan][0], ScanInput):
                 inputs[scan] = msgspec.structs.replace(item, is_filtered=True), inputs[scan][1]
+        output_keys = {*routing_keys, *(key.attribute for key in orders)}
         for operator, (item, select) in inputs.items():
-            if isinstance(item, ExchangeInput) and not _can_widen_output(root, operator):
-                inputs[operator] = msgspec.structs.replace(item, can_widen_output=False), select
+            if isinstance(item, ExchangeInput):
+                item = msgspec.structs.replace(
+                    item,
+                    can_widen_output=_can_widen_output(root, operator),
+                    opaque_columns=find_opaque_columns(root, operator, [a for a, _ in columns], output_keys),
+                )
+                inputs[operator] = item, select
         selects = {operator: select for operator, (_, select) in inputs.items()}
         select = build_select(root, selects.get)
         unsorted_sql = _format_unsorted_query(select, columns, orders)
