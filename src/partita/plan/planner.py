@@ -42,6 +42,7 @@ from partita.plan.rules.select_positions import select_positions
 from partita.plan.rules.simplify_trims import simplify_trims
 from partita.plan.rules.split_distinct_aggregates import split_distinct_aggregates
 from partita.plan.rules.use_bucketed_inputs import use_bucketed_inputs
+from partita.plan.rules.wrap_last_values import wrap_last_values
 from partita.plan.sharing import list_shared_ids
 from partita.plan.stages.builder import StageBuilder
 from partita.plan.stages.compression import choose_compression
@@ -70,6 +71,7 @@ NORMALIZING_RULES: tuple[Rule, ...] = (
     defer_projections,
     extract_join_keys,
     break_ties,
+    wrap_last_values,
     simplify_trims,
 )
 RULES: tuple[Rule, ...] = (

@@ -7,6 +7,7 @@ from partita.plan.context import Definitions, PlanContext
 from partita.plan.lowering.order_inheritance import inherit_aggregate_orders, inherit_window_orders
 from partita.plan.lowering.relation import Relation
 from partita.plan.operators import Aggregate, Constant, Operator, TopK, UnionAll, Unnest, Window, extend_operator
+from partita.plan.positions import add_source_order
 from partita.sql.bound_expressions import ROW_IDENTITY_NAME, ExpressionReader, is_row_identity
 from partita.sql.expressions import (
     NULL,
@@ -22,6 +23,7 @@ from partita.sql.expressions import (
     build_integer,
     find_attributes,
 )
+from partita.sql.function_properties import ORDER_SENSITIVE_AGGREGATES
 from partita.sql.types import Json
 
 
@@ -76,6 +78,9 @@ def _lower_grouping_sets(
     context: PlanContext,
 ) -> Relation:
     """Repeats each row once per grouping set, with NULL for the keys outside the set, and groups by the set too."""
+    if any(call.name in ORDER_SENSITIVE_AGGREGATES for call in calls.values()) and not all(grouping_sets):
+        child, orders = add_source_order(child, context)  # The union with the empty groups hides it from break_ties.
+        calls = {result: inherit_aggregate_orders(call, orders) for result, call in calls.items()}
     set_index = Attribute(context.allocate_id(), "grouping_set", "BIGINT", 8, len(grouping_sets))
     operator: Operator = Unnest(
         child, {set_index: build_call("range", [build_integer(len(grouping_sets))], "BIGINT[]")}

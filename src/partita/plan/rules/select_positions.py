@@ -90,6 +90,8 @@ def _find_widest_selection(aggregate: Aggregate, source: SourceRows) -> list[Att
     """Returns the results of calls that choose the same row."""
     selections = defaultdict(list)
     for result, call in aggregate.calls.items():
+        if call.name == "last" and not call.orders:
+            continue  # A position is a number: see wrap_last_values.
         # With another result type, the call returns a list of values or is converted.
         if call.name in SELECTORS and not call.is_distinct and not any(call.enclosure):
             value, *others = call.arguments
