@@ -246,6 +246,8 @@ def _simplify(predicate: Expression) -> list[Expression]:
         case Call(name=name, arguments=(Attribute() as left, right)) if name == NULL_SAFE_EQUAL and left == right:
             # Always true. DuckDB would substitute the attribute's definition and evaluate it before a guarding filter.
             return []
+        case Call(name="<" | ">" | "<>", arguments=(Attribute() as left, right)) if left == right:
+            return [FALSE]  # DuckDB folds it too, and then evaluates no cast in the other conditions of its join.
     return [predicate]
 
 
