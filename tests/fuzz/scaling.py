@@ -3,13 +3,14 @@
 import random
 import sys
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from typing import Any
 from unittest import mock
 
 from partita.model import memory
 from partita.model.memory import MemoryBudget
+from partita.plan import ranges
 from partita.sources.estimates import SourceEstimate, estimate_source
 
 _THRESHOLD_NAMES = (
@@ -34,7 +35,8 @@ _THRESHOLD_NAMES = (
 )
 
 
-def scale_estimates(row_factor: int, generator: random.Random) -> AbstractContextManager[object]:
+@contextmanager
+def scale_estimates(row_factor: int, generator: random.Random) -> Iterator[None]:
     """Multiplies the row counts of most sources, and the widths of some columns."""
     width_factors = generator.choice([[1], [1, 1, 100]])
 
@@ -45,7 +47,12 @@ def scale_estimates(row_factor: int, generator: random.Random) -> AbstractContex
             return replace(estimate, column_widths=widths)
         return replace(estimate, row_count=estimate.row_count * row_factor, column_widths=widths, distinct_counts={})
 
-    return mock.patch("partita.sources.resolve.estimate_source", estimate_scaled_source)
+    # A sampling rate for the scaled row count would leave no boundary, and all rows in one range.
+    with (
+        mock.patch("partita.sources.resolve.estimate_source", estimate_scaled_source),
+        mock.patch.object(ranges, "_OVERSAMPLING_FACTOR", ranges._OVERSAMPLING_FACTOR * row_factor),
+    ):
+        yield
 
 
 @contextmanager

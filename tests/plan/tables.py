@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from partita.model.plan import InputFile, Source
-from partita.plan import planner
+from partita.plan import planner, ranges
 from partita.sources.resolve import resolve_source
 
 _TABLE_QUERIES = {
@@ -70,4 +70,6 @@ def scale_sources(monkeypatch: pytest.MonkeyPatch, choose_row_count: Callable[[S
             source = msgspec.structs.replace(source, estimated_row_count=row_count, estimated_distinct_counts={})
         return source, listing
 
+    # The sampling rate for 10^12 rows would leave no boundary, and all rows in one range.
+    monkeypatch.setattr(ranges, "_OVERSAMPLING_FACTOR", 10**7)
     monkeypatch.setattr(planner, "open_logical_plan", partial(planner.open_logical_plan, resolve=resolve_scaled_source))

@@ -10,7 +10,7 @@ from partita.sql.function_properties import (
     VALUE_WINDOWS,
 )
 
-_ORDER_SENSITIVE_WINDOWS = (ORDER_SENSITIVE_AGGREGATES | VALUE_WINDOWS) - {"any_value", "arbitrary"}
+_ORDER_SENSITIVE_WINDOWS = (ORDER_SENSITIVE_AGGREGATES | VALUE_WINDOWS | ROW_BASED_WINDOWS) - {"any_value", "arbitrary"}
 """Any value will do for those two, and an ordered aggregate takes quadratic time over a moving frame."""
 
 
@@ -22,11 +22,13 @@ def inherit_aggregate_orders(call: AggregateCall, orders: tuple[SortKey, ...]) -
 
 def inherit_window_orders(call: WindowCall, orders: tuple[SortKey, ...]) -> WindowCall:
     """Extends the window's ORDER BY only where that cannot change which rows are peers."""
-    function = call.function
-    has_row_frame = call.frame and call.frame.name == "ROWS" and "EXCLUDE" not in call.frame.sql
+    function, frame = call.function, call.frame
+    has_row_frame = frame and frame.name == "ROWS" and not frame.sql.endswith(("EXCLUDE GROUP", "EXCLUDE TIES"))
+    ranks_peers = function.name in PEER_BASED_WINDOWS and not function.orders
     ignores_frame = function.name in ROW_BASED_WINDOWS and not function.orders
-    if ignores_frame or (has_row_frame and function.name not in PEER_BASED_WINDOWS):
+    if ignores_frame or (has_row_frame and not ranks_peers):
         return replace(call, orders=call.orders + orders)
     if orders and function.name in _ORDER_SENSITIVE_WINDOWS and not function.is_distinct:
-        return replace(call, function=replace(function, orders=(function.orders or call.orders) + orders))
+        function_orders = tuple(dict.fromkeys(function.orders + call.orders + orders))
+        return replace(call, function=replace(function, orders=function_orders))
     return call

@@ -50,8 +50,9 @@ _EARLIER_FRAME = "ROWS BETWEEN UNBOUNDED PRECEDING AND CAST(1 AS BIGINT) PRECEDI
 _ADDITION = "coalesce({0} + {1}, {0}, {1})"
 _COMBINERS = {
     **dict.fromkeys(("sum", "count", "dense_rank"), _ADDITION),
-    "min": "least({0}, {1})",
-    "max": "greatest({0}, {1})",
+    # least() and greatest() would compare the fields of an INTERVAL without normalizing them.
+    "min": "list_aggregate([{1}, {0}], 'min')",
+    "max": "list_aggregate([{1}, {0}], 'max')",
 }
 """How a running aggregate within a range, {0}, combines with the aggregate of all earlier ranges, {1}."""
 _RANKINGS = {

@@ -1,5 +1,7 @@
 """Computes an exact quantile or the mode of a large input from the counts of its distinct values."""
 
+from dataclasses import replace
+
 from partita.plan.context import Definitions, PlanContext
 from partita.plan.estimates import is_provably_small
 from partita.plan.operators import Aggregate, Filter, Join, Operator, Project, TopK, Window, transform_bottom_up
@@ -55,6 +57,8 @@ def _rewrite_aggregate(aggregate: Aggregate, context: PlanContext) -> Operator:
 def _is_supported(call: AggregateCall) -> bool:
     if call.is_distinct or call.orders or not call.arguments or not isinstance(call.arguments[0], Attribute):
         return False
+    if "TIME WITH TIME ZONE" in call.arguments[0].type:  # Its sort key orders the values unlike a comparison.
+        return False
     if call.name in ("quantile", "quantile_disc") or (call.name == "quantile_cont" and call.type.startswith("DOUBLE")):
         quantiles = _list_quantiles(call)
         return bool(quantiles) and not any(is_nested(quantile.type) for quantile in quantiles)
@@ -92,8 +96,13 @@ class _RankedValues:
         self._order, self._context = order, context
         sum_call = AggregateCall("sum", tuple(counts.calls), "HUGEINT")
         self._last_rank, self._total = (context.create_attribute(name, sum_call) for name in ("last_rank", "total"))
+        rows: Operator = counts
+        if order.attribute.type == "INTERVAL":  # DuckDB's binder adds this call to the sort keys of a query.
+            normalized = build_call("normalized_interval", [order.attribute], "INTERVAL")
+            rows, key = context.define_attribute(counts, "sort_key", normalized)
+            order = replace(order, attribute=key)
         calls = {self._last_rank: WindowCall(sum_call, (order,)), self._total: WindowCall(sum_call, ())}
-        self._window = Window(counts, (), calls)
+        self._window = Window(rows, (), calls)
         self._conditions = Definitions(context)
         self.row_count = context.copy_attribute(self._total)
         """NULL if there is no row."""
