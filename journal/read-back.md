@@ -1,4 +1,4 @@
-# Reading output files back
+# Verifying output files
 
 ## Problem
 
@@ -21,21 +21,54 @@ were never at risk, because their consumers verify them.
 | Read back a sample, such as the first block of each chunk | Unsound: a write session can start anywhere in a chunk |
 | Read back only after a slow write | Unsound: the mount buffers writes, so a restart need not delay any call |
 | Read back in the driver, at the job commit | All output would pass through one machine |
-| **Read back in the task, before its manifest is committed** | Chosen. It is parallel, and a failure is an ordinary retry. |
+| **Read back in the task, before its manifest is committed** | Chosen first, and still the fallback. It is parallel, and a failure is an ordinary retry. |
 
-The read uses direct I/O, so that the page cache cannot answer it. Local file systems are not read back. The driver also
-reads `_manifest.json` back before it decides, but without direct I/O.
+The read uses direct I/O, so that the page cache cannot answer it. Local file systems are not read back.
 
-## Cost
+## Avoiding the read
 
-The output is read once more. For the main job that adds 25.5 GB to 72.5 GB, so storage traffic rises from 1.09 to 1.47
-times the minimum. That figure is computed, not counted, and gives up the target of 1.1. The cost in time has not been measured.
+Reading the output once more raised the main job's storage traffic from 1.09 to 1.45 times the minimum, against a target
+of 1.1. It also checked only the copy that answered. But the defect is in the stored CRCs, and MooseFS can report those
+without sending data.
+
+| Option | Verdict |
+|---|---|
+| Read one byte of each 64 KiB block | The chunkserver reads and checks the whole block, so its disks gain nothing |
+| Speak the chunkserver protocol ourselves | A second MooseFS client to maintain |
+| **Run `mfsfileinfo -c`** | Chosen. It prints an MD5 of the CRC table of every copy of every chunk, which the writer computes from its own buffers. |
+
+From MooseFS 3.0.117's source: a chunkserver writes a block before its CRC, and the query ends with `hdd_io_end`, which
+saves the table. A matching table therefore means that the copy has every block, provided that writes are synchronous
+(`chattr +S`). Without that setting a power loss could keep the table's page and drop a data page, which a read would
+have noticed; but without it, MooseFS can also lose a file after it has been read back.
+
+The query takes about 14 ms for a 100 MB file, and `zlib.crc32` runs at 2.9 GB/s. Files under 1 MiB are cheaper to read.
+The program waits forever for a paused chunkserver, so after 5 s, or on any output that we do not recognize, the task reads
+the file back.
+
+| `benchmarks.storage_traffic`, 5.9 GB, idle machine | Times the minimum | Wall seconds |
+|---|---|---|
+| No verification (f8c263f, which also lacks the aligned reads) | 1.092, 1.091, 1.094 | 14.1, 14.7, 14.7 |
+| Read-back (e9ab07c) | 1.454, 1.456, 1.454 | 14.8, 15.9, 16.5 |
+| Stored checksums (e9ab07c) | 1.069, 1.068, 1.070 | 14.9, 13.9, 15.1 |
+
+The chunkservers had idle cores and no network between them, so this understates the read-back's cost on a cluster. The
+timings on separate machines were not repeated.
+
+## Reproducing the damage
+
+Our first test restarted the chunkservers from the writing process and hung, probably because starting a process closes
+its copy of the open file, which waits for the dead servers. Another trial, which only killed them, did no damage: a server that sees its peer's
+connection close ends its own write session properly. `tests/moosefs/test_written_files.py` now pauses all three and then kills them.
+That damaged the file in one of the first two trials, the master still listed the copies as `VALID`, and both methods
+reject the file.
+
+## Records
+
+A record can be damaged in the same way, and only `_manifest.json` was read back. Now every record is, before its link.
+A read on the writer's descriptor comes from the page cache, so the pages are dropped first.
 
 ## Not covered
 
-One copy can be damaged while the other answers the read, which leaves the file with less redundancy. Damage after the
-read is found only by `partita verify`.
-
-A test that restarts real chunkservers from the writing process hung before they were started again, probably because
-starting a process closes its copy of the open file, which waits for the dead servers. The tests therefore damage the
-file themselves.
+Exchange files are not verified, because their consumers check them and they can be recomputed. A copy on a disconnected
+server, or one that is marked for removal, is not compared. Damage after the verification is found only by `partita verify`.
