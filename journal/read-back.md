@@ -58,8 +58,9 @@ timings on separate machines were not repeated.
 ## Reproducing the damage
 
 Our first test restarted the chunkservers from the writing process and hung, probably because starting a process closes
-its copy of the open file, which waits for the dead servers. Another trial, which only killed them, did no damage: a server that sees its peer's
-connection close ends its own write session properly. `tests/moosefs/test_written_files.py` now pauses all three and then kills them.
+its copy of the open file, which waits for the dead servers. Another trial, which only killed them, did no damage,
+probably because a server ends its own write session when its peer's connection closes.
+`tests/moosefs/test_written_files.py` now pauses all three and then kills them.
 That damaged the file in one of the first two trials, the master still listed the copies as `VALID`, and both methods
 reject the file.
 
