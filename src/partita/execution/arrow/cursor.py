@@ -26,8 +26,9 @@ class Cursor:
         self._is_vector_filling_enabled = True
 
     def define_view(self, name: str, query: str) -> None:
+        """Only the queries that read the view bind it, which for a scan means opening files."""
         self._sources.pop(name, None)
-        self.connection.execute(f"CREATE OR REPLACE TEMP VIEW {quote_identifier(name)} AS {query}")
+        self.connection.execute(f"CREATE OR REPLACE TEMP VIEW {quote_identifier(name)} WITH (DEFER_BINDING) AS {query}")
 
     def define_stream_view(
         self,
