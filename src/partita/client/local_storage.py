@@ -12,8 +12,9 @@ from partita.model.errors import PlanningError
 from partita.model.job import Cancellation, JobHistory
 from partita.storage import layout
 from partita.storage.commit_directory import remove_commit_directory
+from partita.storage.interface import OUTAGE_ERRNOS, translate_storage_errors
 from partita.storage.job_store import JobStore
-from partita.storage.mount import initialize_storage
+from partita.storage.mount import create_directories, initialize_storage
 from partita.storage.publish import publish_output
 from partita.storage.submission import get_user_name, list_open_job_ids
 
@@ -21,15 +22,18 @@ from partita.storage.submission import get_user_name, list_open_job_ids
 class LocalStorage:
     """Holds a lock on the directory, so that a second run with the same output is refused at once."""
 
+    @translate_storage_errors()
     def __init__(self, output_path: str) -> None:
         directory = _find_directory(output_path)
         parent = os.path.dirname(directory)
         if "\n" in parent:  # The nodes read their storage directory as one line.
             raise PlanningError(f"the output's directory {parent!r} contains a newline. Choose another path.")
         try:
-            os.makedirs(directory, mode=0o700, exist_ok=True)
+            create_directories(directory, 0o700)
             self._descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
         except OSError as error:
+            if error.errno in OUTAGE_ERRNOS:
+                raise
             raise PlanningError(
                 f"cannot create output {output_path}: {error.strerror}: {parent}. Choose a writable directory."
             ) from error
@@ -40,7 +44,11 @@ class LocalStorage:
             raise PlanningError(
                 f"another local run is writing {output_path}. Wait for it, or choose another output path."
             ) from error
-        self.storage = initialize_storage(directory)
+        try:
+            self.storage = initialize_storage(directory)
+        except BaseException:
+            self.release_lock()
+            raise
 
     def finish_commits(self, excluded_script: str | None = None) -> list[str]:
         """Publishes any output whose commit is decided, unless its job has excluded_script.
@@ -64,14 +72,24 @@ class LocalStorage:
             job_ids = self.finish_commits()
             remove_commit_directory(self.storage)
             if not job_ids:
-                # An executor that is being killed may still create a file. The next run removes what remains.
-                shutil.rmtree(self.storage.directory, ignore_errors=True)
+                self._remove_directory()
             return bool(job_ids)
         finally:
             self.release_lock()
 
     def release_lock(self) -> None:
         os.close(self._descriptor)
+
+    def _remove_directory(self) -> None:
+        """Renames each job away first: a later run with the same job id must not find part of its records."""
+        storage = self.storage
+        with suppress(OSError):  # The next run removes what remains.
+            job_directories = [
+                name for name in os.listdir(storage.directory) if name.startswith(layout.JOB_DIRECTORY_PREFIX)
+            ]
+            for name in (*job_directories, layout.JOBS_DIRECTORY):
+                storage.rename(name, f"{layout.TRASH_DIRECTORY}/{storage.generate_token()}")
+            shutil.rmtree(storage.directory, ignore_errors=True)  # An executor that is being killed may create a file.
 
     def _finish_commit(self, job_id: str, excluded_script: str | None) -> JobHistory:
         store = JobStore(self.storage, job_id)
@@ -83,9 +101,15 @@ def _find_directory(output_path: str) -> str:
     """The directory is in the nearest ancestor of the output that existed when the first unfinished run started."""
     name = f"{layout.LOCAL_STORAGE_PREFIX}{zlib.crc32(os.fsencode(output_path)):08x}"
     parent = PurePath(output_path).parent
-    candidates = [str(ancestor / name) for ancestor in (parent, *parent.parents) if os.path.lexists(ancestor)]
-    for candidate in candidates:
-        with suppress(OSError):
-            if os.lstat(candidate).st_uid == os.geteuid():
-                return candidate
-    return candidates[0]
+    candidates = [str(ancestor / name) for ancestor in (parent, *parent.parents) if _find_owner(ancestor) is not None]
+    return next((candidate for candidate in candidates if _find_owner(candidate) == os.geteuid()), candidates[0])
+
+
+def _find_owner(path: str | PurePath) -> int | None:
+    """Returns None for a path that is absent or inaccessible. During an outage, that would select another directory."""
+    try:
+        return os.lstat(path).st_uid
+    except OSError as error:
+        if error.errno in OUTAGE_ERRNOS:
+            raise
+        return None

@@ -13,6 +13,7 @@ from partita.model.errors import (
     CorruptRecordError,
     FormatVersionError,
     JobNotFoundError,
+    PlanningError,
     StorageUnavailableError,
     UsageError,
 )
@@ -54,7 +55,13 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
     spec = _build_spec(request.job_id or generate_job_id(), request, planned_job)
     if request.job_id is None and (job := _find_resumable_job(storage, spec)) is not None:
         return _continue_job(job)
-    check_output_path(storage, spec.output_path, request.overwrite)
+    try:
+        check_output_path(storage, spec.output_path, request.overwrite)
+    except PlanningError:
+        # An earlier command's submission can take effect, and its job can commit, while this one plans.
+        if request.job_id is not None and (job := _find_job(storage, request.job_id)) is not None:
+            return _repeat_named_job(job, request, script)
+        raise
     try:
         return Submission(JobClient(storage, submit_job(storage, spec, planned_job)), "submitted")
     except StorageUnavailableError as error:

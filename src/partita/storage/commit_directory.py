@@ -21,7 +21,7 @@ from partita.model.record import Record
 from partita.storage import layout
 from partita.storage.cleanup import remove_tree
 from partita.storage.file_systems import find_file_system, read_mount_table
-from partita.storage.interface import Storage, read_if_present, translate_storage_errors
+from partita.storage.interface import OUTAGE_ERRNOS, Storage, read_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.posix import PosixStorage
 from partita.storage.records import decode_record, encode_record, replace_file
@@ -62,7 +62,7 @@ def prepare_commit_directory(storage: PosixStorage, output_path: str) -> None:
         try:
             return _create_commit_directory(storage, CommitDirectory(str(parent / name), is_padded))
         except OSError as error:
-            if error.errno in (errno.EIO, errno.ENOTCONN, errno.ENOSPC):  # No fault of this candidate.
+            if error.errno in (*OUTAGE_ERRNOS, errno.ENOSPC):  # No fault of this candidate.
                 raise
             reason = str(error.strerror)
     raise PlanningError(

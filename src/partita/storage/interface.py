@@ -1,5 +1,6 @@
 """The operations that the commit protocol needs from a shared file system."""
 
+import errno
 import sys
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
@@ -9,6 +10,8 @@ from partita.model.errors import StorageUnavailableError
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
+OUTAGE_ERRNOS = (errno.EIO, errno.ENXIO, errno.ENOTCONN, errno.ECONNABORTED, errno.ESTALE, errno.ETIMEDOUT)
+"""These say nothing about the path, so they must not refuse a job."""
 
 
 class FileInfo(NamedTuple):

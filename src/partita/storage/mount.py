@@ -2,6 +2,7 @@
 
 import errno
 import os
+import stat
 import timeit
 from collections.abc import Callable
 from contextlib import suppress
@@ -20,13 +21,24 @@ def initialize_storage(directory: str | os.PathLike[str]) -> PosixStorage:
     """Create the storage directory and its subdirectories if they are absent. Readers use PosixStorage directly."""
     storage = PosixStorage(directory)
     try:
-        os.makedirs(storage.directory, exist_ok=True)
+        create_directories(storage.directory)
         create_layout(storage)
     except OSError as error:
         if error.errno not in (*_UNSUPPORTED_ERRNOS, errno.EEXIST):
             raise
         raise UsageError(f"cannot use {storage.directory} as the storage directory: {error.strerror}") from error
     return storage
+
+
+def create_directories(path: str, mode: int = 0o777) -> None:
+    """With exist_ok, os.makedirs would report an existing directory as a file if its stat call failed."""
+    with suppress(FileExistsError):
+        os.makedirs(path, mode)
+        return
+    with suppress(FileNotFoundError):  # A dangling symbolic link.
+        if stat.S_ISDIR(os.stat(path).st_mode):
+            return
+    raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
 
 
 def create_layout(storage: Storage) -> None:

@@ -40,7 +40,7 @@ def check_output_path(storage: PosixStorage, output_path: str, overwrite: bool) 
             f"output {output_path} is not on the file system of the storage directory {storage.directory}, "
             "so it cannot be published atomically. Choose an output path on that file system."
         )
-    if not os.access(ancestor, os.W_OK | os.X_OK):
+    if not _is_writable(ancestor):
         raise PlanningError(f"cannot create output {output_path}: no write permission for {ancestor}")
 
 
@@ -56,6 +56,15 @@ def find_overwrite_refusal(storage: Storage, output_path: str) -> str | None:
     if names is None or (names and not _is_flat_output(names)):
         return "it already exists and only a Partita output can be replaced. Remove it or choose another path."
     return None
+
+
+def _is_writable(directory: str) -> bool:
+    """os.access also returns False for an I/O error, so a denial counts only if it recurs after a successful call."""
+    for _ in range(2):
+        if os.access(directory, os.W_OK | os.X_OK):
+            return True
+        os.stat(directory)
+    return False
 
 
 def _check_outside_other_outputs(storage: Storage, output_path: str) -> None:
