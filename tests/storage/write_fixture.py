@@ -34,12 +34,18 @@ def write_fixture(directory: Path, fixture_directory: Path) -> None:
         for expected_state in ("committed", "failed"):
             job = cluster.submit_script(script, JobSettings(bucket_count=2, bucket_output_by=("key",)))
             assert cluster.wait_for_report(job).state == expected_state
-    shutil.rmtree(fixture_directory, ignore_errors=True)
     for name in ("storage", "output"):
         ignore = shutil.ignore_patterns("secret", "trash", "scratch", "*.aborted", "*.tmp")
         shutil.copytree(directory / name, fixture_directory / name, ignore=ignore)
 
 
-if __name__ == "__main__":
+def main() -> None:
+    fixture_directory = FIXTURES_DIRECTORY / f"version{FORMAT_VERSION}"
+    if fixture_directory.exists():
+        sys.exit(f"{fixture_directory} exists, and must keep the files of its release. Increase FORMAT_VERSION.")
     with tempfile.TemporaryDirectory() as temporary_directory:
-        write_fixture(Path(temporary_directory), FIXTURES_DIRECTORY / f"version{FORMAT_VERSION}")
+        write_fixture(Path(temporary_directory), fixture_directory)
+
+
+if __name__ == "__main__":
+    main()
