@@ -76,11 +76,12 @@ def fail_reads(monkeypatch, paths: list, error_number: int = errno.EIO, damaged_
     monkeypatch.setattr(PosixStorage, "read_file", read_or_fail)
 
 
-def test_first_read_error_finds_the_unreadable_files_of_all_inputs(cluster, monkeypatch):
+@pytest.mark.parametrize("error_number", [errno.EIO, errno.EBADMSG])
+def test_first_read_error_finds_the_unreadable_files_of_all_inputs(cluster, monkeypatch, error_number):
     cluster.submit_job(plans.build_join_plan())
     start = cluster.run_to_set("stage2")
     paths = [*list_files(cluster, "stage0")[:2], *list_files(cluster, "stage1")[:1]]
-    fail_reads(monkeypatch, paths)
+    fail_reads(monkeypatch, paths, error_number)
     cluster.fail_attempt(start, "storage", paths[0].name)
     assert cluster.get_status().recomputed_task_count == 3
     consumer_ids = {other.assignment.attempt.attempt_id for other in cluster.list_running("stage2")}
@@ -167,7 +168,7 @@ def test_resumed_run_starts_no_consumer_of_a_lost_file(cluster, monkeypatch):
     cluster.get_store().commit_latest_decision(Resumption("user", cluster.now))
     cluster.send_event(JobChanged(JOB_ID))
     cluster.advance_time(5)
-    assert not cluster.running
+    assert not cluster.running and "checking" in cluster.get_status().stall_reason
     cluster.release_held_commands()
     assert cluster.list_running("stage0") and not cluster.list_running("stage1")
     assert cluster.run_to_commit().recomputed_task_count == 1

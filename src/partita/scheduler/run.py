@@ -60,9 +60,13 @@ class JobRun:
     def is_dispatching(self) -> bool:
         return self.phase == "running" and self.error is None
 
+    @property
+    def _is_waiting_for_check(self) -> bool:
+        return self._is_check_required and self._requests.is_pending(CheckFiles)
+
     def pop_ready_task(self) -> TaskState | None:
         """Upstream sets come first, because more work waits for them."""
-        if self._is_check_required and self._requests.is_pending(CheckFiles):
+        if self._is_waiting_for_check:
             return None
         for task_set in self.graph.task_sets:
             if (task := task_set.pop_ready_task()) is not None:
@@ -192,6 +196,8 @@ class JobRun:
 
     def find_storage_stall(self) -> Stall | None:
         """Its time counts only after a check for lost files, which a short stall timeout would always interrupt."""
+        if self._is_waiting_for_check:
+            return Stall(self.started_at, self.started_at, "the driver is checking which saved files are readable")
         stall = self._storage_failures.find_stall(self._context.now)
         if stall and not self._storage_failures.has_checked_files and self._requests.is_pending(CheckFiles):
             return stall._replace(observed_at=stall.since)

@@ -18,6 +18,7 @@ from partita.storage.layout import TEMPORARY_SUFFIX
 
 Value = TypeVar("Value")
 _MAGIC = b"partita"
+_LOSS_ERRNOS = (errno.EIO, errno.ENXIO, errno.ESTALE, errno.EBADF, errno.EBADMSG, errno.EUCLEAN)
 _UNREADABLE_AFTER_READ_COUNT = 3
 _CONCLUSIVE_READ_SECONDS = 20.0
 """A read that fails after this long was already repeated by the mount."""
@@ -104,7 +105,7 @@ def read_recomputable_record(directory: Storage, name: str, offset: int = 0) -> 
 def read_unless_lost(directory: Storage, read_file: Callable[[], bytes]) -> bytes | None:
     """Return None if the file is absent, and no bytes if it stays unreadable while writes to directory succeed.
 
-    A file service gives EIO or ENXIO both for a file whose blocks are lost and during an outage. The first failure
+    A file service gives the same errors for a file whose blocks are lost and during an outage. The first failure
     is never conclusive, because a read that began in an outage can fail after its end.
     """
     for read_index in range(_UNREADABLE_AFTER_READ_COUNT):
@@ -114,7 +115,7 @@ def read_unless_lost(directory: Storage, read_file: Callable[[], bytes]) -> byte
         except FileNotFoundError:
             return None
         except OSError as error:
-            if error.errno not in (errno.EIO, errno.ENXIO):
+            if error.errno not in _LOSS_ERRNOS:
                 raise
         read_seconds = time.monotonic() - started_at
         probe_write(directory)
