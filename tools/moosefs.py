@@ -40,6 +40,11 @@ PACKAGES = ("moosefs-master", "moosefs-chunkserver", "moosefs-client", "moosefs-
 INSTALL_DIRECTORY = Path(__file__).resolve().parents[1] / "build" / "moosefs"
 NAMESPACE_ADDRESS = "192.0.2.1"
 """Chunkservers refuse loopback addresses, so a one-machine instance uses this one inside its own namespace."""
+_LOOPBACK_NETWORK_COMMANDS = f"link set lo up\naddr add {NAMESPACE_ADDRESS} dev lo"
+_DELAYED_NETWORK_COMMANDS = f"""link set lo up
+tuntap add delay mode tun
+addr add 192.0.2.2 peer {NAMESPACE_ADDRESS} dev delay
+link set delay mtu 60000 txqueuelen 10000 up"""
 FIRST_CHUNKSERVER_PORT = 9422
 START_TIMEOUT_SECONDS = 120
 MISSING_CHART_VALUE = 2**64 - 1
@@ -103,13 +108,13 @@ class MooseFs:
     master_host: str = NAMESPACE_ADDRESS
     is_durable: bool = False
     """Acknowledge only what survives a power loss. Needs ext4, and slows commits from hundreds a second to tens."""
+    round_trip_ms: float = 0
+    """start_local adds this to every round trip between the mounts and the servers. Needs /dev/net/tun."""
 
     def start_local(self, chunkserver_count: int = 3, mount_count: int = 1, timeout_seconds: int = 30) -> list[Path]:
         """Starts a whole instance in a new network namespace, and returns the mount points."""
         install_packages()
-        subprocess.run(["ip", "netns", "add", self._namespace], check=True)
-        subprocess.run(["ip", "-n", self._namespace, "link", "set", "lo", "up"], check=True)
-        subprocess.run(["ip", "-n", self._namespace, "addr", "add", NAMESPACE_ADDRESS, "dev", "lo"], check=True)
+        self._create_namespace()
         self.start_master()
         for index in range(chunkserver_count):
             self.start_chunkserver(index)
@@ -242,6 +247,14 @@ class MooseFs:
     @property
     def _namespace_path(self) -> Path:
         return Path("/run/netns", self._namespace)
+
+    def _create_namespace(self) -> None:
+        subprocess.run(["ip", "netns", "add", self._namespace], check=True)
+        commands = _DELAYED_NETWORK_COMMANDS if self.round_trip_ms else _LOOPBACK_NETWORK_COMMANDS
+        subprocess.run(["ip", "-n", self._namespace, "-batch", "-"], input=commands, text=True, check=True)
+        if self.round_trip_ms:
+            relay_path = Path(__file__).with_name("packet_delay.py")
+            self._start_process("delay", [sys.executable, str(relay_path), "delay", str(self.round_trip_ms)])
 
     def _wrap_command(self, command: Sequence[str]) -> list[str]:
         # nsenter, unlike `ip netns exec`, leaves mounts visible to other processes.
