@@ -16,7 +16,7 @@ from partita.execution.reading.fetch import fetch_rows
 from partita.execution.reading.scan import build_scan_sql
 from partita.execution.reading.snapshot import snapshot_files, verify_unchanged
 from partita.model.errors import PermanentTaskError, StorageUnavailableError
-from partita.model.plan import POSITION_COLUMN
+from partita.model.plan import POSITION_COLUMN, InputFile
 from partita.model.settings import JobSettings
 from partita.model.task import FileSplit, SnapshotTask
 from partita.plan.planner import plan_job
@@ -213,6 +213,15 @@ def test_a_rewritten_file_with_the_same_size_and_time_is_detected(tmp_path):
     for read in (lambda: source.scan(["x"]), lambda: source.fetch(["x"], [0])):
         with pytest.raises(PermanentTaskError, match=r"a\.parquet changed .* Parquet footer"):
             read()
+
+
+def test_a_directory_in_place_of_a_listed_csv_file_fails_the_snapshot(tmp_path):
+    (tmp_path / "a.csv").write_text("x\n1\n")
+    job = plan_job(parse_script(f"COPY (FROM '{tmp_path}/*.csv') TO '{tmp_path}/out' (FORMAT parquet)"), JobSettings())
+    (tmp_path / "b.csv").mkdir()
+    task = SnapshotTask(0, (InputFile(f"{tmp_path}/b.csv"),))
+    with pytest.raises(PermanentTaskError, match=r"b\.csv is unreadable: Is a directory"):
+        snapshot_files(task, job.plan, TaskContext(tmp_path, "attempt", 1 << 30, tmp_path))
 
 
 def test_a_deleted_file_fails_the_job_but_a_missing_mount_does_not(tmp_path):

@@ -25,6 +25,9 @@ def read_pages(descriptor: int, start: int, end: int, pages: pa.Buffer | None = 
     """Returns a byte range, cut short at the end of the file. pages is the result of allocate_pages for it."""
     pages = allocate_pages(start, end) if pages is None else pages
     offset = first_offset = start - start % PAGE_BYTES
-    while offset < end and (byte_count := os.preadv(descriptor, [memoryview(pages)[offset - first_offset :]], offset)):
+    view = memoryview(pages)
+    if not fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DIRECT:
+        view = view[: end - first_offset]  # A read beyond the end of the file makes FUSE request the file's size.
+    while offset < end and (byte_count := os.preadv(descriptor, [view[offset - first_offset :]], offset)):
         offset += byte_count
     return pages.slice(start - first_offset, max(min(offset, end) - start, 0))

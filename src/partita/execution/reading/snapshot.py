@@ -1,10 +1,10 @@
 """Records the identity of input files, and checks later that they have not changed."""
 
+import os
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from io import FileIO
 from operator import attrgetter, itemgetter
 from typing import TypeVar
 
@@ -34,17 +34,15 @@ def snapshot_files(task: SnapshotTask, plan: Plan, context: TaskContext) -> tupl
 
 
 @contextmanager
-def open_unchanged(snapshot: FileSnapshot, context: TaskContext) -> Iterator[tuple[FileIO, ParquetFooter | None]]:
+def open_unchanged(snapshot: FileSnapshot, context: TaskContext) -> Iterator[tuple[int, ParquetFooter | None]]:
     """Opens an input file and checks, on the open descriptor, that it is the file of the snapshot."""
-    with _translate_errors(snapshot.path, context):
-        file = FileIO(snapshot.path)
-    with file:
+    with _open_input(snapshot.path, context) as descriptor:
         with _translate_errors(snapshot.path, context):
-            _check_version(snapshot.path, snapshot.version, read_file_version(file.fileno()))
-            footer = read_footer(file.fileno(), snapshot.size_bytes) if snapshot.footer_hash else None
+            _check_version(snapshot.path, snapshot.version, read_file_version(descriptor))
+            footer = read_footer(descriptor, snapshot.size_bytes) if snapshot.footer_hash else None
         if footer is not None and footer.compute_hash() != snapshot.footer_hash:
             raise _build_change_error(snapshot.path, "Parquet footer")
-        yield file, footer
+        yield descriptor, footer
 
 
 def verify_unchanged(versions: Sequence[tuple[str, FileVersion]], context: TaskContext) -> None:
@@ -67,13 +65,25 @@ def map_concurrently(
         return list(pool.map(function, items))
 
 
+@contextmanager
+def _open_input(path: str, context: TaskContext) -> Iterator[int]:
+    """Yields a descriptor, because a file object would add an fstat call, which is a round trip."""
+    with _translate_errors(path, context):
+        descriptor = os.open(path, os.O_RDONLY)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
 def _snapshot_file(file: InputFile, is_parquet: bool, context: TaskContext) -> FileSnapshot:
-    with _translate_errors(file.path, context), FileIO(file.path) as stream:
-        version = read_file_version(stream.fileno())
+    with _open_input(file.path, context) as descriptor, _translate_errors(file.path, context):
+        version = read_file_version(descriptor)
         _check_version(file.path, file.planned_version or version, version)
         if not is_parquet:
+            os.read(descriptor, 0)  # Fails for a directory, whose files DuckDB would read.
             return FileSnapshot(file.path, version.size_bytes, version.modified_ns, "", (0,), (version.size_bytes,))
-        footer = read_footer(stream.fileno(), version.size_bytes)
+        footer = read_footer(descriptor, version.size_bytes)
         metadata = footer.parse_metadata()
     footer_hash = footer.compute_hash()
     if file.size_bytes not in (None, version.size_bytes) or file.footer_hash not in (None, footer_hash):

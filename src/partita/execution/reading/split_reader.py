@@ -34,22 +34,23 @@ class SplitReader:
         self._counters.files_opened += 1
         self._prefetched_file: PrefetchedFile | None = None
         with ExitStack() as stack:
-            file, footer = stack.enter_context(open_unchanged(split.file, context))
+            descriptor, footer = stack.enter_context(open_unchanged(split.file, context))
             assert footer is not None, "the planner fetches only from Parquet sources"
-            metadata = footer.parse_metadata()
-            self._leaf_indexes = list_leaf_indexes(metadata, column_names)
-            stream = stack.enter_context(pa.OSFile(os.dup(file.fileno())))
+            self._metadata = footer.parse_metadata()
+            self._leaf_indexes = list_leaf_indexes(self._metadata, column_names)
+            if is_on_network_mount(split.file.path) and self._has_small_row_groups(context):
+                # Through the page cache, MooseFS reads up to 64 MiB beyond the task's last row group.
+                bypass_page_cache(descriptor)
+                self._prefetched_file = stack.enter_context(PrefetchedFile(descriptor, split.file.size_bytes))
+                stream, buffer_bytes = pa.PythonFile(self._prefetched_file, "r"), 0
+            else:
+                stream, buffer_bytes = stack.enter_context(pa.OSFile(os.dup(descriptor))), _READ_BUFFER_BYTES
             self.parquet_file = pq.ParquetFile(
-                stream, metadata=metadata, buffer_size=_READ_BUFFER_BYTES, pre_buffer=False
+                stream, metadata=self._metadata, buffer_size=buffer_bytes, pre_buffer=False
             )
             self.can_use_pyarrow = can_use_pyarrow(self.parquet_file)
-            if self.can_use_pyarrow and is_on_network_mount(split.file.path) and self._has_small_row_groups(context):
-                # Through the page cache, MooseFS reads up to 64 MiB beyond the task's last row group.
-                bypass_page_cache(file.fileno())
-                self._prefetched_file = stack.enter_context(PrefetchedFile(file.fileno(), split.file.size_bytes))
-                self.parquet_file = pq.ParquetFile(
-                    pa.PythonFile(self._prefetched_file, "r"), metadata=metadata, pre_buffer=False
-                )
+            if not self.can_use_pyarrow:
+                self._prefetched_file = None
             self.close = stack.pop_all().close
 
     def request_row_group(self, index: int) -> int | None:
@@ -72,4 +73,4 @@ class SplitReader:
         return all(sum(map(len, self._list_ranges(index))) <= max_bytes for index in indexes)
 
     def _list_ranges(self, index: int) -> list[range]:
-        return list_column_ranges(self.parquet_file.metadata, [index], self._leaf_indexes)
+        return list_column_ranges(self._metadata, [index], self._leaf_indexes)
