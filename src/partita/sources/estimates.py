@@ -12,6 +12,7 @@ from partita.model.plan import Column
 from partita.sources.errors import is_storage_fault
 from partita.sources.hive import parse_partitions
 from partita.sources.reader import format_path_list
+from partita.sql.databases import use_threads
 from partita.sql.types import get_fixed_width
 from partita.storage.posix import PosixStorage
 
@@ -24,7 +25,7 @@ _DEFAULT_FIXED_WIDTH = 8.0
 _MAX_DICTIONARY_INDEX_BITS = 12
 _PHYSICAL_WIDTHS = {"BOOLEAN": 1, "INT32": 4, "FLOAT": 4, "BYTE_ARRAY": 4, "FIXED_LEN_BYTE_ARRAY": 16}
 _LEAF_STATISTICS_SQL = """
-SELECT path_in_schema, any_value(type), sum(if(column_id = 0, row_group_num_rows, 0)), sum(num_values),
+SELECT path_in_schema, min(type), sum(if(column_id = 0, row_group_num_rows, 0)), sum(num_values),
     sum(total_uncompressed_size), sum(num_values - coalesce(stats_null_count, 0)),
     bool_and(contains(encodings, 'DICTIONARY')), bool_or(contains(encodings, 'DELTA_BYTE_ARRAY')),
     avg(
@@ -100,7 +101,7 @@ def estimate_source(
     connection: duckdb.DuckDBPyConnection, file_format: str, paths: Sequence[str], columns: Sequence[Column]
 ) -> SourceEstimate:
     sampled_paths = _sample_evenly(paths, _STAT_SAMPLE_SIZE)
-    sizes = dict(zip(sampled_paths, PosixStorage(".").run_parallel(os.path.getsize, sampled_paths), strict=True))
+    sizes = dict(zip(sampled_paths, _read_sizes(sampled_paths), strict=True))
     size_bytes = sum(sizes.values()) * len(paths) // len(sizes)
     widths = {column.name: _get_default_width(column) for column in columns}
     # The largest file shows typical rows even if the others are empty. The first and last show a sorted key's range.
@@ -123,6 +124,17 @@ def estimate_source(
     return SourceEstimate(size_bytes, row_count, widths, distinct_counts, struct_widths, footer_paths)
 
 
+def _read_sizes(paths: Sequence[str]) -> list[int]:
+    """Looks the common directory up once, because each path component is a round trip on a network mount."""
+    prefix_length = os.path.commonprefix(paths).rfind("/")  # noqa: RUF071  commonpath would normalize them.
+    descriptor = os.open(paths[0][: prefix_length + 1], os.O_PATH | os.O_DIRECTORY)
+    try:
+        relative_paths = [f".{path[prefix_length:]}" for path in paths]
+        return PosixStorage(".").run_parallel(lambda path: os.stat(path, dir_fd=descriptor).st_size, relative_paths)
+    finally:
+        os.close(descriptor)
+
+
 def _read_footers(
     connection: duckdb.DuckDBPyConnection, paths: tuple[str, ...]
 ) -> tuple[tuple[str, ...], list[_LeafStatistics]]:
@@ -133,7 +145,8 @@ def _read_footers(
     if not paths:
         return (), []
     try:
-        rows = connection.execute(_LEAF_STATISTICS_SQL.format(path_list=format_path_list(paths))).fetchall()
+        with use_threads(connection, len(paths)):  # A footer takes DuckDB about 11 serial round trips.
+            rows = connection.execute(_LEAF_STATISTICS_SQL.format(path_list=format_path_list(paths))).fetchall()
     except duckdb.Error as error:
         may_be_unused = isinstance(error, duckdb.ConversionException) or any(map(parse_partitions, paths))
         if is_storage_fault(error) or not may_be_unused:

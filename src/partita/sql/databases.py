@@ -32,3 +32,14 @@ def borrow_database(*, is_reusable: bool = True) -> Iterator[duckdb.DuckDBPyConn
         yield connection
     if is_reusable:
         _idle_databases.append(database)
+
+
+@contextmanager
+def use_threads(connection: duckdb.DuckDBPyConnection, thread_count: int) -> Iterator[None]:
+    """Raises the thread count of the connection's database to at least thread_count."""
+    ((previous_count,),) = connection.execute("SELECT current_setting('threads')").fetchall()
+    connection.execute(f"SET threads = {max(thread_count, previous_count)}")
+    try:
+        yield
+    finally:
+        connection.execute(f"SET threads = {previous_count}")
