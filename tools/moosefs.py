@@ -167,7 +167,8 @@ class MooseFs:
         (directory / "mount_point").write_text(str(mount_point))
         mount_point.mkdir(parents=True, exist_ok=True)
         options = f"mfsnice=0,mfsallowoomkiller,mfsattrcacheto=0,mfsdirentrycacheto=0,mfstimeout={timeout_seconds}"
-        command = ["mfsmount", "-f", "-H", self.master_host, str(mount_point), "-o", options]
+        # Without nonempty, a file that was written to the bare mount point would prevent every later mount.
+        command = ["mfsmount", "-f", "-H", self.master_host, str(mount_point), "-o", f"{options},nonempty"]
         process = self._start_process(name, command)
         wait_until(lambda: str(mount_point) in list_mount_points() or process.poll() is not None, "the mount")
         if process.returncode is not None:
