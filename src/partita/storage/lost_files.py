@@ -9,6 +9,8 @@ from partita.storage.records import probe_write, read_unless_lost
 _SAMPLE_INTERVAL_BYTES = 64 << 20
 """The size of a MooseFS chunk, which is lost as a whole."""
 _BLOCK_BYTES = 8 << 20
+_CONCLUSIVE_READ_SECONDS = 20.0
+"""A read that fails after this long was already repeated by the mount."""
 
 
 @translate_storage_errors()
@@ -35,4 +37,4 @@ def _is_intact(directory: Storage, path: str, size_bytes: int, failed_paths: Con
             directory.read_file(path, offset, read_bytes, use_cache=False)
         return directory.read_file(path, size_bytes - 1, max_bytes=2, use_cache=False)
 
-    return len(read_unless_lost(directory, read_to_last_byte) or b"") == 1
+    return len(read_unless_lost(directory, read_to_last_byte, _CONCLUSIVE_READ_SECONDS) or b"") == 1

@@ -1,6 +1,7 @@
 """The stored form of a record, and the one primitive that safety rests on: exclusive create of a complete record."""
 
 import errno
+import math
 import posixpath
 import time
 from collections.abc import Callable
@@ -20,8 +21,6 @@ Value = TypeVar("Value")
 _MAGIC = b"partita"
 _LOSS_ERRNOS = (errno.EIO, errno.ENXIO, errno.ESTALE, errno.EBADF, errno.EBADMSG, errno.EUCLEAN)
 _UNREADABLE_AFTER_READ_COUNT = 3
-_CONCLUSIVE_READ_SECONDS = 20.0
-"""A read that fails after this long was already repeated by the mount."""
 
 
 def frame_payload(payload: bytes) -> bytes:
@@ -102,11 +101,13 @@ def read_recomputable_record(directory: Storage, name: str, offset: int = 0) -> 
     return read_unless_lost(directory, lambda: directory.read_file(name, offset))
 
 
-def read_unless_lost(directory: Storage, read_file: Callable[[], bytes]) -> bytes | None:
+def read_unless_lost(
+    directory: Storage, read_file: Callable[[], bytes], conclusive_seconds: float = math.inf
+) -> bytes | None:
     """Return None if the file is absent, and no bytes if it stays unreadable while writes to directory succeed.
 
-    A file service gives the same errors for a file whose blocks are lost and during an outage. The first failure
-    is never conclusive, because a read that began in an outage can fail after its end.
+    A file service gives the same errors for a file whose blocks are lost and during an outage. A repeated read that
+    blocks for conclusive_seconds is the last. The first never is: one that began in an outage can fail after its end.
     """
     for read_index in range(_UNREADABLE_AFTER_READ_COUNT):
         started_at = time.monotonic()
@@ -119,7 +120,7 @@ def read_unless_lost(directory: Storage, read_file: Callable[[], bytes]) -> byte
                 raise
         read_seconds = time.monotonic() - started_at
         probe_write(directory)
-        if read_index > 0 and read_seconds >= _CONCLUSIVE_READ_SECONDS:
+        if read_index > 0 and read_seconds >= conclusive_seconds:
             break
     return b""
 
