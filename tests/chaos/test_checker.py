@@ -83,6 +83,11 @@ CORRECT_HISTORIES: dict[str, list[Event]] = {
         *build_recomputation("stage2", "unreadable"),
         *build_recomputation("stage10-merge1-1", "outdated"),
     ],
+    "restored input changed": [
+        *build_recomputation("stage0", "deleted", 2),
+        *build_recomputation("stage1", "outdated"),
+        *build_recomputation("stage2", "unreadable"),
+    ],
     "reader outage": [*COMMITTED, Observation("/out", "error", 21, 22), replace(COMPLETE, last_started_at=30)],
 }
 VIOLATING_HISTORIES: dict[str, tuple[str, list[Event]]] = {

@@ -74,17 +74,21 @@ class History:
         return intervals
 
     def find_recomputation_cause(self, execution: Execution) -> str | None:
-        """Only a loss in a later stage can need a deleted file, and only one in an earlier stage changes an input."""
+        """Only a loss in a later stage can need a deleted file, and only a rerun of an earlier one changes an input."""
         deadline = (execution.dispatched_at or math.inf) + CLOCK_TOLERANCE_SECONDS
         files = [file for file in self._lost_files[execution.job_id] if (file.observed_at or 0) <= deadline]
         previous_task = (execution.task_id, execution.generation - 1)
         causes = {file.cause for file in files if (file.task_id, file.generation) == previous_task}
         index = _get_task_set_index(execution.task_id)
-        loss_indexes = [_get_task_set_index(file.task_id) for file in files if file.cause in _STORAGE_LOSS_CAUSES]
+        losses = [(_get_task_set_index(file.task_id), file.cause) for file in files]
+        last_loss_index = max((other for other, cause in losses if cause in _STORAGE_LOSS_CAUSES), default=())
         accepted_causes = list(_STORAGE_LOSS_CAUSES)
-        if any(loss_index > index for loss_index in loss_indexes):
+        if index < last_loss_index:
             accepted_causes.append("deleted")
-        if any(loss_index < index for loss_index in loss_indexes):
+        if any(
+            other < index and (cause in _STORAGE_LOSS_CAUSES or (cause == "deleted" and other < last_loss_index))
+            for other, cause in losses
+        ):
             accepted_causes.append("outdated")
         return next((cause for cause in accepted_causes if cause in causes), None)
 

@@ -198,7 +198,8 @@ class Scenario:
         """Repeats the command with the same job id, as a workflow scheduler would."""
         job_id, arguments = self._define_job(**definition)
         self._run_command(job_id, "run", arguments, kill_after_seconds=self._draw_delay() * self._random.random())
-        self._resume_until_final(job_id, self._run_until_known(job_id, "run", arguments))
+        exit_code = self._run_until_known(job_id, "run", arguments)
+        self._resume_until_final(job_id, exit_code, arguments if self._is_local else None)
 
     def _run_race(self) -> None:
         def run_job(job: tuple[str, list[str]]) -> None:
@@ -279,11 +280,13 @@ class Scenario:
                 with suppress(FileExistsError):
                     os.link(self._options.data_directory / name / file_name, data_directory / name / file_name)
 
-    def _resume_until_final(self, job_id: str, exit_code: int) -> None:
+    def _resume_until_final(self, job_id: str, exit_code: int, run_arguments: list[str] | None = None) -> None:
+        """With run_arguments, repeats partita run, which is how a local run resumes."""
+        name, arguments = ("run", run_arguments) if run_arguments else ("resume", [job_id])
         for _ in range(MAX_RESUME_COUNT):
             if exit_code != FAILED:
                 return
-            exit_code = self._run_until_known(job_id, "resume", [job_id])
+            exit_code = self._run_until_known(job_id, name, arguments)
 
     def _record_content(self) -> None:
         while (observation := observe_output(self._output_path)).result == "error":

@@ -13,8 +13,9 @@ from pathlib import Path
 from tools.chaos.history import HistoryWriter, UnavailableFile
 from tools.moosefs import MooseFs
 
-MIN_UNREACHABLE_SECONDS = 10
-"""Exceeds the time in which the chunkservers register one by one after a complete outage."""
+_MIN_UNREACHABLE_RECORD_SECONDS = 20
+_MIN_UNREACHABLE_FILE_SECONDS = 40
+"""The scheduler waits for two mount timeouts of 30 s, and the master needs 10 s to notice a partition."""
 JOB_DIRECTORY_PREFIX = "work-"
 _POLL_INTERVAL_SECONDS = 0.5
 _THREAD_COUNT = 8
@@ -63,7 +64,7 @@ class FileRetainer:
             self._release_job_files(job_id)
 
     def record_unreachable_files(self, find_files_without_copy: Callable[[Collection[Path]], Collection[Path]]) -> None:
-        """Records a file once every call for MIN_UNREACHABLE_SECONDS has found it without a copy."""
+        """Records a file once all calls of a minimum duration have found it without a copy."""
         files = {
             get_retained_path(self._retained_directory, job_id, name): (job_id, name)
             for job_id, names in self._linked_names.copy().items()
@@ -73,8 +74,9 @@ class FileRetainer:
         started_at = time.time()
         for path in find_files_without_copy(files):
             since = self._unreachable_since[path] = previous.get(path, time.time())
-            if started_at - since >= MIN_UNREACHABLE_SECONDS:
-                self._record_file(*files[path], "unreachable", since)
+            min_seconds = _MIN_UNREACHABLE_RECORD_SECONDS if path.suffix == ".task" else _MIN_UNREACHABLE_FILE_SECONDS
+            if started_at >= since + min_seconds:
+                self._record_file(*files[path], "unreachable", since + min_seconds)
 
     def _link_job_files(self, job_id: str) -> None:
         job_directory = self._storage_directory / f"{JOB_DIRECTORY_PREFIX}{job_id}"
