@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -12,7 +13,7 @@ from partita.storage.job_store import JobStore
 from partita.storage.lost_files import find_lost_files
 from partita.storage.posix import PosixStorage
 from tests.moosefs.cluster import JOB_ID, MOUNT_TIMEOUT_SECONDS, MooseFsCluster
-from tests.support.cluster import wait_until
+from tests.support.cluster import Node, wait_until
 from tests.support.command import Workspace
 from tests.support.local_job import run_job
 from tools.chaos.checker import check_history
@@ -96,6 +97,19 @@ def test_tasks_leave_a_worker_with_a_bad_mount(cluster: MooseFsCluster, signal_n
     cluster.assert_job_commits()
     assert_saved_work_is_kept(cluster)
     wait_until(lambda: '"unhealthy"' in cluster.run_command("status", "--json").stdout, "the worker is unhealthy")
+
+
+def test_driver_creates_nothing_below_a_mount_that_is_being_replaced(cluster: MooseFsCluster, tmp_path: Path) -> None:
+    mount_point = cluster.service.start_mount(4, timeout_seconds=MOUNT_TIMEOUT_SECONDS)
+    cluster.service.send_signal("mount4", signal.SIGKILL)
+    node = Node(["partita", "driver", f"--storage={mount_point / 'new-storage'}"], tmp_path / "late.log", {}, None)
+    cluster.nodes["late"] = node
+    node.wait_for_log("waiting for storage")
+    subprocess.run(["umount", "--lazy", "--no-canonicalize", mount_point], check=True)
+    time.sleep(3)
+    assert not list(mount_point.iterdir())
+    cluster.service.start_mount(4, timeout_seconds=MOUNT_TIMEOUT_SECONDS)
+    node.wait_for_log("became the active driver")
 
 
 def test_job_stalls_on_a_full_file_system_and_continues(cluster: MooseFsCluster) -> None:

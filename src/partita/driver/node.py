@@ -16,6 +16,7 @@ from partita.control.process import (
     handle_stop_signals,
     read_engine_version,
     retry_storage_call,
+    run_in_thread,
     run_until_first_exits,
 )
 from partita.driver.active_driver import ActiveDriver
@@ -23,6 +24,7 @@ from partita.driver.election import Election
 from partita.driver.server import ControlServer
 from partita.model.job import EpochRecord
 from partita.scheduler.config import build_config
+from partita.storage.file_systems import is_network_mounted
 from partita.storage.mount import initialize_storage, measure_lookup_seconds, probe_mount
 from partita.storage.posix import PosixStorage
 
@@ -72,7 +74,9 @@ class DriverNode:
                 await asyncio.wait_for(self.active_driver.wait_for_storage_commands(), _SHUTDOWN_SECONDS)
 
     async def _serve_epochs(self) -> None:
-        await retry_storage_call(initialize_storage, self._storage.directory)
+        # While a failed mount is replaced, a retry would create the directory on the disk below the mount point.
+        is_mounted = await run_in_thread(is_network_mounted, self._storage.directory)
+        await retry_storage_call(initialize_storage, self._storage.directory, is_mounted)
         await retry_storage_call(probe_mount, self._storage)
         config = build_config(await retry_storage_call(measure_lookup_seconds, self._storage))
         while True:

@@ -16,6 +16,11 @@ def is_on_network_mount(path: str) -> bool:
 
 @functools.lru_cache(maxsize=1024)
 def _is_network_directory(directory: str) -> bool:
+    return is_network_mounted(directory)
+
+
+def is_network_mounted(directory: str) -> bool:
+    """Not cached. It also holds for a mount whose calls fail."""
     return find_file_system(Path(directory).resolve(), read_mount_table()) not in _LOCAL_FILE_SYSTEMS
 
 

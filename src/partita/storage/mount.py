@@ -7,9 +7,10 @@ import timeit
 from collections.abc import Callable
 from contextlib import suppress
 
-from partita.model.errors import UsageError
+from partita.model.errors import StorageUnavailableError, UsageError
 from partita.storage import layout
 from partita.storage.cleanup import remove_tree
+from partita.storage.file_systems import is_network_mounted
 from partita.storage.interface import Storage, is_present, translate_storage_errors
 from partita.storage.posix import PosixStorage
 
@@ -17,9 +18,11 @@ _UNSUPPORTED_ERRNOS = (errno.EPERM, errno.EACCES, errno.EROFS, errno.ENOTSUP, er
 
 
 @translate_storage_errors()
-def initialize_storage(directory: str | os.PathLike[str]) -> PosixStorage:
+def initialize_storage(directory: str | os.PathLike[str], requires_network_mount: bool = False) -> PosixStorage:
     """Create the storage directory and its subdirectories if they are absent. Readers use PosixStorage directly."""
     storage = PosixStorage(directory)
+    if requires_network_mount and not is_network_mounted(storage.directory):
+        raise StorageUnavailableError(f"the file system of {storage.directory} is not mounted")
     try:
         create_directories(storage.directory)
         create_layout(storage)
