@@ -19,7 +19,7 @@ from partita.model.task import FileSplit
 from partita.storage.file_systems import is_on_network_mount
 
 _WIDE_ROW_BYTES = 1024
-"""From this width, passing unchanged columns around DuckDB saves more than PyArrow's reader costs."""
+"""If the unchanged columns are this wide, passing them around DuckDB saves more than PyArrow's reader costs."""
 _MIN_STREAMED_BYTES = 2 << 20
 """Streaming costs a task two more queries."""
 _GROUP_BYTES = 64
@@ -70,7 +70,8 @@ class SourceRelation:
         if is_on_network_mount(self._splits[0].file.path):
             return True  # DuckDB waits for each of about 60 round trips per file.
         is_large = self.row_bytes * self.split_row_count >= _MIN_STREAMED_BYTES
-        return is_large and self.row_bytes >= _WIDE_ROW_BYTES and stage.selection_sql is not None
+        unchanged_bytes = self._source.estimate_row_width(stage.passthrough_columns.values())
+        return is_large and unchanged_bytes >= _WIDE_ROW_BYTES and stage.selection_sql is not None
 
     def divide_scan(self, stage: Stage, key_range: KeyRange, broadcast_bytes: int) -> list[KeyRange]:
         """Gives each branch of a large scan its own query, because DuckDB cannot spill an aggregate over UNION ALL."""
