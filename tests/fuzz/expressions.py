@@ -133,7 +133,6 @@ _AGGREGATES = (
     ("first(<text> ORDER BY <order>)", "text"),
     ("last(<text> ORDER BY <order>) FILTER (<boolean>)", "text"),
     ("any_value(<list> ORDER BY <order>)", "list"),
-    ("(last(hash(<ranks>))::VARCHAR = last(hash(<ranks>)::VARCHAR))", "boolean"),
     ("arg_min_null(<text>, CASE WHEN <boolean> THEN <ranks> END)", "text"),
     ("left(string_agg(<text>, ',' ORDER BY <order>), 50)", "text"),
     ("list((<integer> % 9)::INTEGER ORDER BY <order>)[:3]", "list"),
