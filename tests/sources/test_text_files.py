@@ -8,6 +8,8 @@ import pytest
 
 from partita.sources.reader import format_reader_call
 from partita.sources.resolve import resolve_source
+from tests.support.inline import run_script
+from tests.support.oracle import assert_matches_duckdb
 
 CONTENTS = {
     "csv": [
@@ -46,3 +48,15 @@ def test_each_file_reads_as_within_the_listing(tmp_path: Path, file_format: str)
         assert [row for query in queries for row in connection.execute(query).fetchall()] == expected, contents
         compared_count += 1
     assert compared_count >= 25
+
+
+@pytest.mark.parametrize(
+    "query",
+    ["SELECT count(DISTINCT a), count(DISTINCT b), count(*) FROM t", "SELECT a FROM t UNION ALL SELECT b FROM t"],
+)
+def test_ignore_errors_drops_the_same_rows_for_all_readers_of_a_scan(tmp_path: Path, query: str) -> None:
+    (tmp_path / "input.csv").write_text("a,b\n1,10\nx,20\n3,y\n4,40\n")
+    reader = f"read_csv('{tmp_path}/input.csv', header = true, types = ['INT', 'INT'], ignore_errors = true)"
+    script = f"COPY (WITH t AS (FROM {reader}) {query}) TO '{tmp_path}/output' (FORMAT parquet)"
+    run_script(script)
+    assert assert_matches_duckdb(script, tmp_path / "output") > 0
