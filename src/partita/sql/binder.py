@@ -1,7 +1,7 @@
 """Asks DuckDB to parse and bind SQL, without running it."""
 
 import json
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 import duckdb
@@ -75,6 +75,20 @@ class Binder:
         if document["error"]:
             raise PlanningError(f"{document['error_type'].title()} Error: {document['error_message']}")
         return document
+
+
+def find_expressions(node: Any, expression_class: str) -> Iterator[Json]:
+    """Searches a syntax tree, but not its subqueries."""
+    if isinstance(node, dict) and node.get("class") == expression_class:
+        yield node
+    if isinstance(node, dict | list) and "cte_map" not in node:
+        for child in node.values() if isinstance(node, dict) else node:
+            yield from find_expressions(child, expression_class)
+
+
+def list_column_names(node: Any) -> list[str]:
+    """Returns the column references of a syntax tree outside its subqueries, in lower case."""
+    return [".".join(reference["column_names"]).lower() for reference in find_expressions(node, "COLUMN_REF")]
 
 
 def refuse_deep_nesting() -> UnsupportedQueryError:

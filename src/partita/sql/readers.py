@@ -1,15 +1,16 @@
 """Replaces the file readers in a query by references to empty tables, so that DuckDB can serialize its bound plan."""
 
-from collections.abc import Callable, Collection, Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Collection, Sequence
+from dataclasses import dataclass, field, replace
 from pathlib import PurePosixPath
 from typing import Any
 
-from partita.model.errors import PlanningError, UnsupportedQueryError
-from partita.sql.binder import Binder
+from partita.model.errors import UnsupportedQueryError
+from partita.sql.binder import Binder, find_expressions, list_column_names
 from partita.sql.quoting import quote_identifier
+from partita.sql.reader_calls import ReaderCall, evaluate_reader_call
 from partita.sql.script import SetupStatement
-from partita.sql.tokens import Token, find_token, get_text, split_tokens, tokenize
+from partita.sql.tokens import Token, find_token, get_text, split_tokens, strip_parentheses, tokenize
 from partita.sql.types import Json
 
 VIRTUAL_COLUMNS = ("filename", "file_row_number", "file_index")
@@ -24,15 +25,6 @@ def refuse_virtual_column(name: str) -> UnsupportedQueryError:
     )
 
 
-@dataclass(frozen=True)
-class ReaderCall:
-    function_name: str | None
-    """None for FROM 'path'."""
-    paths: tuple[str, ...]
-    options: tuple[tuple[str, str], ...] = ()
-    """Named arguments, with their values as SQL."""
-
-
 @dataclass
 class ReaderReplacer:
     binder: Binder
@@ -41,6 +33,20 @@ class ReaderReplacer:
     """Returns the name of an empty table with the columns of the call."""
     view_names: Collection[str]
     """Lower-case names that are not paths, even if they contain a dot."""
+    parameter_names: Collection[str] = ()
+    """Of the macro that is being visited, in lower case."""
+    _calls: list[tuple[Json, ReaderCall]] = field(default_factory=list)
+    """Each replaced reader, with its arguments at that time."""
+
+    def check_calls_unchanged(self) -> None:
+        """DuckDB evaluates the arguments in a view or a macro when it is used, but they were read at its definition."""
+        for function, call in self._calls:
+            if evaluate_reader_call(function, self.binder) != call:
+                raise UnsupportedQueryError(
+                    f"Changing an argument of {call.function_name} after the view or macro that calls it",
+                    "its files were chosen at that definition",
+                    "set variables and define macros before their first use",
+                )
 
     def replace_readers(self, query: str) -> str:
         statement = self.binder.parse_query(query)
@@ -63,9 +69,11 @@ class ReaderReplacer:
         is_table_macro = tokens[as_index + 1].word == "TABLE"
         start = as_index + 1 + is_table_macro
         head, definition = get_text(text, tokens[:start]), get_text(text, tokens[start:])
+        parameters = split_tokens(strip_parentheses(tokens[:as_index]), ",")
+        replacer = replace(self, parameter_names={parameter[0].name.lower() for parameter in parameters})
         if is_table_macro:
-            return f"{head} ({self.replace_readers(definition)})"
-        query = self.replace_readers(f"SELECT {definition} AS value")
+            return f"{head} ({replacer.replace_readers(definition)})"
+        query = replacer.replace_readers(f"SELECT {definition} AS value")
         return f"{head} {query.removeprefix('SELECT ').rpartition(' AS ')[0]}"
 
     def _visit(self, node: Any, table_names: frozenset[str]) -> Any:
@@ -77,7 +85,9 @@ class ReaderReplacer:
             table_names |= {entry["key"].lower() for entry in node["cte_map"]["map"]}
         if node.get("type") == "TABLE_FUNCTION" and node["function"]["function_name"].lower() in self.reader_names:
             function = node["function"]
-            return self._build_reference(node, self._read_call(function), function["function_name"])
+            call = evaluate_reader_call(function, self.binder, self.parameter_names)
+            self._calls.append((function, call))
+            return self._build_reference(node, call, function["function_name"])
         if node.get("type") == "BASE_TABLE":
             path = ".".join(node["qualified_name"]["path"])
             if ("." in path or "/" in path) and node["table_name"].lower() not in table_names:
@@ -86,6 +96,12 @@ class ReaderReplacer:
         for original, item in zip(node.get("select_list", ()), result.get("select_list", ()), strict=True):
             # DuckDB names a column without an alias after the text of its expression.
             if not item["alias"] and item["class"] != "STAR" and item != original:
+                if any(star["columns"] for star in find_expressions(item, "STAR")):
+                    raise UnsupportedQueryError(
+                        "COLUMNS beside a subquery that calls a reader",
+                        "the names of its results are not known",
+                        "call the reader in a view",
+                    )
                 item["alias"] = self.binder.print_expression(original)
         if node.get("from_table", {}).get("type") != result.get("from_table", {}).get("type"):
             self._check_virtual_columns(result)
@@ -93,45 +109,12 @@ class ReaderReplacer:
 
     def _check_virtual_columns(self, select: Json) -> None:
         """Over the empty table, such a name would silently mean an alias or a column of an outer query."""
-        if names := set(_list_column_names([select[clause] for clause in _EXPRESSION_CLAUSES])) & {*VIRTUAL_COLUMNS}:
+        if names := set(list_column_names([select[clause] for clause in _EXPRESSION_CLAUSES])) & {*VIRTUAL_COLUMNS}:
             statement = self.binder.parse_query("FROM t")
             statement["node"]["from_table"] = select["from_table"]
             columns = self.binder.describe_query(self.binder.print_query(statement))
             if names := names - {name.lower() for name, _ in columns}:
                 raise refuse_virtual_column(min(names))
-
-    def _read_call(self, function: Json) -> ReaderCall:
-        name = function["function_name"].lower()
-        positional, options = [], []
-        for argument in function["arguments"]:
-            expression = argument["expression"]
-            if argument["name"]:
-                options.append((argument["name"].lower(), self.binder.print_expression({**expression, "alias": ""})))
-            elif expression["type"] == "COMPARE_EQUAL" and expression["left"]["class"] == "COLUMN_REF":
-                option_name = expression["left"]["column_names"][-1].lower()
-                options.append((option_name, self.binder.print_expression(expression["right"])))
-            else:
-                positional.append(expression)
-        if len(positional) != 1:
-            raise PlanningError(f"{name} takes one path or list of paths, but got {len(positional)} unnamed arguments")
-        return ReaderCall(name, self._evaluate_paths(name, positional[0]), tuple(options))
-
-    def _evaluate_paths(self, function_name: str, expression: Json) -> tuple[str, ...]:
-        if expression["class"] == "CONSTANT" and expression["literal"]["kind"] == "STRING":
-            return (expression["literal"]["text"],)
-        sql = self.binder.print_expression(expression)
-        try:
-            value = self.binder.evaluate_expression(sql)
-        except PlanningError as error:
-            raise UnsupportedQueryError(
-                f"The path {sql} of {function_name}",
-                "input files must be known before the query is bound",
-                "use a constant, --var or getvariable()",
-            ) from error
-        paths = value if isinstance(value, list) else [value]
-        if not paths or not all(isinstance(path, str) for path in paths):
-            raise PlanningError(f"{function_name} needs a path or a non-empty list of paths, but got {sql}")
-        return tuple(paths)
 
     def _build_reference(self, node: Json, call: ReaderCall, default_alias: str) -> Json:
         if node.get("with_ordinality") == "WITH_ORDINALITY":
@@ -144,15 +127,6 @@ class ReaderReplacer:
             "column_name_alias": node["column_name_alias"],
             "sample": node["sample"],
         }
-
-
-def _list_column_names(node: Any) -> Iterator[str]:
-    """Yields the unqualified column references outside subqueries, in lower case."""
-    if isinstance(node, dict) and node.get("class") == "COLUMN_REF":
-        yield ".".join(node["column_names"]).lower()
-    elif isinstance(node, dict | list) and "cte_map" not in node:
-        for child in node.values() if isinstance(node, dict) else node:
-            yield from _list_column_names(child)
 
 
 def _split_overloads(tokens: Sequence[Token]) -> list[list[Token]]:

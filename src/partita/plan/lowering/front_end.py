@@ -12,7 +12,8 @@ from partita.sources.resolve import READER_FORMATS, infer_reader_name
 from partita.sql.binder import Binder
 from partita.sql.function_properties import CLOCK_FUNCTIONS, UNREPEATABLE_FUNCTIONS
 from partita.sql.quoting import quote_identifier
-from partita.sql.readers import VIRTUAL_COLUMNS, ReaderCall, ReaderReplacer, refuse_virtual_column
+from partita.sql.reader_calls import ReaderCall
+from partita.sql.readers import VIRTUAL_COLUMNS, ReaderReplacer, refuse_virtual_column
 from partita.sql.script import Script, SetupStatement
 from partita.sql.session_settings import capture_settings, is_semantic_setting
 from partita.sql.tokens import tokenize
@@ -51,13 +52,15 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
     binder.run_statement("DETACH DATABASE IF EXISTS job; ATTACH ':memory:' AS job; USE job")
     tables = _SourceTables(binder, resolve)
     view_names = {statement.name.lower() for statement in script.setup_statements if statement.kind == "view"}
-    replacer = ReaderReplacer(binder, READER_FORMATS, tables.create_table, view_names)
+    macro_names = {statement.name.lower() for statement in script.setup_statements if statement.kind == "macro"}
+    replacer = ReaderReplacer(binder, READER_FORMATS.keys() - macro_names, tables.create_table, view_names)
     settings = [statement.name for statement in script.setup_statements if statement.kind == "setting"]
     ignored_settings = [name for name in settings if not is_semantic_setting(name)]
     _check_variables(script.setup_statements)
     for statement in script.setup_statements:
         if statement.kind != "setting" or statement.name not in ignored_settings:
             binder.run_statement(replacer.replace_in_statement(statement))
+    replacer.check_calls_unchanged()
     query = replacer.replace_readers(script.query)
     # The clock stands still within a transaction, so every now() that the planner evaluates is the same.
     binder.run_statement("BEGIN")
