@@ -1,6 +1,8 @@
+import os
 import subprocess
 import sys
 import threading
+import uuid
 from collections import Counter
 from pathlib import Path
 from typing import Any
@@ -114,6 +116,28 @@ def test_function_errors_name_their_cause(session: partita.Session, pages: parti
         session.create_function("locked", lambda url: lock.locked(), ["VARCHAR"], "BOOLEAN")
     with pytest.raises(partita.PlanningError, match="already exists"):
         session.create_function("lower", lambda url: url, ["VARCHAR"], "VARCHAR")
+
+
+def test_executor_keeps_a_loaded_model_for_all_its_tasks(session: partita.Session, pages: partita.Dataset) -> None:
+    models: dict[str, str] = {}
+
+    def get_model_id(url: str) -> str:
+        return models.setdefault("model", f"{os.getpid()} {uuid.uuid4()}")
+
+    session.create_function("get_model_id", get_model_id)
+    model_ids = set(pages.select("get_model_id(url)").to_arrow()[0].to_pylist())
+    # Three tasks run on two executors, so one of them runs several.
+    assert len(model_ids) == len({model_id.split()[0] for model_id in model_ids}) <= 2
+
+
+def test_function_of_another_python_version_fails_the_job(
+    session: partita.Session, pages: partita.Dataset, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for module in ("partita.sql.functions", "partita.api.python_functions"):
+        monkeypatch.setattr(f"{module}.PYTHON_VERSION", "3.0")
+    session.create_function("get_length", lambda url: len(url), ["VARCHAR"], "INTEGER")
+    with pytest.raises(partita.JobFailedError, match=r"submitted from Python 3\.0"):
+        pages.select("get_length(url)").to_arrow()
 
 
 def test_code_of_a_local_module_is_stored_and_identifies_the_job(workspace: Workspace, tmp_path: Path) -> None:

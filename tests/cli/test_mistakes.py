@@ -1,5 +1,7 @@
 """Common mistakes give one short message with the cause and the remedy, and leave nothing behind."""
 
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -109,3 +111,9 @@ def test_unknown_job_id(cluster: Cluster) -> None:
     for command in ("status", "wait", "cancel", "resume", "logs"):
         result = run_command(command, "nihgt", "--storage", cluster.storage.directory, exit_code=2)
         assert_one_message(result, "nihgt", "partita status")
+
+
+def test_crash_of_the_command_does_not_exit_like_a_failed_job() -> None:
+    program = "from partita.cli import main; main.run_command_line = lambda _: 1 / 0; main.main()"
+    result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
+    assert result.returncode == 70 and "ZeroDivisionError" in result.stderr

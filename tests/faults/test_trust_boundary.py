@@ -88,6 +88,13 @@ def test_invalid_peers_are_refused_while_a_job_runs(cluster: Cluster, job: Fault
     assert driver.process.poll() is None and "Traceback" not in driver.log_path.read_text()
 
 
+def test_client_with_another_partita_version_is_refused(cluster: Cluster) -> None:
+    cluster.start_driver().wait_for_log("became the active driver")
+    with authenticate(cluster) as (connection, codec):
+        response = send_and_read_until_closed(connection, codec.encode_frame(ClientHello("0.0.1")))
+    assert f"the driver runs Partita {__version__}, not 0.0.1".encode() in response
+
+
 def test_worker_with_another_duckdb_version_is_turned_away(cluster: Cluster, tmp_path: Path) -> None:
     metadata_path = tmp_path / "packages/duckdb-2.9.9.dist-info/METADATA"
     metadata_path.parent.mkdir(parents=True)
