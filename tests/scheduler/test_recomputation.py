@@ -135,6 +135,21 @@ def test_stall_timeout_waits_for_a_slow_check(cluster, monkeypatch):
     assert cluster.run_to_commit().recomputed_task_count == 1
 
 
+def test_repeated_failures_suspend_dispatch_until_the_check_ends(cluster):
+    cluster.submit_job(plans.build_shuffle_plan())
+    cluster.run_to_set("stage1")
+    cluster.held_command_types = (CheckFiles,)
+    cluster.run_until(
+        lambda: not cluster.running,
+        lambda start: cluster.fail_attempt(start, "storage", list_files(cluster, "stage0")[0].name),
+    )
+    cluster.advance_time(20)
+    assert not cluster.running
+    cluster.release_held_commands()
+    assert cluster.list_running("stage1")
+    assert cluster.run_to_commit().recomputed_task_count == 0
+
+
 def test_file_that_only_workers_cannot_read_stalls_each_run_without_a_recomputation(cluster):
     cluster.submit_job(plans.build_shuffle_plan(), stall_timeout_seconds=10)
     cluster.run_to_set("stage1")

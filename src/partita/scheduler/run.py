@@ -46,7 +46,6 @@ class JobRun:
         self.timeline = Timeline()
         self._storage_failures = StorageFailureTracker()
         self._failed_paths: deque[str] = deque(maxlen=_MAX_FAILED_PATH_COUNT)
-        self._is_check_required = False
         self._requests = requests
         self._context = context
         self._checkpoint = CheckpointBuilder()
@@ -62,7 +61,8 @@ class JobRun:
 
     @property
     def _is_waiting_for_check(self) -> bool:
-        return self._is_check_required and self._requests.is_pending(CheckFiles)
+        """More attempts that block on lost files would take slots from other jobs, and can hang the workers' mounts."""
+        return self._storage_failures.needs_file_check and self._requests.is_pending(CheckFiles)
 
     def pop_ready_task(self) -> TaskState | None:
         """Upstream sets come first, because more work waits for them."""
@@ -136,6 +136,8 @@ class JobRun:
     def handle_failure(self, running: RunningAttempt, failure: AttemptFailure) -> None:
         """A detached attempt's file is checked too: reads of lost files can hang a mount, and so make it unhealthy."""
         producer = self.graph.tasks_by_path.get(failure.path or "")
+        if failure.kind == "storage" and (running.task is not None or producer is not None):
+            self._storage_failures.record_failure(failure.message, self._context.now)
         if running.task is not None:
             self._react_to_failure(running.task, running, failure, producer)
         if failure.path is not None and producer is not None and self.is_dispatching:
@@ -145,7 +147,7 @@ class JobRun:
 
     def check_files_before_dispatch(self) -> None:
         """Otherwise attempts that block on lost files could stall a resumed run as they stalled the previous one."""
-        self._is_check_required = True
+        self._storage_failures.needs_file_check = True
         self._check_files()
 
     def handle_worker_loss(self, running: RunningAttempt, reason: str) -> None:
@@ -161,8 +163,7 @@ class JobRun:
 
     def handle_file_check(self, lost_paths: Iterable[str]) -> None:
         """During a slow check, consumers may have finished, and their inputs may have been deleted for that reason."""
-        self._storage_failures.has_checked_files = True
-        self._is_check_required = False
+        self._storage_failures.needs_file_check = False
         needed_sizes = dict(self.graph.list_needed_files())
         self.recompute_lost_files(path for path in lost_paths if path in needed_sizes)
 
@@ -195,13 +196,12 @@ class JobRun:
                 task.task_set.enqueue(task)
 
     def find_storage_stall(self) -> Stall | None:
-        """Its time counts only after a check for lost files, which a short stall timeout would always interrupt."""
+        """A check for lost files does not count towards the stall timeout, because a short one would always end it."""
         if self._is_waiting_for_check:
-            return Stall(self.started_at, self.started_at, "the driver is checking which saved files are readable")
-        stall = self._storage_failures.find_stall(self._context.now)
-        if stall and not self._storage_failures.has_checked_files and self._requests.is_pending(CheckFiles):
-            return stall._replace(observed_at=stall.since)
-        return stall
+            return Stall(
+                self.progressed_at, self.progressed_at, "the driver is checking which saved files are readable"
+            )
+        return self._storage_failures.find_stall(self._context.now)
 
     def find_slot_stall(self) -> Stall | None:
         """Nothing runs, because a task needs more slots than any active worker has."""
@@ -266,8 +266,6 @@ class JobRun:
         self.detach_attempt(running, "failed", failure.message)
         if not self.is_dispatching or task.wait_reason == "split":
             return
-        if failure.kind == "storage":
-            self._storage_failures.record_failure(failure.message, self._context.now)
         if failure.kind == "memory":
             max_slot_count = self._context.pool.get_max_slot_count()
             reaction = retry_policy.react_to_memory_failure(
