@@ -21,15 +21,17 @@ from partita.sql.expressions import (
 )
 from partita.sql.types import is_nested
 
-_MIDDLE_RANKS = ("({0} + 1) // 2", "{0} // 2 + 1")
+_MIDDLE_RANKS = ("({0} + 1) // 2", "CASE WHEN {0} % 2 = 0 THEN {0} // 2 + 1 END")
+"""An odd row count {0} selects one value, because interpolating a value with itself can change it."""
 _QUANTILE_RANK = "greatest(1, {0} - floor({0} - {0} * {1}))"
 """DuckDB's own formula, from the row count {0} and the quantile {1}. It is exact for a DECIMAL quantile."""
 _CONTINUOUS_INDEX = "({0} - 1)::DOUBLE * {1}::DOUBLE"
 _INTERPOLATION = (
-    "CASE WHEN {0} = floor({0}) THEN {1}::DOUBLE "
-    "ELSE {1}::DOUBLE * (1 - ({0} - floor({0}))) + {2}::DOUBLE * ({0} - floor({0})) END"
+    "CASE WHEN {0} = floor({0}) THEN {1}::DOUBLE WHEN {0} > floor({0}) "
+    "THEN list_inner_product([{2}::DOUBLE, {1}::DOUBLE], [{0} - floor({0}), 1 - ({0} - floor({0}))]) END"
 )
-"""DuckDB's formula for a DOUBLE result, from the fractional index {0} and the values {1} and {2} on either side."""
+"""DuckDB's formula for a DOUBLE result, from the fractional index {0} and the values {1} and {2} on either side.
+DuckDB's build fuses a multiplication with the addition. list_inner_product rounds alike, and * and + do not."""
 
 
 def rank_global_quantiles(root: Operator, context: PlanContext) -> Operator:
