@@ -1,5 +1,6 @@
 """Computes an exact quantile or the mode of a large input from the counts of its distinct values."""
 
+import re
 from dataclasses import replace
 
 from partita.plan.context import Definitions, PlanContext
@@ -21,6 +22,8 @@ from partita.sql.expressions import (
 )
 from partita.sql.types import is_nested
 
+_NORMALIZED_TYPE = re.compile(r"\b(BIT|INTERVAL|TIME WITH TIME ZONE)\b")
+"""DuckDB converts these before it sorts them, also inside a list or struct. Their raw sort keys have another order."""
 _MIDDLE_RANKS = ("({0} + 1) // 2", "CASE WHEN {0} % 2 = 0 THEN {0} // 2 + 1 END")
 """An odd row count {0} selects one value, because interpolating a value with itself can change it."""
 _QUANTILE_RANK = "greatest(1, {0} - floor({0} - {0} * {1}))"
@@ -59,7 +62,8 @@ def _rewrite_aggregate(aggregate: Aggregate, context: PlanContext) -> Operator:
 def _is_supported(call: AggregateCall) -> bool:
     if call.is_distinct or call.orders or not call.arguments or not isinstance(call.arguments[0], Attribute):
         return False
-    if "TIME WITH TIME ZONE" in call.arguments[0].type:  # Its sort key orders the values unlike a comparison.
+    value_type = call.arguments[0].type
+    if call.name != "mode" and value_type != "INTERVAL" and _NORMALIZED_TYPE.search(value_type):
         return False
     if call.name in ("quantile", "quantile_disc") or (call.name == "quantile_cont" and call.type.startswith("DOUBLE")):
         quantiles = _list_quantiles(call)
@@ -99,7 +103,7 @@ class _RankedValues:
         sum_call = AggregateCall("sum", tuple(counts.calls), "HUGEINT")
         self._last_rank, self._total = (context.create_attribute(name, sum_call) for name in ("last_rank", "total"))
         rows: Operator = counts
-        if order.attribute.type == "INTERVAL":  # DuckDB's binder adds this call to the sort keys of a query.
+        if order.attribute.type == "INTERVAL":
             normalized = build_call("normalized_interval", [order.attribute], "INTERVAL")
             rows, key = context.define_attribute(counts, "sort_key", normalized)
             order = replace(order, attribute=key)
