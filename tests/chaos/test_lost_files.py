@@ -106,8 +106,7 @@ def test_outage_is_no_evidence_of_a_loss(job: ObservedJob, monkeypatch: pytest.M
     [
         ({0: "first-0.exchange", 40: "first-0.exchange"}, True),
         ({0: "first-0.exchange", 39: "first-0.exchange"}, False),
-        ({0: FIRST_RECORD_NAME, 20: FIRST_RECORD_NAME}, True),
-        ({0: FIRST_RECORD_NAME, 19: FIRST_RECORD_NAME}, False),
+        ({0: FIRST_RECORD_NAME, 40: FIRST_RECORD_NAME}, True),
         ({0: "first-0.exchange", 5: "no file", 40: "first-0.exchange"}, False),
         ({0: "second-0.exchange", 40: "second-0.exchange"}, False),
     ],

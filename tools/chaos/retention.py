@@ -13,8 +13,7 @@ from pathlib import Path
 from tools.chaos.history import HistoryWriter, UnavailableFile
 from tools.moosefs import MooseFs
 
-_MIN_UNREACHABLE_RECORD_SECONDS = 20
-_MIN_UNREACHABLE_FILE_SECONDS = 40
+_MIN_UNREACHABLE_SECONDS = 40
 """The scheduler waits for two mount timeouts of 30 s, and the master needs 10 s to notice a partition."""
 JOB_DIRECTORY_PREFIX = "work-"
 _POLL_INTERVAL_SECONDS = 0.5
@@ -64,7 +63,7 @@ class FileRetainer:
             self._release_job_files(job_id)
 
     def record_unreachable_files(self, find_files_without_copy: Callable[[Collection[Path]], Collection[Path]]) -> None:
-        """Records a file once all calls of a minimum duration have found it without a copy."""
+        """Records a file once all calls for _MIN_UNREACHABLE_SECONDS have found it without a copy."""
         files = {
             get_retained_path(self._retained_directory, job_id, name): (job_id, name)
             for job_id, names in self._linked_names.copy().items()
@@ -74,9 +73,8 @@ class FileRetainer:
         started_at = time.time()
         for path in find_files_without_copy(files):
             since = self._unreachable_since[path] = previous.get(path, time.time())
-            min_seconds = _MIN_UNREACHABLE_RECORD_SECONDS if path.suffix == ".task" else _MIN_UNREACHABLE_FILE_SECONDS
-            if started_at >= since + min_seconds:
-                self._record_file(*files[path], "unreachable", since + min_seconds)
+            if started_at >= since + _MIN_UNREACHABLE_SECONDS:
+                self._record_file(*files[path], "unreachable", since + _MIN_UNREACHABLE_SECONDS)
 
     def _link_job_files(self, job_id: str) -> None:
         job_directory = self._storage_directory / f"{JOB_DIRECTORY_PREFIX}{job_id}"
