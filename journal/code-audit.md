@@ -48,13 +48,20 @@ value formats. Each input gave DuckDB's rows or was refused as by DuckDB, and th
 
 ## Left
 
+The caveats were reread for 0.3.0. That gave a cluster its guard file; these remain.
+
 | Caveat | Why it stays |
 |---|---|
 | `--overwrite` refuses a `PARTITION_BY` output | A reader that lists the old root and then the new partitions gets part of the new output. An atomic exchange of the two directories would not prevent that. |
 | The row ledger omits CSV, JSON and bucketed inputs | No count is known before they are read. For a Parquet scan, too, it only compares the assigned row groups with the footers. The coverage check includes all of them. |
 | Intermediate files are deleted one stage late | It costs space, and saves recomputing two stages after one loss |
 | `--overwrite` removes files that someone added to a Partita output | The option names the directory |
-| The Python API's `submit` and `cancel` block on a hung mount | A library cannot exit its host, and an abandoned thread could submit the job later |
+| `--overwrite` leaves the path absent between two renames | MooseFS and 3FS cannot exchange two directories, and [a late driver would undo the exchange](recursive-globs.md) |
+| A glob such as `**/day=*/*.parquet` over a cluster's storage directory can read staged files | A guard file stops `**/*.parquet`, but [no guard matches every pattern](recursive-globs.md#a-clusters-storage-directory) |
+| DuckDB's glob skips a directory that it cannot list | It is the reader's behaviour. The manifest names every file. |
+| MooseFS with its default settings loses confirmed writes in a power loss | Only its servers' settings prevent that, and no call on a mount shows them |
+| A Python function must be deterministic | It cannot be checked, and every attempt may call it again |
+| Defining a dataset blocks on a hung mount, as DuckDB does | Nothing has been submitted yet. Submission and `cancel` [no longer block](storage-errors.md#a-hung-mount-in-the-python-api). |
 | Lustre reports an incomplete listing of a striped directory only from `close` | `os.scandir` discards that error, and no Lustre was available to test a replacement |
 | A non-ASCII path gives a traceback if Python's UTF-8 mode and locale coercion are both turned off | Plain `LC_ALL=C` works |
 | Polars refuses an output directory because of `_manifest.json` | It reads the glob |

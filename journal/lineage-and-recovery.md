@@ -42,4 +42,5 @@ a job over 600,000 files dispatched again after 5.2 s on a local disk. I did not
 Both give EIO. My first rule recomputed a producer after three failed reads, so a chunkserver outage would have discarded
 saved work. A file now counts as damaged only if it keeps failing while other tasks commit, or for 90 s, by which time
 workers in a real outage have reported themselves unhealthy. The simulator then showed that a stall timeout below 90 s
-could never get past such a file, even after a resume; a resumed run now uses half of its stall timeout.
+could never get past such a file, even after a resume; a resumed run then used a part of its stall timeout.
+[A check by the driver](lost-files.md) has since replaced these rules.

@@ -1,4 +1,4 @@
-# Keeping a local run's commit out of recursive globs
+# Keeping a commit out of recursive globs
 
 A local run keeps its storage directory beside the output. DuckDB's `**` enters hidden directories, so `lake/**/*.parquet`
 read the staged files of `lake/day=1`, or the replaced ones, in addition to the published ones. After a crash in the commit
@@ -40,5 +40,19 @@ caches.
 - Older CephFS kernel clients retry without end when they build a path longer than `PATH_MAX` (`ceph_mdsc_build_path`), so that
   file system is excluded by name rather than probed.
 - A cluster does not use the mechanism. Its slots must outlive any paused driver, so the long paths would be permanent and
-  break backups of the storage directory, and each staged link would cost 17 more lookups. Its operator chooses the
-  location. Planning refuses the one layout that is evidently wrong: storage inside the table of a `key=value` output.
+  break backups of the storage directory, and each staged link would cost 17 more lookups.
+
+## A cluster's storage directory
+
+At first planning only refused storage inside the table of a `key=value` output, and the manual warned of the rest. That
+warning covered for extra rows: `lake/**/*.parquet` with storage in `lake/partita` read staged files.
+
+| Option | Verdict |
+|---|---|
+| The long paths of a local run | See the limits above |
+| Refuse storage below any ancestor of an output | Refuses every cluster, because both are on one mount |
+| **An empty `.parquet` guard file in the parent of the staged directory** | Chosen. The reader fails, and the file's name gives the remedy. |
+
+The first table rejected a guard because a listing can pass its directory before it exists. That order is harmless in DuckDB,
+which lists a directory's files after its subdirectories: the guard is created before the staged directory and removed
+after it. A pattern that matches the staged files but not the guard, such as `**/day=*/*.parquet`, is not stopped.

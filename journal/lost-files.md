@@ -1,0 +1,63 @@
+# Recovering from lost intermediate files
+
+## Problem
+
+MooseFS can confirm `fsync` for [an unreadable file](read-back.md) if its chunkservers restart during the write. Exchange
+files are verified only by their consumers, so a power loss destroys a few at once. The [history check](history-check.md)
+lost four, and found them in two rounds of 90 s or more.
+
+A lost file and an outage give the same `EIO` after the mount's timeout. Waiting for a lost file never ends, and
+recomputing an intact one discards saved work, and every consumer's too if the new file differs.
+
+## Options
+
+| Option | Commit | Verdict |
+|---|---|---|
+| Infer a loss from attempts: three failures on workers that commit in between, or failures for 90 s | bfb83f3 | One file per round. It never decided in the measurement below, probably because failures more than 60 s apart restarted its clock. A resumed job with a 10 s stall timeout recomputed after two failures 2.5 s apart. |
+| After a failure, the driver samples all needed files, 64 at a time. One timed-out read and a fast write mean a loss. The first rule stays for damage between the samples. | d96b24e | One round, but the four defects below |
+| **Only the driver decides. It reads failed files in full and samples the others, six at a time, and needs two timed-out reads.** | 2dd480e to c0d408f | Chosen. The first rule and its per-worker counts are gone. |
+| Verify each exchange file after its write, as for output files | | Not built. It would add a round trip or a process to every task, against a rare delay. |
+| Mount with `mfserroronlostchunk` | | An operator's choice that needs no code, and by far the fastest |
+
+## What was wrong with the first check
+
+| Defect | Found by | Fix |
+|---|---|---|
+| Of 1,500 intact files, it reported 6 to 8 as lost while the chunkservers came back one by one. A write needs any server, and a read a particular one. | Checks in a loop on a local MooseFS | A second read |
+| A slow check reported files that the driver had released meanwhile, and 12 committed tasks ran again | A second reader, and my own reading | Results count only for files that are still needed |
+| Ten blocked reads occupy every thread of `mfsmount` (libfuse's default limit). With 14 readers, a directory listing waited 30 s. The check could thus hang the driver's mount, and cause a takeover. | The same loop: reads failed in groups of ten | Six threads for the whole process, without read-ahead |
+| Workers hang their mounts in the same way and become unhealthy, and the failures of their attempts were ignored | Reading, after the previous finding | Such a failure starts a check |
+
+Three more changes keep a short stall timeout from ending every run before its check: the time of a check does not count,
+a job that keeps failing starts no task during it, and a resumed job checks first. They were not timed separately.
+
+Wrong guesses: that the loop's 15 s outages lasted 15 s. The script restarted the servers from the process whose reads
+were blocked, and `Popen` blocks while its child closes those descriptors, so they came back up to two minutes later. I
+also briefly let two timeouts condemn a task record, which left a few seconds of slack in a 45 s partition. Records need three.
+
+## Measurements
+
+The crawl job on 16 small files with 24 buckets, a local MooseFS with `mfstimeout=30`, and two workers with two slots and a
+mount each. Both copies of the chosen files' chunks were overwritten before the consumers started. Each time runs from then
+to the commit. Every committed output was exact, and only the damaged files' tasks ran again. The machine was overloaded,
+but nearly all of the time is timeouts.
+
+| Version | Lost files | Stall timeout | Seconds |
+|---|---|---|---|
+| 0.2.0 | 4 | 1 h | Stopped after 14 minutes and 56 failed attempts, without a recomputation |
+| 7b4b1dc and later | 4 | 1 h | 126, 126 |
+| | 4 | 10 s | 123 |
+| | 12 | 1 h | 189 |
+| | 12 | 10 s | 190 |
+| With `mfserroronlostchunk` | 4 | 1 h | 2 |
+
+Of the 126 s, the first attempts took 60 s to fail, twice the mount's timeout. The
+check takes 60 s for every six lost files.
+
+## Left
+
+- **The time is still two minutes**, and hundreds of lost files take half an hour. Starting the check when a worker turns
+  unhealthy would save about 45 s, but would start more checks just as a partition begins.
+- A partition that cuts off all copies of a file for two timeouts causes a recomputation. Only time tells it from a loss.
+- `mfserroronlostchunk` was not tested under faults. A restarted chunkserver registers before it has scanned its disks,
+  so the master may briefly call an intact chunk lost.
