@@ -77,18 +77,13 @@ class Binder:
         return document
 
 
-def find_expressions(node: Any, expression_class: str) -> Iterator[Json]:
-    """Searches a syntax tree, but not its subqueries."""
+def find_expressions(node: Any, expression_class: str, *, includes_subqueries: bool = False) -> Iterator[Json]:
+    """Searches a syntax tree."""
     if isinstance(node, dict) and node.get("class") == expression_class:
         yield node
-    if isinstance(node, dict | list) and "cte_map" not in node:
+    if isinstance(node, dict | list) and (includes_subqueries or "cte_map" not in node):
         for child in node.values() if isinstance(node, dict) else node:
-            yield from find_expressions(child, expression_class)
-
-
-def list_column_names(node: Any) -> list[str]:
-    """Returns the column references of a syntax tree outside its subqueries, in lower case."""
-    return [".".join(reference["column_names"]).lower() for reference in find_expressions(node, "COLUMN_REF")]
+            yield from find_expressions(child, expression_class, includes_subqueries=includes_subqueries)
 
 
 def refuse_deep_nesting() -> UnsupportedQueryError:

@@ -5,7 +5,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from partita.model.errors import PlanningError, UnsupportedQueryError
-from partita.sql.binder import Binder, find_expressions, list_column_names
+from partita.sql.binder import Binder, find_expressions
 from partita.sql.bound_expressions import ExpressionReader
 from partita.sql.types import Json
 
@@ -41,7 +41,9 @@ def evaluate_reader_call(function: Json, binder: Binder, parameter_names: Collec
 
 
 def _format_option(description: str, expression: Json, binder: Binder, parameter_names: Collection[str]) -> str:
-    if any(name in parameter_names for name in list_column_names(expression)):
+    if any(
+        column["column_names"][0].lower() in parameter_names for column in find_expressions(expression, "COLUMN_REF")
+    ):
         raise _refuse_argument(f"{description} as a macro parameter")
     sql = binder.print_expression({**expression, "alias": ""})
     if {call["function_name"].lower() for call in find_expressions(expression, "FUNCTION")} <= _CONSTRUCTORS:

@@ -6,23 +6,13 @@ from pathlib import PurePosixPath
 from typing import Any
 
 from partita.model.errors import UnsupportedQueryError
-from partita.sql.binder import Binder, find_expressions, list_column_names
+from partita.sql.binder import Binder, find_expressions
 from partita.sql.quoting import quote_identifier
 from partita.sql.reader_calls import ReaderCall, evaluate_reader_call
 from partita.sql.script import SetupStatement
 from partita.sql.tokens import Token, find_token, get_text, split_tokens, strip_parentheses, tokenize
 from partita.sql.types import Json
-
-VIRTUAL_COLUMNS = ("filename", "file_row_number", "file_index")
-"""A reader resolves these names although it does not return them. The empty table that replaces it does not."""
-_EXPRESSION_CLAUSES = ("select_list", "where_clause", "group_expressions", "qualify")
-
-
-def refuse_virtual_column(name: str) -> UnsupportedQueryError:
-    option = "filename" if name == "file_index" else name
-    return UnsupportedQueryError(
-        f"The virtual column {name}", "tasks read only the columns of the schema", f"pass {option} = true to the reader"
-    )
+from partita.sql.virtual_columns import check_virtual_columns
 
 
 @dataclass
@@ -76,9 +66,9 @@ class ReaderReplacer:
         query = replacer.replace_readers(f"SELECT {definition} AS value")
         return f"{head} {query.removeprefix('SELECT ').rpartition(' AS ')[0]}"
 
-    def _visit(self, node: Any, table_names: frozenset[str]) -> Any:
+    def _visit(self, node: Any, table_names: frozenset[str], has_outer_query: bool = False) -> Any:
         if isinstance(node, list):
-            return [self._visit(item, table_names) for item in node]
+            return [self._visit(item, table_names, has_outer_query) for item in node]
         if not isinstance(node, dict):
             return node
         if "cte_map" in node:
@@ -92,7 +82,8 @@ class ReaderReplacer:
             path = ".".join(node["qualified_name"]["path"])
             if ("." in path or "/" in path) and node["table_name"].lower() not in table_names:
                 return self._build_reference(node, ReaderCall(None, (path,)), _get_default_alias(path))
-        result = {key: self._visit(value, table_names) for key, value in node.items()}
+        has_outer_query |= node.get("class") == "SUBQUERY" or node.get("type") == "JOIN"  # Any join may be lateral.
+        result = {key: self._visit(value, table_names, has_outer_query) for key, value in node.items()}
         for original, item in zip(node.get("select_list", ()), result.get("select_list", ()), strict=True):
             # DuckDB names a column without an alias after the text of its expression.
             if not item["alias"] and item["class"] != "STAR" and item != original:
@@ -103,18 +94,9 @@ class ReaderReplacer:
                         "call the reader in a view",
                     )
                 item["alias"] = self.binder.print_expression(original)
-        if node.get("from_table", {}).get("type") != result.get("from_table", {}).get("type"):
-            self._check_virtual_columns(result)
+        if "from_table" in node:
+            check_virtual_columns(result, node["from_table"], has_outer_query, self.binder)
         return result
-
-    def _check_virtual_columns(self, select: Json) -> None:
-        """Over the empty table, such a name would silently mean an alias or a column of an outer query."""
-        if names := set(list_column_names([select[clause] for clause in _EXPRESSION_CLAUSES])) & {*VIRTUAL_COLUMNS}:
-            statement = self.binder.parse_query("FROM t")
-            statement["node"]["from_table"] = select["from_table"]
-            columns = self.binder.describe_query(self.binder.print_query(statement))
-            if names := names - {name.lower() for name, _ in columns}:
-                raise refuse_virtual_column(min(names))
 
     def _build_reference(self, node: Json, call: ReaderCall, default_alias: str) -> Json:
         if node.get("with_ordinality") == "WITH_ORDINALITY":

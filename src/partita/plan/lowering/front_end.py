@@ -13,11 +13,12 @@ from partita.sql.binder import Binder
 from partita.sql.function_properties import CLOCK_FUNCTIONS, UNREPEATABLE_FUNCTIONS
 from partita.sql.quoting import quote_identifier
 from partita.sql.reader_calls import ReaderCall
-from partita.sql.readers import VIRTUAL_COLUMNS, ReaderReplacer, refuse_virtual_column
+from partita.sql.readers import ReaderReplacer
 from partita.sql.script import Script, SetupStatement
 from partita.sql.session_settings import capture_settings, is_semantic_setting
 from partita.sql.tokens import tokenize
 from partita.sql.types import Json
+from partita.sql.virtual_columns import VIRTUAL_COLUMNS, refuse_virtual_column
 
 SourceResolver = Callable[
     [duckdb.DuckDBPyConnection, str, Sequence[str], Mapping[str, str]], tuple[Source, tuple[InputFile, ...]]
