@@ -38,6 +38,7 @@ _DATABASE_SETTINGS: dict[str, Any] = {
     **TRANSPORT_SETTINGS,
 }
 _MAX_SESSION_COUNT = 8
+_READ_THREAD_COUNT = 8
 
 _sessions: OrderedDict[Hashable, "Session"] = OrderedDict()
 _session_numbers = itertools.count()
@@ -56,6 +57,7 @@ class Session:
         self.tail_cache = TailCache()
         self._setup_statements = plan.setup_statements
         self._memory_limit_bytes = 0
+        self._is_reading_ahead = False
         self._cursors: dict[CursorRole, Cursor] = {}
         self._stream_errors: list[Exception] = []
 
@@ -73,6 +75,12 @@ class Session:
         if limit_bytes != self._memory_limit_bytes:
             self._database.execute(f"SET memory_limit = '{limit_bytes} bytes'")
             self._memory_limit_bytes = limit_bytes
+
+    def set_read_ahead(self, is_enabled: bool) -> None:
+        """Lets DuckDB's Parquet reader open files and read row groups ahead. The rows still arrive in file order."""
+        if is_enabled != self._is_reading_ahead:
+            self._database.execute(f"SET async_threads = {_READ_THREAD_COUNT if is_enabled else 0}")
+            self._is_reading_ahead = is_enabled
 
     def end_task(self) -> None:
         """Raises the first exception of a stream that DuckDB read, which DuckDB itself reports only as text."""

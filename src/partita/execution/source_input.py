@@ -26,6 +26,8 @@ _GROUP_BYTES = 64
 """What an aggregate holds for each group, beside its values."""
 _SCAN_BYTES_PER_BROADCAST_BYTE = 32
 """Each query reads the broadcast inputs again."""
+_MIN_ROW_GROUPS_IN_MEMORY = 8
+"""DuckDB limits its read-ahead to a quarter of its memory, but always holds the current row group and the next."""
 _POSITION = Column(POSITION_COLUMN, "UBIGINT")
 
 
@@ -72,6 +74,14 @@ class SourceRelation:
         is_large = self.row_bytes * self.split_row_count >= _MIN_STREAMED_BYTES
         unchanged_bytes = self._source.estimate_row_width(stage.passthrough_columns.values())
         return is_large and unchanged_bytes >= _WIDE_ROW_BYTES and stage.selection_sql is not None
+
+    def can_read_ahead(self, stage: Stage) -> bool:
+        """Whether DuckDB scans a network mount, and has memory for several whole row groups."""
+        if self._source.format != "parquet" or not self._splits or self.is_streamed(stage):
+            return False
+        max_bytes = self._budget.duckdb_bytes // _MIN_ROW_GROUPS_IN_MEMORY
+        sizes = (size for split in self._splits for size in split.file.row_group_sizes)
+        return is_on_network_mount(self._splits[0].file.path) and all(size <= max_bytes for size in sizes)
 
     def divide_scan(self, stage: Stage, key_range: KeyRange, broadcast_bytes: int) -> list[KeyRange]:
         """Gives each branch of a large scan its own query, because DuckDB cannot spill an aggregate over UNION ALL."""

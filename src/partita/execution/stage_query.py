@@ -58,6 +58,7 @@ class StageQuery:
             else:
                 positions = self._open_exchange(item, task.key_range, stack) if isinstance(item, FetchInput) else None
                 self._sources.append(SourceRelation(item, plan, task.file_splits[item.relation], positions, context))
+        session.set_read_ahead(bool(self._sources) and all(s.can_read_ahead(self._stage) for s in self._sources))
         self._estimate_progress()
         row_bytes = self._estimate_row_bytes(item for item in self._readers if item.can_widen_output)
         self._batch_row_count = min(max(int(self._budget.batch_bytes / row_bytes), 1), _MAX_BATCH_ROW_COUNT)
