@@ -312,7 +312,10 @@ def _read_type(node: Json) -> str:
 
 
 def _check_collations(name: str, node: Json) -> None:
-    if name in _COLLATION_AWARE_FUNCTIONS and any(has_collation(_get_type(child)) for child in node["children"]):
+    # The binder applies the collation to the argument of count(DISTINCT), but not to that of other aggregates.
+    is_distinct = node.get("aggregate_type") == "DISTINCT" and name != "count"
+    reads_collation = is_distinct or name in _COLLATION_AWARE_FUNCTIONS
+    if reads_collation and any(has_collation(_get_type(child)) for child in node["children"]):
         raise UnsupportedQueryError(
             f"{name}() of a collated string", "an exchange cannot keep its collation", "apply lower() or ORDER BY"
         )
