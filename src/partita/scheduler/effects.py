@@ -1,9 +1,6 @@
 """Carries out the scheduler's storage commands. The driver's threads and the simulator both run this code."""
 
-import operator
-from collections.abc import Callable
 from contextlib import suppress
-from typing import Any
 
 from partita.model.errors import (
     CorruptRecordError,
@@ -41,9 +38,8 @@ def _run_command(store: JobStore, command: commands.StorageCommand) -> events.St
         case commands.ReadHistory():
             return events.HistoryRead(command, store.read_history(command.known_history))
         case commands.LoadJob():
-            reads: list[Callable[[], Any]] = [store.read_spec, store.read_plan, store.read_listings]
-            reads.append(store.load_saved_work)
-            return events.JobLoaded(command, *store.storage.run_parallel(operator.call, reads, may_block=True))
+            spec = store.read_spec()
+            return events.JobLoaded(command, spec, store.read_plan(), store.read_listings(), store.load_saved_work())
         case commands.CommitLayout():
             content = encode_decision(command.layout)
             winner = store.commit_adaptive_record(command.name, content)

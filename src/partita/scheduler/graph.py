@@ -50,11 +50,6 @@ class JobGraph:
     def is_complete(self) -> bool:
         return all(task_set.is_complete for task_set in self.task_sets)
 
-    def count_ready_stage_tasks(self) -> int:
-        """Count the tasks that are running or queued, or wait only for the commit of their layout."""
-        ready_sets = [task_set for task_set in self.stage_sets if task_set.lineage is not None]
-        return sum((len(item.tasks) or item.requested_task_count) - item.committed_count for item in ready_sets)
-
     def apply_layout(self, stage_set: TaskSet, layout: StageLayout) -> None:
         for level in layout.merge_levels:
             stage_input = stage_set.inputs[level.input_index]

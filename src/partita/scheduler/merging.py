@@ -66,8 +66,7 @@ def choose_level_shapes(
     config: SchedulerConfig,
 ) -> list[LevelShape]:
     """Return the cheapest sequence of up to _MAX_DEPTH levels. Each reader overlaps file_count files."""
-    sized_task_count = min(math.ceil(total_bytes / config.max_task_bytes), config.max_stage_task_count)
-    task_count = max(sized_task_count, min_task_count)
+    task_count = max(min(math.ceil(total_bytes / config.max_task_bytes), config.max_stage_task_count), min_task_count)
     best_shapes: list[LevelShape] = []
     best_cost = float(file_count * reader_count)
     for depth in range(1, _MAX_DEPTH + 1):
@@ -79,9 +78,8 @@ def choose_level_shapes(
             step_opens = (group_count * reader_count * task_count**remaining_depth) ** (1 / (remaining_depth + 1))
             range_count = min(max(round(step_opens / group_count), range_count), max_range_count)
             cost += group_count * range_count
-            min_group_count = math.ceil(max(group_count / config.max_merge_fan_in, sized_task_count / range_count))
-            # Rounded down, because min_task_count fills the slots and one task more would start a second wave.
-            group_count = min(max(min_task_count // range_count, min_group_count), group_count)
+            min_group_count = math.ceil(group_count / config.max_merge_fan_in)
+            group_count = min(max(math.ceil(task_count / range_count), min_group_count), group_count)
             cost += range_count * group_count * config.task_cost_open_count
             shapes.append(LevelShape(range_count, group_count))
         cost += group_count * reader_count

@@ -239,7 +239,7 @@ class JobRun:
         if completed_sets and not self.graph.is_complete and (paths := self.graph.release_unneeded_files()):
             self._requests.issue(DeleteFiles(self.spec.job_id, tuple(paths)), self._context.now)
         for task_set in self.graph.stage_sets:
-            if not task_set.tasks and task_set.lineage is not None and not task_set.requested_task_count:
+            if not task_set.tasks and task_set.lineage is not None and not task_set.is_layout_requested:
                 self._request_layout(task_set)
 
     def _plan_compaction(self) -> list[TaskSet]:
@@ -253,10 +253,10 @@ class JobRun:
 
     def _request_layout(self, task_set: TaskSet) -> None:
         if (capacity := self._context.pool.get_capacity()) is not None:
-            busy_slot_count = self.graph.count_ready_stage_tasks()
-            planner = StagePlanner(self.graph.plan, self.spec.settings, capacity, self._context.config, busy_slot_count)
-            layout = planner.plan_stage(task_set)
-            task_set.requested_task_count = len(layout.tasks)
+            task_set.is_layout_requested = True
+            layout = StagePlanner(self.graph.plan, self.spec.settings, capacity, self._context.config).plan_stage(
+                task_set
+            )
             command = CommitLayout(self.spec.job_id, task_set.plan_index, task_set.name, layout)
             self._requests.issue(command, self._context.now)
 

@@ -13,8 +13,6 @@ from partita.scheduler.profile import Keys, SizeProfile, Sizes
 _TAIL_TASKS_PER_SLOT_SHARE = 32
 """The last tasks are 1/32 to 1/16 of a slot's share of the stage, which bounds the idle time at its end."""
 _TASK_BYTES_PER_REPEATED_BYTE = 8
-_MAX_TASK_GROWTH = 1.5
-"""Bounds what choose_slot_count loses if the rows are expensive to compute and the busy slots are free soon."""
 
 
 def choose_task_sizes(
@@ -36,13 +34,6 @@ def choose_task_sizes(
         sizes += [size_bytes] * slot_count
         remaining_bytes -= size_bytes
     return sizes + [remaining_bytes] * slot_count
-
-
-def choose_slot_count(total_bytes: float, slot_count: int, busy_slot_count: int, config: SchedulerConfig) -> int:
-    """Size a stage of one wave for the free slots. Its tasks mostly wait, so a second wave would take as long again."""
-    free_slot_count = slot_count - busy_slot_count
-    fits_one_wave = total_bytes < free_slot_count * 2 * config.tail_task_bytes
-    return free_slot_count if fits_one_wave and slot_count <= _MAX_TASK_GROWTH * free_slot_count else slot_count
 
 
 def cut_by_sizes(profile: SizeProfile, sizes: Iterable[float]) -> Keys:

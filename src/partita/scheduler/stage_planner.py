@@ -44,8 +44,6 @@ class StagePlanner:
     settings: JobSettings
     capacity: Capacity
     config: SchedulerConfig
-    busy_slot_count: int = 0
-    """The unfinished tasks of the job's other stages."""
 
     def plan_stage(self, task_set: TaskSet) -> StageLayout:
         """The stage's inputs must be complete."""
@@ -111,9 +109,9 @@ class StagePlanner:
         max_bytes = max(max_bytes, profile.total_bytes / self.config.max_stage_task_count, self.config.min_task_bytes)
         broadcast_inputs = [set_input for set_input in task_set.inputs if set_input.is_broadcast]
         broadcast_bytes = sum(build_exchange_profile(set_input).total_bytes for set_input in broadcast_inputs)
-        total_bytes = profile.total_bytes
-        slot_count = sizing.choose_slot_count(total_bytes, self.capacity.slot_count, self.busy_slot_count, self.config)
-        return sizing.choose_task_sizes(total_bytes, slot_count, max_bytes, self.config, broadcast_bytes)
+        return sizing.choose_task_sizes(
+            profile.total_bytes, self.capacity.slot_count, max_bytes, self.config, broadcast_bytes
+        )
 
     def _align_with_bucketed_files(
         self, task_set: TaskSet, profile: SizeProfile, cuts: Keys, task_bytes: float

@@ -145,8 +145,7 @@ class TaskSet:
     content_digest: str | None = None
     """Set while every task has a manifest of the current lineage."""
     file_state: Literal["present", "deleted", "restored"] = "present"
-    requested_task_count: int = 0
-    """Of the layout that this driver has asked to commit, if any."""
+    is_layout_requested: bool = False
     slot_count: int = 1
     """The slots that each attempt gets at least."""
     buckets: BucketSummary | None = None

@@ -111,8 +111,8 @@ def _create_job(store: JobStore, files: Mapping[str, bytes]) -> JobSpec:
     storage = store.storage
     private_directory = f"{layout.SCRATCH_DIRECTORY}/submit-{storage.generate_token()}"
     storage.create_directory(private_directory)
-    writes = [(f"{private_directory}/{name}", data) for name, data in files.items()]
-    storage.run_parallel(lambda write: storage.write_file(*write), writes, may_block=True)
+    for name, data in files.items():
+        storage.write_file(f"{private_directory}/{name}", data)
     storage.sync_directory(private_directory)
     # Only submission creates the job directory, so no late attempt or old driver can undo its cleanup.
     storage.create_directory(store.job_directory)

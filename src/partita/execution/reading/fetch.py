@@ -17,7 +17,7 @@ from partita.execution.arrow.string_views import VIEW_TYPES, take_rows
 from partita.execution.context import TaskContext
 from partita.execution.parquet.types import convert_array, has_same_values, is_pyarrow_compatible
 from partita.execution.reading.scan import ROW_INDEX_BITS, build_scan_sql
-from partita.execution.reading.split_reader import SplitOpener, SplitReader
+from partita.execution.reading.split_reader import SplitReader
 from partita.model.errors import InputFileError, StorageUnavailableError
 from partita.model.memory import divide_memory
 from partita.model.plan import POSITION_COLUMN, Source
@@ -135,9 +135,6 @@ class _RowGroupReader:
         """Requests the following row groups, also those of other files, before it decodes one."""
         split_ends = [split.first_routing_key + split.row_group_end for split in splits]
         max_bytes = divide_memory(self._context.memory_limit_bytes).prefetch_bytes
-        opener = SplitOpener(
-            splits, lambda split: SplitReader(split, self._names, self._can_use_pyarrow, self._context)
-        )
         files: deque[SplitReader] = deque()
         pending: deque[tuple[SplitReader, _Selection, int]] = deque()
 
@@ -150,9 +147,9 @@ class _RowGroupReader:
 
         try:
             for selection in selections:
-                split = splits[split_index := bisect.bisect_right(split_ends, selection.routing_key)]
+                split = splits[bisect.bisect_right(split_ends, selection.routing_key)]
                 if not files or files[-1].split is not split:
-                    files.append(opener.open_split(split_index))
+                    files.append(SplitReader(split, self._names, self._can_use_pyarrow, self._context))
                 size_bytes = files[-1].request_row_group(selection.routing_key - split.first_routing_key) or max_bytes
                 size_bytes += selection.rows.nbytes + selection.row_indexes.nbytes
                 pending.append((files[-1], selection, max(size_bytes, max_bytes // _MAX_PENDING_ROW_GROUP_COUNT)))
@@ -161,7 +158,6 @@ class _RowGroupReader:
             while pending:
                 yield from read_oldest_selection()
         finally:
-            opener.close_unused(len(splits))
             for file in files:
                 file.close()
 

@@ -2,7 +2,6 @@
 
 import os
 from collections.abc import Callable, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pyarrow as pa
@@ -18,8 +17,6 @@ from partita.model.task import FileSplit
 from partita.storage.file_systems import is_on_network_mount
 
 _READ_BUFFER_BYTES = 64 << 10
-_OPEN_AHEAD_COUNT = 2
-_open_pool = ThreadPoolExecutor(_OPEN_AHEAD_COUNT, "input-open")  # Starts its threads on first use, after the fork.
 
 
 class SplitReader:
@@ -77,26 +74,3 @@ class SplitReader:
 
     def _list_ranges(self, index: int) -> list[range]:
         return list_column_ranges(self._metadata, [index], self._leaf_indexes)
-
-
-class SplitOpener:
-    """Opens splits in ascending order. On a network mount, threads open the following ones in advance."""
-
-    def __init__(self, splits: Sequence[FileSplit], open_reader: Callable[[FileSplit], SplitReader]) -> None:
-        self._splits = splits
-        self._open_reader = open_reader
-        self._futures: dict[int, Future[SplitReader]] = {}
-
-    def open_split(self, index: int) -> SplitReader:
-        """The caller closes the reader."""
-        self.close_unused(index)
-        if is_on_network_mount(self._splits[index].file.path):
-            for next_index in range(index + 1, min(index + 1 + _OPEN_AHEAD_COUNT, len(self._splits))):
-                if next_index not in self._futures:
-                    self._futures[next_index] = _open_pool.submit(self._open_reader, self._splits[next_index])
-        return self._futures.pop(index).result() if index in self._futures else self._open_reader(self._splits[index])
-
-    def close_unused(self, end_index: int) -> None:
-        for future in [self._futures.pop(index) for index in list(self._futures) if index < end_index]:
-            if future.exception() is None:
-                future.result().close()
