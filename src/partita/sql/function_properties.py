@@ -124,6 +124,7 @@ _TOTAL_WITH_CONSTANT_OPTIONS = frozenset(
 _STRICT_FUNCTIONS = COMPARISONS | ARITHMETIC_OPERATORS | {"CAST", "TRY_CAST", "NOT", "~~", "!~~", "lower", "upper"}
 _STRICT_FUNCTIONS |= {"~~*", "contains", "json_valid", "regexp_full_match", "regexp_matches", "starts_with"}
 _STRICT_FUNCTIONS |= {"abs", "len", "length", "strlen", "struct_extract", "year"}
+_STRICT_FUNCTIONS |= {"!~~*", "ends_with", "left", "ltrim", "right", "rtrim", "substr", "substring", "trim"}
 
 
 def can_fail(expression: Expression) -> bool:
@@ -160,8 +161,13 @@ def is_integer_widening(source_type: str, target_type: str) -> bool:
 
 def rejects_nulls(predicate: Expression, attributes: set[Attribute]) -> bool:
     """Whether the predicate is never true when all these attributes are NULL."""
-    if isinstance(predicate, Call) and predicate.name in ("IS NOT NULL", "IN", "BETWEEN"):
-        predicate = predicate.arguments[0]
+    match predicate:
+        case Call(name="OR", arguments=terms):
+            return all(rejects_nulls(term, attributes) for term in terms)
+        case Call(name="AND", arguments=terms):
+            return any(rejects_nulls(term, attributes) for term in terms)
+        case Call(name="IS NOT NULL", arguments=(value,)):
+            return _propagates_null(value, attributes)
     return _propagates_null(predicate, attributes)
 
 
@@ -173,6 +179,10 @@ def has_exact_equality(sql_type: str) -> bool:
 def _propagates_null(expression: Expression, attributes: set[Attribute]) -> bool:
     if isinstance(expression, Call) and expression.name in _STRICT_FUNCTIONS and not is_nested(expression.type):
         return any(_propagates_null(argument, attributes) for argument in expression.arguments)
+    if isinstance(expression, Call) and expression.name in ("IN", "BETWEEN"):
+        return _propagates_null(expression.arguments[0], attributes)
+    if isinstance(expression, Call) and expression.name in ("AND", "OR"):
+        return all(_propagates_null(term, attributes) for term in expression.arguments)
     return expression in attributes
 
 
