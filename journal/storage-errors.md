@@ -31,6 +31,7 @@ it also reaches DuckDB and PyArrow. The command was repeated after exit code 5, 
 | `run` on a cluster | Each of 136; three in a row from each of the first 110 | One refusal |
 | A local `run` | Each of about 200; three in a row from each of the first 200 | Two refusals and one usage error |
 | `status`, `wait`, `cancel`, `resume`, `verify`, `gc` and a repeated `run` | One, and three in a row, from each of the first 45 | Nothing |
+| DuckDB alone, on a list of three Parquet, CSV, JSON or gzip files, two with glob characters in their names | Each call, alone and with the next two | An error or all rows. Unlike in a glob, no file was skipped. |
 | Driver and workers | 1.2% of all calls in 32 jobs, 470 in all | All committed with exact rows |
 
 The findings came from single failures among a cluster run's calls and a local run's first 60. The other sweeps followed the fixes.
