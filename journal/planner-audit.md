@@ -61,3 +61,44 @@ computed once, nor below a `DISTINCT` on a floating-point column.
 `ORDER BY random() LIMIT n` after a join or an aggregate was refused, because only a scan had positions. Numbering equal rows
 would cost an exchange on all columns. A row id needs none: it is the MD5 of the positions on both sides of a join, of the keys of
 an aggregate, or of the branch index and id in a union. 128 bits keep `uuid()` unique at 10^12 rows.
+
+## The second audit
+
+The planner was read again after 50,000 more fuzzed queries, and about 3,000 queries were written or generated for it:
+20 types in 17 constructs, every scalar and aggregate function, the same with collated arguments, `ASOF` joins, nested
+subqueries, window frames and reader options. Filter pushdown, decorrelation, late materialization and the division of
+tasks gave no wrong row. The faults were where the planner restates something that DuckDB does, and around the readers.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| Quantiles and running extremes of intervals, and quantiles of `TIMETZ` and `BIT`, were wrong over large inputs | DuckDB's binder normalizes sort keys of these types. The planner's own sort keys, `least` and `greatest` compare raw fields | Intervals are normalized, extremes combine with `list_aggregate`, and the other types are refused |
+| The `median` of an odd count was `30 days` for `1 month`, and NaN for an infinite `FLOAT` | The middle value was interpolated with itself | One value is selected |
+| `quantile_cont` differed in its last digit | DuckDB's build computes `fma(low, 1 - d, high * d)`. Of 300 random pairs that formula matched 300 and the plain one 233 | SQL has no `fma`, but `list_inner_product` is fused alike (200 of 200). A test guards that assumption |
+| `read_csv(ignore_errors = true)` gave inconsistent rows | It drops a row only for a column that is read, and the planner repeated the scan with fewer columns | Such a scan is computed once. A filter that pins the columns in every copy was the first idea, but would also pin those that DuckDB's optimizer removes |
+| `nullstr = getvariable('x')` failed the job, or read with another value inside `coalesce` | Tasks received the option's text | Options are bound to constants |
+| A macro parameter as a reader's option was read as a string; a path that changed after its view kept its old value | Readers are replaced at the definition | Refused |
+| `filename` meant an alias or an outer column in joins, sort expressions and subqueries | The first audit's check covered one reader as the whole `FROM` | Refused there too |
+| `string_agg(DISTINCT x COLLATE nocase)` kept both cases | Only for `count` is the collation in the bound plan | Refused |
+| `last(id)` and `last(text)` came from different rows after a join | Combining two states keeps the later string but the earlier number | Numbers are wrapped in a list. DuckDB has the same fault under `ROLLUP`, so the fuzzer cannot test this |
+| Inherited order was lost under `ROLLUP`, in `EXCLUDE CURRENT ROW`, in `rank(ORDER BY ...)` and in a global `any_value` window | Omissions | Inherited |
+| Two readers of a `NOT MATERIALIZED` CTE shared random values | The seed belongs to the expression | Refused |
+
+**The tests could not have found the first fault.** They plan small tables as if they had 10^12 rows, so the sampling rate
+for the range boundaries selected no row, and every global window and quantile ran in one range. The first run of the
+type matrix passed for intervals for that reason. Fixtures and fuzzer now scale the rate with the row count.
+
+Differences that were left, because DuckDB disagrees with itself: it matches `UNION` values with a NULL member in a join
+but not in an expression; it moves `signbit(x)` below a window partitioned on `x`; and with `ignore_errors` it reads the
+sort column of a subquery whose order nothing uses.
+
+### Casts on rows that DuckDB skips
+
+Planned away since the first audit: a correlated aggregate that ran for keys which no outer row has; the key of `NOT EXISTS`
+behind a condition on the outer row; a join with a provably empty side; `x < x`; and `OR`, `NOT IN` or `left()` as the
+guard of an outer join's padded side.
+
+After the first three of these, 8 of 6,000 fuzzed queries failed on a row that DuckDB skips (0.13%), against 16 of 11,100
+(0.14%) before: no measurable gain, because the fuzzer's cases are mostly joins whose other side is empty only at run
+time. The gain is in written queries. Of 47 with a guard or an unused cast, 9 failed before the last change and 5 after it: two
+with an empty side, two with the filter outside a shared CTE, and one in which a join guards an aggregate below it.
+Moving the disjunction of all readers' filters into a shared CTE would remove two; it was not built.

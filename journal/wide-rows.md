@@ -66,6 +66,20 @@ So the pragma is set for an oversized range of wide rows. That made a window and
 one range, with the text in the key, peaks at 311 MB for 4 KB rows and 276 MB for megabyte rows. Sorting only the keys in
 DuckDB and routing the rows by rank would have reused the exchange writer, but fails if the key itself is wide.
 
+## References in place of values
+
+`lag(text)` on a hot key, and a window after a join on megabyte rows, still made DuckDB sort the wide values. Computing
+`lag` of the row index and joining the text back failed under 96 MiB. But such a stage never looks at the text: it copies
+it, and tests at most whether it is NULL. The planner lists those columns (`ExchangeInput.opaque_columns`). For a key range
+that DuckDB could not sort, the executor writes their values to a local file, passes `"OFFSET LENGTH"` in a column of the
+same type, and reads the values back into the result. The stage's SQL is unchanged, and other key ranges pay nothing.
+
+| One key, 512 MB, one slot; one run each | Before, 800 MB | After, 250 MB | After, 2.5 GB |
+|---|---|---|---|
+| `lag(text)` | The job fails | 280 MB | 388 MB |
+| `lag(text)` of 1 MiB pages | The job fails | 198 MB | 219 MB |
+| A join and a window on 1 MiB pages | The job fails | 203 MB | 191 MB |
+
 ## The writer
 
 A window with `sum` still failed, and I looked for the cause in the window. It was the writer: `sum` returns `HUGEINT`,
@@ -77,8 +91,8 @@ of DuckDB's limit left the stage's own query too little memory.
 
 ## Not done
 
-- A window that reads the wide column of a hot key, such as `lag(text)`, still fails under 512 MB, and works with the
-  limits in the table above. Computing `lag` of the row index and joining the text back failed too, under 96 MiB.
+- `QUALIFY text <> lag(text) OVER (...)` on one key of 800 MB still fails under 512 MB, because the stage compares the
+  values. That needs a second query over the loaded values, after the window.
 - Within memory, `ORDER BY` still sorts the payload in DuckDB. For `global_shuffle.sql` the sort is 1.1 of 16.5 CPU-seconds; Parquet
   encoding is 5.9.
 - The partial aggregate of `exact_text.sql` reduces nothing and costs about 2 of 20 CPU-seconds. It stays, because it is
