@@ -38,12 +38,51 @@ the sum of those intervals. A blocking wait with a timer that kills took 22 ms i
 under `PYTHONDONTWRITEBYTECODE`. Compiled, they were 141 and 117 ms, on a machine whose load also varied. `make install`
 compiles the sources.
 
-## Not done
+## Forking without a new interpreter
 
-The executors, not the client, are the critical path: on a loaded machine they were ready about 200 ms after submission. The
-chain is command (45 ms), worker (45 ms), fork server (15 ms, plus 257 ms of imports), database (60 ms). Spawning the fork
-server from the command would save the worker's 45 ms, under 1% of the main job, but the client would have to know the worker's
-internals.
+The executors were the critical path: command (45 ms), worker (45 ms), fork server (15 ms, plus 257 ms of imports), then
+a database in each executor (60 ms), on a loaded machine. Commit 0bbcd8c removed three parts of that chain at once; they
+were not timed separately.
+
+- The command and the worker fork their children without `exec`, so an interpreter and its imports are paid once.
+- DuckDB opens its database on a thread during the imports, and each executor inherits it.
+- The imports run without garbage collection.
+
+Wall seconds of six alternating runs on 8 cores of an idle machine, every result checked:
+
+| Job | Before (eacd358) | After | Gain in the median |
+|---|---|---|---|
+| `clean.sql` on 18 MB | 1.05, 0.87, 0.80, 0.84, 0.75, 0.74 | 0.81, 0.76, 0.67, 0.70, 0.71, 0.67 | 0.12 |
+| `narrow_rows` | 1.40, 1.52, 1.54, 1.39, 1.48, 1.33 | 1.27, 1.41, 1.27, 1.33, 1.32, 1.24 | 0.15 |
+| `host_statistics` | 2.08, 2.10, 2.25, 2.04, 1.82, 1.78 | 1.83, 1.87, 1.96, 1.92, 1.77, 1.84 | 0.20 |
+
+A fork copies state that `exec` would discard, so each kind was examined:
+
+| Risk | Finding |
+|---|---|
+| Threads in the parent | The check used `threading.active_count()`, which misses native threads. It now counts `/proc/self/task`. With a second thread, or with asyncio, DuckDB, NumPy or PyArrow imported, the child is a new interpreter. So is every restarted node. |
+| The Python API | Never forks without `exec`, because the state of the user's program is unknown. |
+| Descriptors | All above 2 are closed, so no node holds another's standard input or the command's output. |
+| Signal handlers | A node kept the command's SIGTERM handler until it installed its own. It is now reset. |
+| The inherited database | Has no threads. `random()`, `uuid()` and samples differed between forked children, because each connection draws its own seed. The thread that opens it imports no module. |
+| The fork server's second thread | jemalloc's background thread, which the library's fork handlers cover. |
+| SIGKILL of the command | The workers exit, and a repeated run recovers every committed task. |
+| Equal command lines | `partita cluster` identified a worker by process id and command line, which executors now share. It also requires a session leader. |
+
+`tests/control/test_spawn.py` compares a forked child with a new interpreter.
+
+## What remains
+
+On the idle machine a job is submitted after 0.31 to 0.50 s, its first scan starts after 0.40 to 0.62 s, and the command
+exits 0.03 to 0.11 s after the commit. Two chains of about equal length run in parallel, and both hold the GIL: the
+client's imports and planning, and the fork server's imports. Shortening one gains 0.1 s at most.
+
+| Tried or considered | Result |
+|---|---|
+| Mount points as strings instead of `Path` objects (0be8279) | A profile under `cProfile` gave 8 ms per executor. No gain was measurable: 0.75 against 0.72 s on 18 MB, within the spread. |
+| A hot spot in planning | None. Size estimates, column pruning, the round-trip check and the parser each take 10 to 20%. |
+| Building msgspec's decoders before the fork | Not built. It moves 9 ms from the first task to the fork server, which is on the same path. |
+| Exiting without waiting for the fork server | Not built. Executors would outlive the command. |
 
 ## Small jobs
 

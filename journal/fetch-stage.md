@@ -80,6 +80,7 @@ One million pages, a busy machine, wall seconds of two runs:
 | 2,000 files of 0.9 MB | 7.3, 7.0 | 5.3, 5.0 | 25% outside the decoder and writer: batches are joined only within a row group |
 
 PyArrow's validator is fast only on ASCII. A vectorized one would need another dependency, and was not tried.
+[Small files and row groups](small-inputs.md) were improved later.
 
 ## Why the targets stay missed
 
