@@ -35,3 +35,20 @@ worker 1.13x, against 1.06x and 1.10x for the lost capacity alone.
 
 The silent worker was not in this series. One pair of runs on 8 workers of a busy machine gave 51.3 s against 55.2 s without
 a fault, so the drift again exceeded the effect. Normalized, it cost 1.06x (1.13 against 1.07).
+
+## Remeasured for 0.3.0
+
+The speculation rules had changed since. 0.2.0 and 11ba975 alternated on an idle machine, and the three scenarios of a round
+ran at once on rotating groups of 10 cores.
+
+| Scenario | 0.2.0, wall seconds | Normalized | 11ba975, wall seconds | Normalized |
+|---|---|---|---|---|
+| No fault | 63.8, 60.9, 56.0 | 1.05, 1.05, 1.04 | 61.4, 55.9, 51.7 | 1.05, 1.04, 1.04 |
+| Killed | 67.5, 62.3, 59.6 | 1.12, 1.11, 1.11 | 68.2, 62.7, 59.8 | 1.12, 1.10, 1.09 |
+| Slow | 68.3, 66.3, 61.7 | 1.17, 1.19, 1.18 | 67.2, 64.3, 62.3 | 1.16, 1.18, 1.17 |
+
+The normalized cost is unchanged. The raw ratios rose, from 1.02 and 1.09 to 1.12 and 1.15, because the same work took 3 to 8% less
+CPU time in the new version's runs without a fault, but about as much in those with one. I did not find out why.
+
+A takeover after a kill first measured 3.1 to 6.4 s, on three workers at zstd level 6. The figure ends at the standby's first
+dispatch, which waits for a free slot; with shorter tasks it was 0.4 to 0.7 s.

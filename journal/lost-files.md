@@ -58,6 +58,8 @@ check takes 60 s for every six lost files.
 
 - **The time is still two minutes**, and hundreds of lost files take half an hour. Starting the check when a worker turns
   unhealthy would save about 45 s, but would start more checks just as a partition begins.
+- **The check is slow at the design's scale.** Six threads made about 1,100 reads a second, so by computation a resumed or failing job
+  with 100 TB of exchange files waits 23 minutes. Tasks on the workers could share the reads.
 - A partition that cuts off all copies of a file for two timeouts causes a recomputation. Only time tells it from a loss.
 - `mfserroronlostchunk` was not tested under faults. A restarted chunkserver registers before it has scanned its disks,
   so the master may briefly call an intact chunk lost.
