@@ -104,3 +104,29 @@ finding below came from reading.
 `_run_queries` rightly defines its source views for each key range: each range of a divided scan has other files.
 `ExchangeInput.is_scanned_twice` stays, because stored plans of 0.1.0 set it. Only the DuckDB peer has `--two-pass`,
 and `benchmarks/crawl.py` uses it.
+
+## Fourth audit: the changes of 0.3.0
+
+Every source change since 0.2.0 was read by someone who had not written it, and the manual's commands were run as written.
+
+| Finding | How it was found | Fix |
+|---|---|---|
+| Rows of different CSV and JSON files got equal positions, so 7 rows had 4 distinct `uuid()` values and `list` lost the file order. A speed-up divided the row number by the largest row group, which for a text file is recorded as 0. It was never released. | By asking what the new formula does for the other input formats. No unit test had positions over two text files. | A text file counts as one row group of 2^32 rows |
+| A slow check for lost files reported those that had been deleted as unneeded meanwhile, and 12 committed tasks ran again | Reading, then a scheduler test that holds the check back | Its result counts only for files that are still needed |
+| A file that failed with `EBADMSG` or `ESTALE` made every check fail, so its job could never be resumed | Reading | These errors count as a loss too |
+| The fault checker excused a recomputation after 10 s without a reachable copy, which would have hidden one after a single timed-out read | Second reading of its rule | 40 s, completed before the dispatch |
+| A run exited with 70 if a standard stream was closed or its disk was full, also after the commit | `>&-`, `2>&-` and `>/dev/full` | Closed streams are reopened. The first attempt hung: a forked node replaced the stream objects, which closed the descriptors that they owned. |
+| The output path `/` gave a traceback | 18 odd output paths | Refused |
+| `python -m tests.storage.write_fixture --help` rewrote the fixture of format version 1 | Running every documented module with `--help` | It refuses an existing fixture |
+| Three Ctrl-C tests timed out when the suite ran as a shell's background job, which ignores SIGINT | A run on 2 cores | The suite restores the signal |
+
+| Checked without a finding | Method |
+|---|---|
+| The checksum query and the read-back of records | Read against `hdd_write`, `hdd_get_checksum_tab`, `file_info` and `mfs_read` of MooseFS 3.0.117. [Its limits](read-back.md) are documented. |
+| DuckDB's read-ahead threads do not swallow an error | `EIO`, an early end of file and a short read at each of a filtered scan's 36 `pread` calls gave an error or the same rows |
+| Jobs of 0.2.0 continue | Four queries, each killed midway and each failed at its commit under 0.2.0, committed a result of DuckDB under 6028ec3 |
+| CSV, JSON Lines and script files as other programs save them | 100 input variants gave DuckDB's outcome. Of 23 script variants, three invalid ones were rejected. |
+
+Left: `partita explain` gives a traceback for non-ASCII SQL if Python's UTF-8 mode and locale coercion are both turned off.
+`StageQuery` decides in two places, by the same size, whether wide values are replaced by references and whether they are
+restored; a change to one condition must change the other.
