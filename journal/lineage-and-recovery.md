@@ -44,3 +44,9 @@ saved work. A file now counts as damaged only if it keeps failing while other ta
 workers in a real outage have reported themselves unhealthy. The simulator then showed that a stall timeout below 90 s
 could never get past such a file, even after a resume; a resumed run then used a part of its stall timeout.
 [A check by the driver](lost-files.md) has since replaced these rules.
+
+## Resuming across an upgrade
+
+71 jobs of 13 queries were interrupted under 0.2.0 (bfb83f3) and continued under 427a74b: 58 local runs, killed after 9 to 36
+committed tasks or after the commit decision, and 13 jobs of one cluster. They covered Parquet, CSV and JSON input, both
+shuffles, ordered and partitioned output, and a pinned clock. All resumed, recomputed no task and matched DuckDB.
