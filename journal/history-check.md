@@ -115,7 +115,98 @@ files were written across the power loss, but I did not inspect them. Recovery w
 two rounds, each with a stall of 90 s or more.
 
 **The intact input.** A snapshot task reported "no Parquet footer" a second after the partition into halves healed. The
-footer was read with one `pread`, which can return fewer bytes when part of the range fails. That is my inference; I did
-not reproduce it. Commit 67e1d0c continues short reads and has a test for them, but no run on separate machines has had it.
+footer was read with one `pread`, which can return fewer bytes when part of the range fails. That was my inference; it was
+[reproduced later](storage-errors.md). Commit 67e1d0c continues short reads.
 
 The simulator found no violation in 100,000 schedules on ed6b76e and 30,000 on de272b9, so it shows none of these faults.
+
+## Evidence for a recomputation
+
+**Problem.** The first P3 rule reported every recomputation. Commit 43ec894 accepted one if a retained link to the task's
+file was unreadable after the faults. The scheduler documents three more causes, which that rule would report: a file whose
+servers alone are cut off, a released file that a loss needs again, and a consumer whose input changed. I replaced the
+rule before the run, so that no result could shape it.
+
+| Question | Options | Choice |
+|---|---|---|
+| How to see that a file was unreachable | Read it; record each chunk's servers; ask the master | `mfscheckfile`, and only while some chunkservers are missing. A read blocks for 30 s, and rebalancing moves chunks. |
+| For how long | 10 s; 20 s for records and 40 s for files; 40 s | 40 s, ending before the dispatch. The second reader showed that my 10 s would have excused a quarter of all files during the partition into halves, and with them the bug that 2dd480e fixed. |
+| When is storage back? | A write succeeds; every chunkserver reports a scanned disk | The second. A write also succeeds while half of the servers are missing. |
+| Space of the retained links | Keep all; drop the data of jobs without a recomputation | Drop. A job that is cancelled before its recomputation commits can then cause a false report. |
+
+The new rule accepts more than that of 43ec894. The run below needed none of the additions, and passes under both. No
+rehearsal needed them either, so only unit tests show them accepting a recomputation.
+
+## Rehearsals with a namespace for each machine
+
+22 network, mount and process namespaces on a bridge: 6 chunkservers, 8 workers, 2 drivers and 4 clients, on 1.1 GB and
+0.2 GB. A partition was a wrong hardware address in the neighbour table, which drops packets silently and can be one way.
+Power loss was SIGKILL, which suffices to lose a chunkserver's CRCs.
+
+| Faults | Jobs | Output files rejected | Recomputations | Reports |
+|---|---|---|---|---|
+| The schedule below, in its first form | 87 | 0 | 0 | **1**: two drivers took epoch 1 |
+| 15 kills of all chunkservers, half of them cut off for 110 s, and 5 killed driver mounts | 103 | 13 | 2 | 0 |
+| The schedule below | 123 | 0 | 0 | 0 |
+| As the second, on later code | 137 | 3 | 2 | 0 |
+
+**The report.** A driver started while its mount was dead, and kept retrying. In the half second between the unmount and the
+new mount, it created the storage directory on its local disk and became the active driver of an empty cluster. `mfsmount`
+then refused the non-empty mount point, so the machine never came back. Commit 30e7b13 fixed the retry. A driver that starts
+inside that gap still creates the directory, as a first start must. The test mounts now use `nonempty`.
+
+The load client had a bug too: it resumed a failed local run with `partita resume`, which needs `--storage`.
+
+**Wrong guess: killed mounts hold the deleted space.** By its source, every client keeps a closed file acquired for ten
+minutes (`ACQFILES_MAX_AGE`), and the master's sweep takes up to 256 s more. Rehearsals ended with 14 to 16 GB in that state.
+
+**Untested promises.** Comparing the docs with the tests found seven without one. The README's commands, exit code 70, a
+client of another version, a function of another Python version and a model that an executor keeps now have tests, and
+all passed at once. The other two are named on the guarantees page.
+
+## The run of 427a74b
+
+No violation in 99 jobs. It took 42.5 core-hours on 97 cores, and a test of the set-up on 9 machines 0.8. Expected digests
+were computed beforehand; the machines generated the input in 112 s, and compared each file's checksum with the local one.
+NumPy's AVX-512 code was off on both sides, in case its `pow` differs.
+
+The earlier runs' seeds and fault durations were not recorded, so this one has the same kinds of faults but not the same
+schedule. Signals had a mean gap of 75 s on each node. The loads were named `cleaneast`, `cleanwest`, `largeh`, `largeo` and
+`small83` to `small86`; a name is its seed. I chose the two `large` names beforehand, for the queries that they draw first.
+
+| Fault | Start second (duration) |
+|---|---|
+| Pause | A worker 15 (25); a chunkserver 68 (25); a driver 188 (20); the master 450 (25) |
+| Killed mount | A worker 55 (10); a driver 366 (10) |
+| Partition | Workers from drivers 25 (25), one way 215 (20); each driver from storage 75 and 338 (25); one worker from all 160 (25); workers from storage 270 (40); halves 490 (45) |
+| Power loss | A worker 60 (8); all chunkservers 125 (5), 200 (5) and 385 (20); one chunkserver 165 (20); the master 240 (10); all workers 320 (10); a driver 425 (10); both drivers 560 (10) |
+
+After the last power loss of the chunkservers, each got a second disk, because 366 GB might not have held everything.
+
+**Wrong guess: 36 slots suffice for merge levels.** On a local disk with 30 slots, the main job had 120 producers and two
+merge levels. On the cluster the tasks were larger, as they are on storage with high latency: 35 producers and 224 consumers,
+below the 10,000 opens from which a merge is priced. I noticed after the faults. Instead of repeating the run, I restarted
+the workers with four slots each and added four jobs. The storage servers had no faults then, because each would have
+restarted the clients' reading of two 24 GB outputs. Merge tasks were running when all workers lost power.
+
+**Fewer large jobs.** The run had 14 on 41 GB, against 22 before, on a smaller cluster. Three of them committed only after
+the faults, among them both runs of the main job.
+
+**Output verification.** All 12 rejections followed a power loss of all chunkservers, and 9 were in one run of the main job.
+Without the verification, it would probably have committed unreadable files again. A read-back that meets such a file
+fails with the mount's own error, which the log does not tell from others. Four attempts failed with `ENXIO` about 42 s after
+they began; all four spanned a power loss, and ran on workers without `mfsfileinfo`.
+
+**Lost files are slow to replace under frequent faults.** The check needs about 60 s of one driver with working storage, and
+the 575 s had 13 takeovers.
+
+| Job | Written across the power loss at | First failed read | Replaced |
+|---|---|---|---|
+| The main job | 125 | 181 | 638 |
+| Three small jobs, four files | 200 and 385 | 317 to 508 | 636 to 638 |
+| The ordered job, three files | 125 and 385 | 714 | 775 |
+
+The main job's file was found by second 508, but the rerun fell into the partition into halves, and the next driver had to
+find the loss again, because nothing stores it. The ordered job found its files only when their stage had finished, ten
+minutes after the first was damaged. Verifying exchange files as output files are, or storing a confirmed loss, would shorten
+both. Neither has been tried.
