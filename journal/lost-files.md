@@ -58,6 +58,10 @@ check takes 60 s for every six lost files.
 
 - **The time is still two minutes**, and hundreds of lost files take half an hour. Starting the check when a worker turns
   unhealthy would save about 45 s, but would start more checks just as a partition begins.
+- **Frequent faults postpone the recovery.** In the [history check](history-check.md) of 427a74b, no lost file was replaced until
+  the faults ended, up to 457 s later: each takeover restarts the check, and a confirmed loss is not stored. A record of the
+  loss would help only after one check has ended. Verifying exchange files at their write would prevent this kind of loss,
+  so that option deserves a measurement.
 - **The check is slow at the design's scale.** Six threads made about 1,100 reads a second, so by computation a resumed or failing job
   with 100 TB of exchange files waits 23 minutes. Tasks on the workers could share the reads.
 - A partition that cuts off all copies of a file for two timeouts causes a recomputation. Only time tells it from a loss.
