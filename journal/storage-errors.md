@@ -46,7 +46,7 @@ The findings came from single failures among a cluster run's calls and a local r
 | A job that an earlier command had submitted could commit while the repeated one planned, which then found the path taken (by reading) | It looks for the job again |
 | A driver that started on a dead mount created its directory on the local disk while the mount was replaced, and took epoch 1 there (rehearsal of the history check) | It waits for the mount that it first saw |
 
-The first four come from helpers that turn an error into an answer. `tests/cli/test_storage_errors.py` repeats the sweep
+The first four come from library functions that turn an error into an answer. `tests/cli/test_storage_errors.py` repeats the sweep
 for Python's calls; the library was not kept.
 
 A driver that starts while nothing is mounted still creates its directory, as a first start must. The systemd units
