@@ -82,3 +82,21 @@ filter on a guarded cast, and DuckDB substituted the cast into it and evaluated 
 The campaign on the fixed commit lost a process after about 43,000 queries, without a message. The last 11,000 seeds did not
 repeat that in fresh processes, so it is unknown whether a task, the oracle or a signal ended it. The campaign now prints the
 stack of a process that crashes.
+
+## After the second audit
+
+Inflated row counts had left the sample for range boundaries empty, so no earlier campaign ran a global window or quantile in
+more than one range ([the audit](planner-audit.md#the-second-audit)). The sampling rate now scales too, and the generator
+writes intervals and more frames. A template that compared `last()` of a number and of a string was removed again: DuckDB
+itself takes them from different rows when it combines states.
+
+The campaign on 427a74b ran as 200 processes of 250 seeds, so that a crash would lose few counts. None crashed, and 14 cores
+took 43 minutes. `docs/optimizer.md` has the counts.
+
+| Seed | Finding |
+|---|---|
+| 3130342 | `KeyError` in `repeat_fetches`. A false constant removed the only reader of a shared subplan. Pruning skips such a subplan, but the rule still rewrote it, with an attribute that no longer existed. |
+| 3137384 | DuckDB answers `max(x)` from statistics that omit NaN. |
+
+Jobs that fail on a row that DuckDB skips fell from 0.14% (16 of 11,100) to 0.09% (47 of 50,000), which is within the noise of the first count.
+None of the second audit's faults was found by the fuzzer, whose results say nothing about constructs that it does not write.
