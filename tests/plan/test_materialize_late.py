@@ -252,3 +252,11 @@ def test_checker_accepts_only_positions_of_the_fetched_source() -> None:
     for arguments in invalid:
         with pytest.raises(InvalidPlanError, match="fetch position"):
             check_fetch(*arguments)
+
+
+def test_repeated_fetch_ignores_a_shared_subplan_without_readers(data_directory: Path, tmp_path: Path) -> None:
+    query = (
+        "WITH t AS (FROM newest), u AS (SELECT DISTINCT host FROM t) "
+        "SELECT text FROM t UNION ALL SELECT 'a' FROM u AS a, u AS b WHERE false"
+    )
+    assert not is_text_exchanged(run_query(query, data_directory, tmp_path))

@@ -21,7 +21,9 @@ def repeat_fetches(root: Operator, context: PlanContext) -> Operator:
             continue
         positions = SharedScan(fetch.child.attributes, context.allocate_id(), fetch.child.attributes)
         reader = replace_operator(find_path(definition, fetch.child), positions)
-        shared = {index: _inline_subplan(plan, shared_id, reader, context) for index, plan in context.shared.items()}
+        # A subplan without readers is not pruned, so it may read attributes that no longer exist.
+        live_ids = list_shared_ids(root, context)
+        shared = {index: _inline_subplan(context.shared[index], shared_id, reader, context) for index in live_ids}
         shared[positions.shared_id] = fetch.child
         candidate = _inline_subplan(root, shared_id, reader, context)
         cost = estimate_cost(candidate, replace(context, shared=shared))
