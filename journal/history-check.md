@@ -189,6 +189,11 @@ below the 10,000 opens from which a merge is priced. I noticed after the faults.
 the workers with four slots each and added four jobs. The storage servers had no faults then, because each would have
 restarted the clients' reading of two 24 GB outputs. Merge tasks were running when all workers lost power.
 
+To combine merge levels with storage faults, the last two rehearsals were then repeated on one machine, on the same source.
+The larger input had 400 small files, and its jobs got `--task-size 2MB --late-materialization off`. They had 120 and 106
+jobs, 5 and 3 merge levels, 1 and 4 recomputations of unreadable files, 4 rejected output files, and no report. We did not
+check whether a merge task was running at the moment of a storage fault.
+
 **Fewer large jobs.** The run had 14 on 41 GB, against 22 before, on a smaller cluster. Three of them committed only after
 the faults, among them both runs of the main job.
 
