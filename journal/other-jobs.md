@@ -4,7 +4,8 @@
 
 At commit 30a9ba1, three of nine training-data jobs were slower than one DuckDB process: `narrow_rows` 2.3x, `exact_text`
 1.4x and `host_statistics` 1.2x. With the payload shuffle forced, `clean.sql` took 19.3 s where the target needed 17.
-All three still lose, by 1.6x, 1.2x and 1.3x, and the payload shuffle takes 17.2 s: see [performance](../docs/performance.md#other-jobs).
+The first changes below left them at 1.6x, 1.2x and 1.3x, and the payload shuffle at 17.2 s. [The later ones](#closing-the-gaps)
+reached 1.26x, 1.03x and 1.21x: see [performance](../docs/performance.md#other-jobs).
 The earlier ratios came from a machine with other work on it.
 
 Unless marked *loaded*, the runs here are three alternating rounds on 8 cores of an idle virtual machine at d34ed84, with
@@ -119,3 +120,65 @@ with its export 8%, gathering 6%. No other line reaches 1.5%. Across those, `mem
 | python-zstandard's decoder; windows of 32 KiB and 1 MiB | 0.88 against 0.86 s/GB; 2.27 and 2.07 against 2.05 s/GB |
 | Sorting the string views once instead of per block | 4.76 against 4.71 s. Removed. |
 | Sending NULL for the text of rows that the later filter drops | Not built. They must still take part in the deduplication, and hold 8.0% of the text, so at most 2.5% of the CPU. Where a filter drops more, late materialization applies. |
+
+## Closing the gaps
+
+| Ratio to DuckDB | ac18284, seed 321 | 427a74b, seed 331 |
+|---|---|---|
+| `narrow_rows` | 1.56 | 1.26 |
+| `host_statistics` | 1.29 | 1.21 |
+| `vocabulary` | 1.27 | 1.14 |
+| `exact_text` | 1.16 | 1.03 |
+
+The two columns are from different machines of one kind, whose speed drifts: `narrow_rows` had a median of 1.15 s, and of
+1.33 s a few minutes later on another. [Forked nodes](command-start-up.md#forking-without-a-new-interpreter) gained 0.15 to 0.2 s
+in each job. The changes for [small inputs](small-inputs.md) gained nothing measurable on this input.
+
+**The reader of a first pass (c617c61).** Any unfiltered row-wise scan of wide rows used PyArrow, so that unchanged columns
+could bypass DuckDB. But the first pass of `exact_text`, `content_hash`, `token_budget` and `two_keys` returns no text: it paid for
+PyArrow's copy, a separate validation and Python's work per batch, and gained nothing. The choice now depends on the width
+of the unchanged columns.
+
+| `exact_text`, this change by itself | Wall s | CPU s, median |
+|---|---|---|
+| Before | 6.89, 7.43, 7.23 | 52.0 |
+| After | 6.26, 6.83, 7.07 | 49.2 |
+| DuckDB | 5.97, 6.50, 6.31 | 42.5 |
+
+### Where the time goes
+
+Seconds from the start of the command, with the tasks' CPU seconds in parentheses. One run each on the idle machine, seed 321.
+
+| Job | First scan starts | Stages | Exit after the last stage | Total | DuckDB, median |
+|---|---|---|---|---|---|
+| `narrow_rows` | 0.40 | Sample 0.10 (0.4), route 0.28 (1.8), deduplicate and sort 0.31 (2.0) | 0.10 | 1.19 | 0.98 (4.4) |
+| `host_statistics` | 0.40 | Scan 1.19 (8.8), final aggregate 0.07 (0.4) | 0.07 | 1.73 | 1.49 (9.6) |
+| `exact_text` | 0.42 | Hash 1.18 (8.9), six narrow stages 0.39 (2.0), fetch and write 4.13 (32.0) | 0.14 | 6.26 | 6.31 (42.5) |
+| `clean.sql` | 0.45 | Keys 0.71 (4.2), fetch and write 3.62 (27.8) | 0.14 | 4.92 | 4.65 (31.6) in two passes |
+
+The tasks now use about as much CPU as DuckDB's whole process, so the loss is the half second around them. `vocabulary` has the
+shape of `host_statistics`: its scan is 94% of the tasks' CPU (*loaded*). The half second is mostly
+[imports and planning](command-start-up.md#what-remains).
+
+In the main job's fetch stage (*loaded*, 44.7 CPU-s), PyArrow's writer is 56%, its decoder 29%, UTF-8 validation 2.6%, and
+positions, views, the file writer and the row filter 1 to 2% each. Nothing of ours is large enough to close the distance
+to 1.35 times the codec floor.
+
+### Why the planner does not detect repeated texts
+
+If every text occurs twice, the first pass and the narrow stages are wasted: 14.1 CPU-s beside 64.9 for the fetch and the final aggregate,
+where the payload shuffle needs 60.4 (*loaded*, medians). On the idle machine the wall time was 1.00, 1.21 and 1.18 times that of the shuffle.
+
+A larger sample would not decide. A sample of s of n rows holds about s²/2n × f × (m − 1) equal pairs, if a share f of the
+rows is in groups of m. So "every text twice" and "1% of the rows in groups of 101" give the same count, and need opposite
+plans. Only the first pass can tell them apart, and by then its cost is paid. This is a calculation, not a run.
+
+### What did not work
+
+| Tried or considered | Result |
+|---|---|
+| PyArrow's decoder for `host_statistics` and `vocabulary` | 2.9 to 3.2 CPU-s with validation, against DuckDB's 3.0 on the same ten files (*loaded*) |
+| Dropping the sort keys that follow a unique one in `narrow_rows` | 109 and 132 against 108 and 126 ms for 90,000 rows (*loaded*) |
+| Sizing a fetch by its positions instead of its source | Not built. The empty fetch of `exact_text` has 42 tasks but costs 0.1 to 0.2 CPU-s, and few clustered positions would become one long task. |
+| Skipping validation for batches that are all ASCII | Not built. It would gain at most 2.6% on generated text, and nothing on a real crawl. |
+| Treating a 128-bit hash as the text | Not built. A collision would change the result. |
