@@ -95,7 +95,7 @@ took 43 minutes. `docs/optimizer.md` has the counts.
 
 | Seed | Finding |
 |---|---|
-| 3130342 | `KeyError` in `repeat_fetches`. A false constant removed the only reader of a shared subplan. Pruning skips such a subplan, but the rule still rewrote it, with an attribute that no longer existed. |
+| 3130342 | `KeyError` in `repeat_fetches`. A false constant removed the only reader of a shared subplan. Pruning skips such a subplan, but the rule still rewrote it, with an attribute that no longer existed. Fixed in 1ae0a97, which leaves the plans of the fault check's 12 scripts unchanged at three input sizes. |
 | 3137384 | DuckDB answers `max(x)` from statistics that omit NaN. |
 
 Jobs that fail on a row that DuckDB skips fell from 0.14% (16 of 11,100) to 0.09% (47 of 50,000), which is within the noise of the first count.
