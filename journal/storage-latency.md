@@ -74,6 +74,21 @@ Commit 3bac56d holds all five.
 | Round a merge level's task count down to the slots | Untested in effect: the level had 70 tasks for 64 slots on the busy machine, but 64 with or without it in the timed runs |
 | Open a task's next two input files on threads | None: the key scan took 1.11 s in both A and D. Probably because first lookups are serial. |
 
+## All changes together
+
+32 idle cores, three rounds of alternating runs. 427a74b also has every other change since 0.2.0.
+
+| Job | 0.2.0 (bfb83f3), seconds | 427a74b, seconds | Requests |
+|---|---|---|---|
+| The main job | 11.44, 11.10, 11.50 | 10.27, 10.58, 10.57 | 60,200 to 48,100 |
+| A filtered scan | 5.65, 5.88, 5.77 | 4.88, 5.09, 5.28 | 27,200 to 22,900 |
+| Its scan stage | 2.08, 2.15, 2.15 | 1.53, 1.70, 1.67 | |
+
+Each round of the main job began with a warm-up run of 427a74b: 11.03, 10.44 and 10.54 s. The filtered scan had none, and
+0.2.0 ran first. It is `SELECT status, count(*), max(url) FROM '{data}/pages/*.parquet' WHERE quality >= 0.3 GROUP BY ALL`,
+passed with `--script`. Its tasks' CPU time rose from 5.0 to 5.9 s. With seven files per task, its stage gains 22%, not
+the half that 22 files per task gained above.
+
 ## What still binds
 
 | Part | Seconds of 10.5 | Cause | What could remove it |
