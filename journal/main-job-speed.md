@@ -68,6 +68,19 @@ passes before submission, and a quarter of a second before the first scan.
 [The fetch stage](fetch-stage.md) has the attempts to get below that: other readers, DuckDB for the whole stage, and
 splicing pages without PyArrow. It also shows where the ratio used here misleads.
 
+## A regression that was not one
+
+The series of 427a74b gave 11.5, 10.3 and 9.9 s, where that of ed6b76e had given 9.6, 9.4 and 11.0 s with the same floor.
+The peers were slower too. Six runs each on another idle machine, alternating in pairs (seed 711), showed no difference:
+
+| Commit | Wall seconds | CPU time over the floor |
+|---|---|---|
+| bfb83f3 (0.2.0) | 11.0, 9.9, 9.0, 8.8, 9.1, 9.8 | 1.47 to 1.71 |
+| 1406764 | 9.2, 8.6, 9.3, 8.5, 9.9, 9.5 | 1.50 to 1.67 |
+
+Machines of the same kind thus differ by about 10%, and only times from one series can be compared. The published
+figures remain those of the series with the peers.
+
 ## Network mounts
 
 One read stream of MooseFS delivers about 95 MB/s, and one core consumes about 94 MB/s of input, so reading and decoding in
