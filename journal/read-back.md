@@ -52,6 +52,9 @@ the file back.
 | Read-back (e9ab07c) | 1.454, 1.456, 1.454 | 14.8, 15.9, 16.5 |
 | Stored checksums (e9ab07c) | 1.069, 1.068, 1.070 | 14.9, 13.9, 15.1 |
 
+One more round on d226d53 (seed 604) counted 1.069 and 1.452, but took 16.4 s with the checksums and 14.8 s with the
+read-back, so the differences in time are within the noise.
+
 The chunkservers had idle cores and no network between them, so this understates the read-back's cost on a cluster. The
 timings on separate machines were not repeated.
 
