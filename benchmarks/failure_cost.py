@@ -17,7 +17,7 @@ from pathlib import Path
 
 from benchmarks.measurement import format_seconds, select_cores
 from examples.compare import fingerprint_output, fingerprint_script
-from partita.sql.variables import substitute_variables
+from partita.duckdb_adapter.variables import substitute_variables
 from partita.storage.job_store import JobStore
 from tests.support.cluster import Cluster, Node, wait_until
 from tests.support.threads import repeat_in_thread

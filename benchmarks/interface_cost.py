@@ -20,8 +20,8 @@ from benchmarks.measurement import format_seconds, measure_command, select_cores
 from examples.compare import fingerprint_output, fingerprint_script
 from partita.client.request import JobRequest
 from partita.client.submission import submit_to_cluster
+from partita.duckdb_adapter.variables import substitute_variables
 from partita.model.settings import JobSettings
-from partita.sql.variables import substitute_variables
 from partita.worker.resources import choose_slots
 from tests.support.cluster import Cluster
 from tests.support.threads import repeat_in_thread

@@ -11,9 +11,9 @@ import duckdb
 from benchmarks.measurement import format_seconds, measure_command, select_cores
 from benchmarks.training_jobs import build_command
 from examples.compare import fingerprint_output
+from partita.duckdb_adapter.script import parse_script
 from partita.model.settings import JobSettings
-from partita.plan.planner import plan_job
-from partita.sql.script import parse_script
+from partita.planner.planner import plan_job
 
 SCRIPT = """COPY (
   FROM read_parquet('{{data}}/pages/*.parquet') WHERE {condition}

@@ -15,9 +15,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from benchmarks.scale_support import format_stages, print_table
+from partita.duckdb_adapter.variables import substitute_variables
 from partita.model.settings import JobSettings
 from partita.model.status import JobStatus
-from partita.sql.variables import substitute_variables
 from partita.storage.job_store import JobStore
 from tests.support.cluster import Cluster, Node
 

@@ -17,8 +17,8 @@ import pyarrow.parquet as pq
 
 from benchmarks.scale_support import check_output, format_stages, print_table
 from examples.compare import fingerprint_script
+from partita.duckdb_adapter.variables import substitute_variables
 from partita.model.settings import JobSettings
-from partita.sql.variables import substitute_variables
 from tests.support.cluster import Cluster
 from tools.moosefs import build_mount_command, run_local_moosefs
 
@@ -28,7 +28,7 @@ COPY (
 ) TO '{output}' (FORMAT parquet)
 """
 ROW_GROUPS_PER_FILE = 100
-DISABLE_MERGES = "import partita.scheduler.merging as module; module._MAX_DEPTH = 0"
+DISABLE_MERGES = "import partita.scheduler.sizing.merging as module; module._MAX_DEPTH = 0"
 DISABLE_FILE_CACHE = "import partita.execution.exchange.reader as module; module._TAIL_CACHE_BYTES = 0"
 
 

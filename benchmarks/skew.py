@@ -18,7 +18,7 @@ from examples.compare import fingerprint_script
 from partita.model.plan import ROUTING_KEY_COUNT
 from partita.model.status import JobStatus
 from partita.model.units import parse_size
-from partita.plan.placement.distribution import format_hash_routing_key
+from partita.optimizer.distribution.distribution import format_hash_routing_key
 
 BUCKET_COUNT = 100
 SKEW_FACTOR = 40

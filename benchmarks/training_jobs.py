@@ -12,9 +12,9 @@ import msgspec
 
 from benchmarks.measurement import format_seconds, measure_command, select_cores
 from examples.compare import fingerprint_output, fingerprint_script
+from partita.duckdb_adapter.script import parse_script
 from partita.model.settings import JobSettings
-from partita.plan.planner import plan_job
-from partita.sql.script import parse_script
+from partita.planner.planner import plan_job
 
 QUERIES = {path.stem: path for path in sorted((Path(__file__).parent / "queries").glob("*.sql"))}
 VARIANTS = ["auto", "on", "off", "duckdb"]

@@ -7,12 +7,12 @@ from pathlib import Path
 import duckdb
 import pytest
 
-from partita.execution.reading import snapshot
+from partita.duckdb_adapter.script import parse_script
+from partita.execution.scan import snapshot
 from partita.model.errors import InputFileError, PermanentTaskError
 from partita.model.settings import JobSettings
 from partita.model.task import QueryTask
-from partita.plan.planner import plan_job
-from partita.sql.script import parse_script
+from partita.planner.planner import plan_job
 from tests.support import inline
 
 

@@ -8,7 +8,7 @@ import pytest
 from partita.execution.context import TaskContext
 from partita.execution.parquet import thrift
 from partita.execution.runner import execute_task
-from partita.execution.sink import create_output_file
+from partita.execution.sink.sink import create_output_file
 from partita.model.errors import IntermediateFileError
 from partita.model.plan import KeyRange
 from partita.model.task import CompactionTask, OutputFile

@@ -5,11 +5,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from partita.execution import source_input
+from partita.duckdb_adapter.script import parse_script
+from partita.execution.scan import source_input
 from partita.execution.session import Session
 from partita.model.settings import JobSettings
-from partita.plan.planner import plan_job
-from partita.sql.script import parse_script
+from partita.planner.planner import plan_job
 from partita.storage import file_systems
 from tests.support.inline import InlineJob
 

@@ -9,18 +9,18 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from partita.duckdb_adapter.script import parse_script
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.arrow.transport import TRANSPORT_SETTINGS
 from partita.execution.context import TaskContext
-from partita.execution.reading.fetch import fetch_rows
-from partita.execution.reading.scan import build_scan_sql
-from partita.execution.reading.snapshot import snapshot_files, verify_unchanged
+from partita.execution.scan.fetch import fetch_rows
+from partita.execution.scan.scan import build_scan_sql
+from partita.execution.scan.snapshot import snapshot_files, verify_unchanged
 from partita.model.errors import PermanentTaskError, StorageUnavailableError
 from partita.model.plan import POSITION_COLUMN, InputFile
 from partita.model.settings import JobSettings
 from partita.model.task import FileSplit, SnapshotTask
-from partita.plan.planner import plan_job
-from partita.sql.script import parse_script
+from partita.planner.planner import plan_job
 from partita.storage import file_systems
 
 

@@ -6,9 +6,9 @@ import duckdb
 import pyarrow.parquet as pq
 import pytest
 
+from partita.ir.quoting import quote_identifier
 from partita.model.errors import PermanentTaskError
 from partita.model.plan import Column
-from partita.sql.quoting import quote_identifier
 from tests.support.tasks import build_plan, create_context, run_consumer, run_producer
 
 _connection = duckdb.connect(config={"threads": 1})

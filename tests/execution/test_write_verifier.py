@@ -4,7 +4,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from partita.execution.sink import create_output_file
+from partita.execution.sink.sink import create_output_file
 from partita.model.errors import StorageUnavailableError
 from partita.model.plan import ALL_KEYS
 from partita.storage.posix import PosixStorage

@@ -10,7 +10,7 @@ from pathlib import Path
 import duckdb
 import pyarrow.parquet as pq
 
-from partita.sql.quoting import quote_string
+from partita.ir.quoting import quote_string
 
 
 @dataclass(frozen=True)

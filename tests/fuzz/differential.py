@@ -13,10 +13,10 @@ import duckdb
 
 from partita.client.request import JobRequest
 from partita.client.submission import submit_to_cluster
+from partita.ir.quoting import quote_string, quote_string_list
 from partita.model.errors import PermanentTaskError, UnsupportedQueryError
 from partita.model.plan import BucketedInput, ExchangeInput, FetchInput, Plan
 from partita.model.settings import JobSettings
-from partita.sql.quoting import quote_string, quote_string_list
 from tests.fuzz.datasets import Relation, create_tables
 from tests.fuzz.expressions import UNGUARDED
 from tests.fuzz.queries import SETTINGS, Query, QueryGenerator, format_names

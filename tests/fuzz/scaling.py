@@ -10,7 +10,7 @@ from unittest import mock
 
 from partita.model import memory
 from partita.model.memory import MemoryBudget
-from partita.plan import ranges
+from partita.optimizer.distribution import ranges
 from partita.sources.estimates import SourceEstimate, estimate_source
 
 _THRESHOLD_NAMES = (
@@ -68,7 +68,7 @@ def shrink_buffers(divisor: int) -> Iterator[None]:
         stack.enter_context(
             mock.patch.object(memory, "_DUCKDB_SORT_ROW_COUNT", memory._DUCKDB_SORT_ROW_COUNT * divisor)
         )
-        stack.enter_context(mock.patch("partita.plan.rules.reduce_join_inputs._MAX_TRIAL_KEY_COUNT", 3))
+        stack.enter_context(mock.patch("partita.optimizer.distribution.reduce_join_inputs._MAX_TRIAL_KEY_COUNT", 3))
         for module in modules:
             for name in vars(module).keys() & _THRESHOLD_NAMES:
                 stack.enter_context(mock.patch.object(module, name, getattr(module, name) // divisor + 64))

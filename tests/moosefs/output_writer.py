@@ -12,7 +12,7 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from partita.execution.sink import create_output_file
+from partita.execution.sink.sink import create_output_file
 from partita.model.plan import ALL_KEYS
 from tests.support.tasks import create_context
 

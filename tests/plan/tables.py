@@ -11,7 +11,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from partita.model.plan import InputFile, Source
-from partita.plan import planner, ranges
+from partita.optimizer.distribution import ranges
+from partita.planner import planner
 from partita.sources.resolve import resolve_source
 
 _TABLE_QUERIES = {

@@ -6,11 +6,11 @@ from pathlib import Path
 
 import pytest
 
+from partita.duckdb_adapter.script import parse_script
+from partita.ir.operators import Aggregate, Operator, Shuffle, transform_bottom_up
 from partita.model.settings import JobSettings
-from partita.plan import planner
-from partita.plan.checker import InvalidPlanError
-from partita.plan.operators import Aggregate, Operator, Shuffle, transform_bottom_up
-from partita.sql.script import parse_script
+from partita.optimizer.checker import InvalidPlanError
+from partita.planner import planner
 from tests.plan.tables import build_script
 
 SETTINGS = JobSettings(bucket_count=4, broadcast_limit_bytes=0, late_materialization="off")

@@ -14,11 +14,11 @@ from pathlib import Path
 
 import pytest
 
+from partita.duckdb_adapter.script import parse_script
+from partita.duckdb_adapter.variables import substitute_variables
 from partita.model.errors import PlanningError
 from partita.model.settings import JobSettings
-from partita.plan.planner import plan_job
-from partita.sql.script import parse_script
-from partita.sql.variables import substitute_variables
+from partita.planner.planner import plan_job
 from tests.plan.tables import build_script, scale_sources
 from tests.support.inline import run_script
 from tests.support.oracle import assert_same_output, run_in_duckdb

@@ -9,12 +9,8 @@ import msgspec
 import pyarrow.parquet as pq
 import pytest
 
-from partita.model.plan import POSITION_COLUMN, FetchInput, Plan, ScanInput, Source
-from partita.model.settings import JobSettings
-from partita.plan import operators as op
-from partita.plan.checker import InvalidPlanError, check_operators
-from partita.plan.explain import format_plan
-from partita.sql.expressions import (
+from partita.ir import operators as op
+from partita.ir.expressions import (
     AggregateCall,
     Attribute,
     Call,
@@ -23,6 +19,10 @@ from partita.sql.expressions import (
     build_infix,
     build_integer,
 )
+from partita.model.plan import POSITION_COLUMN, FetchInput, Plan, ScanInput, Source
+from partita.model.settings import JobSettings
+from partita.optimizer.checker import InvalidPlanError, check_operators
+from partita.planner.explain import format_plan
 from tests.support.inline import run_script
 from tests.support.oracle import assert_matches_duckdb
 
@@ -183,7 +183,7 @@ def test_unique_texts_bypass_the_exchange(
     def build_short_hash(name: str, keys: Sequence[Attribute], result_type: str) -> Call:
         return build_formula(f"{{0}} % {hash_count}", [build_call(name, keys, result_type)], result_type)
 
-    monkeypatch.setattr("partita.plan.rules.bypass_unique_keys.build_call", build_short_hash)
+    monkeypatch.setattr("partita.optimizer.late_materialization.bypass_unique_keys.build_call", build_short_hash)
     settings = msgspec.structs.replace(FORCED_EXCHANGES, late_materialization="on" if "JOIN" in query else "auto")
     assert "unique key bypass the exchange" in format_plan(run_query(query, data_directory, tmp_path, settings))
 

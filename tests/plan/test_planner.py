@@ -9,13 +9,13 @@ from pathlib import Path
 import duckdb
 import pytest
 
+from partita.duckdb_adapter.script import parse_script
 from partita.model.errors import PermanentTaskError, PlanningError
 from partita.model.plan import ExchangeInput, Plan
 from partita.model.settings import JobSettings
-from partita.plan.explain import format_plan
-from partita.plan.planner import plan_job
-from partita.plan.rules import reduce_join_inputs
-from partita.sql.script import parse_script
+from partita.optimizer.distribution import reduce_join_inputs
+from partita.planner.explain import format_plan
+from partita.planner.planner import plan_job
 from tests.plan.tables import build_script, scale_sources
 from tests.support.inline import InlineJob, run_script
 from tests.support.oracle import assert_matches_duckdb

@@ -14,7 +14,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from partita.model.settings import JobSettings
-from partita.plan.placement.distribution import format_hash_routing_key
+from partita.optimizer.distribution.distribution import format_hash_routing_key
 from tests.support.inline import run_script
 
 SHUFFLED = JobSettings(bucket_count=4, task_size_bytes=1, broadcast_limit_bytes=0, late_materialization="off")

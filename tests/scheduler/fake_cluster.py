@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 
+from partita.driver.effects import run_storage_command
 from partita.model.assignment import Assignment, AttemptFailure, FailureKind
 from partita.model.errors import IntermediateFileError, StorageUnavailableError
 from partita.model.job import TaskManifest
@@ -18,7 +19,6 @@ from partita.model.status import FINAL_JOB_STATES, JobStatus, StageStatus
 from partita.scheduler import commands, events
 from partita.scheduler.commands import StartAttempt
 from partita.scheduler.config import SchedulerConfig
-from partita.scheduler.effects import run_storage_command
 from partita.scheduler.scheduler import Scheduler
 from partita.storage.job_store import JobStore
 from partita.storage.mount import initialize_storage

@@ -7,13 +7,13 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from partita.model.plan import ALL_KEYS, ROUTING_KEY_COUNT, KeyRange
-from partita.scheduler.checks import IntegrityError, check_coverage
 from partita.scheduler.config import MEBIBYTE, SchedulerConfig
-from partita.scheduler.indexes import RangeIndex
-from partita.scheduler.layout import TaskSpec, divide_task
-from partita.scheduler.merging import Reader, plan_merge_levels
-from partita.scheduler.profile import build_range_profile, get_bucket_boundaries
-from partita.scheduler.sizing import choose_task_sizes
+from partita.scheduler.graph.checks import IntegrityError, check_coverage
+from partita.scheduler.graph.indexes import RangeIndex
+from partita.scheduler.graph.layout import TaskSpec, divide_task
+from partita.scheduler.sizing.merging import Reader, plan_merge_levels
+from partita.scheduler.sizing.profile import build_range_profile, get_bucket_boundaries
+from partita.scheduler.sizing.sizing import choose_task_sizes
 
 CONFIG = SchedulerConfig()
 WHOLE = TaskSpec(ALL_KEYS, 0)

@@ -3,7 +3,7 @@ import numpy as np
 from partita.model.histogram import decode_bucket_sizes, encode_histogram
 from partita.model.job import TaskManifest, TaskSplit
 from partita.model.task import TaskMetrics, TaskResult
-from partita.scheduler.checkpoints import CheckpointBuilder
+from partita.scheduler.recovery.checkpoints import CheckpointBuilder
 
 
 def build_manifest(task_id: str, sizes: list[int], hot_keys: dict[int, int]) -> TaskManifest:

@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from partita.model.plan import ALL_KEYS, Bucketing, ParquetOptions, Sink
 from partita.model.task import OutputFile
-from partita.scheduler.compaction import plan_compaction_tasks
 from partita.scheduler.config import MEBIBYTE, SchedulerConfig
+from partita.scheduler.sizing.compaction import plan_compaction_tasks
 from tests.scheduler.fake_cluster import JOB_ID, TEST_CONFIG, FakeCluster
 from tests.scheduler.plans import COLUMNS, build_scan_plan
 

@@ -7,7 +7,7 @@ import pytest
 from partita.model.assignment import AttemptFailure
 from partita.model.job import Resumption
 from partita.scheduler import commands, events
-from partita.scheduler.workers import Worker
+from partita.scheduler.dispatch.workers import Worker
 from tests.scheduler import plans
 from tests.scheduler.fake_cluster import JOB_ID, FakeCluster, get_task_id
 

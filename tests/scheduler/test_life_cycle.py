@@ -5,10 +5,10 @@ from collections import Counter
 import msgspec
 import pytest
 
+from partita.driver.effects import run_storage_command
 from partita.model.job import Cancellation, Resumption
 from partita.model.status import JobStatus
 from partita.scheduler import commands, events
-from partita.scheduler.effects import run_storage_command
 from partita.storage.reports import read_status
 from tests.scheduler import plans
 from tests.scheduler.fake_cluster import JOB_ID, TEST_CONFIG, FakeCluster

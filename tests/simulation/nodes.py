@@ -5,10 +5,11 @@ from __future__ import annotations
 from collections.abc import Callable
 from contextlib import suppress
 
+from partita.driver import effects
 from partita.model.assignment import Assignment, Attempt, AttemptFailure
 from partita.model.errors import IntermediateFileError, StorageUnavailableError
 from partita.model.job import EpochRecord, TaskManifest, TaskRecord
-from partita.scheduler import commands, effects, events
+from partita.scheduler import commands, events
 from partita.scheduler.scheduler import Scheduler
 from partita.storage.cluster import claim_epoch, read_latest_epoch
 from partita.storage.interface import translate_storage_errors

@@ -7,8 +7,8 @@ from unittest import mock
 import msgspec
 
 from partita.model.job import JobHistory, TaskCommit, TaskManifest, TaskSplit
-from partita.scheduler.dispatch import Dispatcher
-from partita.scheduler.task_set import TaskSet
+from partita.scheduler.dispatch.dispatch import Dispatcher
+from partita.scheduler.graph.task_set import TaskSet
 from partita.storage import cleanup, garbage_collection, publish
 from partita.storage.interface import is_present
 from partita.storage.job_store import JobStore, SavedWork

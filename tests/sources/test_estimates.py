@@ -7,9 +7,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from partita.ir.quoting import quote_string
 from partita.model.plan import Source
 from partita.sources.resolve import resolve_source
-from partita.sql.quoting import quote_string
 
 
 def write_queries(directory: Path, *queries: str) -> None:

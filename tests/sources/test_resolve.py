@@ -11,11 +11,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from partita.ir.quoting import quote_identifier, quote_string, quote_string_list
 from partita.model.errors import PlanningError, StorageUnavailableError
 from partita.sources.errors import translate_duckdb_error
 from partita.sources.reader import format_reader_call
 from partita.sources.resolve import infer_reader_name, resolve_source
-from partita.sql.quoting import quote_identifier, quote_string, quote_string_list
 
 DRIFTING_FILES = {
     "1.parquet": "SELECT 1 AS a, 'x' AS b, {'p': 1} AS s",

@@ -6,12 +6,12 @@ from dataclasses import replace
 import duckdb
 import pytest
 
+from partita.duckdb_adapter.binder import Binder
+from partita.duckdb_adapter.bound_expressions import ExpressionReader
+from partita.duckdb_adapter.function_properties import CLOCK_FUNCTIONS, SESSION_FUNCTIONS, UNREPEATABLE_FUNCTIONS
+from partita.duckdb_adapter.round_trip import check_round_trip
+from partita.ir.expressions import Attribute, Call
 from partita.model.errors import PlanningError, UnsupportedQueryError
-from partita.sql.binder import Binder
-from partita.sql.bound_expressions import ExpressionReader
-from partita.sql.expressions import Attribute, Call
-from partita.sql.function_properties import CLOCK_FUNCTIONS, SESSION_FUNCTIONS, UNREPEATABLE_FUNCTIONS
-from partita.sql.round_trip import check_round_trip
 
 
 @pytest.fixture

@@ -6,9 +6,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from partita.duckdb_adapter.script import parse_script, read_script_file
 from partita.model.errors import PlanningError, UsageError
 from partita.model.plan import ParquetOptions
-from partita.sql.script import parse_script, read_script_file
 
 COPY = "COPY (SELECT 1 AS a, 2 AS b) TO '/out'"
 

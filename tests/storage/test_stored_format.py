@@ -7,6 +7,7 @@ import duckdb
 import msgspec
 import pytest
 
+from partita.driver.effects import run_storage_command
 from partita.execution.context import TaskContext
 from partita.execution.runner import execute_task
 from partita.model.job import FORMAT_VERSION, Resumption, TaskManifest
@@ -15,7 +16,6 @@ from partita.model.status import JobStatus
 from partita.model.task import MergeTask
 from partita.scheduler import commands, events
 from partita.scheduler.config import SchedulerConfig
-from partita.scheduler.effects import run_storage_command
 from partita.scheduler.scheduler import Scheduler
 from partita.storage.cluster import read_latest_epoch
 from partita.storage.job_store import JobStore

@@ -18,12 +18,12 @@ from partita import __version__
 from partita.control.client import DriverClient
 from partita.control.errors import DriverUnavailableError
 from partita.control.messages import ClusterStatus
+from partita.duckdb_adapter.script import parse_script
 from partita.model.functions import PythonFunction
 from partita.model.job import JobHistory, TaskManifest
 from partita.model.settings import JobSettings
 from partita.model.status import FINAL_JOB_STATES, JobStatus
-from partita.plan.planner import plan_job
-from partita.sql.script import parse_script
+from partita.planner.planner import plan_job
 from partita.storage.crash_points import CRASH_MARKER_VARIABLE, CRASH_POINT_VARIABLE
 from partita.storage.job_store import JobStore
 from partita.storage.mount import initialize_storage

@@ -13,9 +13,9 @@ import cloudpickle
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from partita.duckdb_adapter.functions import PYTHON_VERSION
 from partita.model.functions import PythonFunction
 from partita.model.settings import JobSettings
-from partita.sql.functions import PYTHON_VERSION
 from partita.storage.job_store import JobStore
 from partita.storage.verification import verify_output
 from tests.support.cluster import Cluster, wait_until

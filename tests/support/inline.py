@@ -13,6 +13,7 @@ from pathlib import Path
 
 import numpy as np
 
+from partita.duckdb_adapter.script import parse_script
 from partita.execution.context import TaskContext
 from partita.execution.runner import execute_task
 from partita.model.histogram import decode_bucket_sizes
@@ -39,8 +40,7 @@ from partita.model.task import (
     Task,
     TaskResult,
 )
-from partita.plan.planner import plan_job
-from partita.sql.script import parse_script
+from partita.planner.planner import plan_job
 from partita.storage.staging import select_output_files
 
 DEFAULT_MEMORY_LIMIT_BYTES = 2 << 30

@@ -8,9 +8,9 @@ from pathlib import Path
 
 import duckdb
 
-from partita.sql.databases import borrow_database
-from partita.sql.quoting import quote_identifier, quote_string_list
-from partita.sql.variables import substitute_variables
+from partita.duckdb_adapter.databases import borrow_database
+from partita.duckdb_adapter.variables import substitute_variables
+from partita.ir.quoting import quote_identifier, quote_string_list
 
 _EXAMPLE_ROW_COUNT = 5
 Row = tuple[str | None, ...]

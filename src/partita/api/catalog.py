@@ -6,13 +6,13 @@ from contextlib import contextmanager
 import duckdb
 
 from partita.api.definition import Definition
+from partita.duckdb_adapter.binder import Binder, format_empty_relation
+from partita.duckdb_adapter.functions import register_functions
+from partita.duckdb_adapter.script import parse_setup_statements
+from partita.duckdb_adapter.tokens import tokenize
 from partita.model.errors import PlanningError, UsageError
 from partita.model.functions import PythonFunction
 from partita.model.plan import Column
-from partita.sql.binder import Binder, format_empty_relation
-from partita.sql.functions import register_functions
-from partita.sql.script import parse_setup_statements
-from partita.sql.tokens import tokenize
 
 
 class Catalog:

@@ -14,11 +14,11 @@ from partita.api.python_functions import build_batch_function
 from partita.api.result_types import choose_stored_type
 from partita.client.request import JobRequest
 from partita.client.submission import parse_request
+from partita.ir.quoting import quote_identifier, quote_string_list
 from partita.model.errors import PlanningError, UsageError
 from partita.model.settings import MAX_BUCKET_COUNT, JobSettings
-from partita.plan.explain import format_plan
-from partita.plan.planner import plan_job
-from partita.sql.quoting import quote_identifier, quote_string_list
+from partita.planner.explain import format_plan
+from partita.planner.planner import plan_job
 from partita.storage.output_manifest import read_output_manifest
 from partita.storage.posix import PosixStorage
 

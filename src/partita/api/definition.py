@@ -7,11 +7,11 @@ from functools import cached_property
 
 import xxhash
 
+from partita.duckdb_adapter.tokens import get_text, split_tokens, tokenize
+from partita.duckdb_adapter.variables import PLACEHOLDER
+from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.errors import UsageError
 from partita.model.plan import Column
-from partita.sql.quoting import quote_identifier, quote_string
-from partita.sql.tokens import get_text, split_tokens, tokenize
-from partita.sql.variables import PLACEHOLDER
 
 SqlValue = (
     str | os.PathLike[str] | bool | int | float | None | Sequence["SqlValue"] | Mapping[str, "SqlValue"]

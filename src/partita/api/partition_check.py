@@ -9,18 +9,18 @@ from dataclasses import replace
 import duckdb
 
 from partita.api.definition import Definition
+from partita.duckdb_adapter.script import Script, parse_setup_statements
+from partita.ir import operators as op
+from partita.ir.expressions import Attribute
 from partita.model.errors import PlanningError
 from partita.model.functions import PythonFunction
 from partita.model.plan import InputFile, ParquetOptions, Source
 from partita.model.settings import JobSettings
-from partita.plan import operators as op
-from partita.plan.context import PlanContext
-from partita.plan.placement.distribution import Distribution, derive_distribution
-from partita.plan.planner import open_logical_plan
-from partita.plan.sharing import list_shared_ids
+from partita.optimizer.context import PlanContext
+from partita.optimizer.distribution.distribution import Distribution, derive_distribution
+from partita.optimizer.sharing import list_shared_ids
+from partita.planner.planner import open_logical_plan
 from partita.sources.resolve import resolve_source
-from partita.sql.expressions import Attribute
-from partita.sql.script import Script, parse_setup_statements
 
 
 def check_partial_query(

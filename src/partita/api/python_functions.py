@@ -14,11 +14,11 @@ import xxhash
 from duckdb.sqltypes import DuckDBPyType
 
 from partita.api.catalog import translate_duckdb_errors
+from partita.duckdb_adapter.functions import PYTHON_VERSION
+from partita.ir.quoting import quote_identifier
 from partita.model.errors import UsageError
 from partita.model.functions import PythonFunction
 from partita.model.plan import Column
-from partita.sql.functions import PYTHON_VERSION
-from partita.sql.quoting import quote_identifier
 
 _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep
 _PACKAGE_DIRECTORY_NAMES = {"site-packages", "dist-packages"}

@@ -11,9 +11,9 @@ from partita.api.job import Job, JobLauncher
 from partita.api.partition_check import check_partial_query
 from partita.api.python_functions import build_sql_function
 from partita.client.request import JobRequest
+from partita.duckdb_adapter.variables import substitute_variables
 from partita.model.errors import UsageError
 from partita.model.settings import JobSettings
-from partita.sql.variables import substitute_variables
 
 Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
 

@@ -119,9 +119,9 @@ def read_request(arguments: argparse.Namespace, **fields: Any) -> "JobRequest":
     from pathlib import Path
 
     from partita.client.request import JobRequest
+    from partita.duckdb_adapter.script import read_script_file
+    from partita.duckdb_adapter.variables import substitute_variables
     from partita.model.settings import JobSettings
-    from partita.sql.script import read_script_file
-    from partita.sql.variables import substitute_variables
 
     variables = dict(arguments.var)
     if conflicts := [name for name, value in arguments.var if variables[name] != value]:

@@ -9,6 +9,7 @@ import xxhash
 from partita.client.discovery import wait_for_cluster
 from partita.client.job import JobClient
 from partita.client.request import JobRequest
+from partita.duckdb_adapter.script import Script, parse_script
 from partita.model.errors import (
     CorruptRecordError,
     FormatVersionError,
@@ -20,9 +21,8 @@ from partita.model.errors import (
 from partita.model.job import JobSpec, TaskManifest
 from partita.model.plan import PlannedJob
 from partita.model.version import __version__
-from partita.plan.planner import plan_job
+from partita.planner.planner import plan_job
 from partita.sources.versions import read_file_version
-from partita.sql.script import Script, parse_script
 from partita.storage.interface import is_present, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.output_path import check_output_path

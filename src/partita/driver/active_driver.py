@@ -13,6 +13,7 @@ import msgspec
 from partita.control.channel import Channel
 from partita.control.messages import StartOrder, StopOrder, WorkerHello
 from partita.control.process import run_in_thread, run_until_first_exits
+from partita.driver.effects import run_storage_command
 from partita.model.assignment import Attempt, AttemptFailure
 from partita.model.errors import StorageUnavailableError, UsageError
 from partita.model.job import EpochRecord
@@ -26,7 +27,6 @@ from partita.scheduler.commands import (
     StorageCommand,
 )
 from partita.scheduler.config import SchedulerConfig
-from partita.scheduler.effects import run_storage_command
 from partita.scheduler.events import (
     AttemptFailed,
     AttemptFinished,

@@ -6,16 +6,16 @@ from contextlib import ExitStack
 import msgspec
 
 from partita.execution.arrow.allocator import release_freed_memory
-from partita.execution.compaction import compact_files
 from partita.execution.context import TaskContext
 from partita.execution.exchange.hot_key_filter import filter_hot_keys
 from partita.execution.exchange.sorting import merge_files
 from partita.execution.exchange.writer import write_exchange, write_sorted_rows
 from partita.execution.exchange_input import open_exchange
 from partita.execution.failures import classify_error
-from partita.execution.reading.snapshot import snapshot_files, verify_unchanged
+from partita.execution.scan.snapshot import snapshot_files, verify_unchanged
 from partita.execution.session import open_session
-from partita.execution.sink import write_output
+from partita.execution.sink.compaction import compact_files
+from partita.execution.sink.sink import write_output
 from partita.execution.stage_query import StageQuery
 from partita.model.errors import PartitaError
 from partita.model.memory import divide_memory

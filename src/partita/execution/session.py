@@ -9,14 +9,14 @@ from typing import Any, Literal
 import duckdb
 import numpy.ma  # noqa: F401  PyArrow imports it on first use, which would be once per executor after the fork.
 
+from partita.duckdb_adapter.functions import register_functions
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.arrow.transport import TRANSPORT_SETTINGS
 from partita.execution.context import TaskContext
 from partita.execution.exchange.reader import TailCache
+from partita.ir.quoting import quote_string
 from partita.model.memory import divide_memory
 from partita.model.plan import Plan
-from partita.sql.functions import register_functions
-from partita.sql.quoting import quote_string
 
 CursorRole = Literal["stage", "scan", "sink"]
 

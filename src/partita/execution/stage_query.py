@@ -17,8 +17,8 @@ from partita.execution.exchange.sorting import divide_key_range
 from partita.execution.exchange_input import NARROW_ROW_BYTES, ExchangeSlice, open_exchange
 from partita.execution.external_sort import sort_batches
 from partita.execution.row_wise import select_rows
+from partita.execution.scan.source_input import SourceRelation
 from partita.execution.session import Session
-from partita.execution.source_input import SourceRelation
 from partita.execution.spill import SpillFile, ValueFile
 from partita.model.memory import divide_memory
 from partita.model.plan import ALL_KEYS, Column, ExchangeInput, FetchInput, KeyRange, Plan

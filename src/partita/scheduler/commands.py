@@ -8,7 +8,7 @@ from partita.model.plan import Plan
 from partita.model.record import Record
 from partita.model.status import JobStatus
 from partita.model.task import FileSnapshot, OutputFile
-from partita.scheduler.layout import StageLayout
+from partita.scheduler.graph.layout import StageLayout
 
 
 class StartAttempt(Record, frozen=True):

@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 from partita.scheduler.commands import Command
 from partita.scheduler.config import SchedulerConfig
-from partita.scheduler.workers import WorkerPool
+from partita.scheduler.dispatch.workers import WorkerPool
 
 
 @dataclass

@@ -7,7 +7,7 @@ from partita.model.job import JobHistory, JobSpec, TaskRecord
 from partita.model.plan import InputFile, Plan
 from partita.model.record import Record
 from partita.scheduler.commands import StorageCommand
-from partita.scheduler.layout import StageLayout
+from partita.scheduler.graph.layout import StageLayout
 from partita.storage.job_store import SavedWork
 
 

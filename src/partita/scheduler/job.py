@@ -5,14 +5,14 @@ import msgspec
 from partita.model.job import JobHistory, StageLedger
 from partita.model.status import AttemptStatus, JobError, JobState, JobStatus
 from partita.scheduler import commands, events
-from partita.scheduler.checks import IntegrityError, verify_task_set
-from partita.scheduler.compaction import list_output_files
 from partita.scheduler.context import SchedulerContext
-from partita.scheduler.reporting import build_job_status
+from partita.scheduler.graph.checks import IntegrityError, verify_task_set
+from partita.scheduler.graph.task_set import TaskSet
+from partita.scheduler.recovery.stall import Stall
+from partita.scheduler.recovery.storage_requests import StorageRequests
+from partita.scheduler.reporting.status import build_job_status
 from partita.scheduler.run import JobRun, stop_attempt
-from partita.scheduler.stall import Stall
-from partita.scheduler.storage_requests import StorageRequests
-from partita.scheduler.task_set import TaskSet
+from partita.scheduler.sizing.compaction import list_output_files
 
 _STALL_GRACE_SECONDS = 2.0
 

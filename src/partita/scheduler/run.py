@@ -8,21 +8,21 @@ from typing import Literal
 from partita.model.assignment import AttemptFailure
 from partita.model.job import TaskManifest, TaskRecord, TaskSplit
 from partita.model.status import JobError
-from partita.scheduler import retry_policy
-from partita.scheduler.checkpoints import CheckpointBuilder
-from partita.scheduler.checks import IntegrityError, verify_task_set
 from partita.scheduler.commands import CheckFiles, CommitLayout, CommitSplit, DeleteFiles, StopAttempt, WriteCheckpoint
-from partita.scheduler.compaction import plan_compaction_tasks
 from partita.scheduler.context import SchedulerContext
+from partita.scheduler.dispatch.speculation import is_on_slow_worker
 from partita.scheduler.events import JobLoaded, LayoutCommitted
-from partita.scheduler.graph import JobGraph
-from partita.scheduler.layout import decode_layout, encode_decision
-from partita.scheduler.speculation import is_on_slow_worker
-from partita.scheduler.stage_planner import StagePlanner
-from partita.scheduler.stall import Stall, StorageFailureTracker
-from partita.scheduler.storage_requests import StorageRequests
-from partita.scheduler.task_set import RunningAttempt, TaskSet, TaskState, list_sink_files
-from partita.scheduler.timeline import Outcome, Timeline
+from partita.scheduler.graph.checks import IntegrityError, verify_task_set
+from partita.scheduler.graph.graph import JobGraph
+from partita.scheduler.graph.layout import decode_layout, encode_decision
+from partita.scheduler.graph.task_set import RunningAttempt, TaskSet, TaskState, list_sink_files
+from partita.scheduler.recovery import retry_policy
+from partita.scheduler.recovery.checkpoints import CheckpointBuilder
+from partita.scheduler.recovery.stall import Stall, StorageFailureTracker
+from partita.scheduler.recovery.storage_requests import StorageRequests
+from partita.scheduler.reporting.timeline import Outcome, Timeline
+from partita.scheduler.sizing.compaction import plan_compaction_tasks
+from partita.scheduler.sizing.stage_planner import StagePlanner
 
 _MAX_FAILED_PATH_COUNT = 16
 """Limits the files that one check reads in full."""

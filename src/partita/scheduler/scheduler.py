@@ -6,11 +6,11 @@ from partita.scheduler import events
 from partita.scheduler.commands import Command, DisconnectWorker
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.context import SchedulerContext
-from partita.scheduler.dispatch import Dispatcher
+from partita.scheduler.dispatch.dispatch import Dispatcher
+from partita.scheduler.dispatch.workers import Worker, WorkerPool
+from partita.scheduler.graph.task_set import RunningAttempt
 from partita.scheduler.job import Job
 from partita.scheduler.run import JobRun
-from partita.scheduler.task_set import RunningAttempt
-from partita.scheduler.workers import Worker, WorkerPool
 
 _MAX_FINISHED_JOB_COUNT = 100
 

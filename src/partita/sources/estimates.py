@@ -8,12 +8,12 @@ from typing import TypeVar
 
 import duckdb
 
+from partita.duckdb_adapter.databases import use_threads
+from partita.duckdb_adapter.types import get_fixed_width
 from partita.model.plan import Column
 from partita.sources.errors import is_storage_fault
 from partita.sources.hive import parse_partitions
 from partita.sources.reader import format_path_list
-from partita.sql.databases import use_threads
-from partita.sql.types import get_fixed_width
 from partita.storage.posix import PosixStorage
 
 _STAT_SAMPLE_SIZE = 256

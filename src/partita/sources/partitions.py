@@ -5,9 +5,9 @@ from collections.abc import Mapping, Sequence
 import duckdb
 import msgspec
 
+from partita.ir.quoting import quote_string
 from partita.model.plan import InputFile, Source
 from partita.sources.hive import parse_partitions
-from partita.sql.quoting import quote_string
 
 _NULL_SPELLINGS = ("", "null", "__hive_default_partition__")
 """Whether these mean NULL depends on the type. Their partitions are kept, and the scan's own filter decides."""

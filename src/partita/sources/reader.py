@@ -2,8 +2,8 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 
+from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.plan import Source
-from partita.sql.quoting import quote_identifier, quote_string
 
 FILENAME_COLUMN = "__partita_filename"
 SCHEMA_PATH_PREFIX = "/./././."

@@ -6,6 +6,7 @@ from typing import Literal
 
 import duckdb
 
+from partita.duckdb_adapter.variables import PLACEHOLDER
 from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.model.plan import FileVersion, InputFile, Source
 from partita.sources.errors import translate_duckdb_error, translate_os_error
@@ -13,7 +14,6 @@ from partita.sources.estimates import estimate_source
 from partita.sources.listing import expand_path
 from partita.sources.manifests import CommittedFile, find_committed_files, find_common_bucketing
 from partita.sources.schema import resolve_schema
-from partita.sql.variables import PLACEHOLDER
 from partita.storage.layout import GLOB_GUARD_NAME, OUTPUT_MANIFEST_NAME, UNPUBLISHED_DIRECTORY_PATTERN
 
 READER_FORMATS: dict[str, Literal["parquet", "csv", "json"]] = {

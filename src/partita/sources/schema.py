@@ -7,12 +7,12 @@ from typing import Any
 
 import duckdb
 
+from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.errors import UnsupportedQueryError
 from partita.model.plan import Column, FileVersion
 from partita.sources.hive import parse_partitions, select_representative_paths
 from partita.sources.reader import format_function_call, format_path_list
 from partita.sources.versions import read_file_version
-from partita.sql.quoting import quote_identifier, quote_string
 from partita.storage.posix import PosixStorage
 
 MAX_SCHEMA_FILE_COUNT = 256

@@ -6,8 +6,8 @@ from partita.cli import options
 from partita.cli.terminal import print_result
 from partita.cli.watchdog import exit_when_blocked
 from partita.client.submission import parse_request
-from partita.plan.explain import format_plan
-from partita.plan.planner import plan_job
+from partita.planner.explain import format_plan
+from partita.planner.planner import plan_job
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -56,7 +56,7 @@ def run_command(arguments: argparse.Namespace) -> ExitCode:
 
 @freeze_new_objects()
 def _load_planner() -> None:
-    from partita.sql.databases import add_idle_database
+    from partita.duckdb_adapter.databases import add_idle_database
 
     with run_during_block(add_idle_database):
         import partita.client.submission  # noqa: F401

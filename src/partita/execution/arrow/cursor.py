@@ -10,8 +10,8 @@ from duckdb._sources import ArrowScanSource
 
 from partita.execution.arrow.string_views import copy_views
 from partita.execution.arrow.transport import Transport
+from partita.ir.quoting import quote_identifier
 from partita.model.plan import Column
-from partita.sql.quoting import quote_identifier
 
 BatchOpener = Callable[[], Iterable[pa.RecordBatch]]
 

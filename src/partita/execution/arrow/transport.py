@@ -16,9 +16,9 @@ import duckdb
 import pyarrow as pa
 from duckdb.sqltypes import DuckDBPyType
 
+from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.errors import PermanentTaskError
 from partita.model.plan import Column
-from partita.sql.quoting import quote_identifier, quote_string
 
 TRANSPORT_SETTINGS = {"arrow_lossless_conversion": True, "arrow_large_buffer_size": True}
 

@@ -1,0 +1,100 @@
+"""Carries out the scheduler's storage commands. The driver's threads and the simulator both run this code."""
+
+from contextlib import suppress
+
+from partita.model.errors import (
+    CorruptRecordError,
+    FormatVersionError,
+    JobNotFoundError,
+    StorageUnavailableError,
+)
+from partita.model.job import Failure, JobHistory
+from partita.model.status import JobStatus
+from partita.scheduler import commands, events
+from partita.scheduler.graph.layout import decode_layout, encode_decision
+from partita.storage.cleanup import clean_up_job, remove_intermediate_files
+from partita.storage.interface import Storage
+from partita.storage.job_store import JobStore
+from partita.storage.lost_files import find_lost_files
+from partita.storage.publish import publish_output
+from partita.storage.reports import write_status
+from partita.storage.staging import LostOutputFilesError, stage_output
+
+
+def run_storage_command(storage: Storage, command: commands.StorageCommand) -> events.StorageEvent:
+    """Block until the command ends. A storage error is returned as an event, and the command may then be repeated."""
+    try:
+        return _run_command(JobStore(storage, command.job_id), command)
+    except StorageUnavailableError as error:
+        return events.StorageCommandFailed(command, str(error), "unavailable")
+    except CorruptRecordError as error:
+        return events.StorageCommandFailed(command, str(error), "corrupt")
+    except (JobNotFoundError, FormatVersionError) as error:
+        return events.StorageCommandFailed(command, str(error), "unknown_job")
+
+
+def _run_command(store: JobStore, command: commands.StorageCommand) -> events.StorageEvent:
+    match command:
+        case commands.ReadHistory():
+            return events.HistoryRead(command, store.read_history(command.known_history))
+        case commands.LoadJob():
+            spec = store.read_spec()
+            return events.JobLoaded(command, spec, store.read_plan(), store.read_listings(), store.load_saved_work())
+        case commands.CommitLayout():
+            content = encode_decision(command.layout)
+            winner = store.commit_adaptive_record(command.name, content)
+            layout = command.layout if winner == content else decode_layout(winner)
+            return events.LayoutCommitted(command, command.stage_index, layout)
+        case commands.CommitSplit():
+            outcome = store.commit_task(command.record)
+            if outcome.winner is None:
+                raise StorageUnavailableError(outcome.error)
+            return events.SplitCommitted(command, outcome.winner)
+        case commands.WriteCheckpoint():
+            with suppress(StorageUnavailableError):  # Recovery then reads the originals.
+                store.write_checkpoint(command.records)
+        case commands.CheckFiles():
+            return events.FilesChecked(command, find_lost_files(store, command.file_sizes, command.failed_paths))
+        case commands.DeleteFiles():
+            remove_intermediate_files(store, command.paths)
+        case commands.CommitJob():
+            return _commit_job(store, command)
+        case commands.PublishOutput():
+            return events.HistoryRead(command, publish_output(store, store.read_spec(), command.history))
+        case commands.FailJob():
+            _try_write_status(store, command.history, command.status)
+            failure = Failure(command.message, command.decided_at)
+            return events.HistoryRead(command, store.commit_decision(command.history, failure))
+        case commands.FinalizeJob():
+            if command.status is not None:
+                _try_write_status(store, command.history, command.status)
+            clean_up_job(store, command.history)
+        case _:
+            raise TypeError(f"unknown storage command {type(command).__name__}")
+    return events.StorageEvent(command)
+
+
+def _commit_job(store: JobStore, command: commands.CommitJob) -> events.StorageEvent:
+    history = store.read_history(command.history)
+    if history == command.history:
+        try:
+            intent = stage_output(
+                store,
+                command.epoch,
+                command.spec,
+                command.plan,
+                command.output_files,
+                command.row_ledger,
+                command.snapshots,
+            )
+        except LostOutputFilesError as error:
+            return events.FilesChecked(command, error.paths)
+        _try_write_status(store, history, command.status)
+        history = store.commit_decision(history, intent)
+    return events.HistoryRead(command, publish_output(store, command.spec, history))
+
+
+def _try_write_status(store: JobStore, history: JobHistory, status: JobStatus) -> None:
+    """No guarantee depends on the status, so a full disk must not keep a job from ending."""
+    with suppress(StorageUnavailableError):
+        write_status(store, history, status)

@@ -1,0 +1,100 @@
+"""Asks DuckDB to parse and bind SQL, without running it."""
+
+import json
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any
+
+import duckdb
+
+from partita.duckdb_adapter.types import Json
+from partita.ir.quoting import quote_identifier, quote_string
+from partita.model.errors import PlanningError, UnsupportedQueryError
+
+
+class Binder:
+    def __init__(self, connection: duckdb.DuckDBPyConnection) -> None:
+        self.connection = connection
+        # A correlated subquery then binds to a DELIM_JOIN, which shows the correlation, instead of two CTEs.
+        self.run_statement("SET delim_join_as_cte = false")
+        # A PIVOT then always binds to aggregates with FILTER.
+        self.run_statement("SET pivot_filter_threshold = 1000000")
+
+    def run_statement(self, sql: str) -> list[tuple[Any, ...]]:
+        try:
+            return self.connection.execute(sql).fetchall()
+        except duckdb.Error as error:
+            raise PlanningError(str(error)) from error
+
+    def evaluate_expression(self, sql: str) -> Any:
+        return self.run_statement(f"SELECT {sql}")[0][0]
+
+    def parse_query(self, sql: str) -> Json:
+        """Returns the syntax tree of a SELECT."""
+        statement: Json = self._serialize(f"json_serialize_sql({quote_string(sql)})")["statements"][0]
+        return statement
+
+    def print_query(self, statement: Json) -> str:
+        document = json.dumps({"error": False, "statements": [statement]})
+        try:
+            return str(self.evaluate_expression(f"json_deserialize_sql({quote_string(document)})"))
+        except PlanningError as error:
+            if "nesting depth" in str(error):
+                raise refuse_deep_nesting() from error
+            raise
+
+    def print_expression(self, expression: Json) -> str:
+        statement = self.parse_query("SELECT 1")
+        statement["node"]["select_list"] = [expression]
+        return self.print_query(statement).removeprefix("SELECT ")
+
+    def bind_query(self, sql: str) -> Json:
+        """Returns the unoptimized logical plan, in which macros, views, casts and collations are explicit."""
+        plan: Json = self._serialize(f"json_serialize_plan({quote_string(sql)}, optimize := false)")["plans"][0]
+        return plan
+
+    def describe_query(self, sql: str) -> list[tuple[str, str]]:
+        """Returns the name and type of each result column."""
+        try:
+            relation = self.connection.sql(sql)
+            return list(zip(relation.columns, map(str, relation.types), strict=True))
+        except duckdb.Error as error:
+            raise PlanningError(str(error)) from error
+
+    def _serialize(self, call: str) -> Json:
+        try:
+            # A quote inside a string is escaped, so this text can only be a number.
+            document: Json = json.loads(self.evaluate_expression(call).replace('"value":NAN', '"value":NaN'))
+        except json.JSONDecodeError as error:
+            raise UnsupportedQueryError(
+                "A constant of this query", "DuckDB cannot serialize its type, such as BIT", "compute it from a column"
+            ) from error
+        if document.get("error_type") == "not implemented" and "Only SELECT" in document["error_message"]:
+            raise UnsupportedQueryError(
+                "PIVOT without a list of values", "its columns depend on the data", "write ON column IN (values)"
+            )
+        if document["error"]:
+            raise PlanningError(f"{document['error_type'].title()} Error: {document['error_message']}")
+        return document
+
+
+def find_expressions(node: Any, expression_class: str, *, includes_subqueries: bool = False) -> Iterator[Json]:
+    """Searches a syntax tree."""
+    if isinstance(node, dict) and node.get("class") == expression_class:
+        yield node
+    if isinstance(node, dict | list) and (includes_subqueries or "cte_map" not in node):
+        for child in node.values() if isinstance(node, dict) else node:
+            yield from find_expressions(child, expression_class, includes_subqueries=includes_subqueries)
+
+
+def refuse_deep_nesting() -> UnsupportedQueryError:
+    return UnsupportedQueryError(
+        "A query that nests this deeply",
+        "it exceeds a recursion limit",
+        "define the inputs with CREATE VIEW, and replace long chains of + or || by list_sum or concat",
+    )
+
+
+def format_empty_relation(columns: Mapping[str, str] | Iterable[tuple[str, str]]) -> str:
+    """Returns a subquery with these column names and types, for binding."""
+    items = [f"NULL::{sql_type} AS {quote_identifier(name)}" for name, sql_type in dict(columns).items()]
+    return f"(SELECT {', '.join(items) or 'NULL'})"

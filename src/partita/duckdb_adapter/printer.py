@@ -1,0 +1,144 @@
+"""Prints the operators of one stage as a SELECT. Attribute names are unique, so no column needs a qualifier."""
+
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, replace
+from types import UnionType
+
+from partita.duckdb_adapter.function_properties import can_fail
+from partita.ir.expressions import (
+    NULL_SAFE_EQUAL,
+    AggregateCall,
+    Attribute,
+    Call,
+    Expression,
+    WindowCall,
+    build_infix,
+    find_attributes,
+    format_list,
+)
+from partita.ir.operators import Aggregate, Constant, Filter, Join, Operator, Project, TopK, UnionAll, Unnest, Window
+
+_JOIN_KEYWORDS = {"inner": "JOIN", "left": "LEFT JOIN", "full": "FULL JOIN", "semi": "SEMI JOIN", "anti": "ANTI JOIN"}
+
+
+@dataclass(frozen=True)
+class Select:
+    values: Mapping[Attribute, str]
+    """The SQL of each output attribute over source."""
+    source: str
+    predicates: tuple[str, ...] = ()
+    clauses: str = ""
+    """GROUP BY, QUALIFY, ORDER BY or LIMIT."""
+
+    def format_query(self, columns: Sequence[tuple[Attribute, str]] | None = None) -> str:
+        """columns are the attributes to return with their SQL names. The default is all under their own names."""
+        named = [(attribute, attribute.sql) for attribute in self.values] if columns is None else columns
+        items = [name if self.values[a] == name else f"{self.values[a]} AS {name}" for a, name in named]
+        where = f" WHERE {' AND '.join(self.predicates)}" if self.predicates else ""
+        return f"SELECT {', '.join(items) or 'true'} FROM {self.source}{where}{self.clauses}"
+
+    def expose_attributes(self) -> "Select":
+        """Returns the same rows in a form whose clauses can name the attributes."""
+        if not self.clauses and all(value == attribute.sql for attribute, value in self.values.items()):
+            return self
+        return Select({attribute: attribute.sql for attribute in self.values}, f"({self.format_query()})")
+
+    def block_filter_pushdown(self) -> "Select":
+        return replace(self.expose_attributes(), clauses=" OFFSET 0").expose_attributes()
+
+    def format_source(self) -> str:
+        return f"({self.format_query()})"
+
+
+InputReader = Callable[[Operator], Select | None]
+"""Returns the Select for an operator that is an input of the stage."""
+
+
+def build_select(operator: Operator, read_input: InputReader, filtered: frozenset[Attribute] = frozenset()) -> Select:
+    """filtered holds the attributes on which the filters above operator depend."""
+    if select := read_input(operator):
+        return select
+    definitions = operator.definitions if isinstance(operator, Project) else {}
+    filtered_values = [value for attribute, value in definitions.items() if attribute in filtered]
+    filtered |= find_attributes(*(operator.predicates if isinstance(operator, Filter) else filtered_values))
+    children = [build_select(child, read_input, filtered) for child in operator.children]
+    names = {attribute: attribute.sql for attribute in operator.attributes}
+    match operator:
+        case Constant():
+            return Select(
+                names,
+                f"{operator.sql} AS t{operator.outputs[0].id}({', '.join(names.values())})" if names else operator.sql,
+            )
+        case UnionAll():
+            branches = [
+                child.format_query(list(zip(origins, names.values(), strict=True)))
+                for child, origins in zip(children, operator.origins, strict=True)
+            ]
+            return Select(names, f"(({') UNION ALL ('.join(branches)}))")
+        case Join():
+            return _build_join(operator, *children)
+        case Project() if not operator.definitions:
+            return replace(children[0], values={attribute: children[0].values[attribute] for attribute in names})
+    child = children[0].expose_attributes()
+    match operator:
+        case Project():
+            if any(map(can_fail, filtered_values)) and _contains_operator(operator.child, Filter | Join, read_input):
+                # DuckDB would substitute the value into the filter above, and evaluate that before the value's guard.
+                child = child.block_filter_pushdown()
+            return replace(child, values=names | {a: value.sql for a, value in operator.definitions.items()})
+        case Filter():
+            if any(map(can_fail, operator.predicates)) and _contains_operator(operator.child, Join, read_input):
+                # DuckDB would move the filter below the join, to rows that the join removes.
+                child = child.block_filter_pushdown()
+            return replace(child, predicates=(*child.predicates, *(predicate.sql for predicate in operator.predicates)))
+        case Unnest():
+            elements = {attribute: f"unnest({value.sql})" for attribute, value in operator.lists.items()}
+            return replace(child, values=names | elements).expose_attributes()
+        case Aggregate():
+            values = names | {attribute: call.sql for attribute, call in operator.calls.items()}
+            return replace(child, values=values, clauses=f" GROUP BY {format_list(operator.keys) or '()'}")
+        case Window():
+            return replace(
+                child, values=names | {a: call.format_over(operator.keys) for a, call in operator.calls.items()}
+            )
+        case TopK(keys=()):
+            offset = f" OFFSET {operator.offset}" if operator.offset else ""
+            orders = f" ORDER BY {format_list(operator.orders)}" if operator.orders else ""
+            return replace(child, clauses=f"{orders} LIMIT {operator.count}{offset}")
+        case TopK():
+            rank = WindowCall(AggregateCall("row_number", (), "BIGINT"), operator.orders).format_over(operator.keys)
+            return replace(child, clauses=f" QUALIFY {rank} <= {operator.count}")
+    raise AssertionError(f"{type(operator).__name__} is inside a stage")
+
+
+def _contains_operator(root: Operator, kind: type | UnionType, read_input: InputReader) -> bool:
+    """Searches only the stage of root."""
+    if read_input(root):
+        return False
+    return isinstance(root, kind) or any(_contains_operator(child, kind, read_input) for child in root.children)
+
+
+def _build_join(join: Join, left: Select, right: Select) -> Select:
+    names = {attribute: attribute.sql for attribute in join.attributes}
+    equalities = [build_infix(NULL_SAFE_EQUAL if key.is_null_safe else "=", [key.left, key.right]) for key in join.keys]
+    conditions = [*equalities, *([join.asof_condition] if join.asof_condition else []), *join.conditions]
+    condition = " AND ".join(condition.sql for condition in conditions) or "true"
+    if join.kind in ("semi", "anti") and not join.keys and any(map(_compares_intervals, join.conditions)):
+        # DuckDB's nested loop join, which it picks for a task with few rows, cannot compare intervals for these kinds.
+        condition = f"coalesce({condition}, false)"
+    if join.mark is None:
+        keyword = ("ASOF " if join.asof_condition else "") + _JOIN_KEYWORDS[join.kind]
+        return Select(names, f"{left.format_source()} {keyword} {right.format_source()} ON {condition}")
+    if join.conditions or not join.keys:
+        return Select(
+            names | {join.mark: f"EXISTS (FROM {right.format_source()} WHERE {condition})"}, left.format_source()
+        )
+    keys = format_list(dict.fromkeys(key.right for key in join.keys))
+    matches = f"(SELECT DISTINCT {keys}, true AS is_found FROM {right.format_source()})"
+    return Select(
+        names | {join.mark: "(is_found IS NOT NULL)"}, f"{left.format_source()} LEFT JOIN {matches} ON {condition}"
+    )
+
+
+def _compares_intervals(condition: Expression) -> bool:
+    return isinstance(condition, Call) and any(argument.type == "INTERVAL" for argument in condition.arguments)

@@ -1,0 +1,75 @@
+"""Reduces the arguments of a file reader to constants, because tasks know no variables or macros."""
+
+from collections.abc import Collection
+from contextlib import suppress
+from dataclasses import dataclass
+
+from partita.duckdb_adapter.binder import Binder, find_expressions
+from partita.duckdb_adapter.bound_expressions import ExpressionReader
+from partita.duckdb_adapter.types import Json
+from partita.model.errors import PlanningError, UnsupportedQueryError
+
+_CONSTRUCTORS = frozenset({"list_value", "map", "row", "struct_pack"})
+"""An option that calls only these stays as written. It may hold bare words, which a reader takes for strings."""
+
+
+@dataclass(frozen=True)
+class ReaderCall:
+    function_name: str | None
+    """None for FROM 'path'."""
+    paths: tuple[str, ...]
+    options: tuple[tuple[str, str], ...] = ()
+    """Named arguments, with their values as SQL."""
+
+
+def evaluate_reader_call(function: Json, binder: Binder, parameter_names: Collection[str] = ()) -> ReaderCall:
+    """function is a syntax tree. parameter_names are those of the enclosing macro, in lower case."""
+    name = function["function_name"].lower()
+    positional, options = [], []
+    for argument in function["arguments"]:
+        option_name, expression = argument["name"].lower(), argument["expression"]
+        if not option_name and expression["type"] == "COMPARE_EQUAL" and expression["left"]["class"] == "COLUMN_REF":
+            option_name, expression = expression["left"]["column_names"][-1].lower(), expression["right"]
+        if option_name:
+            description = f"The option {option_name} of {name}"
+            options.append((option_name, _format_option(description, expression, binder, parameter_names)))
+        else:
+            positional.append(expression)
+    if len(positional) != 1:
+        raise PlanningError(f"{name} takes one path or list of paths, but got {len(positional)} unnamed arguments")
+    return ReaderCall(name, _evaluate_paths(name, positional[0], binder), tuple(options))
+
+
+def _format_option(description: str, expression: Json, binder: Binder, parameter_names: Collection[str]) -> str:
+    if any(
+        column["column_names"][0].lower() in parameter_names for column in find_expressions(expression, "COLUMN_REF")
+    ):
+        raise _refuse_argument(f"{description} as a macro parameter")
+    sql = binder.print_expression({**expression, "alias": ""})
+    if {call["function_name"].lower() for call in find_expressions(expression, "FUNCTION")} <= _CONSTRUCTORS:
+        return sql
+    with suppress(PlanningError):
+        plan = binder.bind_query(f"SELECT {sql}")
+        if plan["children"][0]["type"] == "LOGICAL_DUMMY_SCAN":
+            return ExpressionReader(binder).read_scalar(plan["expressions"][0], ()).sql
+    raise _refuse_argument(f"{description}, {sql},")
+
+
+def _evaluate_paths(function_name: str, expression: Json, binder: Binder) -> tuple[str, ...]:
+    if expression["class"] == "CONSTANT" and expression["literal"]["kind"] == "STRING":
+        return (expression["literal"]["text"],)
+    sql = binder.print_expression(expression)
+    try:
+        value = binder.evaluate_expression(sql)
+    except PlanningError as error:
+        raise _refuse_argument(f"The path {sql} of {function_name}") from error
+    paths = value if isinstance(value, list) else [value]
+    if not paths or not all(isinstance(path, str) for path in paths):
+        raise PlanningError(f"{function_name} needs a path or a non-empty list of paths, but got {sql}")
+    return tuple(paths)
+
+
+def _refuse_argument(construct: str) -> UnsupportedQueryError:
+    return UnsupportedQueryError(
+        construct, "input files must be known before the query is bound", "use a constant, --var or getvariable()"
+    )

@@ -1,0 +1,127 @@
+"""Replaces the file readers in a query by references to empty tables, so that DuckDB can serialize its bound plan."""
+
+from collections.abc import Callable, Collection, Sequence
+from dataclasses import dataclass, field, replace
+from pathlib import PurePosixPath
+from typing import Any
+
+from partita.duckdb_adapter.binder import Binder, find_expressions
+from partita.duckdb_adapter.reader_calls import ReaderCall, evaluate_reader_call
+from partita.duckdb_adapter.script import SetupStatement
+from partita.duckdb_adapter.tokens import Token, find_token, get_text, split_tokens, strip_parentheses, tokenize
+from partita.duckdb_adapter.types import Json
+from partita.duckdb_adapter.virtual_columns import check_virtual_columns
+from partita.ir.quoting import quote_identifier
+from partita.model.errors import UnsupportedQueryError
+
+
+@dataclass
+class ReaderReplacer:
+    binder: Binder
+    reader_names: Collection[str]
+    create_table: Callable[[ReaderCall], str]
+    """Returns the name of an empty table with the columns of the call."""
+    view_names: Collection[str]
+    """Lower-case names that are not paths, even if they contain a dot."""
+    parameter_names: Collection[str] = ()
+    """Of the macro that is being visited, in lower case."""
+    _calls: list[tuple[Json, ReaderCall]] = field(default_factory=list)
+    """Each replaced reader, with its arguments at that time."""
+
+    def check_calls_unchanged(self) -> None:
+        """DuckDB evaluates the arguments in a view or a macro when it is used, but they were read at its definition."""
+        for function, call in self._calls:
+            if evaluate_reader_call(function, self.binder) != call:
+                raise UnsupportedQueryError(
+                    f"Changing an argument of {call.function_name} after the view or macro that calls it",
+                    "its files were chosen at that definition",
+                    "set variables and define macros before their first use",
+                )
+
+    def replace_readers(self, query: str) -> str:
+        statement = self.binder.parse_query(query)
+        replaced = self._visit(statement, frozenset(self.view_names))
+        return query if replaced == statement else self.binder.print_query(replaced)
+
+    def replace_in_statement(self, statement: SetupStatement) -> str:
+        """Returns the statement's SQL, with the readers of a view or a macro replaced."""
+        prefix = statement.sql.removesuffix(statement.body)
+        if statement.kind == "view":
+            return prefix + self.replace_readers(statement.body)
+        tokens = [token for token in tokenize(statement.body) if token.kind != "comment"]
+        if statement.kind != "macro" or not any(token.word == "FROM" for token in tokens):
+            return statement.sql
+        return prefix + ", ".join(self._replace_in_overload(statement.body, part) for part in _split_overloads(tokens))
+
+    def _replace_in_overload(self, text: str, tokens: Sequence[Token]) -> str:
+        """tokens are (parameters) AS [TABLE] definition."""
+        as_index = find_token(tokens, "AS") or 0
+        is_table_macro = tokens[as_index + 1].word == "TABLE"
+        start = as_index + 1 + is_table_macro
+        head, definition = get_text(text, tokens[:start]), get_text(text, tokens[start:])
+        parameters = split_tokens(strip_parentheses(tokens[:as_index]), ",")
+        replacer = replace(self, parameter_names={parameter[0].name.lower() for parameter in parameters})
+        if is_table_macro:
+            return f"{head} ({replacer.replace_readers(definition)})"
+        query = replacer.replace_readers(f"SELECT {definition} AS value")
+        return f"{head} {query.removeprefix('SELECT ').rpartition(' AS ')[0]}"
+
+    def _visit(self, node: Any, table_names: frozenset[str], has_outer_query: bool = False) -> Any:
+        if isinstance(node, list):
+            return [self._visit(item, table_names, has_outer_query) for item in node]
+        if not isinstance(node, dict):
+            return node
+        if "cte_map" in node:
+            table_names |= {entry["key"].lower() for entry in node["cte_map"]["map"]}
+        if node.get("type") == "TABLE_FUNCTION" and node["function"]["function_name"].lower() in self.reader_names:
+            function = node["function"]
+            call = evaluate_reader_call(function, self.binder, self.parameter_names)
+            self._calls.append((function, call))
+            return self._build_reference(node, call, function["function_name"])
+        if node.get("type") == "BASE_TABLE":
+            path = ".".join(node["qualified_name"]["path"])
+            if ("." in path or "/" in path) and node["table_name"].lower() not in table_names:
+                return self._build_reference(node, ReaderCall(None, (path,)), _get_default_alias(path))
+        has_outer_query |= node.get("class") == "SUBQUERY" or node.get("type") == "JOIN"  # Any join may be lateral.
+        result = {key: self._visit(value, table_names, has_outer_query) for key, value in node.items()}
+        for original, item in zip(node.get("select_list", ()), result.get("select_list", ()), strict=True):
+            # DuckDB names a column without an alias after the text of its expression.
+            if not item["alias"] and item["class"] != "STAR" and item != original:
+                if any(star["columns"] for star in find_expressions(item, "STAR")):
+                    raise UnsupportedQueryError(
+                        "COLUMNS beside a subquery that calls a reader",
+                        "the names of its results are not known",
+                        "call the reader in a view",
+                    )
+                item["alias"] = self.binder.print_expression(original)
+        if "from_table" in node:
+            check_virtual_columns(result, node["from_table"], has_outer_query, self.binder)
+        return result
+
+    def _build_reference(self, node: Json, call: ReaderCall, default_alias: str) -> Json:
+        if node.get("with_ordinality") == "WITH_ORDINALITY":
+            raise UnsupportedQueryError("A reader WITH ORDINALITY", "files are read in parallel", "use file_row_number")
+        # The subquery hides the table's rowid.
+        query = f"FROM (FROM {quote_identifier(self.create_table(call))})"
+        return {
+            **self.binder.parse_query(query)["node"]["from_table"],
+            "alias": node["alias"] or default_alias,
+            "column_name_alias": node["column_name_alias"],
+            "sample": node["sample"],
+        }
+
+
+def _split_overloads(tokens: Sequence[Token]) -> list[list[Token]]:
+    """A table macro's own commas are outside brackets too, but only a new overload has AS TABLE after one."""
+    overloads: list[list[Token]] = []
+    for part in split_tokens(tokens, ","):
+        is_table_head = part[(find_token(part, "AS") or -1) + 1].word == "TABLE" and part[0].text == "("
+        if not overloads or is_table_head or overloads[0][(find_token(overloads[0], "AS") or 0) + 1].word != "TABLE":
+            overloads.append(part)
+        else:
+            overloads[-1] += part
+    return overloads
+
+
+def _get_default_alias(path: str) -> str:
+    return path if any(character in path for character in "*?[") else PurePosixPath(path).name.split(".")[0] or path

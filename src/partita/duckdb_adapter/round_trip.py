@@ -1,0 +1,119 @@
+"""Checks that the SQL printed for each expression binds to the same functions, types and options as the original."""
+
+import re
+from collections.abc import Callable, Sequence
+from typing import Any, TypeVar
+
+from partita.duckdb_adapter.binder import Binder, format_empty_relation
+from partita.duckdb_adapter.bound_expressions import Columns, ExpressionReader
+from partita.duckdb_adapter.types import Json
+from partita.ir.expressions import AggregateCall, Attribute, Call, Expression, Literal, WindowCall, find_attributes
+from partita.model.errors import PlanningError, UnsupportedQueryError
+
+Item = TypeVar("Item", Expression, AggregateCall, WindowCall)
+
+
+def check_round_trip(original: ExpressionReader, binder: Binder) -> None:
+    """binder must know the job's settings and Python functions, but not its macros, like a worker."""
+    reader = ExpressionReader(binder)
+    scalars: list[Expression] = [scalar for scalar in dict.fromkeys(original.scalars) if isinstance(scalar, Call)]
+    _check_items(scalars, binder, reader.read_scalar)
+    _check_items(
+        original.aggregates, binder, lambda node, columns: reader.read_aggregate(node, columns, _get_attribute)
+    )
+    _check_items(original.windows, binder, lambda node, columns: reader.read_window(node, columns, _get_attribute))
+
+
+def _check_items(items: Sequence[Item], binder: Binder, read_item: Callable[[Json, Columns], Item]) -> None:
+    if not items:
+        return
+    operands = [
+        o for item in items for o in (item.operands if isinstance(item, AggregateCall | WindowCall) else [item])
+    ]
+    attributes = sorted(find_attributes(*operands), key=lambda attribute: attribute.id)
+    texts = [item.format_over(()) if isinstance(item, WindowCall) else item.sql for item in items]
+    try:
+        plan = binder.bind_query(
+            f"SELECT {', '.join(texts)} FROM {format_empty_relation((a.sql, a.type) for a in attributes)}"
+        )
+    except PlanningError as error:
+        raise _refuse_expression(str(error).partition("\n")[0]) from error
+    nodes, child = plan["expressions"], plan["children"][0]
+    if child["type"] != "LOGICAL_PROJECTION":
+        first_index = len(attributes or [None]) if child["type"] == "LOGICAL_WINDOW" else 0
+        nodes = [child["expressions"][node["index"] - first_index] for node in nodes]
+    for item, text, node in zip(items, texts, nodes, strict=True):
+        if not _is_equivalent(item, read_item(node, attributes), binder):
+            raise _refuse_expression(text)
+
+
+def _refuse_expression(detail: str) -> UnsupportedQueryError:
+    return UnsupportedQueryError(
+        "An expression of this query",
+        f"DuckDB does not bind its printed form to the same functions ({detail[:200]})",
+        "simplify it, or cast its arguments explicitly",
+    )
+
+
+def _get_attribute(expression: Expression) -> Attribute:
+    attribute = _strip_repeated_calls(expression)
+    if not isinstance(attribute, Attribute):
+        raise _refuse_expression(expression.sql)
+    return attribute
+
+
+def _strip_repeated_calls(item: Any) -> Any:
+    """Removes the calls that the binder adds again on every binding. They do not change the value."""
+    if not isinstance(item, Call) or not item.arguments:
+        return item
+    is_widening = item.name == "CAST" and _remove_precision(item.type) == _remove_precision(item.arguments[0].type)
+    return _strip_repeated_calls(item.arguments[0]) if is_widening or item.name == "normalized_interval" else item
+
+
+def _remove_precision(sql_type: str) -> str:
+    return re.sub(r"^DECIMAL\(\d+(?=,\d+\)$)", "DECIMAL(", sql_type)
+
+
+def _is_equivalent(original: Any, rebound: Any, binder: Binder) -> bool:
+    """Compares expressions, calls and tuples of them, field by field."""
+    original, rebound = _strip_repeated_calls(original), _strip_repeated_calls(rebound)
+    if isinstance(original, tuple):
+        pairs = zip(original, rebound, strict=True)
+        return len(original) == len(rebound) and all(_is_equivalent(*pair, binder) for pair in pairs)
+    if isinstance(original, Call | AggregateCall | WindowCall) and type(original) is type(rebound):
+        is_same = _is_equivalent(_list_parts(original), _list_parts(rebound), binder)
+    else:
+        is_same = original == rebound
+    return is_same or _are_equal_constants(original, rebound, binder)
+
+
+def _list_parts(item: Call | AggregateCall | WindowCall) -> tuple[Any, ...]:
+    match item:
+        case Call():
+            return item.name, _remove_precision(item.type), item.bind_data, item.arguments
+        case AggregateCall():
+            return (
+                item.name,
+                item.type,
+                item.bind_data,
+                item.is_distinct,
+                item.filter,
+                item.orders,
+                item.suffix,
+                item.arguments,
+            )
+    return item.function, item.orders, item.frame, item.frame and item.frame.fragments
+
+
+def _are_equal_constants(original: Any, rebound: Any, binder: Binder) -> bool:
+    """The binder evaluates some constant arguments, so they come back in another form."""
+    if not isinstance(original, Call | Literal) or not isinstance(rebound, Call | Literal):
+        return False
+    if _remove_precision(original.type) != _remove_precision(rebound.type) or find_attributes(original, rebound):
+        return False
+    try:
+        return bool(
+            binder.evaluate_expression(f"({original.sql})::VARCHAR IS NOT DISTINCT FROM ({rebound.sql})::VARCHAR")
+        )
+    except PlanningError:
+        return False

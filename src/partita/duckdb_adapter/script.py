@@ -1,0 +1,146 @@
+"""Splits a job script into its setup statements, its query and its output, with DuckDB's parser and tokenizer."""
+
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Literal
+
+import duckdb
+
+from partita.duckdb_adapter.copy_options import parse_copy_options, parse_output_path
+from partita.duckdb_adapter.databases import borrow_database
+from partita.duckdb_adapter.tokens import Token, find_token, get_text, split_tokens, strip_parentheses, tokenize
+from partita.duckdb_adapter.variables import substitute_variables
+from partita.model.errors import PlanningError, UnsupportedQueryError, UsageError
+from partita.model.functions import PythonFunction
+from partita.model.plan import ParquetOptions
+from partita.model.record import Record
+
+_COPY_FORM = "COPY (SELECT ...) TO 'directory' (FORMAT parquet)"
+_CREATE_MODIFIERS = ("CREATE", "OR", "REPLACE", "TEMP", "TEMPORARY")
+
+
+class SetupStatement(Record, frozen=True):
+    kind: Literal["setting", "variable", "macro", "view"]
+    name: str
+    """Unquoted, in the case in which it was written."""
+    sql: str
+    """The whole statement, without a semicolon."""
+    body: str
+    """The value of a setting or variable, a view's SELECT, or the text after a macro's name (parameters first)."""
+
+
+class Script(Record, frozen=True):
+    setup_statements: tuple[SetupStatement, ...]
+    query: str
+    output_path: str
+    """Absolute."""
+    options: ParquetOptions
+    functions: tuple[PythonFunction, ...] = ()
+
+
+def read_script_file(path: Path) -> str:
+    """Decodes a script as the DuckDB shell does: UTF-8, with line endings inside string literals unchanged."""
+    try:
+        return path.read_bytes().decode("utf-8-sig")
+    except OSError as error:
+        raise UsageError(f"cannot read the script {path}: {error.strerror}") from error
+    except UnicodeDecodeError as error:
+        line_number = error.object.count(b"\n", 0, error.start) + 1
+        raise UsageError(f"line {line_number} of the script {path} is not UTF-8: save the file as UTF-8") from error
+
+
+def parse_script(text: str, variables: Mapping[str, str] | None = None) -> Script:
+    text = text.removeprefix("\ufeff")
+    if "\0" in text:
+        raise PlanningError("the script contains a NUL character: save the file as UTF-8, not UTF-16")
+    text = substitute_variables(text, variables or {})
+    statements = _split_statements(text)
+    copy_indexes = [index for index, tokens in enumerate(statements) if tokens[0].word == "COPY"]
+    if not copy_indexes:
+        raise PlanningError(f"the script has no output: end it with {_COPY_FORM}")
+    if len(copy_indexes) > 1:
+        raise UnsupportedQueryError(
+            "A script with several COPY statements", "a job commits one output", "run each COPY as its own job"
+        )
+    if copy_indexes[0] != len(statements) - 1:
+        raise UnsupportedQueryError("A statement after COPY", "a job ends with its output", "remove it or move it up")
+    setup_statements = tuple(_parse_setup_statement(text, tokens) for tokens in statements[:-1])
+    return _parse_copy(text, statements[-1], setup_statements)
+
+
+def parse_setup_statements(text: str) -> tuple[SetupStatement, ...]:
+    """Parses text that holds only SET, CREATE MACRO and CREATE VIEW statements."""
+    return tuple(_parse_setup_statement(text, tokens) for tokens in _split_statements(text))
+
+
+def _split_statements(text: str) -> list[list[Token]]:
+    try:
+        with borrow_database() as connection:
+            statements = connection.extract_statements(text)
+    except duckdb.Error as error:
+        raise PlanningError(str(error)) from error
+    if any(statement.named_parameters for statement in statements):
+        raise UnsupportedQueryError("A prepared statement parameter", "a job has no bound values", "use --var")
+    return split_tokens([token for token in tokenize(text) if token.kind != "comment"], ";")
+
+
+def _parse_setup_statement(text: str, tokens: Sequence[Token]) -> SetupStatement:
+    sql = get_text(text, tokens)
+    if tokens[0].word == "SET" and (operator_index := find_token(tokens, "=", "TO")) is not None:
+        kind: Literal["setting", "variable"] = "variable" if tokens[1].word == "VARIABLE" else "setting"
+        return SetupStatement(kind, tokens[operator_index - 1].name, sql, get_text(text, tokens[operator_index + 1 :]))
+    if [token.word for token in tokens[:3]] == ["SET", "TIME", "ZONE"]:
+        return SetupStatement("setting", "TimeZone", sql, get_text(text, tokens[3:]))
+    kind_index = next(index for index, token in enumerate(tokens) if token.word not in _CREATE_MODIFIERS)
+    if tokens[0].word == "CREATE" and tokens[kind_index].word in ("MACRO", "FUNCTION", "VIEW"):
+        return _parse_definition(text, sql, tokens[kind_index:])
+    raise UnsupportedQueryError(
+        f"The statement {' '.join(token.word for token in tokens[: kind_index + 1])}",
+        "only SET, CREATE MACRO and CREATE VIEW may precede COPY",
+        "use CREATE VIEW for an intermediate result, or remove the statement",
+    )
+
+
+def _parse_definition(text: str, sql: str, tokens: Sequence[Token]) -> SetupStatement:
+    """Parses tokens that start at MACRO, FUNCTION or VIEW."""
+    name_index = 4 if [token.word for token in tokens[1:4]] == ["IF", "NOT", "EXISTS"] else 1
+    name_token, *definition = tokens[name_index:]
+    if definition[0].text == ".":
+        raise UnsupportedQueryError(f"A schema name in CREATE {tokens[0].word}", "a job has one schema", "omit it")
+    if tokens[0].word != "VIEW":
+        return SetupStatement("macro", name_token.name, sql, get_text(text, definition))
+    as_index = find_token(definition, "AS")
+    assert as_index is not None
+    return SetupStatement("view", name_token.name, sql, get_text(text, definition[as_index + 1 :]))
+
+
+def _parse_copy(text: str, tokens: Sequence[Token], setup_statements: tuple[SetupStatement, ...]) -> Script:
+    to_index = find_token(tokens, "TO", "FROM")
+    if to_index is None or tokens[to_index].word == "FROM":
+        raise UnsupportedQueryError("COPY FROM", "a job has no tables to load", f"write {_COPY_FORM}")
+    target_tokens = tokens[to_index + 1 :]
+    path_end = _find_path_end(target_tokens)
+    output_path = parse_output_path(text, target_tokens[:path_end])
+    option_tokens = target_tokens[path_end:]
+    if option_tokens and option_tokens[0].word == "WITH":
+        option_tokens = option_tokens[1:]
+    if option_tokens and option_tokens[0].text != "(":
+        raise UnsupportedQueryError("COPY options without parentheses", "they are CSV options", f"write {_COPY_FORM}")
+    options = parse_copy_options(text, strip_parentheses(option_tokens), output_path)
+    return Script(setup_statements, _get_query(text, tokens[1:to_index]), output_path, options)
+
+
+def _find_path_end(tokens: Sequence[Token]) -> int:
+    closing_index = find_token(tokens, ")")
+    if tokens[0].text == "(" and closing_index is not None:
+        return closing_index + 1
+    return find_token(tokens, "WITH", "(") or len(tokens)
+
+
+def _get_query(text: str, tokens: Sequence[Token]) -> str:
+    """Converts (SELECT ...), view or view (columns) to a SELECT."""
+    if tokens[0].text == "(":
+        return get_text(text, tokens[1:-1])
+    columns_index = find_token(tokens, "(")
+    column_list = "*" if columns_index is None else get_text(text, tokens[columns_index + 1 : -1])
+    return f"SELECT {column_list} FROM {get_text(text, tokens[:columns_index])}"

@@ -1,0 +1,91 @@
+"""DuckDB's tokenizer, with character offsets and helpers for cutting token sequences."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import duckdb
+
+from partita.ir.quoting import unquote_identifier
+
+_OPENING_BRACKETS = ("(", "[", "{")
+_CLOSING_BRACKETS = (")", "]", "}")
+
+
+@dataclass(frozen=True, slots=True)
+class Token:
+    kind: str
+    """The name of a duckdb.token_type."""
+    text: str
+    start: int
+
+    @property
+    def end(self) -> int:
+        return self.start + len(self.text)
+
+    @property
+    def word(self) -> str:
+        """The text for case-insensitive comparison. A quoted token keeps its quotes, so it equals no keyword."""
+        return self.text.upper()
+
+    @property
+    def is_name(self) -> bool:
+        return self.kind in ("identifier", "keyword")
+
+    @property
+    def name(self) -> str:
+        """The identifier without its quotes."""
+        return unquote_identifier(self.text)
+
+
+def tokenize(text: str) -> list[Token]:
+    """Returns all tokens, comments included. Only whitespace lies between them."""
+    encoded_text = text.encode()
+    raw_tokens = duckdb.tokenize(text)
+    byte_offsets = [offset for offset, _ in raw_tokens] + [len(encoded_text)]
+    start = len(encoded_text[: byte_offsets[0]].decode())
+    tokens = []
+    for (byte_start, kind), byte_end in zip(raw_tokens, byte_offsets[1:], strict=True):
+        token_text = encoded_text[byte_start:byte_end].decode()
+        tokens.append(Token(kind.name, token_text.rstrip(), start))
+        start += len(token_text)
+    return tokens
+
+
+def get_text(text: str, tokens: Sequence[Token]) -> str:
+    """Returns the part of text from the first of the tokens to the last."""
+    return text[tokens[0].start : tokens[-1].end] if tokens else ""
+
+
+def split_tokens(tokens: Sequence[Token], separator: str) -> list[list[Token]]:
+    """Splits at each separator outside brackets, and drops empty parts."""
+    parts: list[list[Token]] = [[]]
+    depth = 0
+    for token in tokens:
+        depth += _get_depth_change(token)
+        if depth == 0 and token.text == separator:
+            parts.append([])
+        else:
+            parts[-1].append(token)
+    return [part for part in parts if part]
+
+
+def find_token(tokens: Sequence[Token], *words: str) -> int | None:
+    """Returns the index of the first token that is one of the upper-case words and is not inside brackets."""
+    depth = 0
+    for index, token in enumerate(tokens):
+        outer_depth = depth
+        depth += _get_depth_change(token)
+        if min(depth, outer_depth) == 0 and token.word in words:
+            return index
+    return None
+
+
+def strip_parentheses(tokens: Sequence[Token]) -> Sequence[Token]:
+    """Removes one pair of parentheses if it encloses all the tokens."""
+    if tokens and tokens[0].text == "(" and find_token(tokens, ")") == len(tokens) - 1:
+        return tokens[1:-1]
+    return tokens
+
+
+def _get_depth_change(token: Token) -> int:
+    return (token.text in _OPENING_BRACKETS) - (token.text in _CLOSING_BRACKETS)

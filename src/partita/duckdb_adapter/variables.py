@@ -1,0 +1,58 @@
+"""Substitutes --var values so that a value can never become SQL syntax."""
+
+import bisect
+import re
+from collections.abc import Mapping
+
+from partita.duckdb_adapter.tokens import Token, tokenize
+from partita.model.errors import UsageError
+
+PLACEHOLDER = re.compile(r"\{([^\W\d][\w-]*)\}")
+_NUMBER = re.compile(r"-?[0-9]+(\.[0-9]+)?([eE][-+]?[0-9]+)?")
+
+
+def substitute_variables(text: str, variables: Mapping[str, str]) -> str:
+    """Replaces {NAME} for the given names, in one pass. Outside quotes only a number is accepted."""
+    for name, value in variables.items():
+        if not PLACEHOLDER.fullmatch(f"{{{name}}}"):
+            raise UsageError(f"--var name {name!r} is invalid: use letters, digits and underscores")
+        if "\0" in value or not _is_valid_unicode(value):
+            raise UsageError(f"--var {name} contains a NUL character or is not valid UTF-8")
+    tokens = tokenize(text)
+    token_starts = [token.start for token in tokens]
+
+    def format_replacement(match: re.Match[str]) -> str:
+        name = match[1]
+        token = tokens[bisect.bisect_right(token_starts, match.start()) - 1]
+        if name not in variables or token.kind == "comment":
+            return match[0]
+        return _escape_value(name, variables[name], token)
+
+    return PLACEHOLDER.sub(format_replacement, text)
+
+
+def _is_valid_unicode(value: str) -> bool:
+    return not any("\ud800" <= character <= "\udfff" for character in value)
+
+
+def _escape_value(name: str, value: str, token: Token) -> str:
+    if token.text.startswith('"'):
+        return value.replace('"', '""')
+    if token.kind != "string_const":
+        if not _NUMBER.fullmatch(value):
+            raise UsageError(
+                f"--var {name}={value} is not a number, and the script uses {{{name}}} outside quotes: "
+                f"write '{{{name}}}' for a string or \"{{{name}}}\" for a column name"
+            )
+        return f"({value})" if value.startswith("-") else f" {value} "
+    if token.text.startswith("$"):
+        # A dollar-quoted string has no escapes. An empty value could join the text around it into the closing tag.
+        if "$" in value or "$" in token.text.split("$", 2)[2].rsplit("$", 2)[0]:
+            raise UsageError(f"--var {name} cannot be escaped in a dollar-quoted string with '$': write '{{{name}}}'")
+        return value
+    if token.word.startswith("E"):
+        text_before_placeholders = token.text.replace("\\\\", "")
+        if f"\\{{{name}}}" in text_before_placeholders:
+            raise UsageError(f"--var {name} follows a backslash in an escape string: write '{{{name}}}'")
+        value = value.replace("\\", "\\\\")
+    return value.replace("'", "''")

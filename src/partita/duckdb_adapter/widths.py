@@ -1,0 +1,28 @@
+"""Estimates the decoded bytes of an expression's value."""
+
+from partita.duckdb_adapter.types import get_fixed_width
+from partita.ir.expressions import Attribute, Call, Expression, Literal, find_attributes, get_integer_value
+
+DEFAULT_VARIABLE_WIDTH = 24.0
+_WIDTH_LIMITS = {"md5": 36, "sha1": 44, "sha256": 68, "regexp_extract": 64, "array_extract": 64}
+_LENGTH_ARGUMENT_INDEXES = {"left": 1, "right": 1, "substr": 2, "substring": 2, "array_slice": 2}
+
+
+def estimate_value_width(expression: Expression) -> float:
+    """Assumes that a function returns as much text as it reads, unless it is known to return a hash or an excerpt."""
+    if isinstance(expression, Attribute):
+        return expression.width
+    if fixed_width := get_fixed_width(expression.type):
+        return fixed_width
+    if not isinstance(expression, Call) or not find_attributes(expression):
+        return DEFAULT_VARIABLE_WIDTH
+    match expression:
+        case Call(name="struct_extract" | "array_extract", arguments=(Attribute() as struct, Literal() as member)):
+            if member_width := struct.member_widths.get(member.sql.strip("'").lower()):
+                return member_width
+    widths = [estimate_value_width(argument) for argument in expression.arguments if find_attributes(argument)]
+    width = max(widths) if expression.name in ("CASE", "COALESCE") else sum(widths)
+    length_index = _LENGTH_ARGUMENT_INDEXES.get(expression.name, len(expression.arguments))
+    if length_index < len(expression.arguments) and (length := get_integer_value(expression.arguments[length_index])):
+        return min(width, length + 4) if length > 0 else width
+    return min(width, _WIDTH_LIMITS.get(expression.name, width))

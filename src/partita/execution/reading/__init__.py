@@ -1,1 +1,0 @@
-"""Reads a job's input files, and checks that they have not changed."""

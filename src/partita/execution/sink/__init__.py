@@ -1,0 +1,1 @@
+"""Writes output files."""

@@ -1,0 +1,1 @@
+"""Typed relational operators and expressions."""

@@ -1,0 +1,234 @@
+"""Typed, fully resolved expressions. DuckDB evaluates them; the planner only moves and prints them."""
+
+import re
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field, replace
+
+from partita.ir.quoting import quote_identifier, quote_string
+
+
+@dataclass(frozen=True)
+class Attribute:
+    """A column of an intermediate result. Its id is unique in the plan and survives every operator that keeps it."""
+
+    id: int
+    name: str = field(compare=False)
+    type: str = field(compare=False)
+    width: float = field(compare=False)
+    """Estimated decoded bytes per row."""
+    distinct_count: float = field(default=float("inf"), compare=False)
+    """Estimated number of distinct values before any filter."""
+    member_widths: Mapping[str, float] = field(default_factory=dict, compare=False)
+    """The widths of a stored struct's members, by lower-case name."""
+
+    @property
+    def sql(self) -> str:
+        """The column's name in stage SQL and in exchanges. It needs no quotes and is never a keyword."""
+        return f"{re.sub('[^a-z0-9_]+', '_', self.name.lower())[:24].strip('_').lstrip('0123456789')}_{self.id}"
+
+
+@dataclass(frozen=True)
+class Literal:
+    """A constant, or the parameter of an enclosing lambda."""
+
+    sql: str
+    type: str
+
+
+@dataclass(frozen=True)
+class Call:
+    """A function, operator, CAST, CASE or lambda. Its SQL is fragments[0], arguments[0], fragments[1], and so on."""
+
+    name: str
+    arguments: tuple["Expression", ...]
+    type: str
+    fragments: tuple[str, ...]
+    bind_data: str = field(default="", compare=False)
+    """What DuckDB's binder derived from the arguments, for the round-trip check."""
+
+    @property
+    def sql(self) -> str:
+        pairs = zip(self.arguments, self.fragments[1:], strict=True)
+        return self.fragments[0] + "".join(argument.sql + fragment for argument, fragment in pairs)
+
+
+Expression = Attribute | Literal | Call
+
+TRUE = Literal("true", "BOOLEAN")
+FALSE = Literal("false", "BOOLEAN")
+NULL = Literal("NULL", '"NULL"')
+NULL_SAFE_EQUAL = "IS NOT DISTINCT FROM"
+
+
+@dataclass(frozen=True)
+class SortKey:
+    attribute: Attribute
+    is_descending: bool = False
+    is_nulls_first: bool = False
+
+    @property
+    def modifiers(self) -> str:
+        return f"{'DESC' if self.is_descending else 'ASC'} NULLS {'FIRST' if self.is_nulls_first else 'LAST'}"
+
+    @property
+    def sql(self) -> str:
+        return f"{self.attribute.sql} {self.modifiers}"
+
+
+@dataclass(frozen=True)
+class AggregateCall:
+    """An aggregate, or the part of a window function that precedes OVER."""
+
+    name: str
+    arguments: tuple[Expression, ...]
+    type: str
+    is_distinct: bool = False
+    filter: Expression | None = None
+    orders: tuple[SortKey, ...] = ()
+    suffix: str = ""
+    """SQL after the arguments, inside the parentheses: IGNORE NULLS."""
+    enclosure: tuple[str, str] = ("", "")
+    """SQL before and after the whole call, which converts its result to type."""
+    bind_data: str = field(default="", compare=False)
+
+    @property
+    def operands(self) -> tuple[Expression, ...]:
+        return (*self.arguments, *([self.filter] if self.filter else []), *(key.attribute for key in self.orders))
+
+    @property
+    def sql(self) -> str:
+        arguments = ("DISTINCT " if self.is_distinct else "") + format_list(self.arguments)
+        orders = f" ORDER BY {format_list(self.orders)}" if self.orders else ""
+        condition = f" FILTER (WHERE {self.filter.sql})" if self.filter else ""
+        return f"{quote_identifier(self.name)}({arguments}{orders}{self.suffix}){condition}".join(self.enclosure)
+
+
+@dataclass(frozen=True)
+class WindowCall:
+    function: AggregateCall
+    orders: tuple[SortKey, ...]
+    frame: Call | None = None
+    """The ROWS, RANGE or GROUPS clause, whose arguments are its offsets. None is the default frame."""
+
+    @property
+    def type(self) -> str:
+        return self.function.type
+
+    @property
+    def operands(self) -> tuple[Expression, ...]:
+        return (*self.function.operands, *(key.attribute for key in self.orders), *([self.frame] if self.frame else []))
+
+    def format_over(self, partition_keys: Sequence[Attribute]) -> str:
+        clauses = [
+            f"PARTITION BY {format_list(partition_keys)}" if partition_keys else "",
+            f"ORDER BY {format_list(self.orders)}" if self.orders else "",
+            self.frame.sql if self.frame else "",
+        ]
+        return f"{self.function.sql} OVER ({' '.join(filter(None, clauses))})"
+
+
+def format_list(items: Iterable[Expression | SortKey]) -> str:
+    return ", ".join(item.sql for item in items)
+
+
+def walk_expression(expression: Expression) -> Iterator[Expression]:
+    yield expression
+    if isinstance(expression, Call):
+        for argument in expression.arguments:
+            yield from walk_expression(argument)
+
+
+def find_attributes(*expressions: Expression) -> set[Attribute]:
+    return {node for root in expressions for node in walk_expression(root) if isinstance(node, Attribute)}
+
+
+def substitute_attributes(expression: Expression, mapping: Mapping[Attribute, Expression]) -> Expression:
+    if isinstance(expression, Call):
+        return replace(expression, arguments=tuple(substitute_attributes(a, mapping) for a in expression.arguments))
+    return mapping.get(expression, expression) if isinstance(expression, Attribute) else expression
+
+
+def split_conjuncts(expression: Expression, connective: str = "AND") -> list[Expression]:
+    if isinstance(expression, Call) and expression.name == connective:
+        return [term for argument in expression.arguments for term in split_conjuncts(argument, connective)]
+    return [expression]
+
+
+def build_call(name: str, arguments: Sequence[Expression], result_type: str) -> Call:
+    return build_named_call(name, arguments, (), result_type)
+
+
+def build_named_call(name: str, arguments: Sequence[Expression], names: Sequence[str], result_type: str) -> Call:
+    """Passes the last len(names) arguments by name."""
+    labels = [""] * (len(arguments) - len(names)) + [f"{quote_identifier(label)} := " for label in names]
+    fragments = [*(f", {label}" for label in labels), ")"]
+    fragments[0] = f"{quote_identifier(name)}({fragments[0].removeprefix(', ')}"
+    return Call(name, tuple(arguments), result_type, tuple(fragments))
+
+
+def build_infix(operator: str, arguments: Sequence[Expression], result_type: str = "BOOLEAN") -> Expression:
+    """Joins arguments with an operator such as =, + or AND. A single argument is returned as it is."""
+    if len(arguments) == 1:
+        return arguments[0]
+    return Call(operator, tuple(arguments), result_type, ("(", *[f" {operator} "] * (len(arguments) - 1), ")"))
+
+
+def build_formula(template: str, arguments: Sequence[Expression], result_type: str) -> Call:
+    """template is SQL of the planner's own, never a user's, in which {i} stands for arguments[i]."""
+    parts = re.split(r"\{(\d)\}", f"CAST({template} AS ")
+    parts[-1] += f"{result_type})"
+    return Call("FORMULA", tuple(arguments[int(index)] for index in parts[1::2]), result_type, tuple(parts[::2]))
+
+
+def build_not(argument: Expression) -> Call:
+    return Call("NOT", (argument,), "BOOLEAN", ("(NOT ", ")"))
+
+
+def build_null_test(argument: Expression, *, is_null: bool) -> Call:
+    name = "IS NULL" if is_null else "IS NOT NULL"
+    return Call(name, (argument,), "BOOLEAN", ("(", f" {name})"))
+
+
+def build_cast(argument: Expression, target_type: str, keyword: str = "CAST") -> Expression:
+    if argument.type == target_type:
+        return argument
+    return Call(keyword, (argument,), target_type, (f"{keyword}(", f" AS {target_type})"))
+
+
+def build_case(branches: Sequence[tuple[Expression, Expression]], default: Expression) -> Call:
+    fragments = ("CASE WHEN ", *[" THEN ", " WHEN "] * (len(branches) - 1), " THEN ", " ELSE ", " END")
+    return Call("CASE", (*(part for branch in branches for part in branch), default), default.type, fragments)
+
+
+def build_coalesce(arguments: Sequence[Expression]) -> Call:
+    return Call("COALESCE", tuple(arguments), arguments[0].type, ("COALESCE(", *[", "] * (len(arguments) - 1), ")"))
+
+
+def build_total_predicate(predicate: Expression) -> Call:
+    """Returns a predicate that cannot fail. It holds where predicate is true or raises an error."""
+    return build_coalesce([Call("TRY", (build_coalesce([predicate, FALSE]),), "BOOLEAN", ("TRY(", ")")), TRUE])
+
+
+def build_string(value: str) -> Literal:
+    return Literal(quote_string(value), "VARCHAR")
+
+
+def build_integer(value: int, integer_type: str = "INTEGER") -> Expression:
+    if abs(value) < 2**31:
+        return build_cast(Literal(str(value) if value >= 0 else f"({value})", "INTEGER"), integer_type)
+    return build_cast(build_string(str(value)), integer_type)
+
+
+def get_integer_value(expression: Expression) -> int | None:
+    """Returns the value of an integer literal, looking through casts to other integer types."""
+    if isinstance(expression, Call) and expression.name == "CAST" and expression.type.endswith(("INT", "INTEGER")):
+        return get_integer_value(expression.arguments[0])
+    match = re.fullmatch(r"[(']?(-?[0-9]+)[)']?", expression.sql) if isinstance(expression, Literal) else None
+    return int(match[1]) if match else None
+
+
+def build_sort_key(orders: Sequence[SortKey]) -> Call:
+    """Returns a BLOB whose byte order is the order of the rows, and which is equal only for tied rows."""
+    arguments = [argument for key in orders for argument in (key.attribute, build_string(key.modifiers))]
+    # Without a string among its keys, the function may return a BIGINT.
+    return build_call("create_sort_key", [*arguments, build_string(""), build_string("ASC NULLS LAST")], "BLOB")

@@ -1,0 +1,1 @@
+"""Rewrites operators, places exchanges and validates the result."""

@@ -1,0 +1,76 @@
+"""The state that all passes over one query share."""
+
+from dataclasses import dataclass, field, replace
+
+from partita.duckdb_adapter.binder import Binder
+from partita.duckdb_adapter.types import get_fixed_width
+from partita.duckdb_adapter.widths import DEFAULT_VARIABLE_WIDTH, estimate_value_width
+from partita.ir.expressions import AggregateCall, Attribute, Expression, WindowCall, find_attributes
+from partita.ir.operators import Operator, extend_operator
+from partita.model.plan import InputFile, Source
+from partita.model.settings import JobSettings
+
+
+@dataclass
+class PlanContext:
+    settings: JobSettings
+    binder: Binder
+    """Knows the job's settings and Python functions but not its macros, like a worker."""
+    python_function_names: frozenset[str] = frozenset()
+    batch_function_names: frozenset[str] = frozenset()
+    """These two are in lower case."""
+    sources: list[Source] = field(default_factory=list)
+    listings: list[tuple[InputFile, ...]] = field(default_factory=list)
+    """These two are indexed by Scan.source_index."""
+    shared: dict[int, Operator] = field(default_factory=dict)
+    """Subplans that are computed once and read by several SharedScans."""
+    notes: list[str] = field(default_factory=list)
+    """Optimizer decisions that explain prints."""
+    row_count_cache: dict[Operator, float] = field(default_factory=dict)
+    sampled_selectivities: dict[Expression, float] = field(default_factory=dict)
+    reserved_ids: set[int] = field(default_factory=set)
+    """Ids with which an attribute's SQL name could equal the name of a source or output column."""
+    _last_id: int = 0
+
+    def allocate_id(self) -> int:
+        self._last_id += 1
+        while self._last_id in self.reserved_ids:
+            self._last_id += 1
+        return self._last_id
+
+    def copy_attribute(self, attribute: Attribute) -> Attribute:
+        """Returns an attribute with a new id and the same name, type and estimates."""
+        return replace(attribute, id=self.allocate_id())
+
+    def create_attribute(self, name: str, value: Expression | AggregateCall | WindowCall) -> Attribute:
+        """Returns a new attribute for the result of value, with estimates derived from the attributes that it reads."""
+        if isinstance(value, AggregateCall | WindowCall):
+            arguments = (value.function if isinstance(value, WindowCall) else value).arguments
+            width = get_fixed_width(value.type) or sum(map(estimate_value_width, arguments)) or DEFAULT_VARIABLE_WIDTH
+            return Attribute(self.allocate_id(), name, value.type, width)
+        distinct_count = max((attribute.distinct_count for attribute in find_attributes(value)), default=1.0)
+        return Attribute(self.allocate_id(), name, value.type, estimate_value_width(value), distinct_count)
+
+    def define_attribute(self, child: Operator, name: str, value: Expression) -> tuple[Operator, Attribute]:
+        """Computes one more attribute on top of child."""
+        attribute = self.create_attribute(name, value)
+        return extend_operator(child, {attribute: value}), attribute
+
+
+class Definitions:
+    """Gives expressions attributes, for operators whose keys must be attributes."""
+
+    def __init__(self, context: PlanContext) -> None:
+        self._context = context
+        self._attributes: dict[Expression, Attribute] = {}
+
+    def define(self, expression: Expression, name: str = "key") -> Attribute:
+        if isinstance(expression, Attribute):
+            return expression
+        if expression not in self._attributes:
+            self._attributes[expression] = self._context.create_attribute(name, expression)
+        return self._attributes[expression]
+
+    def extend(self, child: Operator) -> Operator:
+        """Computes the attributes defined so far on top of child."""
+        return extend_operator(child, {attribute: value for value, attribute in self._attributes.items()})

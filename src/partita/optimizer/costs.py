@@ -1,0 +1,118 @@
+"""Estimates the work of a whole plan, so that a rule can compare alternatives.
+
+The unit is the CPU time to decode one byte of Parquet. journal/late-materialization.md has the measurements.
+"""
+
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+
+from partita.duckdb_adapter.widths import estimate_value_width
+from partita.ir.expressions import Attribute, Call, walk_expression
+from partita.ir.operators import Fetch, Join, Operator, Output, Scan, Shuffle, walk_operators
+from partita.model.errors import UnsupportedQueryError
+from partita.model.units import format_size
+from partita.optimizer.context import PlanContext
+from partita.optimizer.distribution.exchanges import insert_exchanges, insert_shared_exchanges
+from partita.optimizer.estimates import estimate_bytes, estimate_row_count, estimate_width
+from partita.optimizer.pruning import prune_plan
+from partita.optimizer.sharing import list_shared_ids
+
+_SHUFFLE_COST_PER_BYTE = 6
+_SHUFFLE_COST_PER_ROW = 100
+_FETCH_COST_PER_ROW = 100
+_FUNCTION_COST_PER_BYTE = 1
+_PYTHON_COST_PER_BYTE = 20
+_ROWS_PER_ROW_GROUP = 20_000
+_MAX_TASK_BYTES = 512 << 20
+_CONSTANT_TIME_FUNCTIONS = {"strlen", "octet_length", "left", "array_slice", "prefix", "starts_with", "struct_extract"}
+_CONSTANT_TIME_FUNCTIONS |= {"CASE", "COALESCE", "=", "<>", "IS NULL", "IS NOT NULL"}
+
+
+@dataclass(frozen=True)
+class PlanCost:
+    total: float
+    shuffle_bytes: float
+    decoded_twice: frozenset[Attribute] = frozenset()
+
+
+def estimate_cost(root: Operator, context: PlanContext) -> PlanCost:
+    """root has no Shuffles yet. A plan that would be refused costs infinity. Writing the output is not counted."""
+    trial = replace(context, shared=dict(context.shared), notes=[], row_count_cache={})
+    if not isinstance(root, Output):
+        root = Output(root, root.attributes, tuple(attribute.sql for attribute in root.attributes))
+    root = prune_plan(root, trial)
+    try:
+        insert_shared_exchanges(root, trial)
+        root = insert_exchanges(root, trial)
+    except UnsupportedQueryError:
+        return PlanCost(float("inf"), float("inf"))
+    subplans = [root, *(trial.shared[shared_id] for shared_id in list_shared_ids(root, trial))]
+    operators = [operator for subplan in subplans for operator in walk_operators(subplan)]
+    decode_counts = Counter(a for operator in operators if isinstance(operator, Scan) for a in operator.outputs)
+    decode_counts.update(a for operator in operators if isinstance(operator, Fetch) for a in operator.fetched)
+    return PlanCost(
+        sum(_estimate_operator_cost(operator, trial) for operator in operators),
+        sum(estimate_bytes(operator, trial) for operator in operators if isinstance(operator, Shuffle)),
+        frozenset(attribute for attribute, count in decode_counts.items() if count > 1),
+    )
+
+
+def is_preferred(cost: PlanCost, current_cost: PlanCost, *, is_forced: bool) -> bool:
+    """A forced plan replaces the current one unless it would be refused."""
+    return cost.total < (float("inf") if is_forced else current_cost.total)
+
+
+def accept_late_plan(description: str, cost: PlanCost, current_cost: PlanCost, context: PlanContext) -> bool:
+    """Whether a plan with a new Fetch costs less or is forced by the settings. If so, adds a note for explain."""
+    if not is_preferred(cost, current_cost, is_forced=context.settings.late_materialization == "on"):
+        return False
+    context.notes.append(f"{description}: the job shuffles {format_shuffle_change(cost, current_cost)}")
+    return True
+
+
+def format_shuffle_change(cost: PlanCost, current_cost: PlanCost) -> str:
+    return f"about {format_size(cost.shuffle_bytes)} instead of {format_size(current_cost.shuffle_bytes)}"
+
+
+def _estimate_operator_cost(operator: Operator, context: PlanContext) -> float:
+    row_count = estimate_row_count(operator.children[0] if operator.children else operator, context)
+    match operator:
+        case Scan():
+            return estimate_bytes(operator, context)
+        case Fetch():
+            decoded_row_count = min(operator.source.estimated_row_count, row_count * _ROWS_PER_ROW_GROUP)
+            return decoded_row_count * estimate_width(operator.fetched) + row_count * _FETCH_COST_PER_ROW
+        case Shuffle():
+            return row_count * (estimate_width(operator.attributes) * _SHUFFLE_COST_PER_BYTE + _SHUFFLE_COST_PER_ROW)
+        case Join():
+            return _estimate_bucket_rereads(operator, context)
+    nodes = (node for operand in operator.operands for node in walk_expression(operand))
+    return row_count * sum(_estimate_call_cost(node, context) for node in nodes if isinstance(node, Call))
+
+
+def _estimate_bucket_rereads(join: Join, context: PlanContext) -> float:
+    """Each task decodes and hashes every bucketed file that overlaps its keys. That hurts if tasks outnumber files."""
+    inputs = list(_iterate_partitioned_inputs(join))
+    task_count = sum(estimate_bytes(node, context) for node in inputs) / _MAX_TASK_BYTES
+    return sum(
+        estimate_bytes(node, context) * max(0, task_count / node.source.file_count - 1)
+        for node in inputs
+        if isinstance(node, Scan) and node.bucket_keys
+    )
+
+
+def _iterate_partitioned_inputs(operator: Operator) -> Iterator[Operator]:
+    if isinstance(operator, Scan) or (isinstance(operator, Shuffle) and operator.kind == "hash"):
+        yield operator
+    elif not isinstance(operator, Shuffle):
+        for child in operator.children:
+            yield from _iterate_partitioned_inputs(child)
+
+
+def _estimate_call_cost(call: Call, context: PlanContext) -> float:
+    if call.name in _CONSTANT_TIME_FUNCTIONS:
+        return 0
+    is_python = call.name.lower() in context.python_function_names
+    cost_per_byte = _PYTHON_COST_PER_BYTE if is_python else _FUNCTION_COST_PER_BYTE
+    return cost_per_byte * sum(map(estimate_value_width, call.arguments))

@@ -1,0 +1,45 @@
+"""Makes the output hash-bucketed on the columns that JobSettings.bucket_output_by names."""
+
+from dataclasses import replace
+
+from partita.duckdb_adapter.types import INTEGER_TYPES, is_decimal
+from partita.ir.expressions import Attribute
+from partita.ir.operators import Operator, Output
+from partita.model.errors import PlanningError, UnsupportedQueryError
+from partita.optimizer.context import PlanContext
+
+_EXACTLY_STORED_TYPES = (INTEGER_TYPES - {"HUGEINT", "UHUGEINT"}) | {
+    *("VARCHAR", "BLOB", "BOOLEAN", "FLOAT", "DOUBLE", "UUID"),
+    *("DATE", "TIME", "TIMESTAMP", "TIMESTAMP_NS", "TIMESTAMP WITH TIME ZONE"),
+}
+
+
+def bucket_output(root: Operator, context: PlanContext) -> Operator:
+    """A key must come back from Parquet with the same type and value, or a later job would compute another hash."""
+    names = context.settings.bucket_output_by
+    if not names or not isinstance(root, Output):
+        return root
+    if root.orders:
+        raise UnsupportedQueryError(
+            "--bucket-output-by with ORDER BY",
+            "files hold either ranges of the order or buckets",
+            "remove one of them, and write DISTINCT ON with ORDER BY as QUALIFY",
+        )
+    return replace(root, bucket_keys=tuple(dict.fromkeys(_find_key(root, name) for name in names)))
+
+
+def _find_key(output: Output, name: str) -> Attribute:
+    key = {column_name.lower(): a for column_name, a in zip(output.names, output.columns, strict=True)}.get(
+        name.lower()
+    )
+    if key is None:
+        raise PlanningError(
+            f"--bucket-output-by names the column {name}, but the query returns {', '.join(output.names)}"
+        )
+    if key.type not in _EXACTLY_STORED_TYPES and not is_decimal(key.type):
+        raise UnsupportedQueryError(
+            f"--bucket-output-by on the {key.type} column {name}",
+            "its values may hash differently when they are read from Parquet",
+            "cast it to VARCHAR or BIGINT",
+        )
+    return key

@@ -1,0 +1,218 @@
+"""Puts a Shuffle below each operator whose input does not have the distribution that it needs."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+
+from partita.ir.expressions import Attribute
+from partita.ir.operators import (
+    Aggregate,
+    Constant,
+    Fetch,
+    Filter,
+    Join,
+    JoinKey,
+    Operator,
+    Output,
+    Project,
+    SharedScan,
+    Shuffle,
+    TopK,
+    Window,
+    map_children,
+    walk_operators,
+)
+from partita.model.errors import UnsupportedQueryError
+from partita.optimizer.context import PlanContext
+from partita.optimizer.distribution.distribution import Distribution, derive_distribution
+from partita.optimizer.distribution.partial_aggregates import is_decomposable, split_aggregate
+from partita.optimizer.estimates import (
+    SMALL_RELATION_BYTES,
+    estimate_bytes,
+    estimate_unfiltered_bytes,
+    estimate_width,
+    is_provably_small,
+)
+from partita.optimizer.sharing import list_shared_ids
+
+DEFAULT_BROADCAST_LIMIT_BYTES = 64 << 20
+_BROADCAST_COST_FACTOR = 24
+"""Every task reads a broadcast input and builds its hash table, so it must be this much smaller than what it saves."""
+_MAX_UNFILTERED_BROADCAST_BYTES = 2 << 30
+"""A needless exchange costs a small factor, but a large broadcast is repeated in every task."""
+_NEGLIGIBLE_BYTES = 1 << 20
+_TYPICAL_TASK_BYTES = 256 << 20
+_TOO_LARGE = f"its input may exceed {SMALL_RELATION_BYTES >> 20} MiB, and all of it would go to one task"
+
+
+def insert_shared_exchanges(root: Operator, context: PlanContext) -> None:
+    """Makes each shared subplan end in the Shuffle that its readers read."""
+    shared_ids = list_shared_ids(root, context)
+    for index, shared_id in enumerate(shared_ids):
+        operator = insert_exchanges(context.shared[shared_id], context)
+        provided = derive_distribution(operator, context)
+        readers = [root, *(context.shared[reader_id] for reader_id in shared_ids[index + 1 :])]
+        keys = next((keys for reader in readers for keys in _find_requested_keys(reader, shared_id)), None)
+        keys = keys or tuple(min(members, key=lambda attribute: attribute.id) for members in provided.hash_keys)
+        keys = keys or operator.attributes
+        is_single = provided.is_single or not keys
+        context.shared[shared_id] = Shuffle(operator, "broadcast") if is_single else Shuffle(operator, "hash", keys)
+
+
+def insert_exchanges(root: Operator, context: PlanContext) -> Operator:
+    operator = map_children(root, lambda child: insert_exchanges(child, context))
+    match operator:
+        case Join():
+            return _place_join(operator, context)
+        case Fetch():
+            return replace(operator, child=Shuffle(operator.child, "position", (operator.position,)))
+        case Output():
+            return _place_output(operator, context)
+        case Constant() if not is_provably_small(operator, context):
+            raise UnsupportedQueryError(
+                "A series this long", "one task would generate it", "cross join two shorter ones"
+            )
+        case Aggregate() | Window() | TopK():
+            if not derive_distribution(operator.child, context).keeps_groups_together(operator.keys):
+                return _place_grouping(operator, context)
+    return operator
+
+
+def _place_grouping(operator: Aggregate | Window | TopK, context: PlanContext) -> Operator:
+    if isinstance(operator, Aggregate) and all(map(is_decomposable, operator.calls.values())):
+        _, operator = split_aggregate(operator, context)
+    elif isinstance(operator, TopK) and not operator.keys:
+        operator = replace(operator, child=_reduce_to_candidates(operator, context))
+    elif not operator.keys and not is_provably_small(operator.child, context):
+        raise _refuse_global_operator(operator)
+    return replace(operator, child=Shuffle(operator.child, "hash" if operator.keys else "broadcast", operator.keys))
+
+
+def _reduce_to_candidates(limit: TopK, context: PlanContext) -> Operator:
+    """Keeps the first rows of each task, in several rounds if there are too many tasks for one reader."""
+    count = limit.count + limit.offset
+    task_result_bytes = count * estimate_width(limit.attributes)
+    if task_result_bytes > SMALL_RELATION_BYTES:
+        if is_provably_small(limit.child, context):
+            return limit.child
+        raise UnsupportedQueryError("A LIMIT or OFFSET this large", _TOO_LARGE, "add ORDER BY")
+    partial = TopK(limit.child, (), limit.orders, count, is_partial=True)
+    reduction = task_result_bytes / _TYPICAL_TASK_BYTES
+    remaining_bytes = estimate_bytes(limit.child, context) * reduction
+    while remaining_bytes > SMALL_RELATION_BYTES and reduction < 0.5 and limit.attributes:
+        partial = replace(partial, child=Shuffle(partial, "hash", limit.attributes))
+        remaining_bytes *= reduction
+    return partial
+
+
+def _refuse_global_operator(operator: Operator) -> UnsupportedQueryError:
+    if isinstance(operator, Aggregate):
+        name = next(call.name for call in operator.calls.values() if not is_decomposable(call))
+        return UnsupportedQueryError(
+            f"{name}() without GROUP BY", _TOO_LARGE, "group by a key, aggregate first, or use quantile_disc"
+        )
+    return UnsupportedQueryError(
+        "This window without PARTITION BY",
+        _TOO_LARGE,
+        "partition it, apply LIMIT first, or use a rank, a running sum or a ROWS frame",
+    )
+
+
+def _place_output(output: Output, context: PlanContext) -> Output:
+    provided = derive_distribution(output.child, context)
+    if output.bucket_keys and not provided.is_hashed_on(output.bucket_keys):
+        return replace(output, child=Shuffle(output.child, "hash", output.bucket_keys))
+    if output.range_key:
+        is_placed = provided.range_key == output.range_key
+        return output if is_placed else replace(output, child=Shuffle(output.child, "range", (output.range_key,)))
+    return (
+        replace(output, child=Shuffle(output.child, "broadcast"))
+        if output.orders and not provided.is_single
+        else output
+    )
+
+
+def _place_join(join: Join, context: PlanContext) -> Join:
+    if join.is_symmetric and estimate_bytes(join.left, context) < estimate_bytes(join.right, context):
+        join = _swap_sides(join)
+    left, right = (derive_distribution(child, context) for child in join.children)
+    if left.is_single and right.is_single:
+        return join
+    if not join.keys:
+        return _place_join_without_keys(join, context)
+    keys = _find_aligned_keys(join.keys, left, [key.left for key in join.keys])
+    keys = keys or _find_aligned_keys(join.keys, right, [key.right for key in join.keys]) or join.keys
+    left_keys, right_keys = tuple(key.left for key in keys), tuple(key.right for key in keys)
+    is_left_placed = left.is_hashed_on(left_keys)
+    if join.kind != "full" and not is_left_placed and is_worth_broadcasting(join, context):
+        return replace(join, right=Shuffle(join.right, "broadcast"))
+    return replace(
+        join,
+        left=join.left if is_left_placed else Shuffle(join.left, "hash", left_keys),
+        right=join.right if right.is_hashed_on(right_keys) else Shuffle(join.right, "hash", right_keys),
+    )
+
+
+def _place_join_without_keys(join: Join, context: PlanContext) -> Join:
+    if join.is_existence_test and not join.operands:
+        first_row = TopK(Project(join.right, (), {}), (), (), 1)
+        is_single = derive_distribution(join.right, context).is_single
+        join = replace(join, right=first_row if is_single else _place_grouping(first_row, context))
+    if join.is_symmetric and not is_provably_small(join.right, context):
+        join = _swap_sides(join)
+    if not is_provably_small(join.right, context) or (
+        join.kind == "full" and not is_provably_small(join.left, context)
+    ):
+        raise UnsupportedQueryError(
+            "A join or subquery without an equality between its two sides",
+            f"the side that every task would need may exceed {SMALL_RELATION_BYTES >> 20} MiB",
+            "add an equality, for example on a date or a prefix, reduce that side with an aggregate or LIMIT, "
+            "or write NOT IN over several columns as NOT EXISTS",
+        )
+    left = Shuffle(join.left, "broadcast") if join.kind == "full" else join.left
+    return replace(join, left=left, right=Shuffle(join.right, "broadcast"))
+
+
+def _swap_sides(join: Join) -> Join:
+    keys = tuple(JoinKey(key.right, key.left, key.is_null_safe) for key in join.keys)
+    return replace(join, left=join.right, right=join.left, keys=keys)
+
+
+def _find_aligned_keys(
+    keys: Sequence[JoinKey], provided: Distribution, attributes: Sequence[Attribute]
+) -> tuple[JoinKey, ...]:
+    """Returns the keys on which one side, whose key attributes are given, is already partitioned."""
+    matches = [[key for key, a in zip(keys, attributes, strict=True) if a in members] for members in provided.hash_keys]
+    return tuple(candidates[0] for candidates in matches) if all(matches) else ()
+
+
+def is_worth_broadcasting(join: Join, context: PlanContext) -> bool:
+    size_bytes = estimate_bytes(join.right, context)
+    if context.settings.broadcast_limit_bytes is not None:
+        return size_bytes <= context.settings.broadcast_limit_bytes
+    if estimate_unfiltered_bytes(join.right, context) > _MAX_UNFILTERED_BROADCAST_BYTES:
+        return False
+    saved_bytes = max(_NEGLIGIBLE_BYTES, estimate_bytes(join.left, context) / _BROADCAST_COST_FACTOR)
+    return size_bytes <= min(DEFAULT_BROADCAST_LIMIT_BYTES, saved_bytes)
+
+
+def _find_requested_keys(root: Operator, shared_id: int) -> Iterator[tuple[Attribute, ...]]:
+    """Yields the keys, as attributes of a shared subplan, on which operators directly above its readers partition."""
+    for operator in walk_operators(root):
+        requests: list[tuple[Operator, tuple[Attribute, ...]]] = []
+        if isinstance(operator, Aggregate | Window | TopK):
+            requests = [(operator.child, operator.keys)]
+        elif isinstance(operator, Join):
+            requests = [
+                (operator.left, tuple(k.left for k in operator.keys)),
+                (operator.right, tuple(k.right for k in operator.keys)),
+            ]
+        for child, keys in requests:
+            while isinstance(child, Filter | Project):
+                child = child.child
+            if (
+                isinstance(child, SharedScan)
+                and child.shared_id == shared_id
+                and keys
+                and set(keys) <= set(child.outputs)
+            ):
+                yield tuple(child.origins[child.outputs.index(key)] for key in keys)

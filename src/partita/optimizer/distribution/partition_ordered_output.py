@@ -1,0 +1,74 @@
+"""Divides a large ORDER BY into ranges, which the tasks sort separately."""
+
+from dataclasses import replace
+from itertools import takewhile
+
+from partita.duckdb_adapter.types import has_exact_sort_key
+from partita.ir.expressions import Attribute, SortKey, build_formula
+from partita.ir.operators import Aggregate, Filter, Operator, Output, Project, Shuffle, TopK, Window
+from partita.model.plan import ROUTING_KEY_COUNT
+from partita.optimizer.context import PlanContext
+from partita.optimizer.costs import estimate_cost
+from partita.optimizer.distribution.ranges import assign_ranges
+from partita.optimizer.estimates import bound_row_count, estimate_bytes
+from partita.optimizer.late_materialization.chains import rebuild_step
+from partita.optimizer.positions import add_position
+from partita.optimizer.sharing import is_cheap
+
+_SINGLE_SORT_BYTES = 32 << 20
+
+
+def partition_ordered_output(root: Operator, context: PlanContext) -> Operator:
+    """The ranges are spread evenly over the routing keys, and file names sort by routing key."""
+    if not isinstance(root, Output) or not root.orders or _is_sorted_by_one_task(root, context):
+        return root
+    operator, range_key = _add_range_key(root.child, root.orders, context)
+    separate = replace(root, child=operator, range_key=range_key)
+    combined = _group_within_ranges(root, context)
+    return min(combined, separate, key=lambda plan: estimate_cost(plan, context).total) if combined else separate
+
+
+def _add_range_key(child: Operator, orders: tuple[SortKey, ...], context: PlanContext) -> tuple[Operator, Attribute]:
+    rows = assign_ranges(child, orders, context)
+    routing_key = build_formula(f"{{0}} * {ROUTING_KEY_COUNT} // {{1}}", [rows.index, rows.range_count], "UINTEGER")
+    return context.define_attribute(rows.operator, "routing_key", routing_key)
+
+
+def _group_within_ranges(output: Output, context: PlanContext) -> Output | None:
+    """Lets the range exchange also serve a TopK or Window whose keys are the first sort keys.
+
+        SELECT DISTINCT ON (url) * FROM pages ORDER BY url, fetched_at DESC
+
+    The range key is then a function of the grouping keys, so adding it to them changes no group. An Aggregate keeps its
+    hash exchange, because its partial aggregate may leave far fewer rows to sample and route.
+    """
+    steps: list[Operator] = []
+    grouping, orders = output.child, output.orders
+    while isinstance(grouping, Filter | Project):
+        if isinstance(grouping, Project):
+            origins = {a: value for a, value in grouping.definitions.items() if isinstance(value, Attribute)}
+            orders = tuple(replace(key, attribute=origins.get(key.attribute, key.attribute)) for key in orders)
+        steps.insert(0, grouping)
+        grouping = grouping.child
+    if not isinstance(grouping, TopK | Window) or not grouping.keys:
+        return None
+    if not is_cheap(grouping.child, context) or not add_position(grouping.child, context):
+        return None  # The sample would need an exchange of its own, or would miss frequent keys.
+    keys = grouping.keys
+    orders = tuple(takewhile(lambda key: key.attribute in keys and has_exact_sort_key(key.attribute.type), orders))
+    if {key.attribute for key in orders} != set(keys):  # Some of the keys may have too few values to fill the ranges.
+        return None
+    operator, range_key = _add_range_key(grouping.child, orders, context)
+    operator = replace(grouping, child=Shuffle(operator, "range", (range_key,)), keys=(range_key, *keys))
+    for step in steps:
+        operator = rebuild_step(step, operator)
+    return replace(output, child=operator, range_key=range_key)
+
+
+def _is_sorted_by_one_task(output: Output, context: PlanContext) -> bool:
+    operator = output.child
+    while len(operator.children) == 1 and not isinstance(operator, TopK | Aggregate):
+        operator = operator.children[0]
+    if (isinstance(operator, TopK) and not operator.keys) or bound_row_count(output.child, context) <= 1:
+        return True
+    return context.settings.bucket_count is None and estimate_bytes(output.child, context) <= _SINGLE_SORT_BYTES

@@ -1,0 +1,1 @@
+"""Keeps wide columns out of exchanges."""

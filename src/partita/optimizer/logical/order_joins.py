@@ -1,0 +1,76 @@
+"""Chooses the order of inner joins."""
+
+from dataclasses import dataclass, field, replace
+from itertools import combinations, product
+
+from partita.duckdb_adapter.function_properties import can_fail
+from partita.ir.expressions import NULL_SAFE_EQUAL, Call, Expression, find_attributes
+from partita.ir.operators import Join, Operator, filter_operator, map_children
+from partita.optimizer.context import PlanContext
+from partita.optimizer.estimates import estimate_row_count
+from partita.optimizer.uniqueness import split_equality
+
+
+def order_joins(root: Operator, context: PlanContext) -> Operator:
+    """Repeatedly does the join that has an equality and gives the fewest rows (greedy operator ordering).
+
+    A semi join among the inner joins may apply to any input that has the attributes which it tests.
+    """
+    graph = _JoinGraph()
+    graph.add_operator(root)
+    has_choice = len(graph.inputs) > 1 and len(graph.inputs) + len(graph.semi_joins) > 2
+    # In another order, a condition that can fail could see rows that the query had already removed.
+    if not has_choice or (any(map(can_fail, graph.conditions)) and not graph.has_cross_product):
+        return map_children(root, lambda child: order_joins(child, context))
+    inputs = [map_children(operator, lambda child: order_joins(child, context)) for operator in graph.inputs]
+    semi_joins = [replace(join, right=order_joins(join.right, context)) for join in graph.semi_joins]
+    deferred = [condition for condition in graph.conditions if can_fail(condition) and not _is_equality(condition)]
+    conditions = [condition for condition in graph.conditions if condition not in deferred]
+    while len(inputs) > 1 or semi_joins:
+        candidates = [_build_join(left, right, conditions) for left, right in combinations(inputs, 2)]
+        candidates += [
+            replace(join, left=left)
+            for join, left in product(semi_joins, inputs)
+            if find_attributes(*join.conditions) <= {*left.attributes, *join.right.attributes}
+        ]
+        best = min(candidates, key=lambda join: (not _has_key(join), estimate_row_count(join, context)))
+        inputs = [operator for operator in inputs if operator not in best.children] + [best]
+        semi_joins = [join for join in semi_joins if join.right is not best.right]
+        conditions = [condition for condition in conditions if condition not in best.conditions]
+    return filter_operator(inputs[0], deferred)
+
+
+@dataclass
+class _JoinGraph:
+    inputs: list[Operator] = field(default_factory=list)
+    conditions: list[Expression] = field(default_factory=list)
+    semi_joins: list[Join] = field(default_factory=list)
+    has_cross_product: bool = False
+
+    def add_operator(self, operator: Operator) -> None:
+        match operator:
+            case Join(kind="inner", asof_condition=None):
+                self.add_operator(operator.left)
+                self.add_operator(operator.right)
+                self.conditions += operator.conditions
+                self.has_cross_product |= not _has_key(operator)
+            case Join(kind="semi", asof_condition=None) if not any(map(can_fail, operator.conditions)):
+                self.add_operator(operator.left)
+                self.semi_joins.append(operator)
+            case _:
+                self.inputs.append(operator)
+
+
+def _build_join(left: Operator, right: Operator, conditions: list[Expression]) -> Join:
+    attributes = {*left.attributes, *right.attributes}
+    return Join(left, right, "inner", tuple(c for c in conditions if find_attributes(c) <= attributes))
+
+
+def _is_equality(condition: Expression) -> bool:
+    is_comparison = isinstance(condition, Call) and condition.name in ("=", NULL_SAFE_EQUAL)
+    return isinstance(condition, Call) and is_comparison and all(map(find_attributes, condition.arguments))
+
+
+def _has_key(join: Join) -> bool:
+    left, right = set(join.left.attributes), set(join.right.attributes)
+    return any(split_equality(condition, left, right) for condition in join.conditions)

@@ -1,0 +1,126 @@
+"""Attributes that tell where each row comes from, and that every attempt of a task computes alike."""
+
+from dataclasses import dataclass, replace
+
+from partita.duckdb_adapter.types import is_nested
+from partita.ir import operators as op
+from partita.ir.expressions import Attribute, SortKey, build_call, build_integer, build_sort_key
+from partita.model.plan import POSITION_COLUMN
+from partita.optimizer.context import Definitions, PlanContext
+from partita.optimizer.uniqueness import is_lookup_join
+
+_Origin = tuple[op.Operator, tuple[Attribute, ...]]
+
+
+def add_source_order(operator: op.Operator, context: PlanContext) -> tuple[op.Operator, tuple[SortKey, ...]]:
+    """Returns operator with sort keys for the order of the files, and of the elements of each unnested list.
+
+    A join, an aggregate or a union ends the order of the rows below it, so there may be no key.
+    """
+    operator, attributes = _OriginTracer(context, must_be_unique=False).trace_origin(operator)
+    return operator, tuple(map(SortKey, attributes))
+
+
+def add_position(operator: op.Operator, context: PlanContext) -> tuple[op.Operator, Attribute] | None:
+    """Returns operator with each row's position, if it only selects rows of a scan."""
+    operator, orders = add_source_order(operator, context)
+    return (operator, orders[0].attribute) if [key.attribute.name for key in orders] == [POSITION_COLUMN] else None
+
+
+def add_row_id(operator: op.Operator, context: PlanContext) -> tuple[op.Operator, Attribute]:
+    """Returns operator with an attribute that differs between any two of its rows."""
+    operator, attributes = _OriginTracer(context, must_be_unique=True).trace_origin(operator)
+    if [attribute.name for attribute in attributes] == [POSITION_COLUMN]:
+        return operator, attributes[0]
+    return _add_digest(operator, attributes, context)
+
+
+def add_scan_position(scan: op.Scan, context: PlanContext) -> tuple[op.Scan, Attribute]:
+    for attribute in scan.outputs:
+        if attribute.name == POSITION_COLUMN:
+            return scan, attribute
+    position = Attribute(context.allocate_id(), POSITION_COLUMN, "UBIGINT", 8)
+    return replace(scan, outputs=(*scan.outputs, position)), position
+
+
+def _add_digest(
+    operator: op.Operator, attributes: tuple[Attribute, ...], context: PlanContext
+) -> tuple[op.Operator, Attribute]:
+    digest = Attribute(context.allocate_id(), "row_id", "UHUGEINT", 16)
+    value = build_call("md5_number", [build_sort_key(list(map(SortKey, attributes)))], digest.type)
+    return op.extend_operator(operator, {digest: value}), digest
+
+
+@dataclass(frozen=True)
+class _OriginTracer:
+    context: PlanContext
+    must_be_unique: bool
+
+    def trace_origin(self, operator: op.Operator) -> _Origin:
+        match operator:
+            case op.Scan():
+                scan, position = add_scan_position(operator, self.context)
+                return scan, (position,)
+            case op.SharedScan():
+                return self._trace_shared_scan(operator)
+            case op.Unnest():
+                return self._trace_unnest(operator)
+            case op.Project():
+                child, origin = self.trace_origin(operator.child)
+                return replace(operator, child=child, outputs=tuple(dict.fromkeys(operator.outputs + origin))), origin
+            case op.Filter() | op.Window() | op.TopK() | op.Join(kind="semi" | "anti" | "mark"):
+                child, origin = self.trace_origin(operator.children[0])
+                return operator.replace_children([child, *operator.children[1:]]), origin
+        return self._trace_unordered(operator) if self.must_be_unique else (operator, ())
+
+    def _trace_unordered(self, operator: op.Operator) -> _Origin:
+        match operator:
+            case op.Aggregate():
+                return operator, operator.keys
+            case op.DomainScan():
+                return operator, operator.outputs
+            case op.Join():
+                left, left_origin = self.trace_origin(operator.left)
+                right, right_origin = operator.right, tuple[Attribute, ...]()
+                if operator.kind == "full" or not is_lookup_join(operator):
+                    right, right_origin = self.trace_origin(right)
+                if operator.kind == "full":  # A NULL group key must differ from the NULL of an unmatched row.
+                    left, left_id = _add_digest(left, left_origin, self.context)
+                    left_origin = (left_id,)
+                return replace(operator, left=left, right=right), left_origin + right_origin
+            case op.UnionAll():
+                return self._trace_union(operator)
+            case op.Constant() if operator.row_count > 1:
+                number = Attribute(self.context.allocate_id(), "row_number", "BIGINT", 8)
+                sql = f"(SELECT *, row_number() OVER () FROM {operator.sql})"
+                return replace(operator, outputs=(*operator.outputs, number), sql=sql), (number,)
+        assert isinstance(operator, op.Constant)
+        return operator, ()
+
+    def _trace_shared_scan(self, scan: op.SharedScan) -> _Origin:
+        self.context.shared[scan.shared_id], origin = self.trace_origin(self.context.shared[scan.shared_id])
+        copies = tuple(map(self.context.copy_attribute, origin))
+        return replace(scan, outputs=scan.outputs + copies, origins=scan.origins + origin), copies
+
+    def _trace_unnest(self, unnest: op.Unnest) -> _Origin:
+        child, origin = self.trace_origin(unnest.child)
+        if ordinal := next((a for a in unnest.lists if a.name == op.ORDINAL_NAME), None):
+            return replace(unnest, child=child), (*origin, ordinal)
+        definitions = Definitions(self.context)
+        lists = {element: definitions.define(value, "list") for element, value in unnest.lists.items()}
+        lengths = [build_call("len", [value], "BIGINT") for value in lists.values() if is_nested(value.type)]
+        length = build_call("greatest", [*lengths, build_integer(0, "BIGINT")], "BIGINT")
+        ordinal = Attribute(self.context.allocate_id(), op.ORDINAL_NAME, "BIGINT", 8)
+        ordinals = build_call("range", [length], "BIGINT[]")
+        return op.Unnest(definitions.extend(child), {**lists, ordinal: ordinals}), (*origin, ordinal)
+
+    def _trace_union(self, union: op.UnionAll) -> _Origin:
+        branches, origins = [], []
+        for index, (branch, columns) in enumerate(zip(union.branches, union.origins, strict=True)):
+            branch, origin = self.trace_origin(branch)
+            branch, branch_index = self.context.define_attribute(branch, "branch", build_integer(index))
+            branch, digest = _add_digest(branch, (branch_index, *origin), self.context)
+            branches.append(branch)
+            origins.append((*columns, digest))
+        row_id = self.context.copy_attribute(digest)
+        return op.UnionAll(tuple(branches), (*union.outputs, row_id), tuple(origins)), (row_id,)

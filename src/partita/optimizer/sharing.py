@@ -1,0 +1,98 @@
+"""Lets several operators read one subplan: by repeating it if it only scans, and by computing it once otherwise."""
+
+from collections.abc import Callable, Mapping
+from dataclasses import fields, is_dataclass, replace
+from typing import Any
+
+from partita.ir.expressions import Attribute, Call, walk_expression
+from partita.ir.operators import (
+    Constant,
+    DomainScan,
+    Filter,
+    Join,
+    Operator,
+    Project,
+    Scan,
+    SharedScan,
+    walk_operators,
+)
+from partita.optimizer.context import PlanContext
+
+
+def make_repeatable(operator: Operator, context: PlanContext) -> Operator:
+    """Returns an operator with the same attributes whose copies return the same rows."""
+    return operator if is_cheap(operator, context) else share_operator(operator, context)
+
+
+def share_operator(operator: Operator, context: PlanContext) -> SharedScan:
+    shared_id = context.allocate_id()
+    context.shared[shared_id] = operator
+    return SharedScan(operator.attributes, shared_id, operator.attributes)
+
+
+def is_cheap(operator: Operator, context: PlanContext) -> bool:
+    """Whether running operator again is deterministic, and cheaper than writing its result and reading it back."""
+    return not _skips_invalid_rows(operator) and all(
+        isinstance(node, Scan | SharedScan | Constant | DomainScan | Filter | Project)
+        and not calls_python(node, context)
+        for node in walk_operators(operator)
+    )
+
+
+def _skips_invalid_rows(operator: Operator) -> bool:
+    """Whether a scan below operator drops rows with invalid values. It checks only the columns that are read."""
+    sources = (node.source for node in walk_operators(operator) if isinstance(node, Scan))
+    return any(source.format == "csv" and "ignore_errors" in source.options for source in sources)
+
+
+def copy_operator(operator: Operator, context: PlanContext) -> tuple[Operator, Mapping[Attribute, Attribute]]:
+    """Returns the same subplan with new attribute ids, and the new attribute for each old one."""
+    mapping: dict[Attribute, Attribute] = {}
+
+    def get_copy(attribute: Attribute) -> Attribute:
+        if attribute not in mapping:
+            mapping[attribute] = context.copy_attribute(attribute)
+        return mapping[attribute]
+
+    return _rename_attributes(operator, get_copy), mapping
+
+
+def has_free_domain(operator: Operator) -> bool:
+    """Whether operator reads the correlated values of a join above it."""
+    nodes = list(walk_operators(operator))
+    bound_ids = {node.domain_id for node in nodes if isinstance(node, Join)}
+    return any(isinstance(node, DomainScan) and node.domain_id not in bound_ids for node in nodes)
+
+
+def list_shared_ids(root: Operator, context: PlanContext) -> list[int]:
+    """Returns the subplans that root reads, each after those that it reads itself."""
+    shared_ids: list[int] = []
+
+    def visit(operator: Operator) -> None:
+        for node in walk_operators(operator):
+            if isinstance(node, SharedScan) and node.shared_id not in shared_ids:
+                visit(context.shared[node.shared_id])
+                shared_ids.append(node.shared_id)
+
+    visit(root)
+    return shared_ids
+
+
+def calls_python(operator: Operator, context: PlanContext) -> bool:
+    nodes = (node for operand in operator.operands for node in walk_expression(operand))
+    return any(isinstance(node, Call) and node.name.lower() in context.python_function_names for node in nodes)
+
+
+def _rename_attributes(value: Any, rename: Callable[[Attribute], Attribute]) -> Any:
+    match value:
+        case Attribute():
+            return rename(value)
+        case SharedScan():
+            return replace(value, outputs=tuple(map(rename, value.outputs)))
+        case tuple():
+            return tuple(_rename_attributes(item, rename) for item in value)
+        case dict():
+            return {rename(key): _rename_attributes(item, rename) for key, item in value.items()}
+    if is_dataclass(value) and not isinstance(value, type):
+        return replace(value, **{f.name: _rename_attributes(getattr(value, f.name), rename) for f in fields(value)})
+    return value

@@ -1,0 +1,1 @@
+"""Cuts a plan at its exchanges into stages."""

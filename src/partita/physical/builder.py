@@ -1,0 +1,316 @@
+"""Cuts an operator tree at its Shuffles into the stages and exchanges of a Plan."""
+
+import re
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+
+import msgspec
+
+from partita.duckdb_adapter.printer import Select, build_select
+from partita.duckdb_adapter.types import get_fixed_width, has_exact_sort_key
+from partita.ir.expressions import TRUE, Attribute, SortKey, build_sort_key, find_attributes, format_list
+from partita.ir.operators import (
+    Aggregate,
+    Fetch,
+    Filter,
+    Join,
+    Operator,
+    Output,
+    Project,
+    Scan,
+    SharedScan,
+    Shuffle,
+    TopK,
+    UnionAll,
+    Unnest,
+    Window,
+    extend_operator,
+    find_path,
+)
+from partita.ir.quoting import quote_identifier, unquote_identifier
+from partita.model.errors import UnsupportedQueryError
+from partita.model.plan import (
+    ROW_INDEX_COLUMN,
+    BucketedInput,
+    Column,
+    Exchange,
+    ExchangeInput,
+    FetchInput,
+    ScanInput,
+    Stage,
+    StageInput,
+)
+from partita.optimizer.context import PlanContext
+from partita.optimizer.distribution.distribution import derive_distribution, format_hash_routing_key
+from partita.optimizer.estimates import estimate_bytes
+from partita.physical.input_selection import format_input_selection, is_input_selection
+from partita.physical.opaque_columns import find_opaque_columns
+from partita.physical.row_indexes import (
+    ROW_INDEX,
+    build_indexed_select,
+    find_wide_window_input,
+    format_window_query,
+    list_window_results,
+)
+
+_BUCKET_COUNTS = (256, 8192)
+_BYTES_PER_BUCKET = 16 << 20
+
+NamedColumns = Sequence[tuple[Attribute, str]]
+
+
+@dataclass
+class StageBuilder:
+    context: PlanContext
+    stages: list[Stage] = field(default_factory=list)
+    exchanges: list[Exchange] = field(default_factory=list)
+    source_indexes: list[int] = field(default_factory=list)
+    """The sources that some stage reads. The plan refers to a source by its index in this list."""
+    _exchange_indexes: dict[Shuffle, int] = field(default_factory=dict)
+
+    def add_output(self, output: Output) -> None:
+        columns = list(zip(output.columns, map(quote_identifier, output.names), strict=True))
+        self.stages += [
+            self._build_stage(branch, columns, output.orders) for branch in self._split_unions(output.child)
+        ]
+
+    def describe_attributes(self, attributes: Sequence[Attribute], names: Sequence[str]) -> tuple[Column, ...]:
+        """Describes the columns that a stage writes, with the types spelled as DuckDB does."""
+        for attribute in attributes:
+            if re.search(r"VARIANT(?![^,)\[])", attribute.type):
+                raise UnsupportedQueryError(
+                    f"Writing the VARIANT value {attribute.name}", "Arrow does not keep it exactly", "cast it to JSON"
+                )
+        types = (str(self.context.binder.connection.sqltype(attribute.type)) for attribute in attributes)
+        return tuple(map(Column, names, types))
+
+    def _add_exchange(self, shuffle: Shuffle) -> int:
+        if shuffle in self._exchange_indexes:
+            return self._exchange_indexes[shuffle]
+        child = shuffle.child
+        if not child.attributes:
+            child = extend_operator(child, {self.context.create_attribute("is_row", TRUE): TRUE})
+        columns = [(attribute, attribute.sql) for attribute in child.attributes]
+        stages = [self._build_stage(branch, columns, (), shuffle.keys) for branch in self._split_unions(child)]
+        index = self._exchange_indexes[shuffle] = len(self.exchanges)
+        self.exchanges.append(self._describe_exchange(shuffle, child.attributes))
+        self.stages += [msgspec.structs.replace(stage, output_exchange_index=index) for stage in stages]
+        return index
+
+    def _describe_exchange(self, shuffle: Shuffle, attributes: Sequence[Attribute]) -> Exchange:
+        columns = self.describe_attributes(attributes, [attribute.sql for attribute in attributes])
+        size_bytes = int(estimate_bytes(shuffle, self.context))
+        default_bucket_count = min(max(size_bytes // _BYTES_PER_BUCKET, _BUCKET_COUNTS[0]), _BUCKET_COUNTS[1])
+        bucket_count = self.context.settings.bucket_count or default_bucket_count
+        match shuffle.kind:
+            case "hash":
+                routing_key = format_hash_routing_key(key.sql for key in shuffle.keys)
+                return Exchange("hash", columns, routing_key, bucket_count, size_bytes, shuffle.hot_key_filter)
+            case "range":
+                return Exchange("range", columns, shuffle.keys[0].sql, bucket_count, size_bytes, shuffle.hot_key_filter)
+            case "position":
+                return Exchange("position", columns, f"CAST({shuffle.keys[0].sql} >> 32 AS UINTEGER)", 1, size_bytes)
+        return Exchange("single", columns, "CAST(0 AS UINTEGER)", 1, size_bytes)
+
+    def _split_unions(self, operator: Operator) -> Iterator[Operator]:
+        """Yields one tree per partitioned UNION ALL branch, with the operators above the union repeated on it.
+
+        The union's distribution is arbitrary, so every operator above it in the stage accepts any division of its rows.
+        """
+        if isinstance(operator, UnionAll) and not derive_distribution(operator, self.context).is_single:
+            for branch, origins in zip(operator.branches, operator.origins, strict=True):
+                renames = {
+                    output: origin for output, origin in zip(operator.outputs, origins, strict=True) if output != origin
+                }
+                yield from (Project(tree, operator.outputs, renames) for tree in self._split_unions(branch))
+        elif isinstance(operator, Shuffle | UnionAll) or not operator.children:
+            yield operator
+        else:
+            first, *others = operator.children
+            yield from (operator.replace_children([tree, *others]) for tree in self._split_unions(first))
+
+    def _build_stage(
+        self, root: Operator, columns: NamedColumns, orders: Sequence[SortKey], routing_keys: Sequence[Attribute] = ()
+    ) -> Stage:
+        inputs: dict[Operator, tuple[StageInput, Select]] = {}
+        for operator, is_divisible in _find_inputs(root, is_divisible=not orders):
+            inputs[operator] = self._build_input(operator, f"input_{len(inputs)}", is_divisible)
+        for scan in _find_filtered_scans(root):
+            if isinstance(item := inputs[scan][0], ScanInput):
+                inputs[scan] = msgspec.structs.replace(item, is_filtered=True), inputs[scan][1]
+        output_keys = {*routing_keys, *(key.attribute for key in orders)}
+        for operator, (item, select) in inputs.items():
+            if isinstance(item, ExchangeInput):
+                item = msgspec.structs.replace(
+                    item,
+                    can_widen_output=_can_widen_output(root, operator),
+                    opaque_columns=find_opaque_columns(root, operator, [a for a, _ in columns], output_keys),
+                )
+                inputs[operator] = item, select
+        selects = {operator: select for operator, (_, select) in inputs.items()}
+        select = build_select(root, selects.get)
+        unsorted_sql = _format_unsorted_query(select, columns, orders)
+        if orders:
+            # A qualified name cannot mean one of the output's aliases.
+            keys = f" ORDER BY {', '.join(f'sorted.{key.sql}' for key in orders)}"
+            select = Select(
+                {a: f"sorted.{a.sql}" for a in root.attributes}, f"{select.format_source()} AS sorted", clauses=keys
+            )
+        stage = Stage(
+            _describe_stage(root, bool(orders)),
+            tuple(item for item, _ in inputs.values()),
+            select.format_query(columns),
+            None,
+            unsorted_sql=unsorted_sql,
+        )
+        if orders or not _is_row_wise(root, selects):
+            return stage
+        ((input_operator, input_select),) = selects.items()
+        return _add_row_wise_form(stage, root, columns, input_operator, input_select)
+
+    def _build_input(self, operator: Operator, relation: str, is_divisible: bool) -> tuple[StageInput, Select]:
+        if isinstance(operator, TopK):
+            item, select = self._build_input(operator.child, relation, is_divisible=False)
+            return msgspec.structs.replace(item, selection_sql=format_input_selection(operator, relation)), select
+        values = {attribute: attribute.sql for attribute in operator.attributes}
+        if (leaf := find_wide_window_input(operator)) is not None:
+            item, select = self._build_input(leaf, relation, is_divisible=False)
+            results = list_window_results(operator, leaf)
+            item = msgspec.structs.replace(
+                item,
+                window_sql=format_window_query(operator, leaf, select),
+                window_columns=self.describe_attributes(results, [attribute.sql for attribute in results]),
+            )
+            return item, Select({a: select.values.get(a, name) for a, name in values.items()}, relation)
+        if isinstance(operator, Scan | Fetch):
+            attributes = operator.outputs if isinstance(operator, Scan) else operator.fetched
+            values |= {attribute: quote_identifier(attribute.name) for attribute in attributes}
+            return self._build_source_input(operator, relation, attributes), Select(values, relation)
+        is_broadcast = derive_distribution(operator, self.context).is_single
+        if isinstance(operator, Shuffle) and is_broadcast and isinstance(operator.child, SharedScan):
+            operator = operator.child
+        if isinstance(operator, SharedScan):
+            values = {output: origin.sql for output, origin in zip(operator.outputs, operator.origins, strict=True)}
+            operator = self.context.shared[operator.shared_id]
+        assert isinstance(operator, Shuffle)
+        exchange_input = ExchangeInput(
+            relation, self._add_exchange(operator), is_broadcast, is_divisible and not is_broadcast
+        )
+        return exchange_input, Select(values, relation)
+
+    def _build_source_input(self, operator: Scan | Fetch, relation: str, attributes: Sequence[Attribute]) -> StageInput:
+        if operator.source_index not in self.source_indexes:
+            self.source_indexes.append(operator.source_index)
+        source_index = self.source_indexes.index(operator.source_index)
+        names = tuple(dict.fromkeys(attribute.name for attribute in attributes))
+        if isinstance(operator, Fetch):
+            assert isinstance(operator.child, Shuffle)
+            return FetchInput(relation, source_index, names, self._add_exchange(operator.child), operator.position.sql)
+        if operator.bucket_keys:
+            routing_key = format_hash_routing_key(quote_identifier(key.name) for key in operator.bucket_keys)
+            return BucketedInput(relation, source_index, names, routing_key)
+        widths = operator.source.estimated_column_widths
+        return ScanInput(relation, source_index, names or (min(widths, key=widths.__getitem__),))
+
+
+def _is_input(operator: Operator) -> bool:
+    return isinstance(operator, Scan | SharedScan | Shuffle | Fetch)
+
+
+def _find_inputs(operator: Operator, is_divisible: bool) -> Iterator[tuple[Operator, bool]]:
+    """Yields the stage's inputs, and whether every operator above each one treats its rows independently."""
+    if _is_input(operator) or is_input_selection(operator) or find_wide_window_input(operator) is not None:
+        yield operator, is_divisible
+        return
+    for index, child in enumerate(operator.children):
+        yield from _find_inputs(child, is_divisible and _distributes_over_union(operator, index))
+
+
+def _find_filtered_scans(operator: Operator) -> Iterator[Operator]:
+    if isinstance(operator, Filter) and isinstance(operator.child, Scan):
+        yield operator.child
+    elif not _is_input(operator):
+        for child in operator.children:
+            yield from _find_filtered_scans(child)
+
+
+def _can_widen_output(root: Operator, leaf: Operator) -> bool:
+    derived = {attribute for attribute in leaf.attributes if not get_fixed_width(attribute.type)}
+    for operator in find_path(root, leaf)[1:]:
+        if isinstance(operator, Project):
+            derived |= {a for a, value in operator.definitions.items() if derived & find_attributes(value)}
+        elif derived & find_attributes(*operator.operands):
+            derived |= set(operator.attributes).difference(*(child.attributes for child in operator.children))
+        derived = {a for a in derived.intersection(operator.attributes) if not get_fixed_width(a.type)}
+    return bool(derived)
+
+
+def _distributes_over_union(operator: Operator, child_index: int) -> bool:
+    if isinstance(operator, Join):
+        return operator.kind != "full" if child_index == 0 else operator.is_symmetric
+    if isinstance(operator, Aggregate | TopK):
+        return operator.is_partial
+    return isinstance(operator, Filter | Project | Unnest)
+
+
+def _format_unsorted_query(select: Select, columns: NamedColumns, orders: Sequence[SortKey]) -> str | None:
+    if not orders or not all(has_exact_sort_key(key.attribute.type) for key in orders):
+        return None
+    values = format_list([build_sort_key(orders), *(attribute for attribute, _ in columns)])
+    return f"SELECT {values} FROM {select.format_source()}"
+
+
+def _is_row_wise(operator: Operator, inputs: Mapping[Operator, Select]) -> bool:
+    return operator in inputs or (isinstance(operator, Filter | Project) and _is_row_wise(operator.child, inputs))
+
+
+def _add_row_wise_form(
+    stage: Stage, root: Operator, columns: NamedColumns, leaf: Operator, leaf_select: Select
+) -> Stage:
+    origins = {index: _trace_attribute(root, attribute, leaf) for index, (attribute, _) in enumerate(columns)}
+    passthrough_columns = {
+        index: unquote_identifier(leaf_select.values[origin]) for index, origin in origins.items() if origin
+    }
+    if not passthrough_columns:
+        return msgspec.structs.replace(stage, is_row_wise=True)
+    computed = [column for index, column in enumerate(columns) if index not in passthrough_columns]
+    selection = build_indexed_select(root, leaf, leaf_select, ROW_INDEX_COLUMN)
+    return msgspec.structs.replace(
+        stage,
+        is_row_wise=True,
+        passthrough_columns=passthrough_columns,
+        selection_sql=selection.format_query([(ROW_INDEX, ROW_INDEX_COLUMN), *computed]),
+    )
+
+
+def _trace_attribute(operator: Operator, attribute: Attribute, leaf: Operator) -> Attribute | None:
+    while operator is not leaf:
+        value = operator.definitions.get(attribute, attribute) if isinstance(operator, Project) else attribute
+        if not isinstance(value, Attribute):
+            return None
+        operator, attribute = operator.children[0], value
+    return attribute
+
+
+def _describe_stage(root: Operator, is_sorted: bool) -> str:
+    steps = [*_list_steps(root), *(["sort"] if is_sorted else [])]
+    return ", ".join(dict.fromkeys(steps)) or "project"
+
+
+def _list_steps(operator: Operator) -> Iterator[str]:
+    if isinstance(operator, Scan | Fetch):
+        yield f"{type(operator).__name__.lower()} {'/'.join(operator.source.description.split('/')[-2:])}"
+    if _is_input(operator):
+        return
+    for child in operator.children:
+        yield from _list_steps(child)
+    match operator:
+        case Join():
+            yield f"{'asof ' if operator.asof_condition else ''}{operator.kind} join"
+        case Aggregate():
+            yield f"{'partial ' if operator.is_partial else ''}{'aggregate' if operator.calls else 'distinct'}"
+        case TopK():
+            step = f"top {operator.count} per key" if operator.keys else "limit"
+            yield f"partial {step}" if operator.is_partial else step
+        case Filter() | Unnest() | Window():
+            yield type(operator).__name__.lower()

@@ -1,1 +1,0 @@
-"""Relational operators, rewrite rules, exchange insertion, the plan checker and stages."""

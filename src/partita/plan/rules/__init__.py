@@ -1,1 +1,0 @@
-"""Plan rewrites, one per module. plan/planner.py lists them in order."""

@@ -1,1 +1,0 @@
-"""Cuts a plan at its exchanges, and prints each stage as SQL."""

@@ -1,0 +1,1 @@
+"""Runs the planning passes in order, from a script to a checked physical plan."""

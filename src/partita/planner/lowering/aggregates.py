@@ -1,0 +1,135 @@
+"""Lowers GROUP BY, DISTINCT and window functions."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import replace
+
+from partita.duckdb_adapter.bound_expressions import ROW_IDENTITY_NAME, ExpressionReader, is_row_identity
+from partita.duckdb_adapter.function_properties import ORDER_SENSITIVE_AGGREGATES
+from partita.duckdb_adapter.types import Json
+from partita.ir.expressions import (
+    NULL,
+    TRUE,
+    AggregateCall,
+    Attribute,
+    Expression,
+    WindowCall,
+    build_call,
+    build_case,
+    build_cast,
+    build_infix,
+    build_integer,
+    find_attributes,
+)
+from partita.ir.operators import Aggregate, Constant, Operator, TopK, UnionAll, Unnest, Window, extend_operator
+from partita.optimizer.context import Definitions, PlanContext
+from partita.optimizer.order_inheritance import inherit_aggregate_orders, inherit_window_orders
+from partita.optimizer.positions import add_source_order
+from partita.planner.lowering.relation import Relation
+
+
+def lower_aggregate(node: Json, child: Relation, reader: ExpressionReader, context: PlanContext) -> Relation:
+    definitions = Definitions(context)
+    keys = [definitions.define(reader.read_scalar(group, child.columns)) for group in node["groups"]]
+    functions = [reader.read_aggregate(item, child.columns, definitions.define) for item in node["expressions"]]
+    results = [context.create_attribute(ROW_IDENTITY_NAME if is_row_identity(f) else f.name, f) for f in functions]
+    calls = {result: inherit_aggregate_orders(f, child.orders) for result, f in zip(results, functions, strict=True)}
+    operator = definitions.extend(child.operator)
+    grouping_sets = node["grouping_sets"] or [list(range(len(keys)))]
+    if len(grouping_sets) > 1 or len(grouping_sets[0]) < len(keys) or node["grouping_functions"]:
+        return _lower_grouping_sets(operator, keys, calls, grouping_sets, node["grouping_functions"], context)
+    return Relation(Aggregate(operator, tuple(dict.fromkeys(keys)), calls), (*keys, *calls))
+
+
+def lower_distinct(node: Json, child: Relation, reader: ExpressionReader, context: PlanContext) -> Relation:
+    definitions = Definitions(context)
+    targets = [definitions.define(reader.read_scalar(item, child.columns)) for item in node["distinct_targets"]]
+    keys = tuple(dict.fromkeys(targets))
+    orders = reader.read_orders((node["order_by"] or {}).get("orders", ()), child.columns, definitions.define)
+    if set(keys) == set(child.columns):
+        return Relation(Aggregate(child.operator, keys, {}), child.columns)
+    return Relation(TopK(definitions.extend(child.operator), keys, orders + child.orders, 1), child.columns)
+
+
+def lower_window(node: Json, child: Relation, reader: ExpressionReader, context: PlanContext) -> Relation:
+    definitions = Definitions(context)
+    results = []
+    groups: dict[frozenset[Attribute], dict[Attribute, WindowCall]] = {}
+    for item in node["expressions"]:
+        keys = frozenset(definitions.define(reader.read_scalar(key, child.columns)) for key in item["partitions"])
+        call = inherit_window_orders(reader.read_window(item, child.columns, definitions.define), child.orders)
+        calls = groups.setdefault(keys, {})
+        # An alias in QUALIFY repeats the call that it names.
+        result = next((result for result, other in calls.items() if other == call), None)
+        results.append(result or context.create_attribute(call.function.name, call))
+        calls[results[-1]] = call
+    operator = definitions.extend(child.operator)
+    # Rows that are partitioned on some keys are also partitioned on every superset of them.
+    for keys in sorted(groups, key=lambda keys: len(keys) or float("inf")):
+        operator = Window(operator, tuple(sorted(keys, key=lambda key: key.id)), groups[keys])
+    return Relation(operator, (*child.columns, *results), () if any(groups) else child.orders)
+
+
+def _lower_grouping_sets(
+    child: Operator,
+    keys: Sequence[Attribute],
+    calls: Mapping[Attribute, AggregateCall],
+    grouping_sets: Sequence[Sequence[int]],
+    grouping_functions: Sequence[Sequence[int]],
+    context: PlanContext,
+) -> Relation:
+    """Repeats each row once per grouping set, with NULL for the keys outside the set, and groups by the set too."""
+    if any(call.name in ORDER_SENSITIVE_AGGREGATES for call in calls.values()) and not all(grouping_sets):
+        child, orders = add_source_order(child, context)  # The union with the empty groups hides it from break_ties.
+        calls = {result: inherit_aggregate_orders(call, orders) for result, call in calls.items()}
+    set_index = Attribute(context.allocate_id(), "grouping_set", "BIGINT", 8, len(grouping_sets))
+    operator: Operator = Unnest(
+        child, {set_index: build_call("range", [build_integer(len(grouping_sets))], "BIGINT[]")}
+    )
+
+    def select_by_set(values: Sequence[Expression]) -> Expression:
+        tests = [build_infix("=", [set_index, build_integer(index, "BIGINT")]) for index in range(len(values))]
+        return build_case(list(zip(tests, values, strict=True)), build_cast(NULL, values[0].type))
+
+    set_keys = {
+        context.copy_attribute(key): select_by_set(
+            [key if index in s else build_cast(NULL, key.type) for s in grouping_sets]
+        )
+        for index, key in enumerate(keys)
+    }
+    operator = extend_operator(operator, set_keys)
+    if empty_indexes := [index for index, members in enumerate(grouping_sets) if not members]:
+        operator, calls = _add_empty_groups(operator, set_index, tuple(set_keys), calls, empty_indexes, context)
+    operator = Aggregate(operator, (set_index, *set_keys), calls)
+    definitions = Definitions(context)
+    masks = [
+        definitions.define(select_by_set([_build_grouping_mask(arguments, s) for s in grouping_sets]), "grouping")
+        for arguments in grouping_functions
+    ]
+    return Relation(definitions.extend(operator), (*set_keys, *calls, *masks))
+
+
+def _build_grouping_mask(arguments: Sequence[int], grouping_set: Sequence[int]) -> Expression:
+    bits = "".join("0" if index in grouping_set else "1" for index in arguments)
+    return build_integer(int(bits or "0", 2), "BIGINT")
+
+
+def _add_empty_groups(
+    rows: Operator,
+    set_index: Attribute,
+    keys: tuple[Attribute, ...],
+    calls: Mapping[Attribute, AggregateCall],
+    empty_indexes: Sequence[int],
+    context: PlanContext,
+) -> tuple[Operator, Mapping[Attribute, AggregateCall]]:
+    """An empty grouping set has a group even without rows, so it gets one row that every aggregate filters out."""
+    definitions = Definitions(context)
+    calls = {
+        result: replace(call, filter=call.filter or definitions.define(TRUE, "is_row"))
+        for result, call in calls.items()
+    }
+    inputs = find_attributes(*(operand for call in calls.values() for operand in call.operands))
+    outputs = (set_index, *keys, *sorted(inputs, key=lambda attribute: attribute.id))
+    nulls = "".join(f", NULL::{attribute.type}" for attribute in outputs[1:])
+    values = ", ".join(f"({index}::BIGINT{nulls})" for index in empty_indexes)
+    padding = Constant(tuple(map(context.copy_attribute, outputs)), f"(VALUES {values})", len(empty_indexes))
+    return UnionAll((definitions.extend(rows), padding), outputs, (outputs, padding.outputs)), calls

@@ -1,0 +1,154 @@
+"""Runs a script's setup statements and binds its query, with an empty table in place of each file reader."""
+
+import re
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+
+import duckdb
+
+from partita.duckdb_adapter.binder import Binder
+from partita.duckdb_adapter.function_properties import CLOCK_FUNCTIONS, UNREPEATABLE_FUNCTIONS
+from partita.duckdb_adapter.reader_calls import ReaderCall
+from partita.duckdb_adapter.readers import ReaderReplacer
+from partita.duckdb_adapter.script import Script, SetupStatement
+from partita.duckdb_adapter.session_settings import capture_settings, is_semantic_setting
+from partita.duckdb_adapter.tokens import tokenize
+from partita.duckdb_adapter.types import Json
+from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, refuse_virtual_column
+from partita.ir.quoting import quote_identifier
+from partita.model.errors import PlanningError, UnsupportedQueryError
+from partita.model.plan import POSITION_COLUMN, ROW_INDEX_COLUMN, InputFile, Source
+from partita.sources.resolve import READER_FORMATS, infer_reader_name
+
+SourceResolver = Callable[
+    [duckdb.DuckDBPyConnection, str, Sequence[str], Mapping[str, str]], tuple[Source, tuple[InputFile, ...]]
+]
+"""Has the signature of resolve_source."""
+
+SOURCE_TABLE_PREFIX = "__partita_source_"
+_UNREPEATABLE_NAMES = (
+    CLOCK_FUNCTIONS
+    | UNREPEATABLE_FUNCTIONS
+    | {"ago", "current_time", "current_timestamp", "localtime", "localtimestamp", "sample", "tablesample"}
+)
+_VIRTUAL_COLUMN_ERROR = re.compile(f'(?:Referenced column|column named) "({"|".join(VIRTUAL_COLUMNS)})"')
+
+
+@dataclass(frozen=True)
+class BoundScript:
+    plan: Json
+    column_names: tuple[str, ...]
+    sources: tuple[Source, ...]
+    """Source i is the table SOURCE_TABLE_PREFIX + i in plan."""
+    listings: tuple[tuple[InputFile, ...], ...]
+    setting_statements: tuple[str, ...]
+    ignored_settings: tuple[str, ...]
+    pins_clock: bool
+    """Binding the same script again could give other constants."""
+
+
+def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: SourceResolver) -> BoundScript:
+    """Leaves the script's macros and views in a catalog that other connections do not search."""
+    binder = Binder(connection)
+    binder.run_statement("DETACH DATABASE IF EXISTS job; ATTACH ':memory:' AS job; USE job")
+    tables = _SourceTables(binder, resolve)
+    view_names = {statement.name.lower() for statement in script.setup_statements if statement.kind == "view"}
+    macro_names = {statement.name.lower() for statement in script.setup_statements if statement.kind == "macro"}
+    replacer = ReaderReplacer(binder, READER_FORMATS.keys() - macro_names, tables.create_table, view_names)
+    settings = [statement.name for statement in script.setup_statements if statement.kind == "setting"]
+    ignored_settings = [name for name in settings if not is_semantic_setting(name)]
+    _check_variables(script.setup_statements)
+    for statement in script.setup_statements:
+        if statement.kind != "setting" or statement.name not in ignored_settings:
+            binder.run_statement(replacer.replace_in_statement(statement))
+    replacer.check_calls_unchanged()
+    query = replacer.replace_readers(script.query)
+    # The clock stands still within a transaction, so every now() that the planner evaluates is the same.
+    binder.run_statement("BEGIN")
+    try:
+        plan = binder.bind_query(query)
+    except PlanningError as error:
+        if match := _VIRTUAL_COLUMN_ERROR.search(str(error)):
+            raise refuse_virtual_column(match[1]) from error
+        detections = [
+            f"\nThe columns detected in {source.description} are {', '.join(c.name for c in source.columns[:20])}"
+            for source in tables.sources
+            if source.format != "parquet" and re.match(r"(?is)Binder Error.*column", str(error))
+        ]
+        raise PlanningError(f"{error}{''.join(detections)}") if detections else error from None
+    # As in COPY, a subquery renames duplicate columns.
+    column_names = tuple(name for name, _ in binder.describe_query(f"FROM ({query}\n)"))
+    return BoundScript(
+        plan,
+        column_names,
+        tuple(tables.sources),
+        tuple(tables.listings),
+        capture_settings(binder, filter(is_semantic_setting, settings)),
+        tuple(ignored_settings),
+        _is_unrepeatable(script),
+    )
+
+
+class _SourceTables:
+    def __init__(self, binder: Binder, resolve: SourceResolver) -> None:
+        self._resolve = resolve
+        self._binder = binder
+        self._table_names: dict[ReaderCall, str] = {}
+        self.sources: list[Source] = []
+        self.listings: list[tuple[InputFile, ...]] = []
+
+    def create_table(self, call: ReaderCall) -> str:
+        if call not in self._table_names:
+            function_name = call.function_name or infer_reader_name(call.paths[0])
+            if function_name is None:
+                raise PlanningError(
+                    f"{call.paths[0]} is neither a view nor the path of a Parquet, CSV or JSON file. "
+                    "For a directory, add /*.parquet; for another extension, call the reader, such as read_csv."
+                )
+            source, listing = self._resolve(self._binder.connection, function_name, call.paths, dict(call.options))
+            if any(column.name.lower() in (POSITION_COLUMN, ROW_INDEX_COLUMN) for column in source.columns):
+                raise PlanningError(
+                    f"{source.description} has a column named like one of Partita's own, __partita_*: rename it"
+                )
+            self._table_names[call] = f"{SOURCE_TABLE_PREFIX}{len(self.sources)}"
+            self.sources.append(source)
+            self.listings.append(listing)
+            columns = ", ".join(f"{quote_identifier(column.name)} {column.type}" for column in source.columns)
+            self._binder.run_statement(f"CREATE TABLE {self._table_names[call]} ({columns})")
+        return self._table_names[call]
+
+
+def _check_variables(statements: Sequence[SetupStatement]) -> None:
+    """A variable is evaluated at once, but here views and macros read empty tables, at paths that are already fixed."""
+    variable_names: set[str] = set()
+    reading_names: set[str] = set()
+    for statement in statements:
+        names = _list_names(statement.body)
+        if statement.kind in ("view", "macro") and names & {"from", *reading_names}:
+            reading_names |= {statement.name.lower(), "query", "query_table"}
+        if statement.kind != "variable":
+            continue
+        strings = {token.text.strip("'").lower() for token in tokenize(statement.body) if "from" in names}
+        if (names | strings) & reading_names:
+            raise UnsupportedQueryError(
+                "SET VARIABLE from a view or a macro that reads files",
+                "the job has not run when the variable is set",
+                "write the value as a subquery of the main query",
+            )
+        if statement.name.lower() in variable_names:
+            raise UnsupportedQueryError(
+                "Setting a variable twice", "a view may have used its first value", "rename one"
+            )
+        variable_names.add(statement.name.lower())
+
+
+def _is_unrepeatable(script: Script) -> bool:
+    """Looks at the text, because DuckDB evaluates some calls while it binds. A variable may also read a file."""
+    if any(item.kind == "variable" and "from" in _list_names(item.body) for item in script.setup_statements):
+        return True
+    texts = (script.query, *(statement.body for statement in script.setup_statements))
+    return any(_list_names(text) & _UNREPEATABLE_NAMES for text in texts)
+
+
+def _list_names(text: str) -> set[str]:
+    return {token.name.lower() for token in tokenize(text) if token.is_name}

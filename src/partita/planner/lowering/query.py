@@ -1,0 +1,342 @@
+"""Converts DuckDB's bound logical plan to operators. A node that is not known here is refused."""
+
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import replace
+from typing import Any
+
+from partita.duckdb_adapter.bound_expressions import ROW_IDENTITY_NAME, ExpressionReader, refuse_construct
+from partita.duckdb_adapter.constants import read_constant
+from partita.duckdb_adapter.randomness import RANDOM_FUNCTIONS
+from partita.duckdb_adapter.types import Json, format_type, get_fixed_width
+from partita.ir.expressions import (
+    Attribute,
+    Call,
+    Expression,
+    SortKey,
+    build_call,
+    build_cast,
+    build_infix,
+    build_integer,
+    build_sort_key,
+    build_string,
+    format_list,
+    get_integer_value,
+)
+from partita.ir.operators import (
+    Constant,
+    DomainScan,
+    Filter,
+    Output,
+    Scan,
+    TopK,
+    Unnest,
+    build_empty,
+    extend_operator,
+)
+from partita.model.errors import UnsupportedQueryError
+from partita.optimizer.context import Definitions, PlanContext
+from partita.optimizer.estimates import SMALL_RELATION_BYTES
+from partita.optimizer.positions import add_row_id
+from partita.optimizer.sharing import copy_operator, has_free_domain, is_cheap, share_operator
+from partita.planner.lowering.aggregates import lower_aggregate, lower_distinct, lower_window
+from partita.planner.lowering.front_end import SOURCE_TABLE_PREFIX, BoundScript
+from partita.planner.lowering.joins import lower_join, lower_set_operation
+from partita.planner.lowering.relation import Relation, select_columns
+
+UNLIMITED_COUNT = 1 << 61
+_SERIES_FUNCTIONS = ("range", "generate_series")
+_REFUSALS = {
+    "LOGICAL_RECURSIVE_CTE": ("WITH RECURSIVE", "the number of stages is unknown", "run one job per iteration"),
+    "LOGICAL_POSITIONAL_JOIN": ("POSITIONAL JOIN", "files are read in parallel", "join on a key"),
+}
+
+
+def lower_script(script: BoundScript, reader: ExpressionReader, context: PlanContext) -> Output:
+    relation = _Lowering(script, reader, context).lower(script.plan)
+    return Output(relation.operator, relation.attributes, script.column_names, relation.orders)
+
+
+class _Lowering:
+    def __init__(self, script: BoundScript, reader: ExpressionReader, context: PlanContext) -> None:
+        self._script = script
+        self._reader = reader
+        self._context = context
+        self._domains: list[tuple[int, tuple[Attribute, ...]]] = []
+        self._ctes: dict[int, Callable[[], Relation]] = {}
+        self._cte_reference_counts = Counter(node.get("cte_index") for node in _walk_nodes(script.plan))
+
+    def lower(self, node: Json) -> Relation:
+        match node["type"].removeprefix("LOGICAL_"):
+            case "MATERIALIZED_CTE":
+                self._define_cte(node)
+                return self.lower(node["children"][1])
+            case "CTE_REF":
+                return self._ctes[node["cte_index"]]()
+            case "DELIM_JOIN":
+                return self._lower_dependent_join(node)
+        if node["type"] in _REFUSALS:
+            raise UnsupportedQueryError(*_REFUSALS[node["type"]])
+        children = [self.lower(child) for child in node["children"]]
+        if len(children) == 1 and _draws_random_values(node) and not has_free_domain(children[0].operator):
+            operator, self._reader.row_id = add_row_id(children[0].operator, self._context)
+            children[0] = replace(children[0], operator=operator)
+        relation = self._lower_node(node, children)
+        self._reader.row_id = None
+        return relation
+
+    def _lower_node(self, node: Json, children: Sequence[Relation]) -> Relation:
+        match kind := node["type"].removeprefix("LOGICAL_"):
+            case "SAMPLE":
+                return self._lower_sample(node["sample_options"], children[0])
+            case "GET":
+                return self._lower_get(node, children)
+            case "DELIM_GET":
+                domain_id, domain = self._domains[-1]
+                outputs = tuple(map(self._context.copy_attribute, domain))
+                self._reader.bindings[node["table_index"]] = outputs
+                return Relation(DomainScan(outputs, domain_id), outputs)
+            case "DUMMY_SCAN":
+                return Relation(Constant((), "(SELECT 1)", 1), (None,))
+            case "EMPTY_RESULT":
+                outputs = self._create_values(list(map(format_type, node["return_types"])), 0)
+                return Relation(build_empty(outputs), outputs)
+            case "EXPRESSION_GET":
+                return self._lower_values(node, children[0])
+            case "PROJECTION":
+                return self._lower_projection(node, children[0])
+            case "FILTER":
+                (child,) = children
+                predicates = tuple(self._reader.read_scalar(item, child.columns) for item in node["expressions"])
+                columns = select_columns(child.columns, node["projection_map"])
+                return Relation(Filter(child.operator, predicates), columns, child.orders)
+            case "UNNEST":
+                (child,) = children
+                lists = [self._reader.read_scalar(item["child"], child.columns) for item in node["expressions"]]
+                unnest = self._build_unnest(child, lists, [format_type(i["return_type"]) for i in node["expressions"]])
+                # A batch function returns all its rows with the first row of the batch, whose sort keys are not theirs.
+                is_batch = any(isinstance(v, Call) and v.name in self._context.batch_function_names for v in lists)
+                return Relation(unnest, (*child.columns, *unnest.lists), () if is_batch else child.orders)
+            case "ORDER_BY":
+                (child,) = children
+                definitions = Definitions(self._context)
+                orders = self._reader.read_orders(node["orders"], child.columns, definitions.define)
+                return Relation(
+                    definitions.extend(child.operator), select_columns(child.columns, node["projections"]), orders
+                )
+            case "LIMIT":
+                count, offset = _read_limit(node["limit_val"], UNLIMITED_COUNT), _read_limit(node["offset_val"], 0)
+                return replace(children[0], operator=TopK(children[0].operator, (), children[0].orders, count, offset))
+            case "AGGREGATE_AND_GROUP_BY":
+                return lower_aggregate(node, children[0], self._reader, self._context)
+            case "DISTINCT":
+                return lower_distinct(node, children[0], self._reader, self._context)
+            case "WINDOW":
+                return lower_window(node, children[0], self._reader, self._context)
+            case "COMPARISON_JOIN" | "ANY_JOIN" | "ASOF_JOIN" | "CROSS_PRODUCT":
+                return lower_join(node, children[0], children[1], self._reader, self._context)
+            case "UNION" | "EXCEPT" | "INTERSECT":
+                return lower_set_operation(node, children, self._context)
+        raise refuse_construct(f"The operator {kind}")
+
+    def _define_cte(self, node: Json) -> None:
+        definition = self.lower(node["children"][0])
+        reference_count = self._cte_reference_counts[node["table_index"]]
+        is_forced = node["materialize"] == "CTE_MATERIALIZE_ALWAYS"
+        is_inlined = node["materialize"] == "CTE_MATERIALIZE_NEVER"
+        if reference_count > 1 and is_inlined and any(map(_draws_random_values, _walk_nodes(node["children"][0]))):
+            raise UnsupportedQueryError(
+                "A NOT MATERIALIZED CTE with random values that is read twice",
+                "its readers would share the values that DuckDB draws for each of them",
+                "use a view for independent values, or remove NOT MATERIALIZED for shared ones",
+            )
+        if reference_count > 1 and (is_forced or not is_cheap(definition.operator, self._context)):
+            if has_free_domain(definition.operator):
+                raise UnsupportedQueryError(
+                    "A correlated CTE that is read twice", "it cannot be computed once", "join with the outer table"
+                )
+            definition = replace(definition, operator=share_operator(definition.operator, self._context))
+
+        def copy_definition() -> Relation:
+            operator, mapping = copy_operator(definition.operator, self._context)
+            orders = tuple(replace(key, attribute=mapping[key.attribute]) for key in definition.orders)
+            return Relation(operator, tuple(mapping[attribute] for attribute in definition.attributes), orders)
+
+        self._ctes[node["table_index"]] = copy_definition
+
+    def _lower_dependent_join(self, node: Json) -> Relation:
+        left_node, domain_nodes = node["children"][0], node["duplicate_eliminated_columns"]
+        if node["delim_flipped"]:
+            raise refuse_construct("This correlated subquery")
+        if _is_row_numbering(left_node):
+            # The number only stands for the other correlated values, so an injective encoding of them can replace it.
+            left = self.lower(left_node["children"][0])
+            if domain_nodes[0].get("index") != len(left.columns):
+                raise refuse_construct("A window with the alias limit_rownum")
+            values = self._reader.read_orders(
+                [{"expression": item, "type": "ASCENDING", "null_order": "NULLS LAST"} for item in domain_nodes[1:]],
+                left.columns,
+                _require_attribute,
+            )
+            identity = build_sort_key(values)
+            attribute = self._context.create_attribute(ROW_IDENTITY_NAME, identity)
+            left = Relation(
+                extend_operator(left.operator, {attribute: identity}), (*left.columns, attribute), left.orders
+            )
+        else:
+            left = self.lower(left_node)
+        domain = tuple(_require_attribute(self._reader.read_scalar(item, left.columns)) for item in domain_nodes)
+        self._domains.append((self._context.allocate_id(), domain))
+        right = self.lower(node["children"][1])
+        domain_id, _ = self._domains.pop()
+        return lower_join(node, left, right, self._reader, self._context, domain_id, domain)
+
+    def _lower_projection(self, node: Json, child: Relation) -> Relation:
+        """Keeps the child's attributes too, since a later LIMIT may need its sort keys. Pruning removes the rest."""
+        definitions = Definitions(self._context)
+        columns = tuple(
+            definitions.define(self._reader.read_scalar(item, child.columns), item["alias"].lstrip("_") or "value")
+            for item in node["expressions"]
+        )
+        self._reader.bindings[node["table_index"]] = columns
+        return Relation(definitions.extend(child.operator), columns, child.orders)
+
+    def _lower_sample(self, options: Json, child: Relation) -> Relation:
+        is_percentage, size = options["is_percentage"], options["sample_size"]["value"]
+        if self._reader.row_id is None or options["repeatable"] or is_percentage == (options["method"] == "Reservoir"):
+            raise UnsupportedQueryError(
+                "This SAMPLE",
+                "only a bernoulli or system percentage or a row count, without a seed or a correlation, is partitioned",
+                "filter on hash(key, seed) % 100",
+            )
+        value = self._reader.build_random_value("random", self._reader.row_id)
+        if is_percentage:
+            is_kept = build_infix("<", [value, build_cast(build_string(repr(size / 100)), "DOUBLE")])
+            return replace(child, operator=Filter(child.operator, (is_kept,)))
+        operator, key = self._context.define_attribute(child.operator, "sample_key", value)
+        return Relation(TopK(operator, (), (SortKey(key),), size), child.columns)
+
+    def _lower_values(self, node: Json, child: Relation) -> Relation:
+        if not isinstance(child.operator, Constant):
+            raise UnsupportedQueryError(
+                "VALUES with a subquery or an outer column", "it is not constant", "use UNION ALL"
+            )
+        rows = [format_list(self._reader.read_scalar(item, ()) for item in row) for row in node["expressions"]]
+        return self._create_constant(
+            f"(VALUES ({'), ('.join(rows)}))", list(map(format_type, node["expr_types"])), len(rows)
+        )
+
+    def _lower_get(self, node: Json, children: Sequence[Relation]) -> Relation:
+        name, types = node["qname"]["path"][-1], list(map(format_type, node["returned_types"]))
+        table_name = node["function_data"]["table"] if name == "seq_scan" else ""
+        passed_columns: tuple[Attribute | None, ...] = ()
+        if table_name.startswith(SOURCE_TABLE_PREFIX):
+            relation = self._create_scan(int(table_name.removeprefix(SOURCE_TABLE_PREFIX)), types)
+        elif name in (*_SERIES_FUNCTIONS, "unnest") and children:
+            relation = self._lower_lateral_function(name, children[0], node, types)
+            passed_columns = tuple(children[0].columns[index] for index in node["projected_input"])
+        elif name in (*_SERIES_FUNCTIONS, "unnest"):
+            arguments = [read_constant(parameter) for parameter in node["parameters"]]
+            call = f"{name}({format_list(arguments)})"
+            relation = self._create_constant(call, types, _count_series_rows(name, arguments, self._context))
+        else:
+            raise UnsupportedQueryError(
+                f"The table function {name}",
+                "only Parquet, CSV and JSON readers, series and unnest can be divided among tasks",
+                "unnest a list" if children else "write its result to a file",
+            )
+        indexes = [column["index"] for column in node["column_indexes"]]
+        columns = tuple(relation.columns[index] if index < len(types) else None for index in indexes)
+        return replace(relation, columns=columns + passed_columns)
+
+    def _lower_lateral_function(self, name: str, child: Relation, node: Json, types: Sequence[str]) -> Relation:
+        arguments = child.attributes[: len(node["input_table_types"])]
+        values: Expression = arguments[0] if name == "unnest" else build_call(name, arguments, f"{types[0]}[]")
+        if not values.type.startswith(f"{types[0]}[") or len(types) > 2:
+            raise refuse_construct(f"This call of {name} in FROM")
+        length = build_call("len", [values], "BIGINT")
+        ordinals = build_call("generate_series", [build_integer(1, "BIGINT"), length], "BIGINT[]")
+        unnest = self._build_unnest(child, [values, ordinals][: len(types)], types)
+        return Relation(unnest, tuple(unnest.lists))
+
+    def _build_unnest(self, child: Relation, lists: Sequence[Expression], types: Sequence[str]) -> Unnest:
+        elements = [Attribute(self._context.allocate_id(), "element", t, get_fixed_width(t) or 16) for t in types]
+        return Unnest(child.operator, dict(zip(elements, lists, strict=True)))
+
+    def _create_scan(self, source_index: int, types: Sequence[str]) -> Relation:
+        source = self._script.sources[source_index]
+        outputs = tuple(
+            Attribute(
+                self._context.allocate_id(),
+                column.name,
+                sql_type,
+                source.estimated_column_widths[column.name],
+                source.estimated_distinct_counts.get(column.name, max(1, source.estimated_row_count)),
+                source.estimated_member_widths.get(column.name, {}),
+            )
+            for column, sql_type in zip(source.columns, types, strict=True)
+        )
+        return Relation(Scan(outputs, source_index, source), outputs)
+
+    def _create_constant(self, sql: str, types: Sequence[str], row_count: int) -> Relation:
+        outputs = self._create_values(types, row_count)
+        return Relation(Constant(outputs, sql, row_count), outputs)
+
+    def _create_values(self, types: Sequence[str], row_count: int) -> tuple[Attribute, ...]:
+        return tuple(
+            Attribute(self._context.allocate_id(), "value", t, get_fixed_width(t) or 16, max(1, row_count))
+            for t in types
+        )
+
+
+def _walk_nodes(node: Json) -> Iterator[Json]:
+    yield node
+    for child in node["children"]:
+        yield from _walk_nodes(child)
+
+
+def _draws_random_values(node: Json) -> bool:
+    return node["type"] == "LOGICAL_SAMPLE" or _calls_random_function(node)
+
+
+def _calls_random_function(value: Any) -> bool:
+    """Searches the expressions of a node, but not its child operators."""
+    if isinstance(value, list):
+        return any(map(_calls_random_function, value))
+    if not isinstance(value, dict):
+        return False
+    is_operator = str(value.get("type")).startswith("LOGICAL_")
+    parts = [part for key, part in value.items() if not (is_operator and key == "children")]
+    return value.get("qname", {"path": [""]})["path"][-1] in RANDOM_FUNCTIONS or _calls_random_function(parts)
+
+
+def _require_attribute(expression: Expression) -> Attribute:
+    if not isinstance(expression, Attribute):
+        raise refuse_construct("This correlated subquery")
+    return expression
+
+
+def _is_row_numbering(node: Json) -> bool:
+    """Whether node is the row_number() OVER () that DuckDB adds as the first correlated value."""
+    if node["type"] != "LOGICAL_WINDOW" or [item["alias"] for item in node["expressions"]] != ["limit_rownum"]:
+        return False
+    (window,) = node["expressions"]
+    return not window["partitions"] and not window["orders"]
+
+
+def _read_limit(value: Json, default: int) -> int:
+    if value["type"] not in ("UNSET", "CONSTANT_VALUE"):
+        raise UnsupportedQueryError(
+            "LIMIT or OFFSET with a percentage or a subquery",
+            "the row count must be known for planning",
+            "use a constant",
+        )
+    return default if value["type"] == "UNSET" else min(value["constant_integer"], UNLIMITED_COUNT)
+
+
+def _count_series_rows(name: str, arguments: Sequence[Expression], context: PlanContext) -> int:
+    bounds = [value for argument in arguments if (value := get_integer_value(argument)) is not None]
+    if name in _SERIES_FUNCTIONS and len(bounds) == len(arguments) and bounds[2:] != [0]:
+        return len(range(*bounds)[: SMALL_RELATION_BYTES + 1]) + (name == "generate_series")
+    rows = f"FROM {name}({format_list(arguments)}) LIMIT {SMALL_RELATION_BYTES + 1}"
+    return int(context.binder.evaluate_expression(f"count(*) FROM ({rows})"))

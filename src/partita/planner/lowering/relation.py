@@ -1,0 +1,29 @@
+"""An operator together with what DuckDB's plan expects of it, during lowering."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from partita.duckdb_adapter.bound_expressions import refuse_construct
+from partita.ir.expressions import Attribute, SortKey
+from partita.ir.operators import Operator
+
+
+@dataclass(frozen=True)
+class Relation:
+    operator: Operator
+    columns: tuple[Attribute | None, ...]
+    """The attribute for each column index of DuckDB's node. None is a placeholder that nothing reads."""
+    orders: tuple[SortKey, ...] = ()
+    """The order in which DuckDB would deliver the rows, after an ORDER BY. Only an operator that needs it sorts."""
+
+    @property
+    def attributes(self) -> tuple[Attribute, ...]:
+        attributes = tuple(column for column in self.columns if column is not None)
+        if len(attributes) != len(self.columns):
+            raise refuse_construct("A reference to an internal column")
+        return attributes
+
+
+def select_columns(columns: tuple[Attribute | None, ...], indexes: Sequence[int]) -> tuple[Attribute | None, ...]:
+    """Applies a projection map, which keeps all columns if it is empty."""
+    return tuple(columns[index] for index in indexes) if indexes else columns

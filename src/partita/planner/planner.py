@@ -1,0 +1,196 @@
+"""Plans a job: binds the script, rewrites the operators, places exchanges, cuts stages and checks the result."""
+
+import re
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+
+import duckdb
+import msgspec
+
+from partita.duckdb_adapter.binder import Binder, refuse_deep_nesting
+from partita.duckdb_adapter.bound_expressions import ExpressionReader
+from partita.duckdb_adapter.databases import borrow_database
+from partita.duckdb_adapter.functions import register_functions
+from partita.duckdb_adapter.round_trip import check_round_trip
+from partita.duckdb_adapter.script import Script
+from partita.ir.operators import Operator, Output
+from partita.model.errors import PlanningError
+from partita.model.plan import Bucketing, Plan, PlannedJob, Sink
+from partita.model.settings import JobSettings
+from partita.optimizer.checker import check_operators, check_stages
+from partita.optimizer.context import PlanContext
+from partita.optimizer.distribution.bucket_output import bucket_output
+from partita.optimizer.distribution.exchanges import insert_exchanges, insert_shared_exchanges
+from partita.optimizer.distribution.partition_global_windows import partition_global_windows
+from partita.optimizer.distribution.partition_ordered_output import partition_ordered_output
+from partita.optimizer.distribution.rank_global_quantiles import rank_global_quantiles
+from partita.optimizer.distribution.reduce_hot_keys import reduce_hot_keys
+from partita.optimizer.distribution.reduce_join_inputs import reduce_join_inputs
+from partita.optimizer.distribution.use_bucketed_inputs import use_bucketed_inputs
+from partita.optimizer.late_materialization.bypass_unique_keys import bypass_unique_keys
+from partita.optimizer.late_materialization.compute_early import compute_early
+from partita.optimizer.late_materialization.materialize_late import materialize_late
+from partita.optimizer.late_materialization.repeat_fetches import repeat_fetches
+from partita.optimizer.late_materialization.select_positions import select_positions
+from partita.optimizer.logical.break_ties import break_ties
+from partita.optimizer.logical.decorrelate_subqueries import decorrelate_subqueries
+from partita.optimizer.logical.defer_projections import defer_projections
+from partita.optimizer.logical.expand_in_subqueries import expand_in_subqueries
+from partita.optimizer.logical.extract_join_keys import extract_join_keys
+from partita.optimizer.logical.inline_correlations import inline_correlations
+from partita.optimizer.logical.limit_ranks import limit_ranks
+from partita.optimizer.logical.order_joins import order_joins
+from partita.optimizer.logical.prune_partitions import prune_partitions
+from partita.optimizer.logical.push_filters import push_filters
+from partita.optimizer.logical.remove_empty_inputs import remove_empty_inputs
+from partita.optimizer.logical.simplify_trims import simplify_trims
+from partita.optimizer.logical.split_distinct_aggregates import split_distinct_aggregates
+from partita.optimizer.logical.wrap_last_values import wrap_last_values
+from partita.optimizer.pruning import prune_plan
+from partita.optimizer.sharing import list_shared_ids
+from partita.physical.builder import StageBuilder
+from partita.physical.compression import choose_compression
+from partita.planner.lowering.front_end import BoundScript, SourceResolver, bind_script
+from partita.planner.lowering.query import lower_script
+from partita.sources.resolve import resolve_source
+
+Rule = Callable[[Operator, PlanContext], Operator]
+"""Applied to the Output and to each shared subplan, whose attributes it must keep."""
+
+NORMALIZING_RULES: tuple[Rule, ...] = (
+    inline_correlations,
+    push_filters,
+    decorrelate_subqueries,
+    expand_in_subqueries,
+    push_filters,
+    split_distinct_aggregates,
+    order_joins,
+    limit_ranks,
+    push_filters,
+    prune_partitions,
+    defer_projections,
+    extract_join_keys,
+    break_ties,
+    wrap_last_values,
+    simplify_trims,
+)
+RULES: tuple[Rule, ...] = (
+    remove_empty_inputs,
+    rank_global_quantiles,
+    partition_global_windows,
+    compute_early,
+    bucket_output,
+    use_bucketed_inputs,
+    select_positions,
+    bypass_unique_keys,
+    materialize_late,
+    use_bucketed_inputs,
+    partition_ordered_output,
+    repeat_fetches,
+)
+"""Choices that depend on sizes. The plan is pruned before each one."""
+PHYSICAL_RULES: tuple[Rule, ...] = (reduce_hot_keys, reduce_join_inputs)
+"""Applied once the Shuffles are in place."""
+
+
+def plan_job(script: Script, settings: JobSettings) -> PlannedJob:
+    """Raises PlanningError if the script is invalid, or if no partitioned plan is known to return DuckDB's result."""
+    try:
+        return _plan_job(script, settings)
+    except RecursionError as error:
+        raise refuse_deep_nesting() from error
+
+
+def _plan_job(script: Script, settings: JobSettings) -> PlannedJob:
+    with open_logical_plan(script, settings) as (root, bound, context):
+        for rule in RULES:
+            root = _apply_rules([rule], prune_plan(root, context), context)
+        root = prune_plan(root, context)
+        insert_shared_exchanges(root, context)
+        root = _apply_rules(PHYSICAL_RULES, insert_exchanges(root, context), context)
+        assert isinstance(root, Output)
+        check_operators(root, context.shared)
+        job = _assemble_job(root, script, bound, context)
+        check_stages(job.plan, context.binder)
+        return job
+
+
+@contextmanager
+def open_logical_plan(
+    script: Script, settings: JobSettings, resolve: SourceResolver = resolve_source
+) -> Iterator[tuple[Operator, BoundScript, PlanContext]]:
+    """Yields the normalized operators, without Shuffles."""
+    has_settings = any(statement.kind == "setting" for statement in script.setup_statements)
+    with (
+        borrow_database(is_reusable=not has_settings and not script.functions) as connection,
+        connection.cursor() as cursor,
+    ):
+        register_functions(connection, script.functions, is_planning=True)
+        bound = bind_script(script, cursor, resolve)
+        binder = Binder(connection)
+        binder.run_statement("; ".join(bound.setting_statements))
+        function_names = frozenset(function.name.lower() for function in script.functions)
+        batch_names = frozenset(function.name.lower() for function in script.functions if function.kind == "batch")
+        context = PlanContext(settings, binder, function_names, batch_names, reserved_ids=_find_numeric_suffixes(bound))
+        context.sources += bound.sources
+        context.listings += bound.listings
+        context.notes += [f"SET {name} is ignored: it only tunes a single process" for name in bound.ignored_settings]
+        reader = ExpressionReader(Binder(cursor))
+        root: Operator = lower_script(bound, reader, context)
+        check_round_trip(reader, binder)
+        yield _apply_rules(NORMALIZING_RULES, root, context), bound, context
+
+
+def _apply_rules(rules: Iterable[Rule], root: Operator, context: PlanContext) -> Operator:
+    for rule in rules:
+        for shared_id in list_shared_ids(root, context):
+            context.shared[shared_id] = rule(context.shared[shared_id], context)
+        root = rule(root, context)
+    return root
+
+
+def _find_numeric_suffixes(bound: BoundScript) -> set[int]:
+    names = (*bound.column_names, *(column.name for source in bound.sources for column in source.columns))
+    return {int(match[1]) for name in names if (match := re.search(r"_([0-9]+)$", name))}
+
+
+def _assemble_job(output: Output, script: Script, bound: BoundScript, context: PlanContext) -> PlannedJob:
+    builder = StageBuilder(context)
+    builder.add_output(output)
+    columns = builder.describe_attributes(output.columns, output.names)
+    bucket_columns = tuple(columns[output.columns.index(key)] for key in output.bucket_keys)
+    sink = Sink(
+        script.output_path,
+        columns,
+        msgspec.structs.replace(script.options, partition_by=_resolve_partition_columns(script, output.names)),
+        bucketing=Bucketing(bucket_columns, duckdb.__version__) if bucket_columns else None,
+        is_ordered=bool(output.orders),
+    )
+    compression = choose_compression(context.settings, script.output_path)
+    plan = Plan(
+        setup_statements=bound.setting_statements,
+        sources=tuple(context.sources[index] for index in builder.source_indexes),
+        exchanges=tuple(msgspec.structs.replace(exchange, compression=compression) for exchange in builder.exchanges),
+        stages=tuple(builder.stages),
+        sink=sink,
+        engine_version=duckdb.__version__,
+        pins_clock=bound.pins_clock,
+        functions=script.functions,
+        notes=tuple(context.notes),
+    )
+    return PlannedJob(plan, tuple(context.listings[index] for index in builder.source_indexes))
+
+
+def _resolve_partition_columns(script: Script, column_names: tuple[str, ...]) -> tuple[str, ...]:
+    names = {name.lower(): name for name in column_names}
+    for name in script.options.partition_by:
+        if name.lower() not in names:
+            raise PlanningError(
+                f"PARTITION_BY names the column {name}, but the query returns {', '.join(column_names)}"
+            )
+    partition_by = tuple(dict.fromkeys(names[name.lower()] for name in script.options.partition_by))
+    if len(partition_by) == len(column_names) and not script.options.write_partition_columns:
+        raise PlanningError(
+            "PARTITION_BY names every column, so the files would have none: add WRITE_PARTITION_COLUMNS"
+        )
+    return partition_by

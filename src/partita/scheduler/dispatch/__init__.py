@@ -1,0 +1,1 @@
+"""Assigns tasks to workers."""

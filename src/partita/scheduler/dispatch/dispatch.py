@@ -1,0 +1,138 @@
+"""Gives free slots to jobs in proportion to their priorities, and duplicates slow tasks."""
+
+import itertools
+import math
+from collections.abc import Sequence
+from typing import Literal
+
+from partita.model.assignment import Assignment, Attempt
+from partita.model.job import MAX_PRIORITY
+from partita.scheduler.commands import StartAttempt
+from partita.scheduler.context import SchedulerContext
+from partita.scheduler.dispatch.speculation import find_stragglers
+from partita.scheduler.dispatch.workers import Worker
+from partita.scheduler.graph.task_builder import build_task
+from partita.scheduler.graph.task_set import RunningAttempt, TaskState
+from partita.scheduler.run import JobRun
+
+_MAX_URGENT_SHARE = 0.25
+_ASSUMED_SLOWDOWN_FACTOR = 10
+_MAX_DEFERRED_TASK_COUNT = 16
+"""Bounds the work per event when the tasks at the head of the queues fit no free worker."""
+
+
+class Dispatcher:
+    def __init__(self, attempt_id_prefix: str, context: SchedulerContext) -> None:
+        self._attempt_id_prefix = attempt_id_prefix
+        self._context = context
+        self._attempt_numbers = itertools.count()
+
+    def detect_stragglers(self, runs: Sequence[JobRun]) -> None:
+        context = self._context
+        unresponsive_ids = {worker.worker_id for worker in context.pool.workers.values() if worker.is_unresponsive}
+        for run in runs:
+            stragglers = find_stragglers(run.running_tasks.values(), unresponsive_ids, context.now, context.config)
+            # Tasks whose rows are merely expensive look like stragglers too, so their duplicates are rationed.
+            duplicate_count = sum(len(task.attempts) - 1 for task in run.running_tasks.values())
+            urgent_count = math.ceil(len(run.running_tasks) * _MAX_URGENT_SHARE) - duplicate_count
+            urgent_tasks = [straggler.task for straggler in stragglers if straggler.is_urgent][: max(urgent_count, 0)]
+            run.urgent_stragglers = {task: task.attempts for task in urgent_tasks}
+            run.stragglers = {task: task.attempts for task, _ in stragglers}
+
+    def fill_free_slots(self, runs: Sequence[JobRun]) -> None:
+        runs = [run for run in runs if run.is_dispatching]
+        for run in runs:
+            self._start_duplicates(run, run.urgent_stragglers)
+        reserved_ids = self._start_queued_tasks(runs.copy())
+        for run in runs if not reserved_ids else ():
+            self._start_duplicates(run, run.stragglers)
+
+    def _start_queued_tasks(self, runs: list[JobRun]) -> list[str]:
+        """Return the workers whose free slots are reserved for a task that needs more of them."""
+        pool, now = self._context.pool, self._context.now
+        reserved_ids: list[str] = []
+        deferred_tasks: list[TaskState] = []
+        while runs and pool.has_free_slot:
+            run = min(runs, key=_compute_share)
+            task = run.pop_ready_task()
+            if task is None:
+                runs.remove(run)
+                continue
+            slot_count = self._get_slot_count(task)
+            worker = pool.choose_worker(slot_count, [*reserved_ids, *self._list_avoided_ids(task)], now)
+            is_too_slow = worker is not None and worker.slow_until > now and self._is_faster_to_wait(run, task)
+            if worker is not None and not is_too_slow:
+                if worker.free_slot_count >= slot_count:
+                    self._start_attempt(run, task, worker, slot_count, "retry" if task.attempt_count else "first")
+                    continue
+                reserved_ids.append(worker.worker_id)
+            deferred_tasks.append(task)
+            if is_too_slow or len(deferred_tasks) % _MAX_DEFERRED_TASK_COUNT == 0:
+                runs.remove(run)
+        for task in deferred_tasks:
+            task.task_set.enqueue(task)
+        return reserved_ids
+
+    def _start_duplicates(self, run: JobRun, stragglers: dict[TaskState, tuple[RunningAttempt, ...]]) -> None:
+        pool, now = self._context.pool, self._context.now
+        for task in list(itertools.islice(stragglers, _MAX_DEFERRED_TASK_COUNT if pool.has_free_slot else 0)):
+            if task.attempts != stragglers[task] or task.wait_reason or task.task_set.lineage is None:
+                del stragglers[task]
+                continue
+            slot_count = self._get_slot_count(task)
+            excluded_ids = [*task.failed_worker_ids, *(running.worker_id for running in task.attempts)]
+            worker = pool.choose_worker(slot_count, excluded_ids, now)
+            if worker is not None and worker.free_slot_count >= slot_count and worker.slow_until <= now:
+                del stragglers[task]
+                self._start_attempt(run, task, worker, slot_count, "speculative")
+
+    def _is_faster_to_wait(self, run: JobRun, task: TaskState) -> bool:
+        """Whether the other workers would finish the task's set before a slow worker finished this task."""
+        statistics, now = task.task_set.statistics, self._context.now
+        bytes_per_slot = (statistics.total_bytes - statistics.committed_bytes) / max(run.busy_slot_count, 1)
+        return bytes_per_slot < _ASSUMED_SLOWDOWN_FACTOR * task.spec.size_bytes and any(
+            worker.slow_until <= now for worker in self._context.pool.active_workers.values()
+        )
+
+    def is_own_attempt(self, attempt_id: str) -> bool:
+        return attempt_id.rpartition("-")[0] == self._attempt_id_prefix
+
+    def _get_slot_count(self, task: TaskState) -> int:
+        slot_count = max(task.slot_count, task.task_set.slot_count)
+        return slot_count if slot_count == 1 else min(slot_count, self._context.pool.get_max_slot_count())
+
+    def _list_avoided_ids(self, task: TaskState) -> Sequence[str]:
+        """The workers on which the task failed, as long as another could run it."""
+        if not task.failed_worker_ids:
+            return ()
+        slot_count = self._get_slot_count(task)
+        has_alternative = any(
+            worker.worker_id not in task.failed_worker_ids and worker.slot_count >= slot_count
+            for worker in self._context.pool.active_workers.values()
+        )
+        return task.failed_worker_ids if has_alternative else ()
+
+    def _start_attempt(
+        self,
+        run: JobRun,
+        task: TaskState,
+        worker: Worker,
+        slot_count: int,
+        kind: Literal["first", "retry", "speculative"],
+    ) -> None:
+        now, lineage = self._context.now, task.task_set.lineage
+        assert lineage is not None
+        run.last_dispatch_number = next(self._attempt_numbers)
+        attempt_id = f"{self._attempt_id_prefix}-{run.last_dispatch_number}"
+        attempt = Attempt(run.spec.job_id, task.task_id, task.generation, attempt_id, slot_count)
+        assignment = Assignment(attempt, build_task(task, run.listings), lineage)
+        running = RunningAttempt(attempt, worker.worker_id, kind, now, now, now)
+        self._context.pool.add_attempt(worker, running)
+        run.attach_attempt(task, running)
+        self._context.outbox.append(StartAttempt(worker.worker_id, assignment))
+
+
+def _compute_share(run: JobRun) -> tuple[float, int]:
+    """Each step of priority doubles a job's share of the slots. Ties go to the job that has waited longest."""
+    weight = 2.0 ** max(-MAX_PRIORITY, min(run.spec.priority, MAX_PRIORITY))
+    return run.busy_slot_count / weight, run.last_dispatch_number

@@ -1,0 +1,207 @@
+"""The workers' slots and health, and the choice of a worker for an attempt."""
+
+from collections.abc import Container, Iterator
+from dataclasses import dataclass, field
+from typing import Literal
+
+from partita.model.status import WorkerStatus
+from partita.scheduler.config import SchedulerConfig
+from partita.scheduler.graph.task_set import RunningAttempt
+from partita.scheduler.recovery.stall import Stall
+from partita.scheduler.sizing.stage_planner import Capacity
+
+_MIN_SLOW_SECONDS = 4.0
+_MAX_SLOW_SECONDS = 64.0
+
+
+@dataclass(eq=False)
+class Worker:
+    worker_id: str
+    host: str
+    slot_count: int
+    task_memory_bytes: int
+    heard_at: float
+    attempts: dict[str, RunningAttempt] = field(default_factory=dict)
+    busy_slot_count: int = 0
+    is_draining: bool = False
+    is_unresponsive: bool = False
+    unhealthy_reason: str | None = None
+    quarantine_reason: str | None = None
+    quarantined_until: float = 0.0
+    quarantine_seconds: float = 0.0
+    cluster_commit_count_at_quarantine: int = -1
+    slow_until: float = 0.0
+    """The worker lost to a speculative attempt, so others are preferred until then."""
+    slow_seconds: float = 0.0
+    consecutive_failure_count: int = 0
+    committed_attempt_count: int = 0
+    failed_attempt_count: int = 0
+
+    @property
+    def state(self) -> Literal["active", "draining", "unhealthy", "quarantined", "unresponsive"]:
+        if self.is_unresponsive:
+            return "unresponsive"
+        if self.is_draining:
+            return "draining"
+        if self.unhealthy_reason is not None:
+            return "unhealthy"
+        return "active" if self.quarantine_reason is None else "quarantined"
+
+    @property
+    def free_slot_count(self) -> int:
+        return self.slot_count - self.busy_slot_count
+
+    def record_slow_attempt(self, now: float) -> None:
+        """One pause delays all running attempts, so the worker is avoided for long only if it is slow again later."""
+        if self.is_unresponsive:
+            return
+        if now >= self.slow_until:
+            is_repeated = now - self.slow_until < _MAX_SLOW_SECONDS
+            self.slow_seconds = min(max(is_repeated * 4 * self.slow_seconds, _MIN_SLOW_SECONDS), _MAX_SLOW_SECONDS)
+        self.slow_until = now + self.slow_seconds
+
+    def get_status(self) -> WorkerStatus:
+        return WorkerStatus(
+            self.worker_id,
+            self.host,
+            self.state,
+            self.unhealthy_reason or self.quarantine_reason,
+            self.slot_count,
+            self.busy_slot_count,
+            self.task_memory_bytes,
+            self.committed_attempt_count,
+            self.failed_attempt_count,
+        )
+
+
+class WorkerPool:
+    """Call update_worker after any change to a worker's state."""
+
+    def __init__(self, config: SchedulerConfig) -> None:
+        self.workers: dict[str, Worker] = {}
+        self.active_workers: dict[str, Worker] = {}
+        self._config = config
+        self._workers_by_free_slots: dict[int, dict[str, Worker]] = {}
+        self._indexed_free_slots: dict[str, int] = {}
+        self._commit_count = 0
+        self._inactive_since: float | None = None
+
+    @property
+    def has_free_slot(self) -> bool:
+        return bool(self._workers_by_free_slots)
+
+    def add_worker(self, worker: Worker) -> None:
+        self.workers[worker.worker_id] = worker
+        self.update_worker(worker)
+
+    def remove_worker(self, worker: Worker) -> None:
+        del self.workers[worker.worker_id]
+        self.active_workers.pop(worker.worker_id, None)
+        self._index_free_slots(worker, 0)
+
+    def update_worker(self, worker: Worker) -> None:
+        if worker.state == "active":
+            self.active_workers[worker.worker_id] = worker
+            self._inactive_since = None
+            self._index_free_slots(worker, worker.free_slot_count)
+        else:
+            self.active_workers.pop(worker.worker_id, None)
+            self._index_free_slots(worker, 0)
+
+    def add_attempt(self, worker: Worker, running: RunningAttempt) -> None:
+        worker.attempts[running.attempt.attempt_id] = running
+        worker.busy_slot_count += running.attempt.slot_count
+        self.update_worker(worker)
+
+    def remove_attempt(self, worker: Worker, running: RunningAttempt) -> None:
+        del worker.attempts[running.attempt.attempt_id]
+        worker.busy_slot_count -= running.attempt.slot_count
+        self.update_worker(worker)
+
+    def list_attempts(self, job_id: str) -> list[RunningAttempt]:
+        attempts = (running for worker in self.workers.values() for running in worker.attempts.values())
+        return [running for running in attempts if running.attempt.job_id == job_id]
+
+    def choose_worker(self, slot_count: int, excluded_ids: Container[str], now: float) -> Worker | None:
+        """The worker of at least slot_count slots with the most free ones, which may still be too few."""
+        slow_worker = None
+        for worker in self._iterate_free_workers():
+            if worker.slot_count >= slot_count and worker.worker_id not in excluded_ids:
+                if worker.slow_until <= now:
+                    return worker
+                slow_worker = slow_worker or worker
+        return slow_worker
+
+    def get_capacity(self) -> Capacity | None:
+        workers = self.active_workers.values()
+        if not workers:
+            return None
+        return Capacity(
+            sum(worker.slot_count for worker in workers), min(worker.task_memory_bytes for worker in workers)
+        )
+
+    def get_max_slot_count(self) -> int:
+        return max((worker.slot_count for worker in self.workers.values() if not worker.is_draining), default=1)
+
+    def record_message(self, worker: Worker, now: float) -> None:
+        worker.heard_at = now
+        if worker.is_unresponsive:
+            worker.is_unresponsive = False
+            self.update_worker(worker)
+
+    def record_success(self, worker: Worker) -> None:
+        self._commit_count += 1
+        worker.committed_attempt_count += 1
+        worker.consecutive_failure_count = 0
+        worker.quarantine_seconds = 0.0
+
+    def record_failure(self, worker: Worker, reason: str, now: float) -> None:
+        """Quarantine a worker that keeps failing, unless it is the last active one."""
+        worker.consecutive_failure_count += 1
+        if worker.consecutive_failure_count < self._config.quarantine_failure_count:
+            return
+        if worker.state != "active" or len(self.active_workers) == 1:
+            return
+        # If nobody has committed since its last quarantine, the cause is probably shared, and may end at any moment.
+        if self._commit_count > worker.cluster_commit_count_at_quarantine:
+            worker.quarantine_seconds *= 2
+        worker.quarantine_seconds = min(
+            max(worker.quarantine_seconds, self._config.min_quarantine_seconds), self._config.max_quarantine_seconds
+        )
+        worker.cluster_commit_count_at_quarantine = self._commit_count
+        worker.quarantined_until = now + worker.quarantine_seconds
+        worker.quarantine_reason = f"{worker.consecutive_failure_count} attempts failed in a row: {reason}"
+        self.update_worker(worker)
+
+    def end_expired_quarantines(self, now: float) -> None:
+        for worker in self.workers.values():
+            if worker.quarantine_reason is not None and worker.quarantined_until <= now:
+                worker.quarantine_reason = None
+                self.update_worker(worker)
+
+    def find_stall(self, now: float) -> Stall | None:
+        """No worker accepts tasks, and no healthy one is finishing any."""
+        if self.active_workers or any(
+            worker.attempts and worker.unhealthy_reason is None for worker in self.workers.values()
+        ):
+            self._inactive_since = None
+            return None
+        if self._inactive_since is None:
+            self._inactive_since = now
+        for worker in self.workers.values():
+            if (reason := worker.unhealthy_reason or worker.quarantine_reason) is not None:
+                return Stall(self._inactive_since, now, f"no worker is healthy; worker {worker.worker_id}: {reason}")
+        return Stall(self._inactive_since, now, "no worker is connected")
+
+    def _iterate_free_workers(self) -> Iterator[Worker]:
+        for free_slot_count in sorted(self._workers_by_free_slots, reverse=True):
+            yield from self._workers_by_free_slots[free_slot_count].values()
+
+    def _index_free_slots(self, worker: Worker, free_slot_count: int) -> None:
+        if (previous_count := self._indexed_free_slots.pop(worker.worker_id, None)) is not None:
+            del self._workers_by_free_slots[previous_count][worker.worker_id]
+            if not self._workers_by_free_slots[previous_count]:
+                del self._workers_by_free_slots[previous_count]
+        if free_slot_count > 0:
+            self._indexed_free_slots[worker.worker_id] = free_slot_count
+            self._workers_by_free_slots.setdefault(free_slot_count, {})[worker.worker_id] = worker

@@ -1,0 +1,1 @@
+"""A job's task sets, their inputs and their checks."""

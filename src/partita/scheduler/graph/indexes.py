@@ -1,0 +1,83 @@
+"""Finds the input files and exchange files that overlap a key range."""
+
+from collections.abc import Sequence
+from functools import cached_property
+
+import numpy as np
+
+from partita.model.plan import ALL_KEYS, KeyRange
+from partita.model.task import ExchangeFile, FileSnapshot, FileSplit
+from partita.scheduler.sizing.profile import Keys, Sizes
+
+
+class RangeIndex:
+    def __init__(self, ranges: Sequence[KeyRange]) -> None:
+        self._starts = np.array([key_range.start for key_range in ranges], np.int64)
+        self._ends = np.array([key_range.end for key_range in ranges], np.int64)
+        # Bisection needs monotonic bounds. Files are in key order, so these envelopes are tight.
+        self._later_starts = np.minimum.accumulate(self._starts[::-1])[::-1].copy()
+        self._earlier_ends = np.maximum.accumulate(self._ends)
+
+    def find_overlapping(self, key_range: KeyRange) -> Keys:
+        first = self._earlier_ends.searchsorted(key_range.start, "right")
+        last = self._later_starts.searchsorted(key_range.end, "left")
+        overlaps = (self._starts[first:last] < key_range.end) & (self._ends[first:last] > key_range.start)
+        return np.flatnonzero(overlaps) + first
+
+    def count_overlapping(self, ranges: Sequence[KeyRange]) -> Keys:
+        started = np.sort(self._starts).searchsorted([key_range.end for key_range in ranges], "left")
+        ended = np.sort(self._ends).searchsorted([key_range.start for key_range in ranges], "right")
+        return started - ended
+
+
+class ExchangeIndex:
+    """The files of an exchange or merge level, in an order that their content digest determines."""
+
+    def __init__(self, files: Sequence[ExchangeFile]) -> None:
+        self.files = files
+        self.ranges = RangeIndex([file.key_range for file in files])
+
+    def select_files(self, key_range: KeyRange, part_index: int = 0, part_count: int = 1) -> tuple[ExchangeFile, ...]:
+        indexes = self.ranges.find_overlapping(key_range)
+        if part_count > 1:
+            indexes = indexes[indexes % part_count == part_index]
+        return tuple(map(self.files.__getitem__, indexes.tolist()))
+
+
+class SourceIndex:
+    """The snapshot of a source. Its routing keys are the indexes of its row groups."""
+
+    def __init__(self, files: Sequence[FileSnapshot]) -> None:
+        self.files = files
+        self.row_group_sizes: Sizes = np.array([size for file in files for size in file.row_group_sizes], np.float64)
+        self.row_count = sum(sum(file.row_group_row_counts) for file in files)
+        self.first_keys: Keys = np.cumsum([0, *(len(file.row_group_sizes) for file in files)], dtype=np.int64)
+        """The routing key of each file's first row group, then the number of row groups."""
+
+    def select_row_groups(self, key_range: KeyRange) -> tuple[FileSplit, ...]:
+        first_index = int(self.first_keys.searchsorted(key_range.start, "right")) - 1
+        last_index = min(int(self.first_keys.searchsorted(key_range.end, "left")), len(self.files))
+        splits = []
+        first_keys = self.first_keys[first_index:last_index].tolist()
+        for file, first_key in zip(self.files[first_index:last_index], first_keys, strict=True):
+            start = max(key_range.start - first_key, 0)
+            end = min(key_range.end - first_key, len(file.row_group_sizes))
+            if start < end:
+                splits.append(FileSplit(file, start, end, first_key))
+        return tuple(splits)
+
+    def select_bucketed_files(self, key_range: KeyRange) -> tuple[FileSplit, ...]:
+        """Whole files whose range of hashed keys overlaps key_range."""
+        return tuple(
+            FileSplit(file, 0, len(file.row_group_sizes), int(self.first_keys[index]))
+            for index in self._bucket_index.find_overlapping(key_range).tolist()
+            if (file := self.files[index]).row_group_sizes
+        )
+
+    @cached_property
+    def bucket_ranges(self) -> list[KeyRange]:
+        return [file.key_range or ALL_KEYS for file in self.files]
+
+    @cached_property
+    def _bucket_index(self) -> RangeIndex:
+        return RangeIndex(self.bucket_ranges)

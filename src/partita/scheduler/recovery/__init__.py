@@ -1,0 +1,1 @@
+"""Retries, stalls and checkpoints."""

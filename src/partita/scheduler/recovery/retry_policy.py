@@ -1,0 +1,107 @@
+"""Decides what follows a failed attempt, and keeps the task's retry budgets."""
+
+from typing import NamedTuple
+
+from partita.model.assignment import AttemptFailure
+from partita.model.plan import Plan
+from partita.scheduler.config import SchedulerConfig, compute_backoff_seconds
+from partita.scheduler.graph.layout import TaskSpec
+from partita.scheduler.graph.task_set import RunningAttempt, TaskState
+from partita.scheduler.sizing.splitting import split_task
+
+_SPLITS_BEFORE_MORE_SLOTS = 2
+_MAX_SPLIT_DEPTH = 5
+_MEMORY_FAILURES_BEFORE_RESIZE = 4
+_MAX_AVOIDED_WORKER_COUNT = 3
+
+
+class Retry(NamedTuple):
+    delay_seconds: float = 0.0
+
+
+class Split(NamedTuple):
+    children: tuple[TaskSpec, ...]
+
+
+class Recompute(NamedTuple):
+    producer: TaskState
+
+
+class Fail(NamedTuple):
+    message: str
+
+
+Reaction = Retry | Split | Recompute | Fail
+
+
+def react_to_failure(
+    task: TaskState, worker_id: str, failure: AttemptFailure, producer: TaskState | None, config: SchedulerConfig
+) -> Reaction:
+    """For any kind but "memory". producer is the task whose current file the failure names."""
+    if producer is not None and failure.kind == "intermediate":
+        return react_to_lost_file(producer, failure.message, config)
+    if failure.kind == "permanent":
+        return Fail(failure.message)
+    if failure.kind == "aborted" or (failure.kind == "intermediate" and task.task_set.lineage is None):
+        return Retry()  # In the second case, another attempt reported the file first.
+    if worker_id not in task.failed_worker_ids:
+        task.failed_worker_ids = (*task.failed_worker_ids, worker_id)[-_MAX_AVOIDED_WORKER_COUNT:]
+    if failure.kind == "storage":
+        task.storage_failure_count += 1
+        return Retry(compute_backoff_seconds(task.storage_failure_count, config))
+    if failure.kind == "input":
+        task.input_failure_count += 1
+        if task.input_failure_count >= config.max_task_input_failures:
+            return Fail(failure.message)
+        return Retry(compute_backoff_seconds(task.input_failure_count, config))
+    task.failure_count += 1
+    if task.failure_count >= config.max_task_failures:
+        return Fail(f"task {task.task_id} failed {task.failure_count} times, last with: {failure.message}")
+    return Retry(compute_backoff_seconds(task.failure_count, config))
+
+
+def react_to_lost_file(producer: TaskState, message: str, config: SchedulerConfig) -> Recompute | Fail:
+    producer.recomputation_count += 1
+    if producer.recomputation_count > config.max_task_recomputations:
+        return Fail(f"the files of task {producer.task_id} were lost {producer.recomputation_count} times: {message}")
+    return Recompute(producer)
+
+
+def react_to_worker_loss(task: TaskState, now: float, config: SchedulerConfig) -> Retry | Fail:
+    """Losses in quick succession count once: after a shared fault, a retry can go to a worker that is already dead."""
+    if task.worker_lost_at is not None and now < task.worker_lost_at + config.unresponsive_seconds:
+        return Retry(config.unresponsive_seconds)
+    task.worker_lost_at = now
+    task.worker_loss_count += 1
+    if task.worker_loss_count >= config.max_task_worker_losses:
+        return Fail(f"{task.worker_loss_count} workers were lost while they ran task {task.task_id}")
+    return Retry()
+
+
+def react_to_memory_failure(
+    task: TaskState, running: RunningAttempt, message: str, max_slot_count: int, plan: Plan
+) -> Reaction:
+    """Split first, which keeps all slots in use. If that does not help, double the memory, then split further."""
+    task_set, slot_count = task.task_set, running.attempt.slot_count
+    if task_set.lineage is None:
+        return Retry()
+    if slot_count < min(task_set.slot_count, max_slot_count):
+        return Retry()
+    max_depth = _SPLITS_BEFORE_MORE_SLOTS if slot_count < max_slot_count else _MAX_SPLIT_DEPTH
+    children = split_task(task, plan) if task.spec.split_depth < max_depth else ()
+    if slot_count == task_set.slot_count < max_slot_count and (task.spec.split_depth or not children):
+        # When splitting does not help most tasks, the cause is something that all hold, such as a broadcast input.
+        task_set.statistics.memory_failure_count += 1
+        if task_set.statistics.memory_failure_count >= task_set.committed_count + _MEMORY_FAILURES_BEFORE_RESIZE:
+            task_set.statistics.memory_failure_count = 0
+            task_set.slot_count = min(2 * slot_count, max_slot_count)
+            return Retry()
+    if children:
+        return Split(children)
+    if slot_count < max_slot_count:
+        task.slot_count = min(2 * slot_count, max_slot_count)
+        return Retry()
+    return Fail(
+        f"task {task.task_id} ran out of memory with all {slot_count} slots of a worker, and splitting it does not "
+        f"help: {message}. Start workers with a larger --task-memory."
+    )

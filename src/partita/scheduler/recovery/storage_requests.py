@@ -1,0 +1,63 @@
+"""Tracks a job's storage commands until they succeed, and repeats failed ones with backoff."""
+
+from dataclasses import dataclass
+
+from partita.scheduler.commands import Command, DeleteFiles, ReadHistory, StorageCommand
+from partita.scheduler.config import SchedulerConfig, compute_backoff_seconds
+from partita.scheduler.recovery.stall import Stall
+
+_HUNG_READ_SECONDS = 10.0
+
+
+@dataclass
+class _Request:
+    command: StorageCommand
+    issued_at: float
+    retry_at: float | None = None
+    failure_count: int = 0
+    error: str = ""
+
+
+class StorageRequests:
+    def __init__(self, outbox: list[Command], config: SchedulerConfig) -> None:
+        self._outbox = outbox
+        self._config = config
+        self._requests: dict[int, _Request] = {}
+
+    def __bool__(self) -> bool:
+        return bool(self._requests)
+
+    def issue(self, command: StorageCommand, now: float) -> None:
+        self._requests[id(command)] = _Request(command, now)
+        self._outbox.append(command)
+
+    def is_pending(self, command_type: type[StorageCommand]) -> bool:
+        return any(isinstance(request.command, command_type) for request in self._requests.values())
+
+    def complete(self, command: StorageCommand) -> bool:
+        """Return False if the result is a duplicate, or the command was abandoned."""
+        return self._requests.pop(id(command), None) is not None
+
+    def schedule_retry(self, command: StorageCommand, error: str, now: float) -> None:
+        if (request := self._requests.get(id(command))) is not None:
+            request.failure_count += 1
+            request.error = error
+            request.retry_at = now + compute_backoff_seconds(request.failure_count, self._config)
+
+    def retry_due_commands(self, now: float) -> None:
+        for request in self._requests.values():
+            if request.retry_at is not None and request.retry_at <= now:
+                request.retry_at = None
+                self._outbox.append(request.command)
+
+    def abandon_all(self) -> None:
+        self._requests.clear()
+
+    def find_stall(self, now: float) -> Stall | None:
+        """Only a history read is known to be short, so only its duration shows a hung mount."""
+        for request in self._requests.values():
+            if request.error and not isinstance(request.command, DeleteFiles):
+                return Stall(request.issued_at, now, f"the driver cannot use storage: {request.error}")
+            if isinstance(request.command, ReadHistory) and now - request.issued_at > _HUNG_READ_SECONDS:
+                return Stall(request.issued_at, now, "storage does not answer the driver")
+        return None

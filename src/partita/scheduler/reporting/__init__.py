@@ -1,0 +1,1 @@
+"""The status and timeline of a run."""

@@ -1,0 +1,106 @@
+"""Builds a run's status from running totals, in time proportional to the number of stages."""
+
+import functools
+from typing import Literal
+
+from partita.model.plan import ExchangeInput, Plan
+from partita.model.status import JobState, JobStatus, StageStatus
+from partita.scheduler.graph.task_set import TaskSet, add_metrics
+from partita.scheduler.run import JobRun
+
+
+def build_job_status(run: JobRun, state: JobState, now: float) -> JobStatus:
+    graph = run.graph
+    stages = tuple(_build_stage_status(task_set, now) for task_set in graph.task_sets)
+    metrics = functools.reduce(add_metrics, (task_set.statistics.metrics for task_set in graph.task_sets))
+    return JobStatus(
+        job_id=run.spec.job_id,
+        state=state,
+        output_path=run.spec.output_path,
+        priority=run.spec.priority,
+        started_at=run.started_at,
+        wall_seconds=now - run.started_at,
+        remaining_seconds=_estimate_remaining_seconds(run, now),
+        error=run.error,
+        task_count=len(graph.tasks),
+        committed_task_count=sum(stage.committed_task_count for stage in stages),
+        recovered_task_count=graph.recovered_task_count,
+        attempt_count=sum(stage.attempt_count for stage in stages),
+        failed_attempt_count=run.timeline.outcome_counts["failed"],
+        speculative_attempt_count=run.timeline.speculative_attempt_count,
+        recomputed_task_count=graph.recomputed_task_count,
+        split_task_count=graph.split_task_count,
+        input_bytes=metrics.input_bytes,
+        shuffle_bytes=metrics.shuffle_write_bytes,
+        shuffle_read_bytes=metrics.shuffle_read_bytes,
+        output_bytes=sum(task_set.statistics.metrics.output_bytes for task_set in graph.sink_sets),
+        output_row_count=sum(task_set.statistics.output_row_count for task_set in graph.sink_sets),
+        files_created=metrics.files_created,
+        files_opened=metrics.files_opened,
+        peak_task_memory_bytes=metrics.peak_memory_bytes,
+        cpu_seconds=metrics.cpu_seconds,
+        stages=stages,
+        ledger=tuple(entry for task_set in graph.task_sets if task_set.is_complete for entry in task_set.ledger),
+    )
+
+
+def _build_stage_status(task_set: TaskSet, now: float) -> StageStatus:
+    statistics = task_set.statistics
+    state: Literal["waiting", "running", "complete"] = "waiting"
+    if not task_set.has_unfinished_tasks:
+        state = "complete"
+    elif statistics.running_task_count or (task_set.tasks and task_set.lineage is not None):
+        state = "running"
+    finished_at = statistics.finished_at if state == "complete" else None
+    wall_seconds = 0.0 if statistics.started_at is None else (finished_at or now) - statistics.started_at
+    processed_bytes = statistics.committed_bytes - statistics.recovered_bytes
+    remaining_seconds = None
+    if state == "running" and processed_bytes > 0:
+        remaining_seconds = wall_seconds * (statistics.total_bytes - statistics.committed_bytes) / processed_bytes
+    return StageStatus(
+        name=task_set.name,
+        kind=task_set.kind,
+        description=task_set.description,
+        input_names=tuple(dict.fromkeys(upstream_set.name for upstream_set in task_set.list_upstream_sets())),
+        state=state,
+        task_count=len(task_set.tasks),
+        committed_task_count=task_set.committed_count,
+        running_task_count=statistics.running_task_count,
+        attempt_count=statistics.attempt_count,
+        progress=1.0 if state == "complete" else statistics.committed_bytes / max(statistics.total_bytes, 1),
+        started_at=statistics.started_at,
+        finished_at=finished_at,
+        wall_seconds=wall_seconds,
+        cpu_seconds=statistics.metrics.cpu_seconds,
+        remaining_seconds=remaining_seconds,
+        input_row_count=statistics.input_row_count,
+        output_row_count=statistics.output_row_count,
+        buckets=task_set.buckets,
+    )
+
+
+def _estimate_remaining_seconds(run: JobRun, now: float) -> float | None:
+    """Extrapolate the bytes per second of this run. A stage without tasks counts with the planner's estimate."""
+    processed_bytes = remaining_bytes = 0.0
+    started_at = now
+    for task_set in run.graph.task_sets:
+        statistics = task_set.statistics
+        if task_set.kind == "snapshot":
+            continue
+        processed_bytes += statistics.committed_bytes - statistics.recovered_bytes
+        total_bytes = statistics.total_bytes if task_set.tasks else _estimate_stage_bytes(task_set, run.graph.plan)
+        remaining_bytes += total_bytes - statistics.committed_bytes
+        if statistics.started_at is not None:
+            started_at = min(started_at, statistics.started_at)
+    return (now - started_at) * remaining_bytes / processed_bytes if processed_bytes > 0 else None
+
+
+def _estimate_stage_bytes(task_set: TaskSet, plan: Plan) -> float:
+    total_bytes = 0.0
+    for declaration in plan.stages[task_set.plan_index].inputs:
+        if isinstance(declaration, ExchangeInput):
+            total_bytes += plan.exchanges[declaration.exchange_index].estimated_bytes
+        else:
+            source = plan.sources[declaration.source_index]
+            total_bytes += source.estimated_row_count * source.estimate_row_width(declaration.column_names)
+    return total_bytes

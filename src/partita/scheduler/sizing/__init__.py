@@ -1,0 +1,1 @@
+"""Decides task boundaries and merge levels from input sizes."""

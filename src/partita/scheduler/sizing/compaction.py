@@ -1,0 +1,57 @@
+"""Decides which small output files are concatenated before the job commits.
+
+The keys of a compaction task are indexes in list_sink_files, and the task replaces exactly those files. It is therefore
+correct for any content of the sink stages, and needs no decision record. Files outside all tasks stay as they are.
+"""
+
+import itertools
+from collections.abc import Iterator, Sequence
+
+from partita.model.plan import KeyRange, Sink
+from partita.model.task import OutputFile
+from partita.scheduler.config import SchedulerConfig
+from partita.scheduler.graph.layout import TaskSpec
+from partita.scheduler.graph.task_set import TaskSet, list_sink_files
+
+
+def plan_compaction_tasks(files: Sequence[OutputFile], sink: Sink, config: SchedulerConfig) -> list[TaskSpec]:
+    """Only adjacent files are concatenated, which keeps the order of the rows and narrow key ranges."""
+    if sink.options.file_size_bytes is None and len(files) <= config.max_uncompacted_file_count:
+        return []
+    groups: list[TaskSpec] = []
+    first_index = 0
+    for _, directory_files in itertools.groupby(files, lambda file: file.partition_directory):
+        sizes = [file.size_bytes for file in directory_files]
+        if target_bytes := _choose_target_size(sizes, sink, config):
+            groups += _group_files(sizes, first_index, target_bytes, config.max_merge_fan_in)
+        first_index += len(sizes)
+    return [spec for spec in groups if spec.key_range.end - spec.key_range.start > 1]
+
+
+def list_output_files(compaction_set: TaskSet) -> tuple[OutputFile, ...]:
+    """Return the files to publish, in order. The set is complete or has no tasks."""
+    sink_files = list_sink_files(compaction_set.sink_sets)
+    files: list[OutputFile] = []
+    next_index = 0
+    for manifest in compaction_set.list_manifests():
+        indexes = compaction_set.tasks[manifest.task_id].spec.key_range
+        files += sink_files[next_index : indexes.start] + manifest.result.output_files
+        next_index = indexes.end
+    return (*files, *sink_files[next_index:])
+
+
+def _choose_target_size(sizes: Sequence[int], sink: Sink, config: SchedulerConfig) -> int | None:
+    # A task decodes each bucketed file that overlaps its key range whole, so larger ones would slow later jobs.
+    if sink.options.file_size_bytes or sink.bucketing or sum(sizes) >= len(sizes) * config.small_file_bytes:
+        return sink.options.file_size_bytes
+    return config.compacted_file_bytes
+
+
+def _group_files(sizes: Sequence[int], first_index: int, max_bytes: int, max_file_count: int) -> Iterator[TaskSpec]:
+    start, group_bytes = first_index, 0
+    for index, size_bytes in enumerate(sizes, first_index):
+        if group_bytes + size_bytes > max_bytes or index - start == max_file_count:
+            yield TaskSpec(KeyRange(start, index), group_bytes)
+            start, group_bytes = index, 0
+        group_bytes += size_bytes
+    yield TaskSpec(KeyRange(start, first_index + len(sizes)), group_bytes)

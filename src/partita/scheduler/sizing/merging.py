@@ -1,0 +1,119 @@
+"""Decides whether and how to merge an exchange's files before a stage reads them.
+
+P files read by C tasks cost P * C opens. A merge level cuts the keys into R ranges and the files into G groups, and
+runs one task for each pair: P * R opens for the level and G * C for its readers, at the price of rewriting every byte.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from partita.model.plan import KeyRange
+from partita.scheduler.config import SchedulerConfig
+from partita.scheduler.graph.indexes import RangeIndex
+from partita.scheduler.graph.layout import TaskSpec, divide_task
+from partita.scheduler.sizing.profile import SizeProfile
+
+_MAX_DEPTH = 3
+
+
+class Reader(NamedTuple):
+    """A task reads 1 / part_count of the files that overlap key_range."""
+
+    key_range: KeyRange
+    part_count: int
+
+
+class LevelShape(NamedTuple):
+    range_count: int
+    group_count: int
+
+
+def plan_merge_levels(
+    files: RangeIndex,
+    profile: SizeProfile,
+    readers: Sequence[Reader],
+    min_task_count: int,
+    config: SchedulerConfig,
+) -> list[list[TaskSpec]]:
+    """Return the tasks of each level, or no level if direct reads are cheaper. readers are in key order."""
+    overlap_counts = files.count_overlapping([reader.key_range for reader in readers]).tolist()
+    open_count = sum(count / reader.part_count for count, reader in zip(overlap_counts, readers, strict=True))
+    if open_count < config.min_merge_open_count:
+        return []
+    part_counts = {reader.key_range: reader.part_count for reader in readers}
+    shapes = choose_level_shapes(
+        math.ceil(open_count / len(readers)),
+        len(readers),
+        len(part_counts),
+        profile.total_bytes,
+        min_task_count,
+        config,
+    )
+    levels = []
+    for shape in shapes:
+        levels.append(_build_level(files, profile, part_counts, shape, config))
+        files = RangeIndex([spec.key_range for spec in levels[-1]])
+    return levels
+
+
+def choose_level_shapes(
+    file_count: int,
+    reader_count: int,
+    max_range_count: int,
+    total_bytes: float,
+    min_task_count: int,
+    config: SchedulerConfig,
+) -> list[LevelShape]:
+    """Return the cheapest sequence of up to _MAX_DEPTH levels. Each reader overlaps file_count files."""
+    task_count = max(min(math.ceil(total_bytes / config.max_task_bytes), config.max_stage_task_count), min_task_count)
+    best_shapes: list[LevelShape] = []
+    best_cost = float(file_count * reader_count)
+    for depth in range(1, _MAX_DEPTH + 1):
+        shapes = []
+        cost = depth * 2 * total_bytes / config.open_cost_bytes
+        range_count, group_count = 1, file_count
+        for remaining_depth in range(depth, 0, -1):
+            # The product of the remaining steps' opens is fixed, so their sum is least when they are equal.
+            step_opens = (group_count * reader_count * task_count**remaining_depth) ** (1 / (remaining_depth + 1))
+            range_count = min(max(round(step_opens / group_count), range_count), max_range_count)
+            cost += group_count * range_count
+            min_group_count = math.ceil(group_count / config.max_merge_fan_in)
+            group_count = min(max(math.ceil(task_count / range_count), min_group_count), group_count)
+            cost += range_count * group_count * config.task_cost_open_count
+            shapes.append(LevelShape(range_count, group_count))
+        cost += group_count * reader_count
+        if cost < best_cost:
+            best_shapes, best_cost = shapes, cost
+    return best_shapes
+
+
+def _build_level(
+    files: RangeIndex,
+    profile: SizeProfile,
+    part_counts: dict[KeyRange, int],
+    shape: LevelShape,
+    config: SchedulerConfig,
+) -> list[TaskSpec]:
+    """Each range is a run of the readers' ranges. One with more bytes, or with a divided reader, has more groups."""
+    reader_ranges = list(part_counts)
+    runs = [
+        reader_ranges[
+            index * len(reader_ranges) // shape.range_count : (index + 1) * len(reader_ranges) // shape.range_count
+        ]
+        for index in range(shape.range_count)
+    ]
+    ranges = [KeyRange(run[0].start, run[-1].end) for run in runs]
+    sizes = profile.get_range_sizes([0, *(key_range.end for key_range in ranges)]).tolist()
+    task_bytes = max(profile.total_bytes, 1) / (shape.range_count * shape.group_count)
+    specs = []
+    for run, key_range, size_bytes, file_count in zip(
+        runs, ranges, sizes, files.count_overlapping(ranges).tolist(), strict=True
+    ):
+        group_count = max(
+            round(size_bytes / task_bytes),
+            math.ceil(file_count / config.max_merge_fan_in),
+            *(part_counts[reader_range] for reader_range in run),
+        )
+        specs += divide_task(TaskSpec(key_range, math.ceil(size_bytes)), 0, max(min(group_count, file_count), 1))
+    return specs

@@ -1,0 +1,75 @@
+"""Chooses task sizes, and cuts the routing keys into ranges of those sizes."""
+
+import math
+from collections.abc import Iterable
+
+import numpy as np
+
+from partita.model.plan import ROUTING_KEY_COUNT, KeyRange
+from partita.scheduler.config import SchedulerConfig
+from partita.scheduler.graph.layout import TaskSpec
+from partita.scheduler.sizing.profile import Keys, SizeProfile, Sizes
+
+_TAIL_TASKS_PER_SLOT_SHARE = 32
+"""The last tasks are 1/32 to 1/16 of a slot's share of the stage, which bounds the idle time at its end."""
+_TASK_BYTES_PER_REPEATED_BYTE = 8
+
+
+def choose_task_sizes(
+    total_bytes: float, slot_count: int, max_bytes: float, config: SchedulerConfig, repeated_bytes: float = 0
+) -> list[float]:
+    """Return decreasing sizes that sum to total_bytes. Each wave of slot_count tasks takes half of the remainder.
+
+    Every task also reads repeated_bytes, whatever its size.
+    """
+    if total_bytes < slot_count * config.min_task_bytes:
+        task_count = max(int(total_bytes // config.min_task_bytes), 1)
+        return [total_bytes / task_count] * task_count
+    remaining_bytes = total_bytes / slot_count
+    min_bytes = max(config.tail_task_bytes, _TASK_BYTES_PER_REPEATED_BYTE * repeated_bytes)
+    tail_bytes = min(max(remaining_bytes / _TAIL_TASKS_PER_SLOT_SHARE, min_bytes), max_bytes / 2)
+    sizes: list[float] = []
+    while remaining_bytes >= 2 * tail_bytes:
+        size_bytes = min(remaining_bytes / 2, max_bytes)
+        sizes += [size_bytes] * slot_count
+        remaining_bytes -= size_bytes
+    return sizes + [remaining_bytes] * slot_count
+
+
+def cut_by_sizes(profile: SizeProfile, sizes: Iterable[float]) -> Keys:
+    return profile.find_keys(np.cumsum(list(sizes))[:-1])
+
+
+def cut_evenly(profile: SizeProfile, key_range: KeyRange, piece_count: int) -> Keys:
+    """The keys strictly inside key_range that cut it into piece_count pieces of equal size."""
+    first_offset, last_offset = profile.get_bytes_below([key_range.start, key_range.end])
+    keys = profile.find_keys(np.linspace(first_offset, last_offset, piece_count + 1)[1:-1])
+    return keys[(keys > key_range.start) & (keys < key_range.end)]
+
+
+def pack_row_groups(row_group_sizes: Sizes, task_size_bytes: int) -> Keys:
+    """Give each task as many consecutive row groups as fit in task_size_bytes, and at least one."""
+    offsets = np.concatenate(([0.0], np.cumsum(row_group_sizes)))
+    cuts = [0]
+    while cuts[-1] < len(row_group_sizes):
+        last_fitting = int(offsets.searchsorted(offsets[cuts[-1]] + task_size_bytes, "right")) - 1
+        cuts.append(max(last_fitting, cuts[-1] + 1))
+    return np.array(cuts[1:-1], np.int64)
+
+
+def snap_cuts(profile: SizeProfile, cuts: Keys, boundaries: Keys, max_shift_bytes: float) -> Keys:
+    """Move each cut to the nearest of the sorted boundaries, unless that moves more than max_shift_bytes."""
+    offsets = profile.get_bytes_below(cuts)
+    boundary_offsets = profile.get_bytes_below(boundaries)
+    nearest = np.rint(np.interp(offsets, boundary_offsets, np.arange(len(boundaries)))).astype(np.int64)
+    return np.where(np.abs(boundary_offsets[nearest] - offsets) <= max_shift_bytes, boundaries[nearest], cuts)
+
+
+def build_task_specs(profile: SizeProfile, cuts: Keys, key_range: KeyRange | None = None) -> list[TaskSpec]:
+    """Cover key_range, or all keys, with one task between adjacent cuts. An empty range joins its predecessor."""
+    start, end = (key_range.start, key_range.end) if key_range else (0, ROUTING_KEY_COUNT)
+    boundaries = np.unique(np.concatenate(([start, end], cuts[(cuts > start) & (cuts < end)])))
+    starts = boundaries[:-1][profile.get_range_sizes(boundaries) >= 0.5]
+    edges = [start, *starts[1:].tolist(), end]
+    sizes = profile.get_range_sizes(edges).tolist()
+    return [TaskSpec(KeyRange(edges[index], edges[index + 1]), math.ceil(size)) for index, size in enumerate(sizes)]

@@ -1,0 +1,145 @@
+"""Decides a stage's tasks and merge levels from the exact sizes of its inputs."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from partita.model.memory import divide_memory
+from partita.model.plan import ALL_KEYS, BucketedInput, ExchangeInput, Plan
+from partita.model.settings import JobSettings
+from partita.model.status import BucketSummary
+from partita.scheduler.config import SchedulerConfig
+from partita.scheduler.graph.layout import MergeLevel, StageLayout, TaskSpec
+from partita.scheduler.graph.task_set import SetInput, TaskSet
+from partita.scheduler.sizing import sizing, skew
+from partita.scheduler.sizing.input_sizes import (
+    build_exchange_profile,
+    build_input_profiles,
+    find_scanned_input,
+    list_divisible_inputs,
+    requires_single_task,
+)
+from partita.scheduler.sizing.merging import Reader, plan_merge_levels
+from partita.scheduler.sizing.profile import Keys, SizeProfile, add_profiles, build_range_profile
+
+_MEMORY_PER_TASK_BYTE = 3
+"""A task of this fraction of the memory limit sorts or joins its rows without spilling."""
+_SORT_BUFFER_FILL = 0.8
+"""A producer whose rows fit its sort buffer writes them once. The rest allows for whole row groups and estimates."""
+_MIN_PRODUCER_LIMIT_BYTES = 64 << 20
+"""Smaller producers cost their consumers more in opens than spilling would cost them."""
+
+
+class Capacity(NamedTuple):
+    slot_count: int
+    task_memory_bytes: int
+    """The least of any worker."""
+
+
+@dataclass(frozen=True)
+class StagePlanner:
+    plan: Plan
+    settings: JobSettings
+    capacity: Capacity
+    config: SchedulerConfig
+
+    def plan_stage(self, task_set: TaskSet) -> StageLayout:
+        """The stage's inputs must be complete."""
+        profiles = build_input_profiles(task_set, self.plan)
+        buckets = None
+        if requires_single_task(task_set, self.plan):
+            specs = [TaskSpec(ALL_KEYS, round(sum(profile.total_bytes for profile in profiles.values())))]
+        elif (scanned_input := find_scanned_input(task_set)) is not None:
+            specs = self._plan_scan_tasks(task_set, scanned_input, add_profiles(list(profiles.values())))
+        else:
+            specs, buckets = self._plan_exchange_tasks(task_set, profiles)
+        merge_levels = [
+            MergeLevel(input_index, tuple(level))
+            for input_index, set_input in enumerate(task_set.inputs)
+            if set_input.file_sets
+            for level in self._plan_merges(set_input, input_index, profiles.get(input_index), specs)
+        ]
+        return StageLayout(tuple(specs), tuple(merge_levels), buckets)
+
+    def _plan_scan_tasks(self, task_set: TaskSet, scanned_input: SetInput, profile: SizeProfile) -> list[TaskSpec]:
+        if self.settings.task_size_bytes is not None:
+            row_group_sizes = scanned_input.get_source_index().row_group_sizes
+            cuts = sizing.pack_row_groups(row_group_sizes, self.settings.task_size_bytes)
+        else:
+            cuts = sizing.cut_by_sizes(profile, self._choose_sizes(task_set, profile))
+        return sizing.build_task_specs(profile, cuts)
+
+    def _plan_exchange_tasks(
+        self, task_set: TaskSet, profiles: dict[int, SizeProfile]
+    ) -> tuple[list[TaskSpec], BucketSummary | None]:
+        profile = add_profiles(list(profiles.values()))
+        min_task_bytes = min(self.config.min_task_bytes, self.settings.task_size_bytes or self.config.min_task_bytes)
+        if self.settings.bucket_count is not None:
+            cuts, task_bytes = skew.cut_buckets(profile, self.settings.bucket_count, min_task_bytes)
+            hot_key_bytes = task_bytes
+        else:
+            sizes = self._choose_sizes(task_set, profile)
+            task_bytes, hot_key_bytes = max(sizes[0], min_task_bytes), max(sizes[-1], min_task_bytes)
+            cuts = self._align_with_bucketed_files(task_set, profile, sizing.cut_by_sizes(profile, sizes), task_bytes)
+        specs = sizing.build_task_specs(profile, np.concatenate((cuts, skew.isolate_hot_keys(profile, hot_key_bytes))))
+        divisible_inputs = {
+            index: (profiles[index], len(task_set.inputs[index].get_exchange_index().files))
+            for index in list_divisible_inputs(task_set, self.plan)
+        }
+        specs = skew.divide_hot_keys(specs, divisible_inputs, task_bytes)
+        bucket_counts = [
+            self.plan.exchanges[declaration.exchange_index].bucket_count
+            for index in profiles
+            if isinstance(declaration := task_set.inputs[index].declaration, ExchangeInput)
+        ]
+        return specs, skew.summarize_buckets(
+            profile, max(bucket_counts), specs, hot_key_bytes
+        ) if bucket_counts else None
+
+    def _choose_sizes(self, task_set: TaskSet, profile: SizeProfile) -> list[float]:
+        stage, memory_bytes = self.plan.stages[task_set.plan_index], self.capacity.task_memory_bytes
+        max_bytes = float(self.config.max_task_bytes)
+        if stage.output_exchange_index is not None:
+            sorted_bytes = divide_memory(memory_bytes).sort_bytes * _SORT_BUFFER_FILL
+            max_bytes = min(max_bytes, max(sorted_bytes, _MIN_PRODUCER_LIMIT_BYTES))
+        elif not stage.is_row_wise:
+            max_bytes = min(max_bytes, memory_bytes / _MEMORY_PER_TASK_BYTE)
+        max_bytes = max(max_bytes, profile.total_bytes / self.config.max_stage_task_count, self.config.min_task_bytes)
+        broadcast_inputs = [set_input for set_input in task_set.inputs if set_input.is_broadcast]
+        broadcast_bytes = sum(build_exchange_profile(set_input).total_bytes for set_input in broadcast_inputs)
+        return sizing.choose_task_sizes(
+            profile.total_bytes, self.capacity.slot_count, max_bytes, self.config, broadcast_bytes
+        )
+
+    def _align_with_bucketed_files(
+        self, task_set: TaskSet, profile: SizeProfile, cuts: Keys, task_bytes: float
+    ) -> Keys:
+        """A bucketed file that a cut crosses is read by both tasks."""
+        bucketed_inputs = [item for item in task_set.inputs if isinstance(item.declaration, BucketedInput)]
+        if not bucketed_inputs:
+            return cuts
+        largest_index = max((item.get_source_index() for item in bucketed_inputs), key=lambda index: index.row_count)
+        file_boundaries = np.unique([0, ALL_KEYS.end, *(key_range.start for key_range in largest_index.bucket_ranges)])
+        return sizing.snap_cuts(profile, cuts, file_boundaries, task_bytes / 2)
+
+    def _plan_merges(
+        self, set_input: SetInput, input_index: int, profile: SizeProfile | None, specs: Sequence[TaskSpec]
+    ) -> list[list[TaskSpec]]:
+        exchange_index = set_input.get_exchange_index()
+        # A merge decodes and encodes every row, so its cost follows the decoded size, not the stored one.
+        decoded_bytes = round(build_exchange_profile(set_input).total_bytes)
+        if profile is None or not profile.total_bytes:
+            profile = build_range_profile([ALL_KEYS], [1.0])
+        readers = [
+            Reader(
+                ALL_KEYS if set_input.is_broadcast else spec.key_range,
+                spec.part_count if spec.divided_input_index == input_index else 1,
+            )
+            for spec in specs
+        ]
+        min_task_count = max(min(self.capacity.slot_count, decoded_bytes // self.config.min_task_bytes), 1)
+        return plan_merge_levels(
+            exchange_index.ranges, profile.scale_to(decoded_bytes), readers, min_task_count, self.config
+        )

@@ -1,1 +1,0 @@
-"""Script parsing, DuckDB's AST, binding and refusals."""
