@@ -1,88 +1,117 @@
-"""Opens the jobs and the output that write_fixture.py stored. A failure here means that the stored format changed."""
+"""Opens the jobs and outputs that write_fixture.py stored, in every format version."""
 
+import os
+import re
 import shutil
 from pathlib import Path
 
 import duckdb
-import msgspec
 import pytest
+import xxhash
 
-from partita.driver.effects import run_storage_command
-from partita.execution.context import TaskContext
-from partita.execution.runner import execute_task
-from partita.model.job import FORMAT_VERSION, Resumption, TaskManifest
-from partita.model.plan import ALL_KEYS
 from partita.model.status import JobStatus
-from partita.model.task import MergeTask
-from partita.scheduler import commands, events
-from partita.scheduler.config import SchedulerConfig
-from partita.scheduler.scheduler import Scheduler
 from partita.storage.cluster import read_latest_epoch
 from partita.storage.job_store import JobStore
-from partita.storage.mount import initialize_storage
 from partita.storage.output_manifest import read_output_manifest
-from partita.storage.posix import PosixStorage
 from partita.storage.reports import read_status
 from partita.storage.submission import list_job_ids
 from partita.storage.verification import verify_output
+from tests.support.cluster import Cluster
+from tests.support.command import run_command
 
-FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures" / f"version{FORMAT_VERSION}"
+FIXTURES_DIRECTORY = Path(__file__).parent / "fixtures"
 EXPECTED_ROWS = [(key, 15 + key) for key in range(5)]
 
 
-@pytest.fixture
-def storage(tmp_path: Path) -> PosixStorage:
-    return initialize_storage(shutil.copytree(FIXTURE_DIRECTORY / "storage", tmp_path / "storage"))
+@pytest.fixture(params=sorted(os.listdir(FIXTURES_DIRECTORY)))
+def fixture_directory(request):
+    return FIXTURES_DIRECTORY / request.param
 
 
 @pytest.fixture
-def stores_by_state(storage: PosixStorage) -> dict[str, JobStore]:
-    stores = [JobStore(storage, job_id) for job_id in list_job_ids(storage)]
-    return {store.read_history().state: store for store in stores}
+def cluster(fixture_directory, tmp_path):
+    """Serves a copy of the fixture, whose records name tmp_path in place of the directory that they were written in."""
+    shutil.copytree(fixture_directory / "storage", tmp_path / "storage")
+    edit_records(tmp_path, "*", r"/tmp/tmp\w+", str(tmp_path))
+    write_input(tmp_path / "input.parquet", 20)
+    with Cluster(tmp_path) as cluster:
+        yield cluster
 
 
-def assert_output_is_exact(path: Path) -> None:
+def edit_records(directory, name, pattern, replacement):
+    for path in filter(Path.is_file, (directory / "storage").rglob(name)):
+        header, _, payload = path.read_bytes().partition(b"\n")
+        if header.startswith(b"partita ") and payload[:1] in b"{[":
+            payload = re.sub(pattern.encode(), replacement.encode(), payload)
+            path.write_bytes(b"%s%s\n%s" % (header[:-16], xxhash.xxh3_64_hexdigest(payload).encode(), payload))
+
+
+def write_input(path, row_count):
+    duckdb.execute(f"COPY (SELECT range % 5 AS key, range AS value FROM range({row_count})) TO '{path}'")
+    os.utime(path, (0, 0))
+
+
+def find_job(cluster, state):
+    stores = (JobStore(cluster.storage, job_id) for job_id in list_job_ids(cluster.storage))
+    return next(store for store in stores if store.read_history().state == state)
+
+
+def continue_job(cluster, command, store, exit_code=0):
+    cluster.start_driver()
+    cluster.start_worker()
+    return run_command(command, store.job_id, "--storage", cluster.storage.directory, exit_code=exit_code)
+
+
+def assert_output_is_exact(path):
     assert verify_output(path).problems == ()
     assert duckdb.read_parquet(f"{path}/*.parquet").order("key").fetchall() == EXPECTED_ROWS
 
 
-def test_output(storage, stores_by_state):
-    assert_output_is_exact(FIXTURE_DIRECTORY / "output")
-    manifest = read_output_manifest(storage, str(FIXTURE_DIRECTORY / "output"))
-    assert manifest.script == stores_by_state["committed"].read_spec().script
+def test_output(fixture_directory, cluster):
+    assert_output_is_exact(fixture_directory / "output")
+    manifest = read_output_manifest(cluster.storage, str(fixture_directory / "output"))
+    assert manifest.job_id == find_job(cluster, "committed").job_id
     assert [column.name for column in manifest.bucketing.columns] == ["key"]
     assert (manifest.row_ledger[-1].output_row_count, len(manifest.inputs[0].files)) == (5, 1)
 
 
 @pytest.mark.parametrize("state", ["committed", "failed"])
-def test_finished_job(storage, stores_by_state, state):
-    store = stores_by_state[state]
+def test_finished_job(cluster, state):
+    store = find_job(cluster, state)
     assert read_status(store, store.read_history(), JobStatus).state == state
-    assert store.read_plan().sink.path == store.read_spec().output_path
-    assert read_latest_epoch(storage).epoch == 1
+    assert [source.file_count for source in store.read_plan_summary().sources] == [1]
+    assert read_latest_epoch(cluster.storage).epoch == 1
 
 
-def test_exchange_file(storage, stores_by_state, tmp_path):
-    store = stores_by_state["failed"]
-    records = store.load_saved_work().task_records
-    assert all(isinstance(record, TaskManifest) for record in records)
-    file = next(record.result.exchange_file for record in records if record.task_id.startswith("stage0"))
-    context = TaskContext(Path(storage.resolve_path(store.job_directory)), "test", 1 << 30, tmp_path)
-    assert execute_task(MergeTask(0, ALL_KEYS, (file,)), store.read_plan(), context).output_row_count == 5
-
-
-def test_failed_job_resumes_without_running_a_task(storage, stores_by_state, tmp_path):
-    store = stores_by_state["failed"]
-    store.commit_latest_decision(Resumption())
-    scheduler = Scheduler("test", SchedulerConfig())
-    pending_commands = scheduler.handle(events.JobChanged(store.job_id), 0.0)
-    while pending_commands:
-        command = pending_commands.pop(0)
-        if isinstance(command, commands.StorageCommand):
-            event = run_storage_command(storage, command)
-            if isinstance(event, events.JobLoaded):
-                spec = msgspec.structs.replace(event.spec, output_path=str(tmp_path / "output"))
-                event = msgspec.structs.replace(event, spec=spec)
-            pending_commands += scheduler.handle(event, 0.0)
-    assert store.read_history().state == "committed"
+def test_failed_job_resumes(cluster, tmp_path):
+    continue_job(cluster, "resume", find_job(cluster, "failed"))
     assert_output_is_exact(tmp_path / "output")
+
+
+def test_repeated_job_id_resumes(cluster, tmp_path):
+    spec = find_job(cluster, "failed").read_spec()
+    (tmp_path / "job.sql").write_text(spec.script)
+    cluster.start_driver()
+    cluster.start_worker()
+    options = ["--job-id", spec.job_id, "--buckets", 2, "--bucket-output-by", "key"]
+    run_command("run", tmp_path / "job.sql", "--storage", cluster.storage.directory, *options)
+    assert_output_is_exact(tmp_path / "output")
+
+
+def test_interrupted_job_reads_its_listing_from_its_working_directory(cluster, tmp_path):
+    store = find_job(cluster, "failed")
+    for path in (tmp_path / "storage" / store.record_directory).glob("decision-*"):
+        path.unlink()
+    for name in ("spec", "plan"):
+        edit_records(tmp_path, name, re.escape(f"{tmp_path}/input"), "input*")
+    write_input(tmp_path / "input-added.parquet", 100)
+    continue_job(cluster, "wait", store)
+    assert_output_is_exact(tmp_path / "output")
+
+
+def test_job_whose_input_changed_fails(cluster, tmp_path):
+    write_input(tmp_path / "input.parquet", 100)
+    store = find_job(cluster, "failed")
+    os.utime(tmp_path / "input.parquet", (0, store.read_spec().submitted_at + 1))
+    assert "input.parquet has changed" in continue_job(cluster, "resume", store, exit_code=1).stderr
+    assert not (tmp_path / "output").exists()

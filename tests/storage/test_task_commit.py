@@ -98,8 +98,8 @@ def test_corrupt_record_is_superseded_by_a_generation(storage, store, damage):
 
 def test_record_of_another_format_version_is_refused(storage, store):
     path = Path(storage.resolve_path(f"{store.record_directory}/spec"))
-    path.write_bytes(path.read_bytes().replace(b"partita 1 ", b"partita 2 "))
-    with pytest.raises(FormatVersionError, match="format version 2"):
+    path.write_bytes(path.read_bytes().replace(b"partita ", b"partita 9", 1))
+    with pytest.raises(FormatVersionError, match="format version 9"):
         store.read_spec()
 
 

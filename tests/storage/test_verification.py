@@ -58,7 +58,7 @@ def test_manifest_of_another_program_is_not_ours(storage, tmp_path):
 @pytest.mark.parametrize(
     ("edit", "expected_error"),
     [
-        (lambda manifest: manifest.update(format_version=2), FormatVersionError),
+        (lambda manifest: manifest.update(format_version=99), FormatVersionError),
         (lambda manifest: manifest.pop("files"), CorruptRecordError),
         (lambda manifest: manifest["files"][0].update(path="../other.parquet"), CorruptRecordError),
     ],

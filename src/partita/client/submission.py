@@ -97,7 +97,8 @@ def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Su
     """A job that is running or finished is not planned again, because its input may have been moved since."""
     spec = job.spec
     requested = (request.script, request.settings, script.output_path, request.overwrite, request.functions)
-    if requested != (spec.script, spec.settings, spec.output_path, spec.overwrite, job.store.read_plan().functions):
+    functions = job.store.read_plan_summary().functions
+    if requested != (spec.script, spec.settings, spec.output_path, spec.overwrite, functions):
         raise _build_job_id_error(spec, f"belongs to a job of {spec.user} with a different script or settings")
     state = job.store.read_history().state
     with translate_storage_errors():
@@ -107,7 +108,7 @@ def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Su
         return Submission(job, state)
     if state == "expired":
         raise _build_job_id_error(spec, "belongs to a failed job whose saved work gc has removed")
-    if state == "failed":
+    if state == "failed" and not job.store.has_earlier_format():  # The migration checks such a job's input.
         fresh_spec = _build_spec(spec.job_id, request, plan_job(script, request.settings))
         if fresh_spec.fingerprint != spec.fingerprint or _has_changed_input(job.store):
             raise _build_job_id_error(spec, "belongs to a failed job whose input has changed since")

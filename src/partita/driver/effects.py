@@ -2,10 +2,12 @@
 
 from contextlib import suppress
 
+from partita.driver.migration import read_or_migrate_plan
 from partita.model.errors import (
     CorruptRecordError,
     FormatVersionError,
     JobNotFoundError,
+    MigrationError,
     StorageUnavailableError,
 )
 from partita.model.job import Failure, JobHistory
@@ -27,7 +29,7 @@ def run_storage_command(storage: Storage, command: commands.StorageCommand) -> e
         return _run_command(JobStore(storage, command.job_id), command)
     except StorageUnavailableError as error:
         return events.StorageCommandFailed(command, str(error), "unavailable")
-    except CorruptRecordError as error:
+    except (CorruptRecordError, MigrationError) as error:
         return events.StorageCommandFailed(command, str(error), "corrupt")
     except (JobNotFoundError, FormatVersionError) as error:
         return events.StorageCommandFailed(command, str(error), "unknown_job")
@@ -39,7 +41,9 @@ def _run_command(store: JobStore, command: commands.StorageCommand) -> events.St
             return events.HistoryRead(command, store.read_history(command.known_history))
         case commands.LoadJob():
             spec = store.read_spec()
-            return events.JobLoaded(command, spec, store.read_plan(), store.read_listings(), store.load_saved_work())
+            return events.JobLoaded(
+                command, spec, read_or_migrate_plan(store), store.read_listings(), store.load_saved_work()
+            )
         case commands.CommitLayout():
             content = encode_decision(command.layout)
             winner = store.commit_adaptive_record(command.name, content)

@@ -64,7 +64,11 @@ class CorruptRecordError(PartitaError):
 
 
 class FormatVersionError(PartitaError):
-    """A stored record or an output manifest was written in another format version."""
+    """A stored record or an output manifest was written in an unknown format version."""
+
+
+class MigrationError(PartitaError):
+    """An unfinished job of an earlier format version has not been planned again, or cannot be."""
 
 
 class JobNotFoundError(UsageError):

@@ -10,8 +10,8 @@ from partita.model.settings import JobSettings
 from partita.model.status import FINAL_JOB_STATES, JobError, JobState, JobStatus
 from partita.model.task import TaskResult
 
-FORMAT_VERSION = 1
-"""Version of every stored record and of the output manifest."""
+FORMAT_VERSION = 2
+"""Version of every record and output manifest that is written. All earlier versions are read."""
 DEFAULT_STALL_TIMEOUT_SECONDS = 3600.0
 MAX_PRIORITY = 16
 

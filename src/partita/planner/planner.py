@@ -93,16 +93,16 @@ PHYSICAL_RULES: tuple[Rule, ...] = (reduce_hot_keys, reduce_join_inputs)
 """Applied once the Shuffles are in place."""
 
 
-def plan_job(script: Script, settings: JobSettings) -> PlannedJob:
+def plan_job(script: Script, settings: JobSettings, resolve: SourceResolver = resolve_source) -> PlannedJob:
     """Raises PlanningError if the script is invalid, or if no partitioned plan is known to return DuckDB's result."""
     try:
-        return _plan_job(script, settings)
+        return _plan_job(script, settings, resolve)
     except RecursionError as error:
         raise refuse_deep_nesting() from error
 
 
-def _plan_job(script: Script, settings: JobSettings) -> PlannedJob:
-    with open_logical_plan(script, settings) as (root, bound, context):
+def _plan_job(script: Script, settings: JobSettings, resolve: SourceResolver) -> PlannedJob:
+    with open_logical_plan(script, settings, resolve) as (root, bound, context):
         for rule in RULES:
             root = _apply_rules([rule], prune_plan(root, context), context)
         root = prune_plan(root, context)

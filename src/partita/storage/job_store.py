@@ -4,8 +4,9 @@ from collections.abc import Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
-from partita.model.errors import CorruptRecordError, JobNotFoundError
+from partita.model.errors import CorruptRecordError, JobNotFoundError, MigrationError
 from partita.model.job import (
+    FORMAT_VERSION,
     CorruptTaskRecord,
     JobHistory,
     JobSpec,
@@ -15,7 +16,8 @@ from partita.model.job import (
     TaskRecord,
     TaskSplit,
 )
-from partita.model.plan import InputFile, Plan
+from partita.model.plan import InputFile, Plan, PlannedJob
+from partita.model.plan_summary import ListedFile, PlanSummary
 from partita.storage import layout
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.interface import Storage, read_if_present, translate_storage_errors
@@ -25,7 +27,8 @@ from partita.storage.records import (
     decode_record,
     encode_record,
     frame_payload,
-    read_recomputable_record,
+    has_earlier_format,
+    read_work_record,
     unframe_payload,
 )
 from partita.storage.reserve import find_reserved_decision
@@ -67,11 +70,31 @@ class JobStore:
         return decode_record(path, data, JobSpec)
 
     def read_plan(self) -> Plan:
-        return self._read_submitted_record(layout.PLAN_NAME, Plan)
+        """Raises MigrationError for a job of an earlier format version, until commit_migrated_job."""
+        return self._read_current_record(layout.PLAN_NAME, Plan)
 
     def read_listings(self) -> tuple[tuple[InputFile, ...], ...]:
         """gc removes the listings of a finished job."""
-        return self._read_submitted_record(layout.LISTINGS_NAME, tuple[tuple[InputFile, ...], ...])
+        return self._read_current_record(layout.LISTINGS_NAME, tuple[tuple[InputFile, ...], ...])
+
+    def read_plan_summary(self) -> PlanSummary:
+        return self._read_submitted_record(layout.PLAN_NAME, PlanSummary)
+
+    def read_submitted_paths(self) -> list[list[str]]:
+        listings = self._read_submitted_record(layout.LISTINGS_NAME, list[list[ListedFile]])
+        return [[file.path for file in listing] for listing in listings]
+
+    @translate_storage_errors()
+    def has_earlier_format(self) -> bool:
+        return has_earlier_format(self.storage.read_file(f"{self.record_directory}/{layout.SPEC_NAME}"))
+
+    @translate_storage_errors()
+    def commit_migrated_job(self, job: PlannedJob) -> None:
+        """Of two concurrent calls, a plan is committed only beside the listings that it was planned with."""
+        for name, record in ((layout.LISTINGS_NAME, job.listings), (layout.PLAN_NAME, job.plan)):
+            data = encode_record(record)
+            if create_exclusively(self.storage, self._get_migrated_path(name), data) != data:
+                return
 
     def commit_task(self, record: TaskManifest | TaskSplit) -> TaskCommit:
         """Compete for the name of the record's task and generation. A storage error is the outcome "unknown".
@@ -93,9 +116,7 @@ class JobStore:
     @translate_storage_errors()
     def read_task_record(self, task_id: str, generation: int) -> TaskRecord | None:
         with self.storage.open_directory(self.job_directory) as directory:
-            data = read_recomputable_record(
-                directory, layout.format_record_name(task_id, generation, layout.TASK_SUFFIX)
-            )
+            data = read_work_record(directory, layout.format_record_name(task_id, generation, layout.TASK_SUFFIX))
         return None if data is None else _decode_task_record(task_id, generation, data)
 
     @translate_storage_errors()
@@ -126,7 +147,7 @@ class JobStore:
             all_names = sorted(directory.list_directory(""))
             copies = _read_checkpoints(directory, all_names)
             names = [name for name in all_names if name.endswith(suffixes) and name not in copies]
-            contents = directory.run_parallel(lambda name: read_recomputable_record(directory, name), names)
+            contents = directory.run_parallel(lambda name: read_work_record(directory, name), names)
         saved_work = SavedWork([copies[name] for name in all_names if name in copies], {})
         for name, data in zip(names, contents, strict=True):
             if data is None:
@@ -202,12 +223,26 @@ class JobStore:
         path = f"{self.record_directory}/{name}"
         return decode_record(path, self.storage.read_file(path), record_type)
 
+    @translate_storage_errors()
+    def _read_current_record(self, name: str, record_type: type[Value]) -> Value:
+        path = f"{self.record_directory}/{name}"
+        data: bytes | None = self.storage.read_file(path)
+        if data and has_earlier_format(data):
+            path = self._get_migrated_path(name)
+            data = read_if_present(self.storage, path)
+        if data is None:
+            raise MigrationError(f"job {self.job_id} has no {name} in the current format version")
+        return decode_record(path, data, record_type)
+
+    def _get_migrated_path(self, name: str) -> str:
+        return f"{self.record_directory}/{name}-{FORMAT_VERSION}"
+
     def _get_decision_path(self, index: int) -> str:
         return f"{self.record_directory}/{layout.DECISION_PREFIX}{index}"
 
     def _commit_recomputable_record(self, name: str, data: bytes, crash_points: tuple[CrashPoint, CrashPoint]) -> bytes:
         path = f"{self.job_directory}/{name}"
-        return create_exclusively(self.storage, path, data, crash_points, read_winner=read_recomputable_record)
+        return create_exclusively(self.storage, path, data, crash_points, read_winner=read_work_record)
 
 
 def _read_checkpoints(directory: Storage, names: Sequence[str]) -> dict[str, TaskRecord]:
@@ -215,7 +250,7 @@ def _read_checkpoints(directory: Storage, names: Sequence[str]) -> dict[str, Tas
 
     def read_checkpoint(name: str) -> list[TaskRecord]:
         try:
-            return decode_record(name, read_recomputable_record(directory, name) or b"", list[TaskRecord])
+            return decode_record(name, read_work_record(directory, name) or b"", list[TaskRecord])
         except CorruptRecordError:
             return []
 

@@ -19,6 +19,7 @@ from partita.storage.layout import TEMPORARY_SUFFIX
 
 Value = TypeVar("Value")
 _MAGIC = b"partita"
+_EARLIER_HEADERS = tuple(b"%s %d " % (_MAGIC, version) for version in range(1, FORMAT_VERSION))
 _LOSS_ERRNOS = (errno.EIO, errno.ENXIO, errno.ESTALE, errno.EBADF, errno.EBADMSG, errno.EUCLEAN)
 _UNREADABLE_AFTER_READ_COUNT = 3
 
@@ -40,11 +41,15 @@ def unframe_payload(path: str, data: bytes) -> bytes:
 
 
 def check_format_version(path: str, version: int) -> None:
-    if version != FORMAT_VERSION:
+    if not 1 <= version <= FORMAT_VERSION:
         raise FormatVersionError(
-            f"{path} has format version {version}, but this Partita reads version {FORMAT_VERSION}. "
+            f"{path} has format version {version}, but this Partita reads versions 1 to {FORMAT_VERSION}. "
             "Use the Partita version that wrote it."
         )
+
+
+def has_earlier_format(data: bytes) -> bool:
+    return data.startswith(_EARLIER_HEADERS)
 
 
 def encode_record(record: object) -> bytes:
@@ -99,6 +104,12 @@ def create_exclusively(
 def read_recomputable_record(directory: Storage, name: str, offset: int = 0) -> bytes | None:
     """Like read_if_present, but a record that stays unreadable is returned as empty, so corrupt."""
     return read_unless_lost(directory, lambda: directory.read_file(name, offset))
+
+
+def read_work_record(directory: Storage, name: str) -> bytes | None:
+    """Saved work of an earlier format version belongs to another plan, so it is also returned as empty."""
+    data = read_recomputable_record(directory, name)
+    return b"" if data and has_earlier_format(data) else data
 
 
 def read_unless_lost(

@@ -102,7 +102,7 @@ class _Routes:
             spec, history = store.read_spec(), store.read_history()
             inputs = [
                 {"description": source.description, "file_count": source.file_count}
-                for source in store.read_plan().sources
+                for source in store.read_plan_summary().sources
             ]
             if (status := read_status(store, history, JobStatus)) is not None or history.failure_message is not None:
                 status = history.correct_status(status or JobStatus(spec.job_id, history.job_state))
