@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ctypes
 import fcntl
 import os
 import socket
@@ -14,6 +15,7 @@ from partita.worker.launcher import ExecutorLauncher
 from partita.worker.pipe import SIZE_PREFIX, ExecutorReport, ExecutorStarted, RunAttempt, encode_message
 
 _LOG_TAIL_BYTES = 8 << 10
+_MFD_CLOEXEC = 1
 _REPORT_DECODER: msgspec.msgpack.Decoder[ExecutorReport] = msgspec.msgpack.Decoder(ExecutorReport)
 
 
@@ -22,9 +24,7 @@ class ExecutorHandle:
 
     def __init__(self, launcher: ExecutorLauncher) -> None:
         self._socket, executor_socket = socket.socketpair()
-        # An in-memory file keeps the executor's output readable after a crash and with a full disk.
-        self._log_descriptor = os.memfd_create("executor-log")
-        fcntl.fcntl(self._log_descriptor, fcntl.F_SETFL, os.O_APPEND)
+        self._log_descriptor = _create_log_file()
         with executor_socket:
             launcher.launch_executor(executor_socket, self._log_descriptor)
         self._log_tail = b""
@@ -91,3 +91,13 @@ class ExecutorHandle:
         if self._process is not None:
             with contextlib.suppress(psutil.NoSuchProcess):
                 self._process.kill()
+
+
+def _create_log_file() -> int:
+    """Returns the descriptor of an in-memory file, which stays readable after a crash and with a full disk."""
+    # Interpreters that were built against an old glibc, such as conda-forge's, lack os.memfd_create.
+    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(b"executor-log", _MFD_CLOEXEC)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+    return descriptor
