@@ -19,6 +19,7 @@ from partita.ir.expressions import (
     build_infix,
     build_integer,
 )
+from partita.ir.types import INTEGER, UBIGINT, DataType
 from partita.model.plan import POSITION_COLUMN, FetchInput, Plan, ScanInput, Source
 from partita.model.settings import JobSettings
 from partita.optimizer.checker import InvalidPlanError, check_operators
@@ -180,7 +181,7 @@ def test_rows_are_shuffled_whole(query: str, data_directory: Path, tmp_path: Pat
 def test_unique_texts_bypass_the_exchange(
     query: str, hash_count: int, data_directory: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    def build_short_hash(name: str, keys: Sequence[Attribute], result_type: str) -> Call:
+    def build_short_hash(name: str, keys: Sequence[Attribute], result_type: DataType) -> Call:
         return build_formula(f"{{0}} % {hash_count}", [build_call(name, keys, result_type)], result_type)
 
     monkeypatch.setattr("partita.optimizer.late_materialization.bypass_unique_keys.build_call", build_short_hash)
@@ -224,8 +225,8 @@ def test_filter_that_guards_a_join_key_is_not_postponed(data_directory: Path, tm
 
 def test_checker_accepts_only_positions_of_the_fetched_source() -> None:
     source = Source("parquet", "", {}, (), 1, 1, 1, {})
-    first, second, position = (Attribute(index, POSITION_COLUMN, "UBIGINT", 8) for index in range(3))
-    first_branch, second_branch, branch = (Attribute(index, "branch", "INTEGER", 4) for index in range(3, 6))
+    first, second, position = (Attribute(index, POSITION_COLUMN, UBIGINT, 8) for index in range(3))
+    first_branch, second_branch, branch = (Attribute(index, "branch", INTEGER, 4) for index in range(3, 6))
     scans = [op.Scan((first,), 0, source), op.Scan((second,), 1, source)]
     branches = (
         op.extend_operator(scans[0], {first_branch: build_integer(0)}),
@@ -244,7 +245,7 @@ def test_checker_accepts_only_positions_of_the_fetched_source() -> None:
 
     def aggregate_positions(name: str, keys: tuple[Attribute, ...]) -> op.Operator:
         rows = op.Shuffle(branches[0], "broadcast")
-        return op.Aggregate(rows, keys, {position: AggregateCall(name, (first,), "UBIGINT")})
+        return op.Aggregate(rows, keys, {position: AggregateCall(name, (first,), UBIGINT)})
 
     check_fetch(aggregate_positions("min", (first_branch,)), position, 0)
     for name, keys in [("min", ()), ("sum", (first_branch,)), ("any_value", (first_branch,))]:

@@ -8,9 +8,10 @@ import pytest
 
 from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.bound_expressions import ExpressionReader
-from partita.duckdb_adapter.function_properties import CLOCK_FUNCTIONS, SESSION_FUNCTIONS, UNREPEATABLE_FUNCTIONS
+from partita.duckdb_adapter.function_registry import list_function_names
 from partita.duckdb_adapter.round_trip import check_round_trip
 from partita.ir.expressions import Attribute, Call
+from partita.ir.types import VARCHAR
 from partita.model.errors import PlanningError, UnsupportedQueryError
 
 
@@ -41,7 +42,7 @@ def test_documented_examples_keep_their_values(binder: Binder) -> None:
         except UnsupportedQueryError:
             refused.append(example)
             continue
-        if not any(word in example for word in (*CLOCK_FUNCTIONS, "ago(")):
+        if not any(word in example for word in (*list_function_names("clock"), "ago(")):
             assert binder.run_statement(f"SELECT x::VARCHAR, typeof(x) FROM (SELECT {expression.sql} AS x)") == expected
             compared_count += 1
     assert compared_count > 20 * len(refused), refused
@@ -64,20 +65,11 @@ def test_constants_of_all_types_are_exact_or_refused(binder: Binder) -> None:
     assert refused <= {"bignum", "bit", "empty_struct", "geometry", "time_ns", "timestamp_tz_ns", "union"}
 
 
-def test_every_volatile_function_is_classified(binder: Binder) -> None:
-    rows = binder.run_statement(
-        "SELECT DISTINCT function_name FROM duckdb_functions() WHERE function_type = 'scalar' "
-        "AND (stability = 'VOLATILE' OR (stability = 'CONSISTENT_WITHIN_QUERY' AND len(parameters) = 0))"
-    )
-    unclassified = {name for (name,) in rows} - UNREPEATABLE_FUNCTIONS - CLOCK_FUNCTIONS - SESSION_FUNCTIONS
-    assert unclassified == {"error", "sleep_ms"}
-
-
 @pytest.mark.parametrize("wrong_fragments", [('"upper"(', ")"), ('"lower"(', " || 'x')"), ("no_such_function(", ")")])
 def test_round_trip_detects_a_printing_fault(binder: Binder, wrong_fragments: tuple[str, str]) -> None:
     reader = ExpressionReader(binder)
     node = binder.bind_query("SELECT lower(url) FROM (SELECT 'a' AS url)")["expressions"][0]
-    call = reader.read_scalar(node, [Attribute(1, "url", "VARCHAR", 8)])
+    call = reader.read_scalar(node, [Attribute(1, "url", VARCHAR, 8)])
     assert isinstance(call, Call)
     check_round_trip(reader, binder)
     reader.scalars.append(replace(call, fragments=wrong_fragments))

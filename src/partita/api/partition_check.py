@@ -11,14 +11,14 @@ import duckdb
 from partita.api.definition import Definition
 from partita.duckdb_adapter.script import Script, parse_setup_statements
 from partita.ir import operators as op
+from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute
+from partita.ir.sharing import list_shared_ids
 from partita.model.errors import PlanningError
 from partita.model.functions import PythonFunction
 from partita.model.plan import InputFile, ParquetOptions, Source
 from partita.model.settings import JobSettings
-from partita.optimizer.context import PlanContext
 from partita.optimizer.distribution.distribution import Distribution, derive_distribution
-from partita.optimizer.sharing import list_shared_ids
 from partita.planner.planner import open_logical_plan
 from partita.sources.resolve import resolve_source
 

@@ -1,14 +1,18 @@
 """Asks DuckDB to parse and bind SQL, without running it."""
 
 import json
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator
 from typing import Any
 
 import duckdb
 
-from partita.duckdb_adapter.types import Json
-from partita.ir.quoting import quote_identifier, quote_string
+from partita.duckdb_adapter.types import Json, read_type
+from partita.ir.expressions import AggregateCall, find_attributes
+from partita.ir.quoting import format_empty_relation, quote_string
+from partita.ir.types import DataType
 from partita.model.errors import PlanningError, UnsupportedQueryError
+
+__all__ = ["Binder", "find_expressions", "format_empty_relation", "refuse_deep_nesting"]
 
 
 class Binder:
@@ -60,6 +64,14 @@ class Binder:
         except duckdb.Error as error:
             raise PlanningError(str(error)) from error
 
+    def format_type(self, data_type: DataType) -> str:
+        return str(self.connection.sqltype(str(data_type)))
+
+    def derive_state_type(self, call: AggregateCall) -> DataType:
+        rows = format_empty_relation((attribute.sql, attribute.type) for attribute in find_attributes(*call.operands))
+        state_type = self.bind_query(f"SELECT {call.sql} EXPORT_STATE FROM {rows}")["expressions"][0]["return_type"]
+        return read_type({**state_type, "type_info": {**state_type["type_info"], "alias": ""}})
+
     def _serialize(self, call: str) -> Json:
         try:
             # A quote inside a string is escaped, so this text can only be a number.
@@ -92,9 +104,3 @@ def refuse_deep_nesting() -> UnsupportedQueryError:
         "it exceeds a recursion limit",
         "define the inputs with CREATE VIEW, and replace long chains of + or || by list_sum or concat",
     )
-
-
-def format_empty_relation(columns: Mapping[str, str] | Iterable[tuple[str, str]]) -> str:
-    """Returns a subquery with these column names and types, for binding."""
-    items = [f"NULL::{sql_type} AS {quote_identifier(name)}" for name, sql_type in dict(columns).items()]
-    return f"(SELECT {', '.join(items) or 'NULL'})"

@@ -5,17 +5,12 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
 
-from partita.duckdb_adapter.binder import Binder, format_empty_relation
+from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.constants import read_constant
-from partita.duckdb_adapter.function_properties import (
-    ARITHMETIC_OPERATORS,
-    CLOCK_FUNCTIONS,
-    INVALID_CAST,
-    SESSION_FUNCTIONS,
-    UNREPEATABLE_FUNCTIONS,
-)
-from partita.duckdb_adapter.randomness import RANDOM_FUNCTIONS, format_random_value
-from partita.duckdb_adapter.types import Json, format_type, has_collation, is_decimal, is_nested
+from partita.duckdb_adapter.function_properties import INVALID_CAST
+from partita.duckdb_adapter.function_registry import get_properties
+from partita.duckdb_adapter.randomness import format_random_value
+from partita.duckdb_adapter.types import Json, has_collation, read_type
 from partita.ir.expressions import (
     NULL,
     NULL_SAFE_EQUAL,
@@ -23,9 +18,11 @@ from partita.ir.expressions import (
     Attribute,
     Call,
     Expression,
+    FrameBound,
     Literal,
     SortKey,
     WindowCall,
+    WindowFrame,
     build_case,
     build_cast,
     build_coalesce,
@@ -37,6 +34,8 @@ from partita.ir.expressions import (
     find_attributes,
     split_conjuncts,
 )
+from partita.ir.quoting import format_empty_relation
+from partita.ir.types import BLOB, BOOLEAN, DataType, DecimalType, ScalarType, is_nested, walk_type
 from partita.model.errors import UnsupportedQueryError
 
 Columns = Sequence[Expression | None]
@@ -56,31 +55,15 @@ COMPARISON_OPERATORS = {
     "COMPARE_NOT_DISTINCT_FROM": NULL_SAFE_EQUAL,
 }
 _QUANTILE_FUNCTIONS = frozenset({"quantile", "quantile_cont", "quantile_disc"})
-_COLLATION_AWARE_FUNCTIONS = frozenset(
-    [
-        "approx_count_distinct",
-        "approx_top_k",
-        "create_sort_key",
-        "entropy",
-        "greatest",
-        "histogram",
-        "least",
-        "max",
-        "median",
-        "min",
-        "mode",
-        "quantile",
-        "quantile_cont",
-        "quantile_disc",
-    ]
-)
-"""They might read a collation from an argument's type, which the planner drops."""
+_ARITHMETIC_OPERATORS = frozenset({"+", "-", "*", "/", "//", "%"})
 _WINDOW_FUNCTION_NAMES = {"WINDOW_RANK_DENSE": "dense_rank"}
 
 
 @dataclass
 class ExpressionReader:
     binder: Binder
+    python_function_names: frozenset[str] = frozenset()
+    """In lower case."""
     bindings: dict[int, Columns] = field(default_factory=dict)
     """Columns by table index, for the few references that DuckDB leaves unresolved."""
     scalars: list[Expression] = field(default_factory=list)
@@ -115,7 +98,7 @@ class ExpressionReader:
         orders = self.read_orders((node["order_bys"] or {}).get("orders", ()), columns, define)
         function = self._read_aggregate_function(_get_function_name(node), node, node["filter"], columns, define)
         if is_row_identity(function):
-            return replace(function, type="BLOB")
+            return replace(function, type=BLOB)
         self.aggregates.append(replace(function, is_distinct=node["aggregate_type"] == "DISTINCT", orders=orders))
         return self.aggregates[-1]
 
@@ -155,7 +138,7 @@ class ExpressionReader:
             bind_data=_format_bind_data(node),
         )
 
-    def _read_frame(self, node: Json, columns: Columns) -> Call | None:
+    def _read_frame(self, node: Json, columns: Columns) -> WindowFrame | None:
         if (node["start"], node["end"], node["exclude_clause"]) == (
             "UNBOUNDED_PRECEDING",
             "CURRENT_ROW_RANGE",
@@ -163,19 +146,16 @@ class ExpressionReader:
         ):
             return None
         units = {node[side].rpartition("_")[2] for side in ("start", "end")} & {"ROWS", "RANGE", "GROUPS"}
-        unit = units.pop() if units else "ROWS"
+        unit: Any = units.pop() if units else "ROWS"
         # Ties are excluded by the ORDER BY values whatever the unit, so ROWS also serves for an unbounded frame.
-        fragments, offsets = [f"{unit} BETWEEN "], []
-        for side, separator in (("start", " AND "), ("end", "")):
-            boundary = node[side].removesuffix(f"_{unit}").replace("_", " ")
-            if boundary.startswith("EXPR"):
-                offset = self._read(node[f"{side}_expr"], columns, 0)
-                offsets.append(_get_range_offset(offset) if unit == "RANGE" else offset)
-                fragments.append("")
-            fragments[-1] += boundary.removeprefix("EXPR") + separator
-        if node["exclude_clause"] != "NO_OTHER":
-            fragments[-1] += f" EXCLUDE {node['exclude_clause'].replace('_', ' ')}"
-        return Call(unit, tuple(offsets), "FRAME", tuple(fragments))
+        bounds = []
+        for side in ("start", "end"):
+            kind, _, direction = node[side].removesuffix(f"_{unit}").partition("_")
+            offset = self._read(node[f"{side}_expr"], columns, 0) if kind == "EXPR" else None
+            offset = _get_range_offset(offset) if offset and unit == "RANGE" else offset
+            bounds.append(FrameBound("CURRENT ROW" if kind == "CURRENT" else direction, offset))
+        exclusion = None if node["exclude_clause"] == "NO_OTHER" else node["exclude_clause"].replace("_", " ")
+        return WindowFrame(unit, bounds[0], bounds[1], exclusion)
 
     def _read(self, node: Json, columns: Columns, lambda_depth: int) -> Expression:
         def read_child(child: Json) -> Expression:
@@ -209,9 +189,9 @@ class ExpressionReader:
                 keyword = "TRY_CAST" if node["function_data"]["try_cast"] else "CAST"
                 return self._mark_invalid_cast(build_cast(arguments[0], _read_type(node), keyword))
             case "COMPARE_BETWEEN" if all(node["function_data"].values()):
-                return Call("BETWEEN", arguments, "BOOLEAN", ("(", " BETWEEN ", " AND ", ")"))
+                return Call("BETWEEN", arguments, BOOLEAN, ("(", " BETWEEN ", " AND ", ")"))
             case "COMPARE_IN" | "COMPARE_NOT_IN":
-                test = Call("IN", arguments, "BOOLEAN", ("(", " IN (", *[", "] * (len(arguments) - 2), "))"))
+                test = Call("IN", arguments, BOOLEAN, ("(", " IN (", *[", "] * (len(arguments) - 2), "))"))
                 return test if kind == "COMPARE_IN" else build_not(test)
             case "OPERATOR_NOT":
                 return build_not(arguments[0])
@@ -223,9 +203,9 @@ class ExpressionReader:
                 return Call("TRY", arguments, _read_type(node), ("TRY(", ")"))
         raise refuse_construct(f"The expression {kind}")
 
-    def _check_default_cast(self, source_type: str, target_type: str) -> None:
+    def _check_default_cast(self, source_type: DataType, target_type: DataType) -> None:
         """DuckDB casts the values of an IN or ANY subquery as if TimeZone were UTC."""
-        if source_type == NULL.type or source_type.count("WITH TIME ZONE") == target_type.count("WITH TIME ZONE"):
+        if source_type == NULL.type or _count_zoned_types(source_type) == _count_zoned_types(target_type):
             return
         if self.binder.evaluate_expression("current_setting('TimeZone') NOT IN ('UTC', 'Etc/UTC')"):
             raise UnsupportedQueryError(
@@ -243,10 +223,13 @@ class ExpressionReader:
 
     def _read_function(self, node: Json, columns: Columns, lambda_depth: int) -> Expression:
         name, result_type, children = _get_function_name(node), _read_type(node), node["children"]
-        _check_collations(name, node)
-        if name in RANDOM_FUNCTIONS and self.row_id and lambda_depth == 0:
+        is_python = name.lower() in self.python_function_names
+        stability = "deterministic" if is_python else get_properties(name).stability
+        if not is_python:
+            _check_collations(name, node)
+        if stability == "random" and self.row_id and lambda_depth == 0:
             return self.build_random_value(name, self.row_id)
-        if name in UNREPEATABLE_FUNCTIONS:
+        if stability in ("random", "unrepeatable"):
             raise UnsupportedQueryError(
                 f"{name}() at this point",
                 "a retried task would compute other values",
@@ -257,20 +240,20 @@ class ExpressionReader:
         if len(children) > 1 and children[1]["type"] == "LAMBDA":
             return self._read_lambda_call(node, columns, lambda_depth)
         arguments = [self._read(child, columns, lambda_depth) for child in children]
-        if name in ARITHMETIC_OPERATORS | {"||"} and len(arguments) == 2:
+        if name in _ARITHMETIC_OPERATORS | {"||"} and len(arguments) == 2:
             call = build_infix(name, arguments, result_type)
             assert isinstance(call, Call)
         else:
             call = build_named_call(name, arguments, node.get("named_arguments", ()), result_type)
         if name == "error":
             return build_cast(replace(call, type=NULL.type), result_type)
-        if name in CLOCK_FUNCTIONS | SESSION_FUNCTIONS:
+        if stability in ("clock", "session"):
             text = self.binder.evaluate_expression(f"CAST({call.sql} AS VARCHAR)")
             return build_cast(NULL if text is None else build_string(text), result_type)
-        if is_decimal(result_type) and name in ARITHMETIC_OPERATORS:
+        if isinstance(result_type, DecimalType) and name in _ARITHMETIC_OPERATORS:
             # The arguments already carry the binder's casts, so binding them again can widen the result.
             return replace(call, fragments=(f"CAST({call.fragments[0]}", *call.fragments[1:-1], f") AS {result_type})"))
-        return replace(call, bind_data=_format_bind_data(node))
+        return replace(call, bind_data=_format_bind_data(node), is_python=is_python)
 
     def _read_lambda_call(self, node: Json, columns: Columns, lambda_depth: int) -> Expression:
         """The body's references are the parameters in reverse, then the captured values that follow the arguments."""
@@ -278,9 +261,9 @@ class ExpressionReader:
         values = [self._read(child, columns, lambda_depth) for child in (first, *others)]
         argument_count = 2 if node["function_data"].get("has_initial") else 1
         names = [f"x{lambda_depth}p{index}" for index in range(function["parameter_count"])]
-        scope = [*(Literal(name, "") for name in reversed(names)), *values[argument_count:]]
+        scope = [*(Literal(name, ScalarType.INTERNAL) for name in reversed(names)), *values[argument_count:]]
         body = self._read(function["lambda_expr"], scope, lambda_depth + 1)
-        call = Call("LAMBDA", (body,), "LAMBDA", (f"lambda {', '.join(names)}: ", ""))
+        call = Call("LAMBDA", (body,), ScalarType.INTERNAL, (f"lambda {', '.join(names)}: ", ""))
         return build_named_call(
             _get_function_name(node), [values[0], call, *values[1:argument_count]], (), _read_type(node)
         )
@@ -300,8 +283,8 @@ def _get_function_name(node: Json) -> str:
     return str(node["qname"]["path"][-1])
 
 
-def _read_type(node: Json) -> str:
-    sql_type = format_type(node["return_type"])
+def _read_type(node: Json) -> DataType:
+    sql_type = read_type(node["return_type"])
     if is_nested(sql_type) and has_collation(node["return_type"]):
         raise UnsupportedQueryError(
             "A collated string inside a list or struct",
@@ -314,7 +297,7 @@ def _read_type(node: Json) -> str:
 def _check_collations(name: str, node: Json) -> None:
     # The binder applies the collation to the argument of count(DISTINCT), but not to that of other aggregates.
     is_distinct = node.get("aggregate_type") == "DISTINCT" and name != "count"
-    reads_collation = is_distinct or name in _COLLATION_AWARE_FUNCTIONS
+    reads_collation = is_distinct or get_properties(name).reads_collation
     if reads_collation and any(has_collation(_get_type(child)) for child in node["children"]):
         raise UnsupportedQueryError(
             f"{name}() of a collated string", "an exchange cannot keep its collation", "apply lower() or ORDER BY"
@@ -329,11 +312,16 @@ def _get_type(node: Json) -> Json:
 def _check_reference(value: Expression | None, node: Json) -> Expression:
     """A type that differs from DuckDB's would mean that the column layout of some operator was misread."""
     expected_type = _read_type(node)
-    if isinstance(value, Literal) and not value.type:
+    if isinstance(value, Literal) and value.type is ScalarType.INTERNAL:
         return replace(value, type=expected_type)
     if value is None or (value.type != expected_type and not is_row_identity(value)):
         raise refuse_construct(f"The reference to {node['alias'] or 'an internal column'}")
     return value
+
+
+def _count_zoned_types(data_type: DataType) -> int:
+    zoned_types = (ScalarType.TIMETZ, ScalarType.TIMESTAMPTZ, ScalarType.TIMESTAMPTZ_NS)
+    return sum(part in zoned_types for part in walk_type(data_type))
 
 
 def _strip_cast(expression: Expression) -> Expression:

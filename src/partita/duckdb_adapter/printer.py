@@ -17,6 +17,7 @@ from partita.ir.expressions import (
     format_list,
 )
 from partita.ir.operators import Aggregate, Constant, Filter, Join, Operator, Project, TopK, UnionAll, Unnest, Window
+from partita.ir.types import BIGINT, INTERVAL
 
 _JOIN_KEYWORDS = {"inner": "JOIN", "left": "LEFT JOIN", "full": "FULL JOIN", "semi": "SEMI JOIN", "anti": "ANTI JOIN"}
 
@@ -106,7 +107,7 @@ def build_select(operator: Operator, read_input: InputReader, filtered: frozense
             orders = f" ORDER BY {format_list(operator.orders)}" if operator.orders else ""
             return replace(child, clauses=f"{orders} LIMIT {operator.count}{offset}")
         case TopK():
-            rank = WindowCall(AggregateCall("row_number", (), "BIGINT"), operator.orders).format_over(operator.keys)
+            rank = WindowCall(AggregateCall("row_number", (), BIGINT), operator.orders).format_over(operator.keys)
             return replace(child, clauses=f" QUALIFY {rank} <= {operator.count}")
     raise AssertionError(f"{type(operator).__name__} is inside a stage")
 
@@ -141,4 +142,4 @@ def _build_join(join: Join, left: Select, right: Select) -> Select:
 
 
 def _compares_intervals(condition: Expression) -> bool:
-    return isinstance(condition, Call) and any(argument.type == "INTERVAL" for argument in condition.arguments)
+    return isinstance(condition, Call) and any(argument.type == INTERVAL for argument in condition.arguments)

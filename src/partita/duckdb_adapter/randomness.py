@@ -2,7 +2,9 @@
 
 import secrets
 
-RANDOM_FUNCTIONS = frozenset({"random", "uuid", "uuidv4", "gen_random_uuid"})
+from partita.duckdb_adapter.function_registry import list_function_names
+
+RANDOM_FUNCTIONS = list_function_names("random")
 
 
 def format_random_value(function_name: str, row_id_sql: str) -> str:

@@ -14,6 +14,8 @@ from partita.duckdb_adapter.virtual_columns import check_virtual_columns
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import UnsupportedQueryError
 
+SOURCE_TABLE_PREFIX = "__partita_source_"
+
 
 @dataclass
 class ReaderReplacer:

@@ -1,13 +1,14 @@
 """Checks that the SQL printed for each expression binds to the same functions, types and options as the original."""
 
-import re
 from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
-from partita.duckdb_adapter.binder import Binder, format_empty_relation
+from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.bound_expressions import Columns, ExpressionReader
 from partita.duckdb_adapter.types import Json
 from partita.ir.expressions import AggregateCall, Attribute, Call, Expression, Literal, WindowCall, find_attributes
+from partita.ir.quoting import format_empty_relation
+from partita.ir.types import DataType, DecimalType
 from partita.model.errors import PlanningError, UnsupportedQueryError
 
 Item = TypeVar("Item", Expression, AggregateCall, WindowCall)
@@ -15,7 +16,7 @@ Item = TypeVar("Item", Expression, AggregateCall, WindowCall)
 
 def check_round_trip(original: ExpressionReader, binder: Binder) -> None:
     """binder must know the job's settings and Python functions, but not its macros, like a worker."""
-    reader = ExpressionReader(binder)
+    reader = ExpressionReader(binder, original.python_function_names)
     scalars: list[Expression] = [scalar for scalar in dict.fromkeys(original.scalars) if isinstance(scalar, Call)]
     _check_items(scalars, binder, reader.read_scalar)
     _check_items(
@@ -70,8 +71,8 @@ def _strip_repeated_calls(item: Any) -> Any:
     return _strip_repeated_calls(item.arguments[0]) if is_widening or item.name == "normalized_interval" else item
 
 
-def _remove_precision(sql_type: str) -> str:
-    return re.sub(r"^DECIMAL\(\d+(?=,\d+\)$)", "DECIMAL(", sql_type)
+def _remove_precision(data_type: DataType) -> DataType:
+    return DecimalType(0, data_type.scale) if isinstance(data_type, DecimalType) else data_type
 
 
 def _is_equivalent(original: Any, rebound: Any, binder: Binder) -> bool:
@@ -102,7 +103,10 @@ def _list_parts(item: Call | AggregateCall | WindowCall) -> tuple[Any, ...]:
                 item.suffix,
                 item.arguments,
             )
-    return item.function, item.orders, item.frame, item.frame and item.frame.fragments
+    if (frame := item.frame) is None:
+        return item.function, item.orders
+    bounds = tuple((bound.direction, bound.offset) for bound in (frame.start, frame.end))
+    return item.function, item.orders, frame.unit, frame.exclusion, bounds
 
 
 def _are_equal_constants(original: Any, rebound: Any, binder: Binder) -> bool:

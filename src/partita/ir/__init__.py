@@ -1,1 +1,1 @@
-"""Typed relational operators and expressions."""
+"""Types, expressions and relational operators, and the analyses that lowering and optimization share."""

@@ -1,10 +1,12 @@
 """Typed, fully resolved expressions. DuckDB evaluates them; the planner only moves and prints them."""
 
 import re
+import typing
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 
 from partita.ir.quoting import quote_identifier, quote_string
+from partita.ir.types import BLOB, BOOLEAN, INTEGER, INTEGER_TYPES, VARCHAR, DataType, ScalarType
 
 
 @dataclass(frozen=True)
@@ -13,7 +15,7 @@ class Attribute:
 
     id: int
     name: str = field(compare=False)
-    type: str = field(compare=False)
+    type: DataType = field(compare=False)
     width: float = field(compare=False)
     """Estimated decoded bytes per row."""
     distinct_count: float = field(default=float("inf"), compare=False)
@@ -32,7 +34,7 @@ class Literal:
     """A constant, or the parameter of an enclosing lambda."""
 
     sql: str
-    type: str
+    type: DataType
 
 
 @dataclass(frozen=True)
@@ -41,10 +43,11 @@ class Call:
 
     name: str
     arguments: tuple["Expression", ...]
-    type: str
+    type: DataType
     fragments: tuple[str, ...]
     bind_data: str = field(default="", compare=False)
     """What DuckDB's binder derived from the arguments, for the round-trip check."""
+    is_python: bool = False
 
     @property
     def sql(self) -> str:
@@ -54,9 +57,9 @@ class Call:
 
 Expression = Attribute | Literal | Call
 
-TRUE = Literal("true", "BOOLEAN")
-FALSE = Literal("false", "BOOLEAN")
-NULL = Literal("NULL", '"NULL"')
+TRUE = Literal("true", BOOLEAN)
+FALSE = Literal("false", BOOLEAN)
+NULL = Literal("NULL", ScalarType.NULL)
 NULL_SAFE_EQUAL = "IS NOT DISTINCT FROM"
 
 
@@ -81,7 +84,7 @@ class AggregateCall:
 
     name: str
     arguments: tuple[Expression, ...]
-    type: str
+    type: DataType
     is_distinct: bool = False
     filter: Expression | None = None
     orders: tuple[SortKey, ...] = ()
@@ -104,19 +107,52 @@ class AggregateCall:
 
 
 @dataclass(frozen=True)
+class FrameBound:
+    direction: typing.Literal["PRECEDING", "CURRENT ROW", "FOLLOWING"]
+    offset: Expression | None = None
+    """None is UNBOUNDED."""
+
+    @property
+    def is_unbounded(self) -> bool:
+        return self.offset is None and self.direction != "CURRENT ROW"
+
+    @property
+    def sql(self) -> str:
+        return ("UNBOUNDED " if self.is_unbounded else f"{self.offset.sql} " if self.offset else "") + self.direction
+
+
+@dataclass(frozen=True)
+class WindowFrame:
+    unit: typing.Literal["ROWS", "RANGE", "GROUPS"]
+    start: FrameBound
+    end: FrameBound
+    exclusion: typing.Literal["CURRENT ROW", "GROUP", "TIES"] | None = None
+
+    @property
+    def offsets(self) -> tuple[Expression, ...]:
+        return tuple(bound.offset for bound in (self.start, self.end) if bound.offset)
+
+    @property
+    def sql(self) -> str:
+        exclusion = f" EXCLUDE {self.exclusion}" if self.exclusion else ""
+        return f"{self.unit} BETWEEN {self.start.sql} AND {self.end.sql}{exclusion}"
+
+
+@dataclass(frozen=True)
 class WindowCall:
     function: AggregateCall
     orders: tuple[SortKey, ...]
-    frame: Call | None = None
-    """The ROWS, RANGE or GROUPS clause, whose arguments are its offsets. None is the default frame."""
+    frame: WindowFrame | None = None
+    """None is the default frame."""
 
     @property
-    def type(self) -> str:
+    def type(self) -> DataType:
         return self.function.type
 
     @property
     def operands(self) -> tuple[Expression, ...]:
-        return (*self.function.operands, *(key.attribute for key in self.orders), *([self.frame] if self.frame else []))
+        offsets = self.frame.offsets if self.frame else ()
+        return (*self.function.operands, *(key.attribute for key in self.orders), *offsets)
 
     def format_over(self, partition_keys: Sequence[Attribute]) -> str:
         clauses = [
@@ -154,11 +190,11 @@ def split_conjuncts(expression: Expression, connective: str = "AND") -> list[Exp
     return [expression]
 
 
-def build_call(name: str, arguments: Sequence[Expression], result_type: str) -> Call:
+def build_call(name: str, arguments: Sequence[Expression], result_type: DataType) -> Call:
     return build_named_call(name, arguments, (), result_type)
 
 
-def build_named_call(name: str, arguments: Sequence[Expression], names: Sequence[str], result_type: str) -> Call:
+def build_named_call(name: str, arguments: Sequence[Expression], names: Sequence[str], result_type: DataType) -> Call:
     """Passes the last len(names) arguments by name."""
     labels = [""] * (len(arguments) - len(names)) + [f"{quote_identifier(label)} := " for label in names]
     fragments = [*(f", {label}" for label in labels), ")"]
@@ -166,14 +202,14 @@ def build_named_call(name: str, arguments: Sequence[Expression], names: Sequence
     return Call(name, tuple(arguments), result_type, tuple(fragments))
 
 
-def build_infix(operator: str, arguments: Sequence[Expression], result_type: str = "BOOLEAN") -> Expression:
+def build_infix(operator: str, arguments: Sequence[Expression], result_type: DataType = BOOLEAN) -> Expression:
     """Joins arguments with an operator such as =, + or AND. A single argument is returned as it is."""
     if len(arguments) == 1:
         return arguments[0]
     return Call(operator, tuple(arguments), result_type, ("(", *[f" {operator} "] * (len(arguments) - 1), ")"))
 
 
-def build_formula(template: str, arguments: Sequence[Expression], result_type: str) -> Call:
+def build_formula(template: str, arguments: Sequence[Expression], result_type: DataType) -> Call:
     """template is SQL of the planner's own, never a user's, in which {i} stands for arguments[i]."""
     parts = re.split(r"\{(\d)\}", f"CAST({template} AS ")
     parts[-1] += f"{result_type})"
@@ -181,15 +217,15 @@ def build_formula(template: str, arguments: Sequence[Expression], result_type: s
 
 
 def build_not(argument: Expression) -> Call:
-    return Call("NOT", (argument,), "BOOLEAN", ("(NOT ", ")"))
+    return Call("NOT", (argument,), BOOLEAN, ("(NOT ", ")"))
 
 
 def build_null_test(argument: Expression, *, is_null: bool) -> Call:
     name = "IS NULL" if is_null else "IS NOT NULL"
-    return Call(name, (argument,), "BOOLEAN", ("(", f" {name})"))
+    return Call(name, (argument,), BOOLEAN, ("(", f" {name})"))
 
 
-def build_cast(argument: Expression, target_type: str, keyword: str = "CAST") -> Expression:
+def build_cast(argument: Expression, target_type: DataType, keyword: str = "CAST") -> Expression:
     if argument.type == target_type:
         return argument
     return Call(keyword, (argument,), target_type, (f"{keyword}(", f" AS {target_type})"))
@@ -206,22 +242,22 @@ def build_coalesce(arguments: Sequence[Expression]) -> Call:
 
 def build_total_predicate(predicate: Expression) -> Call:
     """Returns a predicate that cannot fail. It holds where predicate is true or raises an error."""
-    return build_coalesce([Call("TRY", (build_coalesce([predicate, FALSE]),), "BOOLEAN", ("TRY(", ")")), TRUE])
+    return build_coalesce([Call("TRY", (build_coalesce([predicate, FALSE]),), BOOLEAN, ("TRY(", ")")), TRUE])
 
 
 def build_string(value: str) -> Literal:
-    return Literal(quote_string(value), "VARCHAR")
+    return Literal(quote_string(value), VARCHAR)
 
 
-def build_integer(value: int, integer_type: str = "INTEGER") -> Expression:
+def build_integer(value: int, integer_type: DataType = INTEGER) -> Expression:
     if abs(value) < 2**31:
-        return build_cast(Literal(str(value) if value >= 0 else f"({value})", "INTEGER"), integer_type)
+        return build_cast(Literal(str(value) if value >= 0 else f"({value})", INTEGER), integer_type)
     return build_cast(build_string(str(value)), integer_type)
 
 
 def get_integer_value(expression: Expression) -> int | None:
     """Returns the value of an integer literal, looking through casts to other integer types."""
-    if isinstance(expression, Call) and expression.name == "CAST" and expression.type.endswith(("INT", "INTEGER")):
+    if isinstance(expression, Call) and expression.name == "CAST" and expression.type in INTEGER_TYPES:
         return get_integer_value(expression.arguments[0])
     match = re.fullmatch(r"[(']?(-?[0-9]+)[)']?", expression.sql) if isinstance(expression, Literal) else None
     return int(match[1]) if match else None
@@ -231,4 +267,4 @@ def build_sort_key(orders: Sequence[SortKey]) -> Call:
     """Returns a BLOB whose byte order is the order of the rows, and which is equal only for tied rows."""
     arguments = [argument for key in orders for argument in (key.attribute, build_string(key.modifiers))]
     # Without a string among its keys, the function may return a BIGINT.
-    return build_call("create_sort_key", [*arguments, build_string(""), build_string("ASC NULLS LAST")], "BLOB")
+    return build_call("create_sort_key", [*arguments, build_string(""), build_string("ASC NULLS LAST")], BLOB)

@@ -12,6 +12,8 @@ from typing import Literal, Self
 from partita.ir.expressions import AggregateCall, Attribute, Expression, SortKey, WindowCall
 from partita.model.plan import HotKeyFilter, Source
 
+SMALL_RELATION_BYTES = 512 << 20
+"""A relation that cannot exceed this size may go to a single task, or to every task."""
 ORDINAL_NAME = "__partita_ordinal"
 """Names the output of an Unnest that only counts the elements of its other lists."""
 

@@ -8,9 +8,10 @@ from collections.abc import Mapping, Sequence
 from itertools import product
 from typing import Literal
 
-from partita.duckdb_adapter.binder import Binder, format_empty_relation
 from partita.ir import operators as op
+from partita.ir.engine import Engine
 from partita.ir.expressions import Attribute, Expression, find_attributes
+from partita.ir.quoting import format_empty_relation
 from partita.model.errors import PlanningError
 from partita.model.plan import POSITION_COLUMN, BucketedInput, Column, ExchangeInput, FetchInput, Plan, ScanInput, Stage
 from partita.optimizer.position_sources import find_position_sources
@@ -28,7 +29,7 @@ def check_operators(root: op.Operator, shared: Mapping[int, op.Operator]) -> Non
     _Checker(shared).check(root)
 
 
-def check_stages(plan: Plan, binder: Binder) -> None:
+def check_stages(plan: Plan, engine: Engine) -> None:
     """Checks the stage graph, and that each stage's SQL binds and returns the planned types."""
     for index, stage in enumerate(plan.stages):
         _check_inputs(plan, index)
@@ -37,7 +38,7 @@ def check_stages(plan: Plan, binder: Binder) -> None:
             for item in stage.inputs
         )
         try:
-            actual = binder.describe_query(f"WITH {relations} {stage.sql}" if relations else stage.sql)
+            actual = engine.describe_query(f"WITH {relations} {stage.sql}" if relations else stage.sql)
         except PlanningError as error:
             raise InvalidPlanError(f"stage {index} does not bind: {str(error).splitlines()[0]}") from error
         expected = [(column.name, column.type) for column in _get_output_columns(plan, stage)]

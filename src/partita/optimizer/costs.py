@@ -7,16 +7,16 @@ from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
-from partita.duckdb_adapter.widths import estimate_value_width
+from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, Call, walk_expression
 from partita.ir.operators import Fetch, Join, Operator, Output, Scan, Shuffle, walk_operators
+from partita.ir.sharing import list_shared_ids
+from partita.ir.widths import estimate_value_width
 from partita.model.errors import UnsupportedQueryError
 from partita.model.units import format_size
-from partita.optimizer.context import PlanContext
 from partita.optimizer.distribution.exchanges import insert_exchanges, insert_shared_exchanges
 from partita.optimizer.estimates import estimate_bytes, estimate_row_count, estimate_width
 from partita.optimizer.pruning import prune_plan
-from partita.optimizer.sharing import list_shared_ids
 
 _SHUFFLE_COST_PER_BYTE = 6
 _SHUFFLE_COST_PER_ROW = 100
@@ -88,7 +88,7 @@ def _estimate_operator_cost(operator: Operator, context: PlanContext) -> float:
         case Join():
             return _estimate_bucket_rereads(operator, context)
     nodes = (node for operand in operator.operands for node in walk_expression(operand))
-    return row_count * sum(_estimate_call_cost(node, context) for node in nodes if isinstance(node, Call))
+    return row_count * sum(_estimate_call_cost(node) for node in nodes if isinstance(node, Call))
 
 
 def _estimate_bucket_rereads(join: Join, context: PlanContext) -> float:
@@ -110,9 +110,8 @@ def _iterate_partitioned_inputs(operator: Operator) -> Iterator[Operator]:
             yield from _iterate_partitioned_inputs(child)
 
 
-def _estimate_call_cost(call: Call, context: PlanContext) -> float:
+def _estimate_call_cost(call: Call) -> float:
     if call.name in _CONSTANT_TIME_FUNCTIONS:
         return 0
-    is_python = call.name.lower() in context.python_function_names
-    cost_per_byte = _PYTHON_COST_PER_BYTE if is_python else _FUNCTION_COST_PER_BYTE
+    cost_per_byte = _PYTHON_COST_PER_BYTE if call.is_python else _FUNCTION_COST_PER_BYTE
     return cost_per_byte * sum(map(estimate_value_width, call.arguments))

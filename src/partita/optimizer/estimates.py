@@ -5,8 +5,10 @@ from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from datetime import date
 
+from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, Call, Expression, Literal, find_attributes, get_integer_value
 from partita.ir.operators import (
+    SMALL_RELATION_BYTES,
     Aggregate,
     Constant,
     DomainScan,
@@ -22,11 +24,8 @@ from partita.ir.operators import (
     Unnest,
     walk_operators,
 )
-from partita.optimizer.context import PlanContext
-from partita.optimizer.uniqueness import is_lookup_join, split_equality
-
-SMALL_RELATION_BYTES = 512 << 20
-"""A relation that cannot exceed this size may go to a single task, or to every task."""
+from partita.ir.types import BOOLEAN, DATE, INTERVAL, SMALLINT, TINYINT, USMALLINT, UTINYINT, DataType, ScalarType
+from partita.ir.uniqueness import is_lookup_join, split_equality
 
 _EQUALITY_SELECTIVITY = 0.05
 _DEFAULT_SELECTIVITY = 0.4
@@ -35,7 +34,7 @@ _MIN_FILTER_SELECTIVITY = 0.01
 """Limits how far a stack of guesses can shrink an estimate."""
 _MAX_SEMI_JOIN_SELECTIVITY = 0.9
 _ELEMENTS_PER_LIST = 10
-_VALUE_COUNTS = {"BOOLEAN": 2, "TINYINT": 2**8, "UTINYINT": 2**8, "SMALLINT": 2**16, "USMALLINT": 2**16}
+_VALUE_COUNTS: dict[DataType, int] = {BOOLEAN: 2, TINYINT: 2**8, UTINYINT: 2**8, SMALLINT: 2**16, USMALLINT: 2**16}
 _YEAR_COUNT = 10_000
 """Dates are assumed to have four-digit years."""
 _PERIODS_PER_YEAR = {"'year'": 1, "'quarter'": 4, "'month'": 12, "'week'": 53, "'day'": 366}
@@ -130,7 +129,7 @@ def _estimate_filter(predicates: Sequence[Expression], context: PlanContext) -> 
 
 def _get_ordinal(expression: Expression) -> int | None:
     match expression:
-        case Call(name="CAST", type="DATE", arguments=(Literal(sql=text),)):
+        case Call(name="CAST", type=ScalarType.DATE, arguments=(Literal(sql=text),)):
             with suppress(ValueError):
                 return date.fromisoformat(text.strip("'")).toordinal()
     return get_integer_value(expression)
@@ -228,8 +227,8 @@ def _bound_value_count(attribute: Attribute, operator: Operator) -> float:
     match next((node.definitions[attribute] for node in projections if attribute in node.definitions), None):
         case Call(name="date_trunc", arguments=(Literal(sql=period), _)) if period.lower() in _PERIODS_PER_YEAR:
             return _YEAR_COUNT * _PERIODS_PER_YEAR[period.lower()]
-        case Call(name=name, arguments=(value,)) if name in _DATE_PART_COUNTS and value.type != "INTERVAL":
+        case Call(name=name, arguments=(value,)) if name in _DATE_PART_COUNTS and value.type != INTERVAL:
             return _DATE_PART_COUNTS[name]
-    if attribute.type == "DATE":
+    if attribute.type == DATE:
         return _YEAR_COUNT * _PERIODS_PER_YEAR["'day'"]
     return _VALUE_COUNTS.get(attribute.type, math.inf)

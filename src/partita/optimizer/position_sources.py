@@ -2,9 +2,10 @@
 
 from collections.abc import Mapping
 
-from partita.duckdb_adapter.function_properties import SELECTORS
+from partita.duckdb_adapter.function_registry import get_properties
 from partita.ir import operators as op
 from partita.ir.expressions import Attribute, Call, Expression, Literal
+from partita.ir.types import ScalarType
 from partita.model.plan import POSITION_COLUMN
 
 Constants = Mapping[Attribute, Literal]
@@ -78,7 +79,7 @@ def _follow_call(aggregate: op.Aggregate, result: Attribute, shared: Mapping[int
     match call.name, call.arguments:
         case "min", (Attribute() as origin,) if aggregate.keys and call.filter is None:
             return find_position_sources(aggregate.child, origin, shared, {})
-        case name, (Attribute() as origin, *_) if name in SELECTORS:
+        case _, (Attribute() as origin, *_) if get_properties(call).selection:
             return {_NULL, *find_position_sources(aggregate.child, origin, shared, {})}
         case "combine_aggr", (Call(name="to_aggregate_state", arguments=(Attribute() as origin,)),):
             return {_NULL, *find_position_sources(aggregate.child, origin, shared, {})}
@@ -89,6 +90,6 @@ def _find_constants(operator: op.Filter) -> Constants:
     constants = {}
     for predicate in operator.predicates:
         match predicate:
-            case Call(name="=", arguments=(Attribute(type="INTEGER") as attribute, Literal() as constant)):
+            case Call(name="=", arguments=(Attribute(type=ScalarType.INTEGER) as attribute, Literal() as constant)):
                 constants[attribute] = constant
     return constants

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import replace
 from typing import TypeVar
 
+from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, find_attributes
 from partita.ir.operators import (
     ORDINAL_NAME,
@@ -22,8 +23,7 @@ from partita.ir.operators import (
     map_children,
     walk_operators,
 )
-from partita.optimizer.context import PlanContext
-from partita.optimizer.sharing import list_shared_ids
+from partita.ir.sharing import list_shared_ids
 
 Value = TypeVar("Value")
 

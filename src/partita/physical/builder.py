@@ -1,13 +1,13 @@
 """Cuts an operator tree at its Shuffles into the stages and exchanges of a Plan."""
 
-import re
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
 
+from partita.duckdb_adapter.function_properties import has_exact_sort_key
 from partita.duckdb_adapter.printer import Select, build_select
-from partita.duckdb_adapter.types import get_fixed_width, has_exact_sort_key
+from partita.ir.context import PlanContext
 from partita.ir.expressions import TRUE, Attribute, SortKey, build_sort_key, find_attributes, format_list
 from partita.ir.operators import (
     Aggregate,
@@ -28,6 +28,7 @@ from partita.ir.operators import (
     find_path,
 )
 from partita.ir.quoting import quote_identifier, unquote_identifier
+from partita.ir.types import ScalarType, contains_type, get_fixed_width
 from partita.model.errors import UnsupportedQueryError
 from partita.model.plan import (
     ROW_INDEX_COLUMN,
@@ -40,7 +41,6 @@ from partita.model.plan import (
     Stage,
     StageInput,
 )
-from partita.optimizer.context import PlanContext
 from partita.optimizer.distribution.distribution import derive_distribution, format_hash_routing_key
 from partita.optimizer.estimates import estimate_bytes
 from partita.physical.input_selection import format_input_selection, is_input_selection
@@ -77,11 +77,11 @@ class StageBuilder:
     def describe_attributes(self, attributes: Sequence[Attribute], names: Sequence[str]) -> tuple[Column, ...]:
         """Describes the columns that a stage writes, with the types spelled as DuckDB does."""
         for attribute in attributes:
-            if re.search(r"VARIANT(?![^,)\[])", attribute.type):
+            if contains_type(attribute.type, ScalarType.VARIANT):
                 raise UnsupportedQueryError(
                     f"Writing the VARIANT value {attribute.name}", "Arrow does not keep it exactly", "cast it to JSON"
                 )
-        types = (str(self.context.binder.connection.sqltype(attribute.type)) for attribute in attributes)
+        types = (self.context.engine.format_type(attribute.type) for attribute in attributes)
         return tuple(map(Column, names, types))
 
     def _add_exchange(self, shuffle: Shuffle) -> int:

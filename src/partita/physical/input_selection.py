@@ -4,9 +4,10 @@ The executor runs that query over the key and ordering columns, and then streams
 other columns are never sorted or spilled, and no predicate of the stage can see a dropped row.
 """
 
-from partita.duckdb_adapter.types import has_exact_sort_key
+from partita.duckdb_adapter.function_properties import has_exact_sort_key
 from partita.ir.expressions import AggregateCall, WindowCall, build_sort_key, format_list
 from partita.ir.operators import Operator, Shuffle, TopK
+from partita.ir.types import BIGINT
 from partita.model.plan import ROW_INDEX_COLUMN
 
 
@@ -26,5 +27,5 @@ def format_input_selection(top: TopK, relation: str) -> str:
         # Hashing costs half as much as the window's sort, and needs no memory for the rows of a hot key.
         first_index = f"arg_min({ROW_INDEX_COLUMN}, {build_sort_key(orders).sql})"
         return f"SELECT {first_index} FROM {relation} GROUP BY {format_list(top.keys)}"
-    rank = WindowCall(AggregateCall("row_number", (), "BIGINT"), orders).format_over(top.keys)
+    rank = WindowCall(AggregateCall("row_number", (), BIGINT), orders).format_over(top.keys)
     return f"SELECT {ROW_INDEX_COLUMN} FROM {relation} QUALIFY {rank} <= {top.count}"

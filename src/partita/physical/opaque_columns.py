@@ -3,13 +3,12 @@
 from collections import defaultdict
 from collections.abc import Sequence
 
-from partita.duckdb_adapter.function_properties import VALUE_WINDOWS
+from partita.duckdb_adapter.function_registry import get_properties
 from partita.ir.expressions import NULL, Attribute, WindowCall, build_cast, find_attributes
 from partita.ir.operators import Operator, Project, SharedScan, Shuffle, TopK, Window, find_path, walk_operators
+from partita.ir.types import BLOB, VARCHAR
 
 _MIN_OPAQUE_WIDTH = 256
-_SELECTING_WINDOWS = VALUE_WINDOWS | {"lag", "lead"}
-"""They return their first argument from some row, and test at most whether it is NULL."""
 
 
 def find_opaque_columns(
@@ -38,7 +37,7 @@ def _list_wide_columns(exchange: Shuffle | SharedScan) -> dict[str, set[Attribut
     columns = defaultdict(set)
     origins = exchange.origins if isinstance(exchange, SharedScan) else exchange.attributes
     for attribute, origin in zip(exchange.attributes, origins, strict=True):
-        if origin.type in ("VARCHAR", "BLOB") and origin.width >= _MIN_OPAQUE_WIDTH:
+        if origin.type in (VARCHAR, BLOB) and origin.width >= _MIN_OPAQUE_WIDTH:
             columns[origin.sql].add(attribute)
     return columns
 
@@ -69,7 +68,8 @@ def _list_uses(step: Operator) -> tuple[dict[Attribute, Attribute], set[Attribut
 
 
 def _get_selected_attribute(call: WindowCall) -> Attribute | None:
-    if call.function.name not in _SELECTING_WINDOWS:
+    """Returns the first argument, if the call returns it from some row and tests at most whether it is NULL."""
+    if get_properties(call.function).window != "value" and call.function.name not in ("lag", "lead"):
         return None
     value, defaults = call.function.arguments[0], call.function.arguments[2:]
     has_null_default = all(default in (NULL, build_cast(NULL, call.type)) for default in defaults)

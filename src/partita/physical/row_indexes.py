@@ -5,9 +5,10 @@ from dataclasses import replace
 from partita.duckdb_adapter.printer import Select, build_select
 from partita.ir.expressions import Attribute, find_attributes, format_list
 from partita.ir.operators import Operator, Project, Shuffle, Window
+from partita.ir.types import BIGINT, ScalarType, contains_type
 from partita.model.plan import ROW_INDEX_COLUMN
 
-ROW_INDEX = Attribute(0, ROW_INDEX_COLUMN, "BIGINT", 8)
+ROW_INDEX = Attribute(0, ROW_INDEX_COLUMN, BIGINT, 8)
 _MIN_PAYLOAD_BYTES = 256
 
 
@@ -25,7 +26,7 @@ def find_wide_window_input(operator: Operator) -> Shuffle | None:
         leaf = leaf.child
     if not isinstance(operator, Window) or not isinstance(leaf, Shuffle):
         return None
-    if any("VARIANT" in attribute.type for attribute in list_window_results(operator, leaf)):
+    if any(contains_type(attribute.type, ScalarType.VARIANT) for attribute in list_window_results(operator, leaf)):
         return None  # The results pass through Arrow.
     payload_bytes = sum(attribute.width for attribute in leaf.attributes if attribute not in operands)
     return leaf if payload_bytes >= _MIN_PAYLOAD_BYTES else None

@@ -11,14 +11,18 @@ from partita.duckdb_adapter.binder import Binder, refuse_deep_nesting
 from partita.duckdb_adapter.bound_expressions import ExpressionReader
 from partita.duckdb_adapter.databases import borrow_database
 from partita.duckdb_adapter.functions import register_functions
+from partita.duckdb_adapter.lowering.query import lower_plan
 from partita.duckdb_adapter.round_trip import check_round_trip
 from partita.duckdb_adapter.script import Script
+from partita.duckdb_adapter.workarounds.simplify_trims import simplify_trims
+from partita.duckdb_adapter.workarounds.wrap_last_values import wrap_last_values
+from partita.ir.context import PlanContext
 from partita.ir.operators import Operator, Output
+from partita.ir.sharing import list_shared_ids
 from partita.model.errors import PlanningError
 from partita.model.plan import Bucketing, Plan, PlannedJob, Sink
 from partita.model.settings import JobSettings
 from partita.optimizer.checker import check_operators, check_stages
-from partita.optimizer.context import PlanContext
 from partita.optimizer.distribution.bucket_output import bucket_output
 from partita.optimizer.distribution.exchanges import insert_exchanges, insert_shared_exchanges
 from partita.optimizer.distribution.partition_global_windows import partition_global_windows
@@ -43,15 +47,11 @@ from partita.optimizer.logical.order_joins import order_joins
 from partita.optimizer.logical.prune_partitions import prune_partitions
 from partita.optimizer.logical.push_filters import push_filters
 from partita.optimizer.logical.remove_empty_inputs import remove_empty_inputs
-from partita.optimizer.logical.simplify_trims import simplify_trims
 from partita.optimizer.logical.split_distinct_aggregates import split_distinct_aggregates
-from partita.optimizer.logical.wrap_last_values import wrap_last_values
 from partita.optimizer.pruning import prune_plan
-from partita.optimizer.sharing import list_shared_ids
 from partita.physical.builder import StageBuilder
 from partita.physical.compression import choose_compression
-from partita.planner.lowering.front_end import BoundScript, SourceResolver, bind_script
-from partita.planner.lowering.query import lower_script
+from partita.planner.front_end import BoundScript, SourceResolver, bind_script
 from partita.sources.resolve import resolve_source
 
 Rule = Callable[[Operator, PlanContext], Operator]
@@ -111,7 +111,7 @@ def _plan_job(script: Script, settings: JobSettings, resolve: SourceResolver) ->
         assert isinstance(root, Output)
         check_operators(root, context.shared)
         job = _assemble_job(root, script, bound, context)
-        check_stages(job.plan, context.binder)
+        check_stages(job.plan, context.engine)
         return job
 
 
@@ -131,12 +131,12 @@ def open_logical_plan(
         binder.run_statement("; ".join(bound.setting_statements))
         function_names = frozenset(function.name.lower() for function in script.functions)
         batch_names = frozenset(function.name.lower() for function in script.functions if function.kind == "batch")
-        context = PlanContext(settings, binder, function_names, batch_names, reserved_ids=_find_numeric_suffixes(bound))
+        context = PlanContext(settings, binder, batch_names, reserved_ids=_find_numeric_suffixes(bound))
         context.sources += bound.sources
         context.listings += bound.listings
         context.notes += [f"SET {name} is ignored: it only tunes a single process" for name in bound.ignored_settings]
-        reader = ExpressionReader(Binder(cursor))
-        root: Operator = lower_script(bound, reader, context)
+        reader = ExpressionReader(Binder(cursor), function_names)
+        root: Operator = lower_plan(bound.plan, bound.column_names, reader, context)
         check_round_trip(reader, binder)
         yield _apply_rules(NORMALIZING_RULES, root, context), bound, context
 

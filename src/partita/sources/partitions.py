@@ -2,10 +2,11 @@
 
 from collections.abc import Mapping, Sequence
 
-import duckdb
 import msgspec
 
+from partita.ir.engine import Engine
 from partita.ir.quoting import quote_string
+from partita.model.errors import PlanningError
 from partita.model.plan import InputFile, Source
 from partita.sources.hive import parse_partitions
 
@@ -20,7 +21,7 @@ def list_partition_columns(source: Source, listing: Sequence[InputFile]) -> list
 
 
 def select_partitions(
-    connection: duckdb.DuckDBPyConnection,
+    engine: Engine,
     source: Source,
     listing: Sequence[InputFile],
     aliases: Mapping[str, str],
@@ -38,8 +39,8 @@ def select_partitions(
     rows = f"unnest({quote_string(msgspec.json.encode(candidates).decode())}::JSON::VARCHAR[][]) AS t(texts)"
     try:
         sql = f"SELECT texts FROM (SELECT texts, {columns} FROM {rows}) WHERE ({condition}) IS NOT TRUE"
-        excluded = {tuple(row) for (row,) in connection.execute(sql).fetchall()}
-    except duckdb.Error:
+        excluded = {tuple(row) for (row,) in engine.run_statement(sql)}
+    except PlanningError:
         excluded = set()  # The condition may fail only on rows that another one removes. A task finds that out.
     files = tuple(file for file in listing if values[file.path.rpartition("/")[0]] not in excluded) or (listing[0],)
     return msgspec.structs.replace(

@@ -2,15 +2,27 @@
 
 from dataclasses import replace
 
-from partita.duckdb_adapter.types import INTEGER_TYPES, is_decimal
+from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute
 from partita.ir.operators import Operator, Output
+from partita.ir.types import (
+    BLOB,
+    BOOLEAN,
+    DATE,
+    DOUBLE,
+    FLOAT,
+    HUGEINT,
+    INTEGER_TYPES,
+    UHUGEINT,
+    VARCHAR,
+    DecimalType,
+    ScalarType,
+)
 from partita.model.errors import PlanningError, UnsupportedQueryError
-from partita.optimizer.context import PlanContext
 
-_EXACTLY_STORED_TYPES = (INTEGER_TYPES - {"HUGEINT", "UHUGEINT"}) | {
-    *("VARCHAR", "BLOB", "BOOLEAN", "FLOAT", "DOUBLE", "UUID"),
-    *("DATE", "TIME", "TIMESTAMP", "TIMESTAMP_NS", "TIMESTAMP WITH TIME ZONE"),
+_EXACTLY_STORED_TYPES = (INTEGER_TYPES - {HUGEINT, UHUGEINT}) | {
+    *(VARCHAR, BLOB, BOOLEAN, FLOAT, DOUBLE, ScalarType.UUID),
+    *(DATE, ScalarType.TIME, ScalarType.TIMESTAMP, ScalarType.TIMESTAMP_NS, ScalarType.TIMESTAMPTZ),
 }
 
 
@@ -36,7 +48,7 @@ def _find_key(output: Output, name: str) -> Attribute:
         raise PlanningError(
             f"--bucket-output-by names the column {name}, but the query returns {', '.join(output.names)}"
         )
-    if key.type not in _EXACTLY_STORED_TYPES and not is_decimal(key.type):
+    if key.type not in _EXACTLY_STORED_TYPES and not isinstance(key.type, DecimalType):
         raise UnsupportedQueryError(
             f"--bucket-output-by on the {key.type} column {name}",
             "its values may hash differently when they are read from Parquet",

@@ -3,9 +3,9 @@
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
+from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, Expression
 from partita.ir.operators import Constant, Join, Operator, Project, Scan, SharedScan, Shuffle, Unary, UnionAll
-from partita.optimizer.context import PlanContext
 
 
 @dataclass(frozen=True)

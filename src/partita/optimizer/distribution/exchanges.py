@@ -3,8 +3,11 @@
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 
+from partita.duckdb_adapter.aggregate_states import is_decomposable
+from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute
 from partita.ir.operators import (
+    SMALL_RELATION_BYTES,
     Aggregate,
     Constant,
     Fetch,
@@ -21,18 +24,11 @@ from partita.ir.operators import (
     map_children,
     walk_operators,
 )
+from partita.ir.sharing import list_shared_ids
 from partita.model.errors import UnsupportedQueryError
-from partita.optimizer.context import PlanContext
 from partita.optimizer.distribution.distribution import Distribution, derive_distribution
-from partita.optimizer.distribution.partial_aggregates import is_decomposable, split_aggregate
-from partita.optimizer.estimates import (
-    SMALL_RELATION_BYTES,
-    estimate_bytes,
-    estimate_unfiltered_bytes,
-    estimate_width,
-    is_provably_small,
-)
-from partita.optimizer.sharing import list_shared_ids
+from partita.optimizer.distribution.partial_aggregates import split_aggregate
+from partita.optimizer.estimates import estimate_bytes, estimate_unfiltered_bytes, estimate_width, is_provably_small
 
 DEFAULT_BROADCAST_LIMIT_BYTES = 64 << 20
 _BROADCAST_COST_FACTOR = 24

@@ -3,14 +3,17 @@
 from collections.abc import Callable, Mapping
 from dataclasses import replace
 
-from partita.duckdb_adapter.function_properties import PEER_BASED_WINDOWS, ROW_BASED_WINDOWS, WINDOW_FUNCTIONS
+from partita.duckdb_adapter.function_registry import get_properties
+from partita.duckdb_adapter.order_inheritance import inherit_aggregate_orders, inherit_window_orders
+from partita.ir.context import PlanContext
 from partita.ir.expressions import (
     AggregateCall,
     Attribute,
-    Call,
     Expression,
+    FrameBound,
     SortKey,
     WindowCall,
+    WindowFrame,
     build_formula,
     build_infix,
     build_integer,
@@ -29,24 +32,23 @@ from partita.ir.operators import (
     Window,
     transform_bottom_up,
 )
-from partita.optimizer.context import PlanContext
+from partita.ir.positions import add_row_id
+from partita.ir.sharing import copy_operator, make_repeatable
+from partita.ir.types import BIGINT, BOOLEAN, HUGEINT, ListType
 from partita.optimizer.distribution.ranges import assign_ranges
 from partita.optimizer.distribution.rank_global_quantiles import rank_global_quantiles
 from partita.optimizer.estimates import is_provably_small
 from partita.optimizer.logical.split_distinct_aggregates import split_distinct_aggregates
-from partita.optimizer.order_inheritance import inherit_aggregate_orders, inherit_window_orders
-from partita.optimizer.positions import add_row_id
-from partita.optimizer.sharing import copy_operator, make_repeatable
 
 _Strategy = Callable[[Operator, tuple[SortKey, ...], Mapping[Attribute, WindowCall], PlanContext], Operator]
 _MAX_REACH = 10_000
 _BLOCK_SIZE_FACTOR = 32
-_COUNT = AggregateCall("count", (), "BIGINT")
-_ROW_NUMBER = AggregateCall("row_number", (), "BIGINT")
-_RANK = AggregateCall("rank", (), "BIGINT")
-_WHOLE_FRAME = "ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING"
-_RUNNING_FRAME = "ROWS BETWEEN UNBOUNDED PRECEDING AND CURRENT ROW"
-_EARLIER_FRAME = "ROWS BETWEEN UNBOUNDED PRECEDING AND CAST(1 AS BIGINT) PRECEDING"
+_COUNT = AggregateCall("count", (), BIGINT)
+_ROW_NUMBER = AggregateCall("row_number", (), BIGINT)
+_RANK = AggregateCall("rank", (), BIGINT)
+_WHOLE_FRAME = WindowFrame("ROWS", FrameBound("PRECEDING"), FrameBound("FOLLOWING"))
+_RUNNING_FRAME = replace(_WHOLE_FRAME, end=FrameBound("CURRENT ROW"))
+_EARLIER_FRAME = replace(_WHOLE_FRAME, end=FrameBound("PRECEDING", build_integer(1, BIGINT)))
 _ADDITION = "coalesce({0} + {1}, {0}, {1})"
 _COMBINERS = {
     **dict.fromkeys(("sum", "count", "dense_rank"), _ADDITION),
@@ -110,14 +112,12 @@ def _filter_row_numbers(limit: TopK, context: PlanContext) -> Operator:
     rows, row_id = add_row_id(limit.child, context)
     numbered, number = _number_rows(rows, limit.orders or (SortKey(row_id),), context)
     bounds = {">": limit.offset, "<=": limit.offset + limit.count}
-    return Filter(
-        numbered, tuple(build_infix(name, [number, build_integer(n, "BIGINT")]) for name, n in bounds.items())
-    )
+    return Filter(numbered, tuple(build_infix(name, [number, build_integer(n, BIGINT)]) for name, n in bounds.items()))
 
 
 def _covers_all_rows(call: WindowCall) -> bool:
-    is_whole_frame = call.frame.sql == _WHOLE_FRAME if call.frame else not call.orders
-    return is_whole_frame and call.function.name not in WINDOW_FUNCTIONS
+    is_whole_frame = call.frame == _WHOLE_FRAME if call.frame else not call.orders
+    return is_whole_frame and not get_properties(call.function).window
 
 
 def _is_cumulative(call: WindowCall) -> bool:
@@ -126,7 +126,7 @@ def _is_cumulative(call: WindowCall) -> bool:
         return False
     if function.name in _RANKINGS:
         return all((get_integer_value(argument) or 0) > 0 for argument in function.arguments)
-    is_running = call.frame is None or call.frame.sql in (_RUNNING_FRAME, _EARLIER_FRAME)
+    is_running = call.frame is None or call.frame in (_RUNNING_FRAME, _EARLIER_FRAME)
     return function.name in _COMBINERS and len(function.arguments) <= 1 and is_running
 
 
@@ -135,8 +135,8 @@ def _measure_reach(call: WindowCall) -> int | None:
     function, frame = call.function, call.frame
     if function.name in ("lag", "lead") and not function.orders and not function.suffix:
         offsets = function.arguments[1:2]
-    elif frame and frame.name == "ROWS" and function.name not in ROW_BASED_WINDOWS | PEER_BASED_WINDOWS:
-        offsets = () if "UNBOUNDED" in frame.sql or "EXCLUDE" in frame.sql else frame.arguments
+    elif frame and frame.unit == "ROWS" and get_properties(function).window not in ("row", "peer"):
+        offsets = () if frame.start.is_unbounded or frame.end.is_unbounded or frame.exclusion else frame.offsets
     else:
         return None
     values = [abs(value) for offset in offsets if (value := get_integer_value(offset)) is not None]
@@ -151,12 +151,12 @@ def _compute_by_blocks(
     size = reach * _BLOCK_SIZE_FACTOR
     numbered, number = _number_rows(child, orders, context)
     blocks = build_formula(
-        f"generate_series(({{0}} - {reach}) // {size}, ({{0}} + {reach}) // {size})", [number], "BIGINT[]"
+        f"generate_series(({{0}} - {reach}) // {size}, ({{0}} + {reach}) // {size})", [number], ListType(BIGINT)
     )
-    block = Attribute(context.allocate_id(), "block", "BIGINT", 8)
+    block = Attribute(context.allocate_id(), "block", BIGINT, 8)
     block_calls = {result: replace(call, orders=(SortKey(number),)) for result, call in calls.items()}
     window = Window(Unnest(numbered, {block: blocks}), (block,), block_calls)
-    return Filter(window, (build_formula(f"{{0}} // {size} = {{1}}", [number, block], "BOOLEAN"),))
+    return Filter(window, (build_formula(f"{{0}} // {size} = {{1}}", [number, block], BOOLEAN),))
 
 
 def _join_totals(
@@ -192,7 +192,7 @@ def _compute_by_ranges(
             function, template = _RANKINGS[call.function.name]
             local = context.create_attribute(function.name, function)
             local_calls[local] = WindowCall(function, orders)
-            rank = build_formula(_ADDITION, [local, mapping[earlier[_COUNT]]], "BIGINT")
+            rank = build_formula(_ADDITION, [local, mapping[earlier[_COUNT]]], BIGINT)
             results[result] = build_formula(template, [rank, mapping[row_count], *call.function.arguments], result.type)
         else:
             local = context.copy_attribute(result)
@@ -211,8 +211,6 @@ def _choose_range_aggregate(call: WindowCall) -> AggregateCall:
     return call.function
 
 
-def _sum_ranges(function: AggregateCall, total: Attribute, index: Attribute, frame: str) -> WindowCall:
-    name, result_type = ("sum", "HUGEINT") if function.name == "count" else (function.name, total.type)
-    return WindowCall(
-        AggregateCall(name, (total,), result_type), (SortKey(index),), Call("ROWS", (), "FRAME", (frame,))
-    )
+def _sum_ranges(function: AggregateCall, total: Attribute, index: Attribute, frame: WindowFrame) -> WindowCall:
+    name, result_type = ("sum", HUGEINT) if function.name == "count" else (function.name, total.type)
+    return WindowCall(AggregateCall(name, (total,), result_type), (SortKey(index),), frame)

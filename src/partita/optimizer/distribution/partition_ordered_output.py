@@ -3,17 +3,18 @@
 from dataclasses import replace
 from itertools import takewhile
 
-from partita.duckdb_adapter.types import has_exact_sort_key
+from partita.duckdb_adapter.function_properties import has_exact_sort_key
+from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, SortKey, build_formula
 from partita.ir.operators import Aggregate, Filter, Operator, Output, Project, Shuffle, TopK, Window
+from partita.ir.positions import add_position
+from partita.ir.sharing import is_cheap
+from partita.ir.types import UINTEGER
 from partita.model.plan import ROUTING_KEY_COUNT
-from partita.optimizer.context import PlanContext
 from partita.optimizer.costs import estimate_cost
 from partita.optimizer.distribution.ranges import assign_ranges
 from partita.optimizer.estimates import bound_row_count, estimate_bytes
 from partita.optimizer.late_materialization.chains import rebuild_step
-from partita.optimizer.positions import add_position
-from partita.optimizer.sharing import is_cheap
 
 _SINGLE_SORT_BYTES = 32 << 20
 
@@ -30,7 +31,7 @@ def partition_ordered_output(root: Operator, context: PlanContext) -> Operator:
 
 def _add_range_key(child: Operator, orders: tuple[SortKey, ...], context: PlanContext) -> tuple[Operator, Attribute]:
     rows = assign_ranges(child, orders, context)
-    routing_key = build_formula(f"{{0}} * {ROUTING_KEY_COUNT} // {{1}}", [rows.index, rows.range_count], "UINTEGER")
+    routing_key = build_formula(f"{{0}} * {ROUTING_KEY_COUNT} // {{1}}", [rows.index, rows.range_count], UINTEGER)
     return context.define_attribute(rows.operator, "routing_key", routing_key)
 
 
@@ -52,7 +53,7 @@ def _group_within_ranges(output: Output, context: PlanContext) -> Output | None:
         grouping = grouping.child
     if not isinstance(grouping, TopK | Window) or not grouping.keys:
         return None
-    if not is_cheap(grouping.child, context) or not add_position(grouping.child, context):
+    if not is_cheap(grouping.child) or not add_position(grouping.child, context):
         return None  # The sample would need an exchange of its own, or would miss frequent keys.
     keys = grouping.keys
     orders = tuple(takewhile(lambda key: key.attribute in keys and has_exact_sort_key(key.attribute.type), orders))

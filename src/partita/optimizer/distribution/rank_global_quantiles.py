@@ -1,9 +1,9 @@
 """Computes an exact quantile or the mode of a large input from the counts of its distinct values."""
 
-import re
 from dataclasses import replace
 
-from partita.duckdb_adapter.types import is_nested
+from partita.duckdb_adapter.function_properties import is_normalized_for_sorting
+from partita.ir.context import Definitions, PlanContext
 from partita.ir.expressions import (
     AggregateCall,
     Attribute,
@@ -18,12 +18,10 @@ from partita.ir.expressions import (
     substitute_attributes,
 )
 from partita.ir.operators import Aggregate, Filter, Join, Operator, Project, TopK, Window, transform_bottom_up
-from partita.optimizer.context import Definitions, PlanContext
+from partita.ir.sharing import copy_operator, make_repeatable
+from partita.ir.types import BIGINT, BOOLEAN, DOUBLE, HUGEINT, INTERVAL, ListType, is_nested
 from partita.optimizer.estimates import is_provably_small
-from partita.optimizer.sharing import copy_operator, make_repeatable
 
-_NORMALIZED_TYPE = re.compile(r"\b(BIT|INTERVAL|TIME WITH TIME ZONE)\b")
-"""DuckDB converts these before it sorts them, also inside a list or struct. Their raw sort keys have another order."""
 _MIDDLE_RANKS = ("({0} + 1) // 2", "CASE WHEN {0} % 2 = 0 THEN {0} // 2 + 1 END")
 """An odd row count {0} selects one value, because interpolating a value with itself can change it."""
 _QUANTILE_RANK = "greatest(1, {0} - floor({0} - {0} * {1}))"
@@ -63,9 +61,10 @@ def _is_supported(call: AggregateCall) -> bool:
     if call.is_distinct or call.orders or not call.arguments or not isinstance(call.arguments[0], Attribute):
         return False
     value_type = call.arguments[0].type
-    if call.name != "mode" and value_type != "INTERVAL" and _NORMALIZED_TYPE.search(value_type):
+    if call.name != "mode" and value_type != INTERVAL and is_normalized_for_sorting(value_type):
         return False
-    if call.name in ("quantile", "quantile_disc") or (call.name == "quantile_cont" and call.type.startswith("DOUBLE")):
+    is_continuous = call.name == "quantile_cont" and call.type in (DOUBLE, ListType(DOUBLE))
+    if call.name in ("quantile", "quantile_disc") or is_continuous:
         quantiles = _list_quantiles(call)
         return bool(quantiles) and not any(is_nested(quantile.type) for quantile in quantiles)
     return call.name in ("median", "mode")
@@ -81,7 +80,7 @@ def _list_quantiles(call: AggregateCall) -> tuple[Expression, ...]:
 def _compute_call(rows: Operator, result: Attribute, call: AggregateCall, context: PlanContext) -> Operator:
     value = call.arguments[0]
     assert isinstance(value, Attribute)
-    count_call = AggregateCall("count_star", (), "BIGINT")
+    count_call = AggregateCall("count_star", (), BIGINT)
     count = context.create_attribute("value_count", count_call)
     predicates = (build_null_test(value, is_null=False), *([call.filter] if call.filter else []))
     counts = Aggregate(Filter(rows, predicates), (value,), {count: count_call})
@@ -89,7 +88,7 @@ def _compute_call(rows: Operator, result: Attribute, call: AggregateCall, contex
         most_frequent = TopK(counts, (), (SortKey(count, is_descending=True), SortKey(value)), 1)
         return Aggregate(most_frequent, (), {result: AggregateCall("first", (value,), value.type)})
     # A negative quantile counts from the end, and so does -0.0.
-    signs = [context.binder.evaluate_expression(f"signbit({q.sql}::DOUBLE)") for q in _list_quantiles(call)]
+    signs = [context.engine.evaluate_expression(f"signbit({q.sql}::DOUBLE)") for q in _list_quantiles(call)]
     values = _RankedValues(counts, SortKey(value, is_descending=any(signs)), context)
     final_value = build_formula("{0}", [_build_quantiles(call, values)], result.type)
     return Project(values.build_operator(), (result,), {result: final_value})
@@ -100,11 +99,11 @@ class _RankedValues:
 
     def __init__(self, counts: Aggregate, order: SortKey, context: PlanContext) -> None:
         self._order, self._context = order, context
-        sum_call = AggregateCall("sum", tuple(counts.calls), "HUGEINT")
+        sum_call = AggregateCall("sum", tuple(counts.calls), HUGEINT)
         self._last_rank, self._total = (context.create_attribute(name, sum_call) for name in ("last_rank", "total"))
         rows: Operator = counts
-        if order.attribute.type == "INTERVAL":
-            normalized = build_call("normalized_interval", [order.attribute], "INTERVAL")
+        if order.attribute.type == INTERVAL:
+            normalized = build_call("normalized_interval", [order.attribute], INTERVAL)
             rows, key = context.define_attribute(counts, "sort_key", normalized)
             order = replace(order, attribute=key)
         calls = {self._last_rank: WindowCall(sum_call, (order,)), self._total: WindowCall(sum_call, ())}
@@ -117,7 +116,7 @@ class _RankedValues:
     def select_value(self, rank: Expression) -> Attribute:
         """rank counts from 1, and may read row_count."""
         rank = substitute_attributes(rank, {self.row_count: self._total})
-        condition = self._conditions.define(build_formula("{0} >= {1}", [self._last_rank, rank], "BOOLEAN"))
+        condition = self._conditions.define(build_formula("{0} >= {1}", [self._last_rank, rank], BOOLEAN))
         value, name = self._order.attribute, "max" if self._order.is_descending else "min"
         result = self._context.copy_attribute(value)
         self._calls[result] = AggregateCall(name, (value,), value.type, filter=condition)
@@ -129,7 +128,7 @@ class _RankedValues:
 
 def _build_quantiles(call: AggregateCall, values: _RankedValues) -> Expression:
     if call.name == "median":
-        middle = [values.select_value(build_formula(rank, [values.row_count], "BIGINT")) for rank in _MIDDLE_RANKS]
+        middle = [values.select_value(build_formula(rank, [values.row_count], BIGINT)) for rank in _MIDDLE_RANKS]
         return build_formula("list_aggregate([{0}, {1}], 'median')", middle, call.type)
     results = [_build_quantile(call.name, quantile, values) for quantile in _list_quantiles(call)]
     if not is_nested(call.arguments[1].type):
@@ -139,9 +138,9 @@ def _build_quantiles(call: AggregateCall, values: _RankedValues) -> Expression:
 
 
 def _build_quantile(function_name: str, quantile: Expression, values: _RankedValues) -> Expression:
-    arguments = [build_cast(values.row_count, "BIGINT"), build_call("abs", [quantile], quantile.type)]
+    arguments = [build_cast(values.row_count, BIGINT), build_call("abs", [quantile], quantile.type)]
     if function_name != "quantile_cont":
-        return values.select_value(build_formula(_QUANTILE_RANK, arguments, "BIGINT"))
-    index = build_formula(_CONTINUOUS_INDEX, arguments, "DOUBLE")
-    ranks = (build_formula(template, [index], "BIGINT") for template in ("floor({0}) + 1", "ceil({0}) + 1"))
-    return build_formula(_INTERPOLATION, [index, *map(values.select_value, ranks)], "DOUBLE")
+        return values.select_value(build_formula(_QUANTILE_RANK, arguments, BIGINT))
+    index = build_formula(_CONTINUOUS_INDEX, arguments, DOUBLE)
+    ranks = (build_formula(template, [index], BIGINT) for template in ("floor({0}) + 1", "ceil({0}) + 1"))
+    return build_formula(_INTERPOLATION, [index, *map(values.select_value, ranks)], DOUBLE)

@@ -2,10 +2,11 @@
 
 from dataclasses import dataclass, replace
 
+from partita.ir.context import PlanContext
 from partita.ir.expressions import AggregateCall, Attribute, SortKey, WindowCall, build_call, build_formula
 from partita.ir.operators import Filter, Join, Operator, Shuffle, TopK, Window, transform_bottom_up
+from partita.ir.types import BIGINT, UBIGINT, UINTEGER
 from partita.model.plan import HOT_KEY_RELATION, ROW_INDEX_COLUMN, HotKeyFilter
-from partita.optimizer.context import PlanContext
 from partita.optimizer.logical.limit_ranks import read_upper_bound
 
 _RANKING_FUNCTIONS = ("row_number", "rank", "dense_rank", "rank_dense")
@@ -50,10 +51,10 @@ def _attach_filter(operator: Operator, ranking: _Ranking, context: PlanContext) 
         return operator
     child, hash_name = operator.child, None
     if operator.kind == "range":  # Each routing key holds many keys.
-        key_hash = build_formula("{0} >> 32", [build_call("hash", ranking.keys, "UBIGINT")], "UINTEGER")
+        key_hash = build_formula("{0} >> 32", [build_call("hash", ranking.keys, UBIGINT)], UINTEGER)
         child, hash_attribute = context.define_attribute(child, "key_hash", key_hash)
         hash_name = hash_attribute.sql
-    call = WindowCall(AggregateCall(ranking.function_name, (), "BIGINT"), ranking.orders)
+    call = WindowCall(AggregateCall(ranking.function_name, (), BIGINT), ranking.orders)
     rank = call.format_over(ranking.keys)
     sql = f"SELECT {ROW_INDEX_COLUMN} FROM {HOT_KEY_RELATION} QUALIFY {rank} <= {ranking.limit}"
     column_names = tuple(dict.fromkeys(a.sql for a in (*ranking.keys, *(key.attribute for key in ranking.orders))))

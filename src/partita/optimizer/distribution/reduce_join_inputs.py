@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+from partita.ir.context import PlanContext
 from partita.ir.expressions import TRUE, build_infix
 from partita.ir.operators import (
     Aggregate,
@@ -15,11 +16,10 @@ from partita.ir.operators import (
     TopK,
     transform_bottom_up,
 )
-from partita.optimizer.context import PlanContext
+from partita.ir.sharing import copy_operator, share_operator
 from partita.optimizer.distribution.distribution import derive_distribution
 from partita.optimizer.distribution.exchanges import is_worth_broadcasting
 from partita.optimizer.estimates import estimate_bytes, estimate_row_count, estimate_unfiltered_bytes
-from partita.optimizer.sharing import copy_operator, share_operator
 
 _MAX_MATCHING_SHARE = 0.5
 _MIN_SIZE_RATIO = 4

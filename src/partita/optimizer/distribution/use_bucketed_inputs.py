@@ -2,8 +2,8 @@
 
 from dataclasses import replace
 
+from partita.ir.context import PlanContext
 from partita.ir.operators import Operator, Scan, transform_bottom_up, walk_operators
-from partita.optimizer.context import PlanContext
 from partita.optimizer.costs import estimate_cost
 
 

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 from itertools import pairwise
 
+from partita.ir.context import PlanContext
 from partita.ir.expressions import (
     AggregateCall,
     Attribute,
@@ -25,7 +26,8 @@ from partita.ir.operators import (
     find_path,
     walk_operators,
 )
-from partita.optimizer.context import PlanContext
+from partita.ir.sharing import calls_python, copy_operator, share_operator
+from partita.ir.types import BIGINT, BOOLEAN, UBIGINT
 from partita.optimizer.costs import PlanCost, accept_late_plan, estimate_cost
 from partita.optimizer.estimates import estimate_group_count, estimate_row_count, estimate_width
 from partita.optimizer.late_materialization.chains import keeps_source_rows, replace_operator
@@ -33,12 +35,11 @@ from partita.optimizer.late_materialization.deferral import can_fetch_from
 from partita.optimizer.late_materialization.materialize_late import materialize_late
 from partita.optimizer.late_materialization.source_rows import SourceRows
 from partita.optimizer.pruning import prune_attributes
-from partita.optimizer.sharing import calls_python, copy_operator, share_operator
 
 _MIN_KEY_WIDTH = 256
 _MIN_REPEATED_SHARE = 0.2
 """The assumed share of rows whose key repeats, unless the footers suggest more. A small sample cannot measure it."""
-_COUNT = AggregateCall("count_star", (), "BIGINT")
+_COUNT = AggregateCall("count_star", (), BIGINT)
 
 Grouping = Aggregate | TopK | Window
 
@@ -84,7 +85,7 @@ def _find_wide_grouping(scan: Scan, path: Sequence[Operator], context: PlanConte
             source_attributes = SourceRows(scan, path[1:index], context).attributes
             if step.keys and estimate_width(source_attributes.intersection(step.keys)) >= _MIN_KEY_WIDTH:
                 return step
-        if not keeps_source_rows(step, child) or calls_python(step, context):
+        if not keeps_source_rows(step, child) or calls_python(step):
             break
     return None
 
@@ -92,8 +93,8 @@ def _find_wide_grouping(scan: Scan, path: Sequence[Operator], context: PlanConte
 def _split_grouping(grouping: Grouping, scan: Scan, steps: Sequence[Operator], context: PlanContext) -> Operator:
     source = SourceRows(scan, steps, context)
     position = source.position
-    key_hash = Attribute(context.allocate_id(), "key_hash", "UBIGINT", 8)
-    hashed = source.build_chain({key_hash: build_call("hash", grouping.keys, "UBIGINT")})
+    key_hash = Attribute(context.allocate_id(), "key_hash", UBIGINT, 8)
+    hashed = source.build_chain({key_hash: build_call("hash", grouping.keys, UBIGINT)})
     rows, is_repeated = _mark_repeated_hashes(hashed, key_hash, context)
     row_count = estimate_row_count(grouping.child, context)
     unique_share = min(estimate_group_count(grouping.keys, row_count) / row_count, 1 - _MIN_REPEATED_SHARE)
@@ -122,6 +123,6 @@ def _mark_repeated_hashes(hashed: Operator, key_hash: Attribute, context: PlanCo
     repeated = Filter(
         Aggregate(counted, (counted_hash,), {count: _COUNT}), (build_infix(">", [count, build_integer(1)]),)
     )
-    is_repeated = Attribute(context.allocate_id(), "is_repeated", "BOOLEAN", 1, 2)
+    is_repeated = Attribute(context.allocate_id(), "is_repeated", BOOLEAN, 1, 2)
     marked = Join(probing, repeated, "mark", keys=(JoinKey(probing_hash, counted_hash),), mark=is_repeated)
     return share_operator(marked, context), is_repeated

@@ -5,10 +5,10 @@ from dataclasses import replace
 from itertools import pairwise, takewhile
 
 from partita.duckdb_adapter.function_properties import can_fail
-from partita.duckdb_adapter.widths import estimate_value_width
+from partita.ir.context import Definitions, PlanContext
 from partita.ir.expressions import Attribute, Call, Expression, find_attributes, substitute_attributes, walk_expression
 from partita.ir.operators import Filter, Join, Operator, Project, TopK, Unnest, Window, extend_operator
-from partita.optimizer.context import Definitions, PlanContext
+from partita.ir.widths import estimate_value_width
 from partita.optimizer.estimates import estimate_width
 
 _MIN_SAVED_WIDTH = 16

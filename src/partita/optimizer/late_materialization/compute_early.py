@@ -2,8 +2,8 @@
 
 from itertools import pairwise, takewhile
 
+from partita.ir.context import PlanContext
 from partita.ir.operators import Operator, Project, Scan, find_path, walk_operators
-from partita.optimizer.context import PlanContext
 from partita.optimizer.costs import estimate_cost
 from partita.optimizer.late_materialization.chains import keeps_source_rows, rebuild_narrowed, replace_operator
 

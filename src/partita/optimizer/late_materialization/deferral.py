@@ -8,6 +8,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 from partita.duckdb_adapter.function_properties import can_fail
+from partita.ir.context import PlanContext
 from partita.ir.expressions import (
     Attribute,
     Expression,
@@ -28,10 +29,10 @@ from partita.ir.operators import (
     extend_operator,
     filter_operator,
 )
+from partita.ir.positions import add_scan_position
+from partita.ir.types import INTEGER
 from partita.model.plan import POSITION_COLUMN
-from partita.optimizer.context import PlanContext
 from partita.optimizer.late_materialization.chains import rebuild_narrowed, rebuild_step
-from partita.optimizer.positions import add_scan_position
 
 _MAX_CARRIED_WIDTH = 256
 """A computed column up to this width travels with the positions. A wider one is computed again after the fetch."""
@@ -117,7 +118,7 @@ def _add_positions(base: FetchBase, context: PlanContext) -> tuple[FetchBase, At
         return *add_scan_position(base, context), None
     if isinstance(base, Fetch):
         return base, base.position, None
-    branch_index = Attribute(context.allocate_id(), "branch", "INTEGER", 4, len(base.branches))
+    branch_index = Attribute(context.allocate_id(), "branch", INTEGER, 4, len(base.branches))
     operators, origins = [], []
     for index, (branch, branch_origins) in enumerate(zip(_get_branches(base), base.origins, strict=True)):
         operator: Operator

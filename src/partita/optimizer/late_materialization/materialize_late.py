@@ -4,10 +4,10 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 
+from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute
 from partita.ir.operators import Fetch, Operator, Scan, UnionAll, find_path, walk_operators
 from partita.model.plan import POSITION_COLUMN
-from partita.optimizer.context import PlanContext
 from partita.optimizer.costs import PlanCost, estimate_cost, format_shuffle_change, is_preferred
 from partita.optimizer.estimates import estimate_width
 from partita.optimizer.late_materialization.chains import is_row_wise, keeps_source_rows, replace_operator

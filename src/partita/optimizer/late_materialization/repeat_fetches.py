@@ -2,11 +2,11 @@
 
 from dataclasses import replace
 
+from partita.ir.context import PlanContext
 from partita.ir.operators import Fetch, Filter, Operator, Output, Project, SharedScan, find_path, transform_bottom_up
-from partita.optimizer.context import PlanContext
+from partita.ir.sharing import calls_python, copy_operator, list_shared_ids
 from partita.optimizer.costs import accept_late_plan, estimate_cost
 from partita.optimizer.late_materialization.chains import replace_operator
-from partita.optimizer.sharing import calls_python, copy_operator, list_shared_ids
 
 
 def repeat_fetches(root: Operator, context: PlanContext) -> Operator:
@@ -15,7 +15,7 @@ def repeat_fetches(root: Operator, context: PlanContext) -> Operator:
         return root
     for shared_id in list_shared_ids(root, context):
         fetch = definition = context.shared[shared_id]
-        while isinstance(fetch, Filter | Project) and not calls_python(fetch, context):
+        while isinstance(fetch, Filter | Project) and not calls_python(fetch):
             fetch = fetch.child
         if not isinstance(fetch, Fetch):
             continue

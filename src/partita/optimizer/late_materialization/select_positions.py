@@ -5,7 +5,8 @@ from collections.abc import Sequence
 from dataclasses import replace
 from itertools import pairwise, takewhile
 
-from partita.duckdb_adapter.function_properties import NULL_SKIPPING_SELECTORS, SELECTORS
+from partita.duckdb_adapter.function_registry import get_properties
+from partita.ir.context import PlanContext
 from partita.ir.expressions import (
     NULL,
     AggregateCall,
@@ -19,13 +20,13 @@ from partita.ir.expressions import (
     find_attributes,
 )
 from partita.ir.operators import Aggregate, Operator, Project, Scan, find_path, walk_operators
-from partita.optimizer.context import PlanContext
+from partita.ir.sharing import calls_python
+from partita.ir.types import BOOLEAN, UBIGINT
 from partita.optimizer.costs import accept_late_plan, estimate_cost
 from partita.optimizer.estimates import estimate_width
 from partita.optimizer.late_materialization.chains import keeps_source_rows, replace_operator
 from partita.optimizer.late_materialization.deferral import can_fetch_from
 from partita.optimizer.late_materialization.source_rows import SourceRows
-from partita.optimizer.sharing import calls_python
 
 _MIN_SELECTED_WIDTH = 256
 
@@ -40,7 +41,7 @@ def select_positions(root: Operator, context: PlanContext) -> Operator:
         return root
     for scan in [node for node in walk_operators(root) if isinstance(node, Scan) and can_fetch_from(node)]:
         path = find_path(root, scan)
-        pairs = takewhile(lambda p: keeps_source_rows(p[1], p[0]) and not calls_python(p[1], context), pairwise(path))
+        pairs = takewhile(lambda p: keeps_source_rows(p[1], p[0]) and not calls_python(p[1]), pairwise(path))
         steps = [step for _, step in pairs]
         path = path[len(steps) + 1 :]
         if (
@@ -68,14 +69,14 @@ def _defer_values(aggregate: Aggregate, scan: Scan, steps: Sequence[Operator], c
     ):
         return None
     call, definitions = aggregate.calls[results[0]], {}
-    if call.name in NULL_SKIPPING_SELECTORS:
+    if get_properties(call).selection == "non_null_value":
         conditions = [build_null_test(call.arguments[0], is_null=False), *filter(None, [call.filter])]
-        is_candidate = Attribute(context.allocate_id(), "is_candidate", "BOOLEAN", 1)
+        is_candidate = Attribute(context.allocate_id(), "is_candidate", BOOLEAN, 1)
         call, definitions = replace(call, filter=is_candidate), {is_candidate: build_infix("AND", conditions)}
-    selected, fallback = (Attribute(context.allocate_id(), name, "UBIGINT", 8) for name in ("selected", "fallback"))
+    selected, fallback = (Attribute(context.allocate_id(), name, UBIGINT, 8) for name in ("selected", "fallback"))
     calls = {result: other for result, other in aggregate.calls.items() if result not in results}
-    calls[selected] = replace(call, arguments=(source.position, *call.arguments[1:]), type="UBIGINT")
-    calls[fallback] = AggregateCall("min", (source.position,), "UBIGINT")
+    calls[selected] = replace(call, arguments=(source.position, *call.arguments[1:]), type=UBIGINT)
+    calls[fallback] = AggregateCall("min", (source.position,), UBIGINT)
     operator: Operator = Aggregate(source.build_chain(definitions), aggregate.keys, calls)
     # A group in which the call selects nothing still needs a row to fetch, which also restores its keys.
     operator, position = context.define_attribute(operator, "position", build_coalesce([selected, fallback]))
@@ -93,9 +94,9 @@ def _find_widest_selection(aggregate: Aggregate, source: SourceRows) -> list[Att
         if call.name == "last" and not call.orders:
             continue  # A position is a number: see wrap_last_values.
         # With another result type, the call returns a list of values or is converted.
-        if call.name in SELECTORS and not call.is_distinct and not any(call.enclosure):
+        if get_properties(call).selection and not call.is_distinct and not any(call.enclosure):
             value, *others = call.arguments
             if value in source.attributes and value.type == result.type:
-                arguments = call.arguments if call.name in NULL_SKIPPING_SELECTORS else tuple(others)
-                selections[replace(call, arguments=arguments, type="")].append(result)
+                arguments = call.arguments if get_properties(call).selection == "non_null_value" else tuple(others)
+                selections[replace(call, arguments=arguments, type=UBIGINT)].append(result)
     return max(selections.values(), key=estimate_width, default=[])

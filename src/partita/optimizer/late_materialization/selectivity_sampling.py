@@ -2,15 +2,14 @@
 
 from collections.abc import Sequence
 
-import duckdb
-
 from partita.duckdb_adapter.printer import Select, build_select
+from partita.ir.context import PlanContext
 from partita.ir.expressions import Expression, find_attributes
 from partita.ir.operators import Fetch, Filter, Operator, Project, Scan, extend_operator
 from partita.ir.quoting import quote_identifier
+from partita.ir.sharing import calls_python
+from partita.model.errors import PlanningError
 from partita.model.plan import POSITION_COLUMN
-from partita.optimizer.context import PlanContext
-from partita.optimizer.sharing import calls_python
 from partita.sources.reader import format_reader_call
 
 _ROWS_PER_FILE = 256
@@ -22,7 +21,7 @@ def sample_selectivities(reader: Scan | Fetch, ancestors: Sequence[Operator], co
     operator: Operator = scan
     predicates: list[Expression] = []
     for ancestor in ancestors:
-        if not isinstance(ancestor, Filter | Project) or calls_python(ancestor, context):
+        if not isinstance(ancestor, Filter | Project) or calls_python(ancestor):
             continue
         available = set(operator.attributes)
         if isinstance(ancestor, Filter):
@@ -39,8 +38,8 @@ def sample_selectivities(reader: Scan | Fetch, ancestors: Sequence[Operator], co
     rows = build_select(operator, lambda node: _select_sample(scan) if node is scan else None).format_source()
     shares = ", ".join(f"(count(*) FILTER ({predicate.sql}) + 1) / (count(*) + 2)" for predicate in predicates)
     try:
-        (selectivities,) = context.binder.connection.execute(f"SELECT {shares} FROM {rows}").fetchall()
-    except duckdb.Error:
+        (selectivities,) = context.engine.run_statement(f"SELECT {shares} FROM {rows}")
+    except PlanningError:
         return  # A predicate may need the guard of another. The guesses stay, and a task reports any real error.
     context.sampled_selectivities.update(zip(predicates, selectivities, strict=True))
     context.row_count_cache.clear()

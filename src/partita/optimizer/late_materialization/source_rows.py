@@ -2,15 +2,16 @@
 
 from collections.abc import Iterable, Sequence
 
+from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, Expression, SortKey, build_formula, build_sort_key, find_attributes
 from partita.ir.operators import Filter, Operator, Project, Scan, extend_operator
+from partita.ir.positions import add_scan_position
+from partita.ir.types import BOOLEAN
 from partita.model.plan import POSITION_COLUMN
-from partita.optimizer.context import PlanContext
 from partita.optimizer.estimates import estimate_width
 from partita.optimizer.late_materialization.chains import rebuild_narrowed
 from partita.optimizer.late_materialization.deferral import fetch_columns
 from partita.optimizer.late_materialization.selectivity_sampling import sample_selectivities
-from partita.optimizer.positions import add_scan_position
 
 
 class SourceRows:
@@ -37,7 +38,7 @@ class SourceRows:
         """
         keys = [SortKey(attribute) for attribute in attributes if attribute in self.attributes]
         min_width = round(estimate_width(key.attribute for key in keys) / 4)
-        is_wide = build_formula(f"octet_length({{0}}) >= {min_width}", [build_sort_key(keys)], "BOOLEAN")
+        is_wide = build_formula(f"octet_length({{0}}) >= {min_width}", [build_sort_key(keys)], BOOLEAN)
         are_stored = all(key.attribute in self._scan.attributes for key in keys)
         probe = Filter(self._scan, () if are_stored else (is_wide,))
         sample_selectivities(self._scan, [*self._steps, probe], self._context)

@@ -2,11 +2,12 @@
 
 from dataclasses import replace
 
+from partita.duckdb_adapter.order_inheritance import inherit_aggregate_orders, inherit_window_orders
+from partita.ir.context import Definitions, PlanContext
 from partita.ir.expressions import SortKey, build_cast
 from partita.ir.operators import Aggregate, Operator, Output, TopK, Window, extend_operator, transform_bottom_up
-from partita.optimizer.context import Definitions, PlanContext
-from partita.optimizer.order_inheritance import inherit_aggregate_orders, inherit_window_orders
-from partita.optimizer.positions import add_source_order
+from partita.ir.positions import add_source_order
+from partita.ir.types import DOUBLE, FLOAT
 
 
 def break_ties(root: Operator, context: PlanContext) -> Operator:
@@ -34,12 +35,12 @@ def _order_calls(aggregate: Aggregate, orders: tuple[SortKey, ...], context: Pla
     arguments, calls, results = Definitions(context), {}, {}
     for result, call in aggregate.calls.items():
         ordered = inherit_aggregate_orders(call, orders)
-        if call.type == "FLOAT" and ordered.orders and not call.orders:
+        if call.type == FLOAT and ordered.orders and not call.orders:
             # With an order, DuckDB's first() turns a FLOAT -0.0 into 0.0, but keeps a DOUBLE.
-            argument = arguments.define(build_cast(call.arguments[0], "DOUBLE"))
+            argument = arguments.define(build_cast(call.arguments[0], DOUBLE))
             widened = context.copy_attribute(argument)
-            calls[widened] = replace(ordered, arguments=(argument,), type="DOUBLE")
-            results[result] = build_cast(widened, "FLOAT")
+            calls[widened] = replace(ordered, arguments=(argument,), type=DOUBLE)
+            results[result] = build_cast(widened, FLOAT)
         else:
             calls[result] = ordered
     return extend_operator(replace(aggregate, child=arguments.extend(aggregate.child), calls=calls), results)

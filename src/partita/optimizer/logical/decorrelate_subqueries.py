@@ -3,7 +3,8 @@
 from collections.abc import Sequence
 from dataclasses import replace
 
-from partita.duckdb_adapter.function_properties import can_fail, is_integer_widening
+from partita.duckdb_adapter.function_properties import can_fail
+from partita.ir.context import PlanContext
 from partita.ir.expressions import NULL_SAFE_EQUAL, Attribute, Call, Expression, build_cast, build_infix
 from partita.ir.operators import (
     Aggregate,
@@ -20,10 +21,10 @@ from partita.ir.operators import (
     transform_bottom_up,
     walk_operators,
 )
-from partita.optimizer.context import PlanContext
+from partita.ir.sharing import copy_operator, has_free_domain, make_repeatable
+from partita.ir.types import is_integer_widening
+from partita.ir.uniqueness import split_equality
 from partita.optimizer.estimates import estimate_row_count
-from partita.optimizer.sharing import copy_operator, has_free_domain, make_repeatable
-from partita.optimizer.uniqueness import split_equality
 
 _SELECTIVE_DOMAIN_RATIO = 10
 """A domain this many times smaller than the rows that it is joined with is worth computing, to filter them."""

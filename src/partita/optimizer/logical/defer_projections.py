@@ -2,9 +2,9 @@
 
 from dataclasses import replace
 
+from partita.ir.context import PlanContext
 from partita.ir.expressions import find_attributes
 from partita.ir.operators import Operator, Project, TopK, extend_operator, transform_bottom_up
-from partita.optimizer.context import PlanContext
 
 _MAX_ROW_COUNT = 8192
 """Up to here DuckDB does the same, so a query can rely on it to skip rows for which an expression fails."""

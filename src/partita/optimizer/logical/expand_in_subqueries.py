@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+from partita.ir.context import Definitions, PlanContext
 from partita.ir.expressions import (
     NULL,
     Call,
@@ -13,8 +14,8 @@ from partita.ir.expressions import (
     substitute_attributes,
 )
 from partita.ir.operators import Aggregate, Join, Operator, Project, transform_bottom_up
-from partita.optimizer.context import Definitions, PlanContext
-from partita.optimizer.sharing import copy_operator, make_repeatable
+from partita.ir.sharing import copy_operator, make_repeatable
+from partita.ir.types import BOOLEAN
 
 
 def expand_in_subqueries(root: Operator, context: PlanContext) -> Operator:
@@ -50,5 +51,5 @@ def _expand_subquery(join: Join, context: PlanContext) -> Operator:
     if keys := tuple(attribute for attribute in rows.attributes if attribute in inputs):
         rows = Aggregate(rows, keys, {})
     marked = Join(matched, rows, "mark", conditions, mark=has_unknown)
-    result = build_infix("OR", [has_match, build_infix("AND", [has_unknown, build_cast(NULL, "BOOLEAN")])])
+    result = build_infix("OR", [has_match, build_infix("AND", [has_unknown, build_cast(NULL, BOOLEAN)])])
     return Project(marked, join.attributes, {join.mark: result})

@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 from partita.duckdb_adapter.function_properties import can_fail, is_volatile
+from partita.ir.context import Definitions, PlanContext
 from partita.ir.expressions import (
     NULL,
     NULL_SAFE_EQUAL,
@@ -16,8 +17,7 @@ from partita.ir.expressions import (
     find_attributes,
 )
 from partita.ir.operators import Join, JoinKey, Operator, filter_operator, transform_bottom_up
-from partita.optimizer.context import Definitions, PlanContext
-from partita.optimizer.uniqueness import split_equality
+from partita.ir.uniqueness import split_equality
 
 
 def extract_join_keys(root: Operator, context: PlanContext) -> Operator:

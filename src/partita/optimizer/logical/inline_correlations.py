@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+from partita.ir.context import PlanContext
 from partita.ir.expressions import (
     NULL_SAFE_EQUAL,
     Attribute,
@@ -10,8 +11,7 @@ from partita.ir.expressions import (
     substitute_attributes,
 )
 from partita.ir.operators import DomainScan, Filter, Join, Operator, Project, map_children
-from partita.optimizer.context import PlanContext
-from partita.optimizer.sharing import has_free_domain
+from partita.ir.sharing import has_free_domain
 
 
 def inline_correlations(root: Operator, context: PlanContext) -> Operator:

@@ -2,9 +2,9 @@
 
 from dataclasses import replace
 
+from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, Call, Expression, build_integer, get_integer_value
 from partita.ir.operators import Filter, Operator, TopK, Window, extend_operator, filter_operator, transform_bottom_up
-from partita.optimizer.context import PlanContext
 
 _MIRRORED = {"=": "=", ">=": "<=", ">": "<"}
 

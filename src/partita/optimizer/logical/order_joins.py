@@ -4,11 +4,11 @@ from dataclasses import dataclass, field, replace
 from itertools import combinations, product
 
 from partita.duckdb_adapter.function_properties import can_fail
+from partita.ir.context import PlanContext
 from partita.ir.expressions import NULL_SAFE_EQUAL, Call, Expression, find_attributes
 from partita.ir.operators import Join, Operator, filter_operator, map_children
-from partita.optimizer.context import PlanContext
+from partita.ir.uniqueness import split_equality
 from partita.optimizer.estimates import estimate_row_count
-from partita.optimizer.uniqueness import split_equality
 
 
 def order_joins(root: Operator, context: PlanContext) -> Operator:

@@ -2,11 +2,11 @@
 
 from dataclasses import replace
 
+from partita.ir.context import PlanContext
 from partita.ir.expressions import build_infix, find_attributes
 from partita.ir.operators import Filter, Operator, Scan, transform_bottom_up
+from partita.ir.sharing import calls_python
 from partita.model.plan import POSITION_COLUMN
-from partita.optimizer.context import PlanContext
-from partita.optimizer.sharing import calls_python
 from partita.sources.partitions import list_partition_columns, select_partitions
 
 
@@ -28,13 +28,13 @@ def _prune_scan(operator: Filter, context: PlanContext) -> Filter:
     predicates = [
         predicate
         for predicate in operator.predicates
-        if set() < find_attributes(predicate) <= keys and not calls_python(Filter(scan, (predicate,)), context)
+        if set() < find_attributes(predicate) <= keys and not calls_python(Filter(scan, (predicate,)))
     ]
     if not predicates:
         return operator
     aliases = {attribute.sql: attribute.name for attribute in find_attributes(*predicates)}
     condition = build_infix("AND", predicates).sql
-    source, files = select_partitions(context.binder.connection, scan.source, listing, aliases, condition)
+    source, files = select_partitions(context.engine, scan.source, listing, aliases, condition)
     context.sampled_selectivities.update(dict.fromkeys(predicates, 1.0))
     if len(files) == len(listing):
         return operator

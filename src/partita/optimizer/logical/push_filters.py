@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
 
 from partita.duckdb_adapter.function_properties import can_fail, has_exact_equality, is_volatile, rejects_nulls
+from partita.ir.context import PlanContext
 from partita.ir.expressions import (
     FALSE,
     NULL,
@@ -36,10 +37,10 @@ from partita.ir.operators import (
     map_children,
     walk_operators,
 )
-from partita.optimizer.context import PlanContext
+from partita.ir.sharing import calls_python
+from partita.ir.types import BOOLEAN
+from partita.ir.uniqueness import split_equality
 from partita.optimizer.estimates import estimate_width
-from partita.optimizer.sharing import calls_python
-from partita.optimizer.uniqueness import split_equality
 
 Predicates = Sequence[Expression]
 _MAX_ADDED_NODE_COUNT = 300
@@ -52,21 +53,21 @@ def push_filters(root: Operator, context: PlanContext) -> Operator:
     A copy of it that cannot fail moves there instead, and keeps the rows for which the predicate raises an error.
     Along the way, a filter on a mark makes its join a semi or anti join, and one that rejects NULL an inner join.
     """
-    return _push(root, (), context)
+    return _push(root, ())
 
 
-def _push(operator: Operator, predicates: Predicates, context: PlanContext) -> Operator:
+def _push(operator: Operator, predicates: Predicates) -> Operator:
     predicates = _normalize(predicates)
     match operator:
         case Filter():
-            return _push(operator.child, [*operator.predicates, *predicates], context)
+            return _push(operator.child, [*operator.predicates, *predicates])
         case Join():
-            return _push_into_join(operator, predicates, context)
+            return _push_into_join(operator, predicates)
         case UnionAll():
             mappings = [dict(zip(operator.outputs, origins, strict=True)) for origins in operator.origins]
             pairs = zip(operator.branches, mappings, strict=True)
             return operator.replace_children(
-                [_push(b, [substitute_attributes(p, m) for p in predicates], context) for b, m in pairs]
+                [_push(b, [substitute_attributes(p, m) for p in predicates]) for b, m in pairs]
             )
         case Project():
             # Right above a scan, substituting would only evaluate a definition twice.
@@ -79,10 +80,10 @@ def _push(operator: Operator, predicates: Predicates, context: PlanContext) -> O
             keys = {key for key in operator.keys if has_exact_equality(key.type)}
             below, above = _split(predicates, lambda predicate: find_attributes(predicate) <= keys)
         case Unnest():
-            below, above = _extract_predicates(predicates, operator.child, operator.operands, context)
+            below, above = _extract_predicates(predicates, operator.child, operator.operands)
         case _:
             below, above = [], list(predicates)
-    return filter_operator(map_children(operator, lambda child: _push(child, below, context)), above)
+    return filter_operator(map_children(operator, lambda child: _push(child, below)), above)
 
 
 def _stays_small(predicate: Expression, project: Project) -> bool:
@@ -93,7 +94,7 @@ def _stays_small(predicate: Expression, project: Project) -> bool:
     )
 
 
-def _push_into_join(join: Join, predicates: Predicates, context: PlanContext) -> Operator:
+def _push_into_join(join: Join, predicates: Predicates) -> Operator:
     if join.mark:
         is_negated = build_not(join.mark) in predicates and not join.in_comparisons
         if join.mark in predicates or is_negated:
@@ -106,7 +107,7 @@ def _push_into_join(join: Join, predicates: Predicates, context: PlanContext) ->
                 mark=None,
             )
             others = [substitute_attributes(p, {join.mark: value}) for p in predicates if p != test]
-            return extend_operator(_push(filtering_join, others, context), {join.mark: value})
+            return extend_operator(_push(filtering_join, others), {join.mark: value})
     join = _simplify_outer_join(join, predicates)
     conditions: Predicates = _normalize(join.conditions)
     is_plain = join.asof_condition is None
@@ -116,11 +117,11 @@ def _push_into_join(join: Join, predicates: Predicates, context: PlanContext) ->
     left_predicates: list[Expression] = []
     right_predicates: list[Expression] = []
     if is_plain and join.kind in ("inner", "semi"):
-        left_predicates, conditions = _extract_predicates(conditions, join.left, operands, context)
+        left_predicates, conditions = _extract_predicates(conditions, join.left, operands)
     if is_plain and join.kind != "full":
-        right_predicates, conditions = _extract_predicates(conditions, join.right, operands, context)
+        right_predicates, conditions = _extract_predicates(conditions, join.right, operands)
     if join.kind != "full":
-        pushed, predicates = _extract_predicates(predicates, join.left, operands, context)
+        pushed, predicates = _extract_predicates(predicates, join.left, operands)
         left_predicates += pushed
     if join.domain_id is None:
         if join.kind in ("inner", "semi"):
@@ -131,7 +132,7 @@ def _push_into_join(join: Join, predicates: Predicates, context: PlanContext) ->
         sides = [set(side.attributes) for side in join.children]
         predicates = [c for c in conditions if any(find_attributes(c) <= side for side in sides)]
         conditions = [condition for condition in conditions if condition not in predicates]
-    left, right = _push(join.left, left_predicates, context), _push(join.right, right_predicates, context)
+    left, right = _push(join.left, left_predicates), _push(join.right, right_predicates)
     return filter_operator(replace(join, left=left, right=right, conditions=tuple(conditions)), predicates)
 
 
@@ -161,7 +162,7 @@ def _transfer_predicates(
 
 
 def _extract_predicates(
-    predicates: Predicates, side: Operator, operands: Sequence[Expression], context: PlanContext
+    predicates: Predicates, side: Operator, operands: Sequence[Expression]
 ) -> tuple[list[Expression], list[Expression]]:
     """Returns the predicates to apply to one input of an operator, with those that the rest imply, and the rest."""
     is_safe = _build_safety_test(side)
@@ -172,7 +173,7 @@ def _extract_predicates(
         is_key_of_side = find_attributes(predicate) <= attributes and _is_join_key(predicate, side)
         (below if is_safe(predicate) or is_key_of_side else above).append(predicate)
     for predicate in above:
-        if find_attributes(predicate) <= attributes and _is_worth_copying(predicate, side, operands, context):
+        if find_attributes(predicate) <= attributes and _is_worth_copying(predicate, side, operands):
             below.append(build_total_predicate(predicate))
             continue
         terms = [list(filter(is_safe, split_conjuncts(term))) for term in split_conjuncts(predicate, "OR")]
@@ -181,13 +182,11 @@ def _extract_predicates(
     return below, above
 
 
-def _is_worth_copying(
-    predicate: Expression, side: Operator, operands: Sequence[Expression], context: PlanContext
-) -> bool:
+def _is_worth_copying(predicate: Expression, side: Operator, operands: Sequence[Expression]) -> bool:
     """Whether the predicate is cheap to evaluate twice, or may be the guard of an expression that can fail."""
     if is_volatile(predicate):
         return False
-    is_cheap = _is_narrow(predicate) and not calls_python(Filter(side, (predicate,)), context)
+    is_cheap = _is_narrow(predicate) and not calls_python(Filter(side, (predicate,)))
     return is_cheap or _has_failing_operand(side) or any(can_fail(item) for item in operands if item != predicate)
 
 
@@ -240,7 +239,7 @@ def _simplify(predicate: Expression) -> list[Expression]:
         case Call(name="NOT", arguments=(Call(name="OR", arguments=terms),)):
             return _normalize(map(build_not, terms))
         case Call(name="NOT", arguments=(Call(name="AND", arguments=(Attribute() as mark, unknown)),)):
-            return [build_not(mark) if unknown == build_cast(NULL, "BOOLEAN") else predicate]
+            return [build_not(mark) if unknown == build_cast(NULL, BOOLEAN) else predicate]
         case Call(name="OR"):
             return _factor_disjunction(predicate)
         case Call(name=name, arguments=(Attribute() as left, right)) if name == NULL_SAFE_EQUAL and left == right:

@@ -3,10 +3,10 @@
 from contextlib import suppress
 
 from partita.ir import operators as op
+from partita.ir.context import PlanContext
 from partita.ir.expressions import FALSE, NULL, build_cast, find_attributes
+from partita.ir.sharing import calls_python
 from partita.model.errors import PlanningError
-from partita.optimizer.context import PlanContext
-from partita.optimizer.sharing import calls_python
 
 
 def remove_empty_inputs(root: op.Operator, context: PlanContext) -> op.Operator:
@@ -50,5 +50,5 @@ def _has_no_rows(operator: op.Operator, context: PlanContext) -> bool:
 def _has_false_constant(operator: op.Filter, context: PlanContext) -> bool:
     constants = [predicate.sql for predicate in operator.predicates if not find_attributes(predicate)]
     with suppress(PlanningError):  # A task raises the error if a row reaches the predicate.
-        return not calls_python(operator, context) and not all(map(context.binder.evaluate_expression, constants))
+        return not calls_python(operator) and not all(map(context.engine.evaluate_expression, constants))
     return False

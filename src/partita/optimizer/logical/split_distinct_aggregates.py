@@ -2,11 +2,11 @@
 
 from dataclasses import replace
 
+from partita.duckdb_adapter.aggregate_states import is_decomposable
+from partita.ir.context import PlanContext
 from partita.ir.expressions import NULL_SAFE_EQUAL, AggregateCall, Attribute, Expression, build_infix, find_attributes
 from partita.ir.operators import Aggregate, Join, Operator, Project, transform_bottom_up
-from partita.optimizer.context import PlanContext
-from partita.optimizer.distribution.partial_aggregates import is_decomposable
-from partita.optimizer.sharing import copy_operator, make_repeatable
+from partita.ir.sharing import copy_operator, make_repeatable
 
 _Signature = tuple[frozenset[Attribute], Expression | None]
 """The arguments and the FILTER that DISTINCT calls must share to use the same deduplicated rows."""

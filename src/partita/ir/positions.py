@@ -2,12 +2,12 @@
 
 from dataclasses import dataclass, replace
 
-from partita.duckdb_adapter.types import is_nested
 from partita.ir import operators as op
+from partita.ir.context import Definitions, PlanContext
 from partita.ir.expressions import Attribute, SortKey, build_call, build_integer, build_sort_key
+from partita.ir.types import BIGINT, UBIGINT, UHUGEINT, ListType, is_nested
+from partita.ir.uniqueness import is_lookup_join
 from partita.model.plan import POSITION_COLUMN
-from partita.optimizer.context import Definitions, PlanContext
-from partita.optimizer.uniqueness import is_lookup_join
 
 _Origin = tuple[op.Operator, tuple[Attribute, ...]]
 
@@ -39,14 +39,14 @@ def add_scan_position(scan: op.Scan, context: PlanContext) -> tuple[op.Scan, Att
     for attribute in scan.outputs:
         if attribute.name == POSITION_COLUMN:
             return scan, attribute
-    position = Attribute(context.allocate_id(), POSITION_COLUMN, "UBIGINT", 8)
+    position = Attribute(context.allocate_id(), POSITION_COLUMN, UBIGINT, 8)
     return replace(scan, outputs=(*scan.outputs, position)), position
 
 
 def _add_digest(
     operator: op.Operator, attributes: tuple[Attribute, ...], context: PlanContext
 ) -> tuple[op.Operator, Attribute]:
-    digest = Attribute(context.allocate_id(), "row_id", "UHUGEINT", 16)
+    digest = Attribute(context.allocate_id(), "row_id", UHUGEINT, 16)
     value = build_call("md5_number", [build_sort_key(list(map(SortKey, attributes)))], digest.type)
     return op.extend_operator(operator, {digest: value}), digest
 
@@ -91,7 +91,7 @@ class _OriginTracer:
             case op.UnionAll():
                 return self._trace_union(operator)
             case op.Constant() if operator.row_count > 1:
-                number = Attribute(self.context.allocate_id(), "row_number", "BIGINT", 8)
+                number = Attribute(self.context.allocate_id(), "row_number", BIGINT, 8)
                 sql = f"(SELECT *, row_number() OVER () FROM {operator.sql})"
                 return replace(operator, outputs=(*operator.outputs, number), sql=sql), (number,)
         assert isinstance(operator, op.Constant)
@@ -108,10 +108,10 @@ class _OriginTracer:
             return replace(unnest, child=child), (*origin, ordinal)
         definitions = Definitions(self.context)
         lists = {element: definitions.define(value, "list") for element, value in unnest.lists.items()}
-        lengths = [build_call("len", [value], "BIGINT") for value in lists.values() if is_nested(value.type)]
-        length = build_call("greatest", [*lengths, build_integer(0, "BIGINT")], "BIGINT")
-        ordinal = Attribute(self.context.allocate_id(), op.ORDINAL_NAME, "BIGINT", 8)
-        ordinals = build_call("range", [length], "BIGINT[]")
+        lengths = [build_call("len", [value], BIGINT) for value in lists.values() if is_nested(value.type)]
+        length = build_call("greatest", [*lengths, build_integer(0, BIGINT)], BIGINT)
+        ordinal = Attribute(self.context.allocate_id(), op.ORDINAL_NAME, BIGINT, 8)
+        ordinals = build_call("range", [length], ListType(BIGINT))
         return op.Unnest(definitions.extend(child), {**lists, ordinal: ordinals}), (*origin, ordinal)
 
     def _trace_union(self, union: op.UnionAll) -> _Origin:

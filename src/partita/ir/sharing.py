@@ -4,6 +4,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import fields, is_dataclass, replace
 from typing import Any
 
+from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, Call, walk_expression
 from partita.ir.operators import (
     Constant,
@@ -16,12 +17,11 @@ from partita.ir.operators import (
     SharedScan,
     walk_operators,
 )
-from partita.optimizer.context import PlanContext
 
 
 def make_repeatable(operator: Operator, context: PlanContext) -> Operator:
     """Returns an operator with the same attributes whose copies return the same rows."""
-    return operator if is_cheap(operator, context) else share_operator(operator, context)
+    return operator if is_cheap(operator) else share_operator(operator, context)
 
 
 def share_operator(operator: Operator, context: PlanContext) -> SharedScan:
@@ -30,11 +30,10 @@ def share_operator(operator: Operator, context: PlanContext) -> SharedScan:
     return SharedScan(operator.attributes, shared_id, operator.attributes)
 
 
-def is_cheap(operator: Operator, context: PlanContext) -> bool:
+def is_cheap(operator: Operator) -> bool:
     """Whether running operator again is deterministic, and cheaper than writing its result and reading it back."""
     return not _skips_invalid_rows(operator) and all(
-        isinstance(node, Scan | SharedScan | Constant | DomainScan | Filter | Project)
-        and not calls_python(node, context)
+        isinstance(node, Scan | SharedScan | Constant | DomainScan | Filter | Project) and not calls_python(node)
         for node in walk_operators(operator)
     )
 
@@ -78,9 +77,9 @@ def list_shared_ids(root: Operator, context: PlanContext) -> list[int]:
     return shared_ids
 
 
-def calls_python(operator: Operator, context: PlanContext) -> bool:
+def calls_python(operator: Operator) -> bool:
     nodes = (node for operand in operator.operands for node in walk_expression(operand))
-    return any(isinstance(node, Call) and node.name.lower() in context.python_function_names for node in nodes)
+    return any(isinstance(node, Call) and node.is_python for node in nodes)
 
 
 def _rename_attributes(value: Any, rename: Callable[[Attribute], Attribute]) -> Any:

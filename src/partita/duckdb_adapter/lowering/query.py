@@ -7,8 +7,13 @@ from typing import Any
 
 from partita.duckdb_adapter.bound_expressions import ROW_IDENTITY_NAME, ExpressionReader, refuse_construct
 from partita.duckdb_adapter.constants import read_constant
+from partita.duckdb_adapter.lowering.aggregates import lower_aggregate, lower_distinct, lower_window
+from partita.duckdb_adapter.lowering.joins import lower_join, lower_set_operation
+from partita.duckdb_adapter.lowering.relation import Relation, select_columns
 from partita.duckdb_adapter.randomness import RANDOM_FUNCTIONS
-from partita.duckdb_adapter.types import Json, format_type, get_fixed_width
+from partita.duckdb_adapter.readers import SOURCE_TABLE_PREFIX
+from partita.duckdb_adapter.types import Json, read_type
+from partita.ir.context import Definitions, PlanContext
 from partita.ir.expressions import (
     Attribute,
     Call,
@@ -24,6 +29,7 @@ from partita.ir.expressions import (
     get_integer_value,
 )
 from partita.ir.operators import (
+    SMALL_RELATION_BYTES,
     Constant,
     DomainScan,
     Filter,
@@ -34,15 +40,10 @@ from partita.ir.operators import (
     build_empty,
     extend_operator,
 )
+from partita.ir.positions import add_row_id
+from partita.ir.sharing import copy_operator, has_free_domain, is_cheap, share_operator
+from partita.ir.types import BIGINT, DOUBLE, ArrayType, DataType, ListType, get_fixed_width
 from partita.model.errors import UnsupportedQueryError
-from partita.optimizer.context import Definitions, PlanContext
-from partita.optimizer.estimates import SMALL_RELATION_BYTES
-from partita.optimizer.positions import add_row_id
-from partita.optimizer.sharing import copy_operator, has_free_domain, is_cheap, share_operator
-from partita.planner.lowering.aggregates import lower_aggregate, lower_distinct, lower_window
-from partita.planner.lowering.front_end import SOURCE_TABLE_PREFIX, BoundScript
-from partita.planner.lowering.joins import lower_join, lower_set_operation
-from partita.planner.lowering.relation import Relation, select_columns
 
 UNLIMITED_COUNT = 1 << 61
 _SERIES_FUNCTIONS = ("range", "generate_series")
@@ -52,19 +53,18 @@ _REFUSALS = {
 }
 
 
-def lower_script(script: BoundScript, reader: ExpressionReader, context: PlanContext) -> Output:
-    relation = _Lowering(script, reader, context).lower(script.plan)
-    return Output(relation.operator, relation.attributes, script.column_names, relation.orders)
+def lower_plan(plan: Json, column_names: tuple[str, ...], reader: ExpressionReader, context: PlanContext) -> Output:
+    relation = _Lowering(plan, reader, context).lower(plan)
+    return Output(relation.operator, relation.attributes, column_names, relation.orders)
 
 
 class _Lowering:
-    def __init__(self, script: BoundScript, reader: ExpressionReader, context: PlanContext) -> None:
-        self._script = script
+    def __init__(self, plan: Json, reader: ExpressionReader, context: PlanContext) -> None:
         self._reader = reader
         self._context = context
         self._domains: list[tuple[int, tuple[Attribute, ...]]] = []
         self._ctes: dict[int, Callable[[], Relation]] = {}
-        self._cte_reference_counts = Counter(node.get("cte_index") for node in _walk_nodes(script.plan))
+        self._cte_reference_counts = Counter(node.get("cte_index") for node in _walk_nodes(plan))
 
     def lower(self, node: Json) -> Relation:
         match node["type"].removeprefix("LOGICAL_"):
@@ -99,7 +99,7 @@ class _Lowering:
             case "DUMMY_SCAN":
                 return Relation(Constant((), "(SELECT 1)", 1), (None,))
             case "EMPTY_RESULT":
-                outputs = self._create_values(list(map(format_type, node["return_types"])), 0)
+                outputs = self._create_values(list(map(read_type, node["return_types"])), 0)
                 return Relation(build_empty(outputs), outputs)
             case "EXPRESSION_GET":
                 return self._lower_values(node, children[0])
@@ -113,7 +113,7 @@ class _Lowering:
             case "UNNEST":
                 (child,) = children
                 lists = [self._reader.read_scalar(item["child"], child.columns) for item in node["expressions"]]
-                unnest = self._build_unnest(child, lists, [format_type(i["return_type"]) for i in node["expressions"]])
+                unnest = self._build_unnest(child, lists, [read_type(i["return_type"]) for i in node["expressions"]])
                 # A batch function returns all its rows with the first row of the batch, whose sort keys are not theirs.
                 is_batch = any(isinstance(v, Call) and v.name in self._context.batch_function_names for v in lists)
                 return Relation(unnest, (*child.columns, *unnest.lists), () if is_batch else child.orders)
@@ -150,7 +150,7 @@ class _Lowering:
                 "its readers would share the values that DuckDB draws for each of them",
                 "use a view for independent values, or remove NOT MATERIALIZED for shared ones",
             )
-        if reference_count > 1 and (is_forced or not is_cheap(definition.operator, self._context)):
+        if reference_count > 1 and (is_forced or not is_cheap(definition.operator)):
             if has_free_domain(definition.operator):
                 raise UnsupportedQueryError(
                     "A correlated CTE that is read twice", "it cannot be computed once", "join with the outer table"
@@ -211,7 +211,7 @@ class _Lowering:
             )
         value = self._reader.build_random_value("random", self._reader.row_id)
         if is_percentage:
-            is_kept = build_infix("<", [value, build_cast(build_string(repr(size / 100)), "DOUBLE")])
+            is_kept = build_infix("<", [value, build_cast(build_string(repr(size / 100)), DOUBLE)])
             return replace(child, operator=Filter(child.operator, (is_kept,)))
         operator, key = self._context.define_attribute(child.operator, "sample_key", value)
         return Relation(TopK(operator, (), (SortKey(key),), size), child.columns)
@@ -223,11 +223,11 @@ class _Lowering:
             )
         rows = [format_list(self._reader.read_scalar(item, ()) for item in row) for row in node["expressions"]]
         return self._create_constant(
-            f"(VALUES ({'), ('.join(rows)}))", list(map(format_type, node["expr_types"])), len(rows)
+            f"(VALUES ({'), ('.join(rows)}))", list(map(read_type, node["expr_types"])), len(rows)
         )
 
     def _lower_get(self, node: Json, children: Sequence[Relation]) -> Relation:
-        name, types = node["qname"]["path"][-1], list(map(format_type, node["returned_types"]))
+        name, types = node["qname"]["path"][-1], list(map(read_type, node["returned_types"]))
         table_name = node["function_data"]["table"] if name == "seq_scan" else ""
         passed_columns: tuple[Attribute | None, ...] = ()
         if table_name.startswith(SOURCE_TABLE_PREFIX):
@@ -249,22 +249,22 @@ class _Lowering:
         columns = tuple(relation.columns[index] if index < len(types) else None for index in indexes)
         return replace(relation, columns=columns + passed_columns)
 
-    def _lower_lateral_function(self, name: str, child: Relation, node: Json, types: Sequence[str]) -> Relation:
+    def _lower_lateral_function(self, name: str, child: Relation, node: Json, types: Sequence[DataType]) -> Relation:
         arguments = child.attributes[: len(node["input_table_types"])]
-        values: Expression = arguments[0] if name == "unnest" else build_call(name, arguments, f"{types[0]}[]")
-        if not values.type.startswith(f"{types[0]}[") or len(types) > 2:
+        values: Expression = arguments[0] if name == "unnest" else build_call(name, arguments, ListType(types[0]))
+        if not isinstance(values.type, ListType | ArrayType) or values.type.element != types[0] or len(types) > 2:
             raise refuse_construct(f"This call of {name} in FROM")
-        length = build_call("len", [values], "BIGINT")
-        ordinals = build_call("generate_series", [build_integer(1, "BIGINT"), length], "BIGINT[]")
+        length = build_call("len", [values], BIGINT)
+        ordinals = build_call("generate_series", [build_integer(1, BIGINT), length], ListType(BIGINT))
         unnest = self._build_unnest(child, [values, ordinals][: len(types)], types)
         return Relation(unnest, tuple(unnest.lists))
 
-    def _build_unnest(self, child: Relation, lists: Sequence[Expression], types: Sequence[str]) -> Unnest:
+    def _build_unnest(self, child: Relation, lists: Sequence[Expression], types: Sequence[DataType]) -> Unnest:
         elements = [Attribute(self._context.allocate_id(), "element", t, get_fixed_width(t) or 16) for t in types]
         return Unnest(child.operator, dict(zip(elements, lists, strict=True)))
 
-    def _create_scan(self, source_index: int, types: Sequence[str]) -> Relation:
-        source = self._script.sources[source_index]
+    def _create_scan(self, source_index: int, types: Sequence[DataType]) -> Relation:
+        source = self._context.sources[source_index]
         outputs = tuple(
             Attribute(
                 self._context.allocate_id(),
@@ -278,11 +278,11 @@ class _Lowering:
         )
         return Relation(Scan(outputs, source_index, source), outputs)
 
-    def _create_constant(self, sql: str, types: Sequence[str], row_count: int) -> Relation:
+    def _create_constant(self, sql: str, types: Sequence[DataType], row_count: int) -> Relation:
         outputs = self._create_values(types, row_count)
         return Relation(Constant(outputs, sql, row_count), outputs)
 
-    def _create_values(self, types: Sequence[str], row_count: int) -> tuple[Attribute, ...]:
+    def _create_values(self, types: Sequence[DataType], row_count: int) -> tuple[Attribute, ...]:
         return tuple(
             Attribute(self._context.allocate_id(), "value", t, get_fixed_width(t) or 16, max(1, row_count))
             for t in types
@@ -339,4 +339,4 @@ def _count_series_rows(name: str, arguments: Sequence[Expression], context: Plan
     if name in _SERIES_FUNCTIONS and len(bounds) == len(arguments) and bounds[2:] != [0]:
         return len(range(*bounds)[: SMALL_RELATION_BYTES + 1]) + (name == "generate_series")
     rows = f"FROM {name}({format_list(arguments)}) LIMIT {SMALL_RELATION_BYTES + 1}"
-    return int(context.binder.evaluate_expression(f"count(*) FROM ({rows})"))
+    return int(context.engine.evaluate_expression(f"count(*) FROM ({rows})"))

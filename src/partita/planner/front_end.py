@@ -7,9 +7,9 @@ from dataclasses import dataclass
 import duckdb
 
 from partita.duckdb_adapter.binder import Binder
-from partita.duckdb_adapter.function_properties import CLOCK_FUNCTIONS, UNREPEATABLE_FUNCTIONS
+from partita.duckdb_adapter.function_registry import list_function_names
 from partita.duckdb_adapter.reader_calls import ReaderCall
-from partita.duckdb_adapter.readers import ReaderReplacer
+from partita.duckdb_adapter.readers import SOURCE_TABLE_PREFIX, ReaderReplacer
 from partita.duckdb_adapter.script import Script, SetupStatement
 from partita.duckdb_adapter.session_settings import capture_settings, is_semantic_setting
 from partita.duckdb_adapter.tokens import tokenize
@@ -25,12 +25,15 @@ SourceResolver = Callable[
 ]
 """Has the signature of resolve_source."""
 
-SOURCE_TABLE_PREFIX = "__partita_source_"
-_UNREPEATABLE_NAMES = (
-    CLOCK_FUNCTIONS
-    | UNREPEATABLE_FUNCTIONS
-    | {"ago", "current_time", "current_timestamp", "localtime", "localtimestamp", "sample", "tablesample"}
-)
+_UNREPEATABLE_NAMES = list_function_names("clock", "random", "unrepeatable") | {
+    "ago",
+    "current_time",
+    "current_timestamp",
+    "localtime",
+    "localtimestamp",
+    "sample",
+    "tablesample",
+}
 _VIRTUAL_COLUMN_ERROR = re.compile(f'(?:Referenced column|column named) "({"|".join(VIRTUAL_COLUMNS)})"')
 
 

@@ -1,7 +1,7 @@
 """Estimates the decoded bytes of an expression's value."""
 
-from partita.duckdb_adapter.types import get_fixed_width
 from partita.ir.expressions import Attribute, Call, Expression, Literal, find_attributes, get_integer_value
+from partita.ir.types import get_fixed_width
 
 DEFAULT_VARIABLE_WIDTH = 24.0
 _WIDTH_LIMITS = {"md5": 36, "sha1": 44, "sha256": 68, "regexp_extract": 64, "array_extract": 64}

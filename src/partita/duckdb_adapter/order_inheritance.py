@@ -2,33 +2,33 @@
 
 from dataclasses import replace
 
-from partita.duckdb_adapter.function_properties import (
-    ORDER_SENSITIVE_AGGREGATES,
-    PEER_BASED_WINDOWS,
-    ROW_BASED_WINDOWS,
-    VALUE_WINDOWS,
-)
+from partita.duckdb_adapter.function_registry import get_properties
 from partita.ir.expressions import AggregateCall, SortKey, WindowCall
 
-_ORDER_SENSITIVE_WINDOWS = (ORDER_SENSITIVE_AGGREGATES | VALUE_WINDOWS | ROW_BASED_WINDOWS) - {"any_value", "arbitrary"}
-"""Any value will do for those two, and an ordered aggregate takes quadratic time over a moving frame."""
+_ARBITRARY_WINDOWS = ("any_value", "arbitrary")
+"""Any value will do for these, and an ordered aggregate takes quadratic time over a moving frame."""
 
 
 def inherit_aggregate_orders(call: AggregateCall, orders: tuple[SortKey, ...]) -> AggregateCall:
-    if call.name in ORDER_SENSITIVE_AGGREGATES and not call.is_distinct:
+    if get_properties(call).is_order_sensitive and not call.is_distinct:
         return replace(call, orders=call.orders + orders)
     return call
 
 
 def inherit_window_orders(call: WindowCall, orders: tuple[SortKey, ...]) -> WindowCall:
     """Extends the window's ORDER BY only where that cannot change which rows are peers."""
-    function, frame = call.function, call.frame
-    has_row_frame = frame and frame.name == "ROWS" and not frame.sql.endswith(("EXCLUDE GROUP", "EXCLUDE TIES"))
-    ranks_peers = function.name in PEER_BASED_WINDOWS and not function.orders
-    ignores_frame = function.name in ROW_BASED_WINDOWS and not function.orders
+    function, frame, properties = call.function, call.frame, get_properties(call.function)
+    has_row_frame = frame and frame.unit == "ROWS" and frame.exclusion not in ("GROUP", "TIES")
+    ranks_peers = properties.window == "peer" and not function.orders
+    ignores_frame = properties.window == "row" and not function.orders
     if ignores_frame or (has_row_frame and not ranks_peers):
         return replace(call, orders=call.orders + orders)
-    if orders and function.name in _ORDER_SENSITIVE_WINDOWS and not function.is_distinct:
+    if (
+        orders
+        and properties.is_order_sensitive
+        and function.name not in _ARBITRARY_WINDOWS
+        and not function.is_distinct
+    ):
         function_orders = tuple(dict.fromkeys(function.orders + call.orders + orders))
         return replace(call, function=replace(function, orders=function_orders))
     return call

@@ -4,7 +4,9 @@ from collections.abc import Sequence
 from dataclasses import replace
 
 from partita.duckdb_adapter.bound_expressions import COMPARISON_OPERATORS, ExpressionReader, refuse_construct
+from partita.duckdb_adapter.lowering.relation import Relation, select_columns
 from partita.duckdb_adapter.types import Json, has_collation
+from partita.ir.context import PlanContext
 from partita.ir.expressions import (
     NULL_SAFE_EQUAL,
     AggregateCall,
@@ -21,10 +23,9 @@ from partita.ir.expressions import (
     find_attributes,
 )
 from partita.ir.operators import Aggregate, Join, JoinKind, Operator, UnionAll, Window, extend_operator
+from partita.ir.types import BIGINT, BOOLEAN, ScalarType
+from partita.ir.uniqueness import is_lookup_join
 from partita.model.errors import UnsupportedQueryError
-from partita.optimizer.context import PlanContext
-from partita.optimizer.uniqueness import is_lookup_join
-from partita.planner.lowering.relation import Relation, select_columns
 
 _JOIN_KINDS: dict[str, JoinKind] = {
     "INNER": "inner",
@@ -149,7 +150,7 @@ def _add_mark(join: Join, comparisons: Sequence[Call], context: PlanContext) -> 
         join,
         conditions=tuple(comparison for comparison in comparisons if comparison.name == NULL_SAFE_EQUAL),
         in_comparisons=in_comparisons,
-        mark=Attribute(context.allocate_id(), "has_match", "BOOLEAN", 1, 2),
+        mark=Attribute(context.allocate_id(), "has_match", BOOLEAN, 1, 2),
     )
 
 
@@ -159,13 +160,13 @@ def _check_single_match(
     """Reduces a scalar subquery to one row per correlated value, and fails for an outer row that had several."""
     inputs = find_attributes(*join.conditions)
     keys = tuple(attribute for attribute in join.right.attributes if attribute in inputs)
-    count = AggregateCall("count_star", (), "BIGINT")
+    count = AggregateCall("count_star", (), BIGINT)
     match_count = context.create_attribute("match_count", count)
     firsts = {column: context.copy_attribute(column) for column in columns if column}
     calls = {first: AggregateCall("first", (column,), column.type) for column, first in firsts.items()}
     join = replace(join, right=Aggregate(join.right, keys, {**calls, match_count: count}))
-    has_several = build_infix(">", [match_count, build_integer(1, "BIGINT")])
-    error = build_call("error", [build_string(_MULTIPLE_ROWS_MESSAGE)], '"NULL"')
+    has_several = build_infix(">", [match_count, build_integer(1, BIGINT)])
+    error = build_call("error", [build_string(_MULTIPLE_ROWS_MESSAGE)], ScalarType.NULL)
     values = {column: context.copy_attribute(column) for column in firsts}
     definitions = {
         values[c]: build_case([(has_several, build_cast(error, c.type))], first) for c, first in firsts.items()
@@ -174,7 +175,7 @@ def _check_single_match(
 
 
 def _number_duplicates(relation: Relation, context: PlanContext) -> Relation:
-    call = WindowCall(AggregateCall("row_number", (), "BIGINT"), ())
+    call = WindowCall(AggregateCall("row_number", (), BIGINT), ())
     number = context.create_attribute("duplicate_number", call)
     window = Window(relation.operator, tuple(dict.fromkeys(relation.attributes)), {number: call})
     return Relation(window, (*relation.columns, number))

@@ -2,11 +2,11 @@
 
 from dataclasses import dataclass, field, replace
 
-from partita.duckdb_adapter.binder import Binder
-from partita.duckdb_adapter.types import get_fixed_width
-from partita.duckdb_adapter.widths import DEFAULT_VARIABLE_WIDTH, estimate_value_width
+from partita.ir.engine import Engine
 from partita.ir.expressions import AggregateCall, Attribute, Expression, WindowCall, find_attributes
 from partita.ir.operators import Operator, extend_operator
+from partita.ir.types import get_fixed_width
+from partita.ir.widths import DEFAULT_VARIABLE_WIDTH, estimate_value_width
 from partita.model.plan import InputFile, Source
 from partita.model.settings import JobSettings
 
@@ -14,11 +14,9 @@ from partita.model.settings import JobSettings
 @dataclass
 class PlanContext:
     settings: JobSettings
-    binder: Binder
-    """Knows the job's settings and Python functions but not its macros, like a worker."""
-    python_function_names: frozenset[str] = frozenset()
+    engine: Engine
     batch_function_names: frozenset[str] = frozenset()
-    """These two are in lower case."""
+    """In lower case."""
     sources: list[Source] = field(default_factory=list)
     listings: list[tuple[InputFile, ...]] = field(default_factory=list)
     """These two are indexed by Scan.source_index."""

@@ -3,9 +3,9 @@
 import re
 from dataclasses import replace
 
+from partita.ir.context import PlanContext
 from partita.ir.expressions import Call, Expression, Literal, build_call, build_string
 from partita.ir.operators import Operator, Project, transform_bottom_up
-from partita.optimizer.context import PlanContext
 
 _PRINTABLE_ASCII_LITERAL = re.compile(r"'([ -&(-~]+)'")
 
@@ -16,7 +16,7 @@ def simplify_trims(root: Operator, context: PlanContext) -> Operator:
     Safe because both compare code points, return NULL only for NULL, and cannot fail:
     rtrim(url, '/') becomes regexp_replace(url, '[\x2f]+\z', '').
     """
-    return root if "rtrim" in context.python_function_names else transform_bottom_up(root, _simplify_projection)
+    return transform_bottom_up(root, _simplify_projection)
 
 
 def _simplify_projection(operator: Operator) -> Operator:
@@ -30,8 +30,8 @@ def _simplify_expression(expression: Expression) -> Expression:
     if not isinstance(expression, Call):
         return expression
     arguments = tuple(map(_simplify_expression, expression.arguments))
-    match expression.name, arguments:
-        case "rtrim", (text, Literal(sql=sql)) if characters := _PRINTABLE_ASCII_LITERAL.fullmatch(sql):
+    match expression.name, expression.is_python, arguments:
+        case "rtrim", False, (text, Literal(sql=sql)) if characters := _PRINTABLE_ASCII_LITERAL.fullmatch(sql):
             pattern = "[" + "".join(rf"\x{ord(character):02x}" for character in characters[1]) + r"]+\z"
             return build_call("regexp_replace", (text, build_string(pattern), build_string("")), expression.type)
     return replace(expression, arguments=arguments)

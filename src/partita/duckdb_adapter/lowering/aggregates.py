@@ -4,8 +4,11 @@ from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
 from partita.duckdb_adapter.bound_expressions import ROW_IDENTITY_NAME, ExpressionReader, is_row_identity
-from partita.duckdb_adapter.function_properties import ORDER_SENSITIVE_AGGREGATES
+from partita.duckdb_adapter.function_registry import get_properties
+from partita.duckdb_adapter.lowering.relation import Relation
+from partita.duckdb_adapter.order_inheritance import inherit_aggregate_orders, inherit_window_orders
 from partita.duckdb_adapter.types import Json
+from partita.ir.context import Definitions, PlanContext
 from partita.ir.expressions import (
     NULL,
     TRUE,
@@ -21,10 +24,8 @@ from partita.ir.expressions import (
     find_attributes,
 )
 from partita.ir.operators import Aggregate, Constant, Operator, TopK, UnionAll, Unnest, Window, extend_operator
-from partita.optimizer.context import Definitions, PlanContext
-from partita.optimizer.order_inheritance import inherit_aggregate_orders, inherit_window_orders
-from partita.optimizer.positions import add_source_order
-from partita.planner.lowering.relation import Relation
+from partita.ir.positions import add_source_order
+from partita.ir.types import BIGINT, ListType
 
 
 def lower_aggregate(node: Json, child: Relation, reader: ExpressionReader, context: PlanContext) -> Relation:
@@ -78,16 +79,16 @@ def _lower_grouping_sets(
     context: PlanContext,
 ) -> Relation:
     """Repeats each row once per grouping set, with NULL for the keys outside the set, and groups by the set too."""
-    if any(call.name in ORDER_SENSITIVE_AGGREGATES for call in calls.values()) and not all(grouping_sets):
+    if any(get_properties(call).is_order_sensitive for call in calls.values()) and not all(grouping_sets):
         child, orders = add_source_order(child, context)  # The union with the empty groups hides it from break_ties.
         calls = {result: inherit_aggregate_orders(call, orders) for result, call in calls.items()}
-    set_index = Attribute(context.allocate_id(), "grouping_set", "BIGINT", 8, len(grouping_sets))
+    set_index = Attribute(context.allocate_id(), "grouping_set", BIGINT, 8, len(grouping_sets))
     operator: Operator = Unnest(
-        child, {set_index: build_call("range", [build_integer(len(grouping_sets))], "BIGINT[]")}
+        child, {set_index: build_call("range", [build_integer(len(grouping_sets))], ListType(BIGINT))}
     )
 
     def select_by_set(values: Sequence[Expression]) -> Expression:
-        tests = [build_infix("=", [set_index, build_integer(index, "BIGINT")]) for index in range(len(values))]
+        tests = [build_infix("=", [set_index, build_integer(index, BIGINT)]) for index in range(len(values))]
         return build_case(list(zip(tests, values, strict=True)), build_cast(NULL, values[0].type))
 
     set_keys = {
@@ -110,7 +111,7 @@ def _lower_grouping_sets(
 
 def _build_grouping_mask(arguments: Sequence[int], grouping_set: Sequence[int]) -> Expression:
     bits = "".join("0" if index in grouping_set else "1" for index in arguments)
-    return build_integer(int(bits or "0", 2), "BIGINT")
+    return build_integer(int(bits or "0", 2), BIGINT)
 
 
 def _add_empty_groups(

@@ -1,0 +1,1 @@
+"""Converts DuckDB's bound plan to operators."""

@@ -1,0 +1,1 @@
+"""Rewrites that avoid a bug or a slow path of DuckDB, one per module."""

@@ -1,1 +1,0 @@
-"""Binds a script with DuckDB and converts the bound plan to operators."""
