@@ -1,7 +1,6 @@
 """Small tables with NULLs, duplicates and several row groups, for the SQL fixtures."""
 
 from collections.abc import Callable
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -73,4 +72,7 @@ def scale_sources(monkeypatch: pytest.MonkeyPatch, choose_row_count: Callable[[S
 
     # The sampling rate for 10^12 rows would leave no boundary, and all rows in one range.
     monkeypatch.setattr(ranges, "_OVERSAMPLING_FACTOR", 10**7)
-    monkeypatch.setattr(planner, "open_logical_plan", partial(planner.open_logical_plan, resolve=resolve_scaled_source))
+    open_plan = planner.open_logical_plan
+    monkeypatch.setattr(
+        planner, "open_logical_plan", lambda *arguments: open_plan(*arguments[:2], resolve_scaled_source)
+    )
