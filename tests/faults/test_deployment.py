@@ -19,6 +19,7 @@ import partita
 from partita.driver import command as driver_command
 from partita.worker import command as worker_command
 from tests.support.cluster import Cluster
+from tests.support.command import write_pages
 from tests.support.fault_job import FaultJob
 
 DEPLOY_DIRECTORY = Path(__file__).resolve().parents[2] / "examples" / "deploy"
@@ -65,9 +66,9 @@ def build_python_command(user_id: int) -> list[str]:
     return ["setpriv", f"--reuid={user_id}", f"--regid={user_id}", groups, "env", python_path, python]
 
 
-def run_as_user(user_id: int, *arguments: object) -> subprocess.CompletedProcess[str]:
+def run_as_user(user_id: int, *arguments: object, umask: int = 0o027) -> subprocess.CompletedProcess[str]:
     command = [*build_python_command(user_id), "-m", "partita", *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, text=True, cwd="/", umask=0o077)
+    return subprocess.run(command, capture_output=True, text=True, cwd="/", umask=umask)
 
 
 @pytest.fixture
@@ -103,9 +104,68 @@ def test_members_of_the_group_share_a_cluster_and_others_cannot_use_it(shared_di
         cluster.python_command = build_python_command(WORKER_USER_ID)
         cluster.start_worker()
         assert run_as_user(SECOND_USER_ID, "wait", "first", *storage).returncode == 0
-        assert run_as_user(SECOND_USER_ID, "run", script_path, *storage, "--overwrite").returncode == 0
+        assert run_as_user(SECOND_USER_ID, "run", script_path, *storage, "--overwrite", "--force").returncode == 0
         assert run_as_user(FIRST_USER_ID, "verify", job.output_directory).returncode == 0
         assert run_as_user(FIRST_USER_ID, "gc", *storage).returncode == 0
 
     job.assert_exact_output()
     assert {path.stat().st_uid for path in job.output_directory.glob("*.parquet")} == {WORKER_USER_ID}
+
+
+@pytest.fixture
+def shared_cluster(shared_directory: Path) -> Iterator[Cluster]:
+    with Cluster(shared_directory) as cluster:
+        cluster.python_command = build_python_command(DRIVER_USER_ID)
+        cluster.start_driver().wait_for_log("became the active driver")
+        yield cluster
+
+
+def build_copy_arguments(cluster: Cluster, query: str) -> list[object]:
+    directory = Path(cluster.storage.directory).parent
+    (directory / "job.sql").write_text(f"COPY ({query}) TO '{directory}/output' (FORMAT parquet)")
+    return ["run", directory / "job.sql", "--storage", cluster.storage.directory]
+
+
+@pytest.mark.parametrize("private_name", ["private", "private/rows.parquet"])
+def test_input_that_the_submitter_cannot_read_is_refused(shared_directory, shared_cluster, private_name):
+    for index in range(100):
+        write_pages(shared_directory / f"pages/{index:03}.parquet", index, row_count=1)
+    write_pages(shared_directory / "private/rows.parquet", 100, row_count=1)
+    (shared_directory / "pages/001-link.parquet").symlink_to(shared_directory / "private/rows.parquet")
+    os.chown(shared_directory / private_name, FIRST_USER_ID, DRIVER_USER_ID)
+    (shared_directory / private_name).chmod(0o750)
+    arguments = [*build_copy_arguments(shared_cluster, f"FROM '{shared_directory}/pages/*.parquet'"), "--detach"]
+
+    result = run_as_user(SECOND_USER_ID, *arguments)
+
+    assert result.returncode == 3 and "001-link.parquet" in result.stderr, result.stderr
+    assert run_as_user(FIRST_USER_ID, *arguments).returncode == 0
+
+
+def test_output_is_no_wider_than_the_umask_of_its_submitter(shared_directory, shared_cluster):
+    shared_cluster.start_worker()
+    arguments = [*build_copy_arguments(shared_cluster, "SELECT 1 AS id"), "--overwrite"]
+    output_directory = shared_directory / "output"
+    for umask in (0o027, 0o002):
+        assert run_as_user(FIRST_USER_ID, *arguments, umask=umask).returncode == 0
+        assert output_directory.stat().st_mode & 0o777 == 0o777 & ~umask
+        assert {path.stat().st_mode & 0o777 for path in output_directory.iterdir()} == {0o666 & ~umask}
+
+    result = run_as_user(FIRST_USER_ID, *arguments, umask=0o077)
+    assert result.returncode == 3 and "umask 077" in result.stderr
+
+
+def test_job_or_output_of_another_user_needs_force(shared_cluster):
+    storage = ("--storage", shared_cluster.storage.directory)
+    arguments = [*build_copy_arguments(shared_cluster, "SELECT 1 AS id"), "--overwrite"]
+    assert run_as_user(FIRST_USER_ID, *arguments, "--job-id=first", "--detach").returncode == 0
+    for command in (["resume", "--detach"], ["cancel"]):
+        result = run_as_user(SECOND_USER_ID, *command, "first", *storage)
+        assert result.returncode == 2 and f"belongs to {FIRST_USER_ID}. Use --force" in result.stderr
+        assert run_as_user(SECOND_USER_ID, *command, "first", *storage, "--force").returncode == 0
+
+    shared_cluster.start_worker()
+    assert run_as_user(FIRST_USER_ID, *arguments).returncode == 0
+    result = run_as_user(SECOND_USER_ID, *arguments)
+    assert result.returncode == 3 and f"belongs to {FIRST_USER_ID}. Use --force" in result.stderr
+    assert run_as_user(SECOND_USER_ID, *arguments, "--force").returncode == 0

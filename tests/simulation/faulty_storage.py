@@ -88,6 +88,9 @@ class FaultyStorage:
     def rename(self, source: str, target: str) -> None:
         self._call("rename", self._file_system.rename, source, target)
 
+    def restrict_mode(self, path: str, umask: int) -> None:
+        """The simulated file system has no modes."""
+
     def sync_directory(self, path: str) -> None:
         self._call("sync", self._file_system.sync_directory, path)
 

@@ -105,15 +105,17 @@ class JobClient:
                     _call_with_deadline(self.notify_driver, time.monotonic() + _MAX_DRIVER_DELAY_SECONDS)
                 time.sleep(min(_MAX_RETRY_SECONDS, max(_MIN_RETRY_SECONDS, (now - progress_at) / 10)))
 
-    def cancel(self) -> JobState:
+    def cancel(self, force: bool = False) -> JobState:
         """Returns the job's state afterwards, which is not "cancelled" if the commit was decided first."""
+        self._check_owner("cancel", force)
         with self._report_unknown_outcome():
             history = self.store.commit_latest_decision(Cancellation(get_user_name(), time.time()))
         self.notify_driver()
         return history.job_state
 
-    def resume(self) -> None:
+    def resume(self, force: bool = False) -> None:
         """Starts the next run of a failed job. Does nothing to a job that is running or committed."""
+        self._check_owner("resume", force)
         with self._report_unknown_outcome():
             history = self.store.commit_latest_decision(Resumption(get_user_name(), time.time()))
         if history.state in ("cancelled", "expired"):
@@ -134,6 +136,10 @@ class JobClient:
             f"the outcome of job {self.spec.job_id} is unknown: {reason}. "
             f"When storage is reachable, run: {self.format_command('status')}"
         )
+
+    def _check_owner(self, command: str, force: bool) -> None:
+        if not force and self.spec.user != get_user_name():
+            raise UsageError(f"job {self.spec.job_id} belongs to {self.spec.user}. Use --force to {command} it.")
 
     @contextmanager
     def _report_unknown_outcome(self) -> Iterator[None]:

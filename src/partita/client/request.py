@@ -19,6 +19,8 @@ class JobRequest(Record, frozen=True):
     priority: int = 0
     stall_timeout_seconds: float = DEFAULT_STALL_TIMEOUT_SECONDS
     functions: tuple[PythonFunction, ...] = ()
+    force: bool = False
+    """Allows the job to replace another user's output, or to resume another user's job."""
 
     def __post_init__(self) -> None:
         if self.job_id is not None:

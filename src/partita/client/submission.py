@@ -8,6 +8,7 @@ import xxhash
 
 from partita.client.discovery import wait_for_cluster
 from partita.client.job import JobClient
+from partita.client.permissions import check_permissions, read_output_umask
 from partita.client.request import JobRequest
 from partita.duckdb_adapter.script import Script, parse_script
 from partita.model.errors import (
@@ -25,7 +26,7 @@ from partita.planner.planner import plan_job
 from partita.sources.versions import read_file_version
 from partita.storage.interface import is_present, translate_storage_errors
 from partita.storage.job_store import JobStore
-from partita.storage.output_path import check_output_path
+from partita.storage.output_path import check_output_path, find_owner_refusal
 from partita.storage.posix import PosixStorage
 from partita.storage.submission import build_job_spec, generate_job_id, list_open_job_ids, submit_job
 
@@ -51,12 +52,12 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
     """Writes the job to storage. The caller notifies the driver."""
     if request.job_id is not None and (job := _find_job(storage, request.job_id)) is not None:
         return _repeat_named_job(job, request, script)
-    planned_job = plan_job(script, request.settings)
+    planned_job = _plan_request(storage, request, script)
     spec = _build_spec(request.job_id or generate_job_id(), request, planned_job)
     if request.job_id is None and (job := _find_resumable_job(storage, spec)) is not None:
-        return _continue_job(job)
+        return _continue_job(job, request.force)
     try:
-        check_output_path(storage, spec.output_path, request.overwrite)
+        _check_output(storage, spec)
     except PlanningError:
         # An earlier command's submission can take effect, and its job can commit, while this one plans.
         if request.job_id is not None and (job := _find_job(storage, request.job_id)) is not None:
@@ -68,11 +69,25 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
         raise JobClient(storage, spec).build_unknown_outcome_error(str(error)) from error
 
 
+def _plan_request(storage: PosixStorage, request: JobRequest, script: Script) -> PlannedJob:
+    job = plan_job(script, request.settings)
+    sink = msgspec.structs.replace(job.plan.sink, umask=read_output_umask(storage, script.output_path))
+    job = msgspec.structs.replace(job, plan=msgspec.structs.replace(job.plan, sink=sink))
+    check_permissions(storage, job)
+    return job
+
+
+def _check_output(storage: PosixStorage, spec: JobSpec) -> None:
+    check_output_path(storage, spec.output_path, spec.overwrite)
+    if spec.overwrite and (refusal := find_owner_refusal(storage, spec)):
+        raise PlanningError(f"cannot overwrite {spec.output_path}: {refusal}")
+
+
 def _build_spec(job_id: str, request: JobRequest, planned_job: PlannedJob) -> JobSpec:
     plan = planned_job.plan
     schemas = [(source.columns, source.options) for source in plan.sources]
     # The setup statements hold settings that come from the environment, such as the time zone.
-    identity = (schemas, () if plan.pins_clock else plan.setup_statements, request.functions)
+    identity = (schemas, () if plan.pins_clock else plan.setup_statements, request.functions, plan.sink.umask)
     return build_job_spec(
         job_id,
         request.script,
@@ -80,6 +95,7 @@ def _build_spec(job_id: str, request: JobRequest, planned_job: PlannedJob) -> Jo
         planned_job,
         partita_version=__version__,
         overwrite=request.overwrite,
+        force=request.force,
         priority=request.priority,
         stall_timeout_seconds=request.stall_timeout_seconds,
         input_identity=xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(identity)),
@@ -109,10 +125,10 @@ def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Su
     if state == "expired":
         raise _build_job_id_error(spec, "belongs to a failed job whose saved work gc has removed")
     if state == "failed" and not job.store.has_earlier_format():  # The migration checks such a job's input.
-        fresh_spec = _build_spec(spec.job_id, request, plan_job(script, request.settings))
+        fresh_spec = _build_spec(spec.job_id, request, _plan_request(job.storage, request, script))
         if fresh_spec.fingerprint != spec.fingerprint or _has_changed_input(job.store):
             raise _build_job_id_error(spec, "belongs to a failed job whose input has changed since")
-    return _continue_job(job)
+    return _continue_job(job, request.force)
 
 
 def _build_job_id_error(spec: JobSpec, reason: str) -> UsageError:
@@ -131,10 +147,10 @@ def _find_resumable_job(storage: PosixStorage, spec: JobSpec) -> JobClient | Non
     return None
 
 
-def _continue_job(job: JobClient) -> Submission:
+def _continue_job(job: JobClient, force: bool) -> Submission:
     if job.store.read_history().state == "failed":
-        check_output_path(job.storage, job.spec.output_path, job.spec.overwrite)
-        job.resume()
+        _check_output(job.storage, job.spec)
+        job.resume(force)
     return Submission(job, "resumed")
 
 

@@ -34,6 +34,8 @@ class JobSpec(Record, frozen=True):
     fingerprint: str
     """Hash of the script, settings, output path, overwrite, listings, UDF code, engine version and format version."""
     pins_clock: bool
+    force: bool = False
+    """The job may replace another user's output."""
 
 
 class EpochRecord(Record, frozen=True):
@@ -248,3 +250,4 @@ class OutputManifest(Record, frozen=True):
     row_ledger: tuple[StageLedger, ...]
     files: tuple[ManifestFile, ...]
     inputs: tuple[ManifestInput, ...]
+    user: str = ""

@@ -223,6 +223,8 @@ class Sink(Record, frozen=True):
     bucketing: Bucketing | None = None
     is_ordered: bool = False
     """Rows keep the order of the stage's SQL, and file names sort in the order of the tasks' key ranges."""
+    umask: int = 0
+    """The submitter's: no file or directory of the output has these mode bits."""
 
 
 class Plan(Record, frozen=True):

@@ -53,6 +53,9 @@ class Storage(Protocol):
     def rename(self, source: str, target: str) -> None:
         """Move a path atomically. A directory never replaces a non-empty directory or a file."""
 
+    def restrict_mode(self, path: str, umask: int) -> None:
+        """Clear the mode bits in umask."""
+
     def sync_directory(self, path: str) -> None:
         """Make the directory's entries durable."""
 

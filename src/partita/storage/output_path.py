@@ -4,7 +4,8 @@ import os
 from contextlib import suppress
 from pathlib import PurePath
 
-from partita.model.errors import PartitaError, PlanningError
+from partita.model.errors import CorruptRecordError, FormatVersionError, PartitaError, PlanningError
+from partita.model.job import JobSpec
 from partita.storage import layout
 from partita.storage.commit_directory import find_table_root, read_commit_directory
 from partita.storage.interface import Storage, is_present, translate_storage_errors
@@ -55,6 +56,15 @@ def find_overwrite_refusal(storage: Storage, output_path: str) -> str | None:
         )
     if names is None or (names and not _is_flat_output(names)):
         return "it already exists and only a Partita output can be replaced. Remove it or choose another path."
+    return None
+
+
+def find_owner_refusal(storage: Storage, spec: JobSpec) -> str | None:
+    """Return why the job's user may not replace the output, or None."""
+    with suppress(CorruptRecordError, FormatVersionError):
+        manifest = None if spec.force else read_output_manifest(storage, spec.output_path)
+        if manifest is not None and manifest.user not in ("", spec.user):
+            return f"it belongs to {manifest.user}. Use --force to replace it."
     return None
 
 

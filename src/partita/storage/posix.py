@@ -97,6 +97,10 @@ class PosixStorage:
     def rename(self, source: str, target: str) -> None:
         self._call_with_target(os.rename, source, target)
 
+    def restrict_mode(self, path: str, umask: int) -> None:
+        if (mode := self._call(os.stat, path).st_mode) & umask:
+            self._call(os.chmod, path, stat.S_IMODE(mode) & ~umask)
+
     def sync_directory(self, path: str) -> None:
         with self._open(path, os.O_RDONLY | os.O_DIRECTORY) as descriptor:
             os.fsync(descriptor)

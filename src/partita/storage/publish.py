@@ -20,7 +20,7 @@ from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.interface import is_present, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.output_manifest import read_output_manifest
-from partita.storage.output_path import find_overwrite_refusal
+from partita.storage.output_path import find_overwrite_refusal, find_owner_refusal
 from partita.storage.records import create_exclusively, read_recomputable_record
 from partita.storage.reserve import NO_SPACE_ERRNOS
 
@@ -47,6 +47,7 @@ class _Publication:
     def __init__(self, store: JobStore, spec: JobSpec, intent: CommitIntent) -> None:
         self._store = store
         self._storage = store.storage
+        self._spec = spec
         self._output_path = spec.output_path
         self._overwrite = spec.overwrite
         self._commit_id = intent.commit_id
@@ -136,7 +137,8 @@ class _Publication:
         return error if error is not None and error.errno in _REFUSED_ERRNOS else None
 
     def _rename_to_slot(self, slot_path: str) -> None:
-        if refusal := find_overwrite_refusal(self._storage, self._output_path):
+        storage = self._storage
+        if refusal := find_overwrite_refusal(storage, self._output_path) or find_owner_refusal(storage, self._spec):
             raise OSError(errno.EPERM, refusal)
         reach_crash_point(CrashPoint.REPLACE_BEFORE_RENAME)
         self._storage.rename(self._output_path, slot_path)

@@ -80,10 +80,11 @@ def stage_output(
             ManifestInput(source.description, tuple(map(_describe_input_file, files)))
             for source, files in zip(plan.sources, snapshots, strict=True)
         ),
+        user=spec.user,
     )
     try:
         with storage.open_directory(store.job_directory) as job_directory:
-            _assemble_directory(job_directory, intent.staging_directory, selected_files, manifest)
+            _assemble_directory(job_directory, intent.staging_directory, selected_files, manifest, plan.sink.umask)
     except (OSError, LostOutputFilesError):
         with suppress(OSError):  # No intent names the directory, and each retry would add another.
             remove_tree(storage, posixpath.join(store.job_directory, staging_directory))
@@ -92,7 +93,7 @@ def stage_output(
 
 
 def _assemble_directory(
-    job_directory: Storage, staging_path: str, files: Sequence[OutputFile], manifest: OutputManifest
+    job_directory: Storage, staging_path: str, files: Sequence[OutputFile], manifest: OutputManifest, umask: int
 ) -> None:
     directories = _list_directories(staging_path, manifest.files)
     for directory in directories[1:]:
@@ -102,7 +103,9 @@ def _assemble_directory(
     if lost_paths := tuple(file.path for file, is_intact in zip(files, results, strict=True) if not is_intact):
         raise LostOutputFilesError(lost_paths)
     reach_crash_point(CrashPoint.STAGING_BEFORE_MANIFEST)
-    job_directory.write_file(f"{staging_path}/{layout.OUTPUT_MANIFEST_NAME}", encode_output_manifest(manifest))
+    manifest_path = f"{staging_path}/{layout.OUTPUT_MANIFEST_NAME}"
+    job_directory.write_file(manifest_path, encode_output_manifest(manifest))
+    job_directory.run_parallel(lambda path: job_directory.restrict_mode(path, umask), [*directories, manifest_path])
     job_directory.run_parallel(job_directory.sync_directory, [*directories, ""])
     reach_crash_point(CrashPoint.STAGING_AFTER_MANIFEST)
 
@@ -143,7 +146,10 @@ def _list_directories(staging_path: str, files: Sequence[ManifestFile]) -> list[
 def _link_output_file(job_directory: Storage, file: OutputFile, target: str) -> bool:
     """Return whether the file is intact. A lost write can leave the size, but hardly the footer, which comes last."""
     try:
-        job_directory.link(file.path, target)
+        try:
+            job_directory.link(file.path, target)
+        except PermissionError:  # Linux links another user's file only if this user may write to it.
+            job_directory.rename(file.path, target)
     except FileExistsError:
         pass  # The directory is private, so this is a resent link that met its own effect.
     except FileNotFoundError:

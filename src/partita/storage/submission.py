@@ -1,6 +1,7 @@
 """Creates jobs and finds them. A job id is used once: its specification and decisions are never deleted."""
 
-import getpass
+import os
+import pwd
 import secrets
 import time
 from collections.abc import Mapping
@@ -33,6 +34,7 @@ def build_job_spec(
     *,
     partita_version: str,
     overwrite: bool = False,
+    force: bool = False,
     priority: int = 0,
     stall_timeout_seconds: float = DEFAULT_STALL_TIMEOUT_SECONDS,
     input_identity: str = "",
@@ -59,14 +61,16 @@ def build_job_spec(
         engine_version=plan.engine_version,
         fingerprint=xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode((identity, listings))),
         pins_clock=plan.pins_clock,
+        force=force,
     )
 
 
 def get_user_name() -> str:
+    """Not $USER, which su and setpriv can leave unchanged."""
     try:
-        return getpass.getuser()
-    except (KeyError, OSError):  # A container may run under a user id that has no name.
-        return "unknown"
+        return pwd.getpwuid(os.geteuid()).pw_name
+    except KeyError:  # A container may run under a user id that has no name.
+        return str(os.geteuid())
 
 
 @translate_storage_errors()

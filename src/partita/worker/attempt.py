@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import logging
+import os
 import re
 import time
 import traceback
@@ -91,10 +92,13 @@ class AttemptRunner:
             raise errors.LocalDiskError(f"cannot create the spill directory: {error}") from error
         _reset_peak_memory()
         self._context = context
+        worker_umask = os.umask(0o077)
+        os.umask(worker_umask | plan.sink.umask)
         try:
             result = execute_task(request.assignment.task, plan, context)
         finally:
             self._context = None
+            os.umask(worker_umask)
         metrics = msgspec.structs.replace(result.metrics, peak_memory_bytes=_read_peak_memory())
         return msgspec.structs.replace(result, metrics=metrics)
 

@@ -12,12 +12,13 @@ from partita.client.job import JobClient
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_job_arguments(parser)
+    parser.add_argument("--force", action="store_true", help="cancel the job even if another user submitted it")
 
 
 @exit_when_blocked()
 def run_command(arguments: argparse.Namespace) -> ExitCode:
     job = JobClient.open(open_storage(arguments.storage), arguments.job_id)
-    state = job.cancel()
+    state = job.cancel(arguments.force)
     is_too_late = state in ("committing", "committed")
     if arguments.json:
         print_outcome(format_json({"job_id": arguments.job_id, "state": state}))
