@@ -6,6 +6,7 @@ from dataclasses import replace
 import duckdb
 import pytest
 
+from partita.duckdb_adapter import bound_plan as bound
 from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.bound_expressions import ExpressionReader
 from partita.duckdb_adapter.function_registry import list_function_names
@@ -33,11 +34,11 @@ def test_documented_examples_keep_their_values(binder: Binder) -> None:
             plan = binder.bind_query(f"SELECT {example}")
         except PlanningError:
             continue  # The example names a column or a file.
-        if plan["children"][0]["type"] != "LOGICAL_DUMMY_SCAN":
+        if not isinstance(plan.children[0], bound.DummyScan):
             continue
         reader = ExpressionReader(binder)
         try:
-            expression = reader.read_scalar(plan["expressions"][0], ())
+            expression = reader.read_scalar(plan.expressions[0], ())
             check_round_trip(reader, binder)
         except UnsupportedQueryError:
             refused.append(example)
@@ -55,7 +56,7 @@ def test_constants_of_all_types_are_exact_or_refused(binder: Binder) -> None:
         for offset in range(3):
             binder.run_statement(f'SET VARIABLE v = (SELECT "{name}" FROM test_all_types() OFFSET {offset} LIMIT 1)')
             try:
-                node = binder.bind_query("SELECT getvariable('v')")["expressions"][0]
+                node = binder.bind_query("SELECT getvariable('v')").expressions[0]
                 sql = ExpressionReader(binder).read_scalar(node, ()).sql
             except UnsupportedQueryError:
                 refused.add(name)
@@ -68,7 +69,7 @@ def test_constants_of_all_types_are_exact_or_refused(binder: Binder) -> None:
 @pytest.mark.parametrize("wrong_fragments", [('"upper"(', ")"), ('"lower"(', " || 'x')"), ("no_such_function(", ")")])
 def test_round_trip_detects_a_printing_fault(binder: Binder, wrong_fragments: tuple[str, str]) -> None:
     reader = ExpressionReader(binder)
-    node = binder.bind_query("SELECT lower(url) FROM (SELECT 'a' AS url)")["expressions"][0]
+    node = binder.bind_query("SELECT lower(url) FROM (SELECT 'a' AS url)").expressions[0]
     call = reader.read_scalar(node, [Attribute(1, "url", VARCHAR, 8)])
     assert isinstance(call, Call)
     check_round_trip(reader, binder)

@@ -6,6 +6,7 @@ from typing import Any
 
 import duckdb
 
+from partita.duckdb_adapter import bound_plan as bound
 from partita.duckdb_adapter.types import Json, read_type
 from partita.ir.expressions import AggregateCall, find_attributes
 from partita.ir.quoting import format_empty_relation, quote_string
@@ -51,10 +52,18 @@ class Binder:
         statement["node"]["select_list"] = [expression]
         return self.print_query(statement).removeprefix("SELECT ")
 
-    def bind_query(self, sql: str) -> Json:
+    def bind_query(self, sql: str) -> bound.Operator:
         """Returns the unoptimized logical plan, in which macros, views, casts and collations are explicit."""
-        plan: Json = self._serialize(f"json_serialize_plan({quote_string(sql)}, optimize := false)")["plans"][0]
+        return bound.decode_node(self.serialize_plan(sql), bound.Document).plans[0]
+
+    def bind_select(self, sql: str) -> bound.Projection:
+        """sql has no clause after FROM."""
+        plan = self.bind_query(sql)
+        assert isinstance(plan, bound.Projection)
         return plan
+
+    def serialize_plan(self, sql: str) -> Json:
+        return self._serialize(f"json_serialize_plan({quote_string(sql)}, optimize := false)")
 
     def describe_query(self, sql: str) -> list[tuple[str, str]]:
         """Returns the name and type of each result column."""
@@ -69,8 +78,11 @@ class Binder:
 
     def derive_state_type(self, call: AggregateCall) -> DataType:
         rows = format_empty_relation((attribute.sql, attribute.type) for attribute in find_attributes(*call.operands))
-        state_type = self.bind_query(f"SELECT {call.sql} EXPORT_STATE FROM {rows}")["expressions"][0]["return_type"]
-        return read_type({**state_type, "type_info": {**state_type["type_info"], "alias": ""}})
+        (plan,) = self.serialize_plan(f"SELECT {call.sql} EXPORT_STATE FROM {rows}")["plans"]
+        state_type = plan["expressions"][0]["return_type"]
+        details = {**state_type["type_info"], "alias": "", "extension_info": None}
+        layout = {**state_type, "type_info": None if details["type"] == "GENERIC_TYPE_INFO" else details}
+        return read_type(bound.decode_node(layout, bound.Type))
 
     def _serialize(self, call: str) -> Json:
         try:

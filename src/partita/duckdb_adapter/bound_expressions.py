@@ -1,16 +1,19 @@
 """Converts the expressions of DuckDB's bound plan to Expressions. round_trip.py checks the conversion."""
 
 import json
+import re
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
 
+from partita.duckdb_adapter import bound_plan as bound
 from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.constants import read_constant
 from partita.duckdb_adapter.function_properties import INVALID_CAST
 from partita.duckdb_adapter.function_registry import get_properties
 from partita.duckdb_adapter.randomness import format_random_value
-from partita.duckdb_adapter.types import Json, has_collation, read_type
+from partita.duckdb_adapter.session_settings import check_readable_setting
+from partita.duckdb_adapter.types import has_collation, read_type
 from partita.ir.expressions import (
     NULL,
     NULL_SAFE_EQUAL,
@@ -33,6 +36,7 @@ from partita.ir.expressions import (
     build_string,
     find_attributes,
     split_conjuncts,
+    walk_expression,
 )
 from partita.ir.quoting import format_empty_relation
 from partita.ir.types import BLOB, BOOLEAN, DataType, DecimalType, ScalarType, is_nested, walk_type
@@ -56,6 +60,7 @@ COMPARISON_OPERATORS = {
 }
 _QUANTILE_FUNCTIONS = frozenset({"quantile", "quantile_cont", "quantile_disc"})
 _ARITHMETIC_OPERATORS = frozenset({"+", "-", "*", "/", "//", "%"})
+_FRAME_BOUND = re.compile("(UNBOUNDED_|EXPR_)?(PRECEDING|CURRENT_ROW|FOLLOWING)(?:_(ROWS|RANGE|GROUPS))?")
 _WINDOW_FUNCTION_NAMES = {"WINDOW_RANK_DENSE": "dense_rank"}
 
 
@@ -75,121 +80,148 @@ class ExpressionReader:
 
     def build_random_value(self, function_name: str, row_id: Attribute) -> Expression:
         relation = format_empty_relation({row_id.sql: row_id.type})
-        plan = self.binder.bind_query(f"SELECT {format_random_value(function_name, row_id.sql)} FROM {relation}")
-        return self.read_scalar(plan["expressions"][0], [row_id])
+        plan = self.binder.bind_select(f"SELECT {format_random_value(function_name, row_id.sql)} FROM {relation}")
+        return self.read_scalar(plan.expressions[0], [row_id])
 
-    def read_scalar(self, node: Json, columns: Columns) -> Expression:
+    def read_scalar(self, node: bound.Expression, columns: Columns) -> Expression:
         self.scalars.append(self._read(node, columns, 0))
         return self.scalars[-1]
 
-    def read_orders(self, nodes: Sequence[Json], columns: Columns, define: Define) -> tuple[SortKey, ...]:
+    def read_orders(self, nodes: Sequence[bound.Order], columns: Columns, define: Define) -> tuple[SortKey, ...]:
         return tuple(
             SortKey(
-                define(self.read_scalar(node["expression"], columns)),
-                is_descending={"ASCENDING": False, "DESCENDING": True}[node["type"]],
-                is_nulls_first={"NULLS LAST": False, "NULLS FIRST": True}[node["null_order"]],
+                define(self.read_scalar(node.expression, columns)),
+                is_descending=node.type == "DESCENDING",
+                is_nulls_first=node.null_order == "NULLS FIRST",
             )
             for node in nodes
         )
 
-    def read_aggregate(self, node: Json, columns: Columns, define: Define) -> AggregateCall:
-        if node["state_export"] != "NONE":
-            raise refuse_construct("EXPORT_STATE")
-        orders = self.read_orders((node["order_bys"] or {}).get("orders", ()), columns, define)
-        function = self._read_aggregate_function(_get_function_name(node), node, node["filter"], columns, define)
+    def read_aggregate(self, node: bound.AggregateFunction, columns: Columns, define: Define) -> AggregateCall:
+        orders, is_distinct = node.order_bys.orders if node.order_bys else [], node.aggregate_type == "DISTINCT"
+        function = self._read_aggregate_function(node.qname.path[-1], node, orders, is_distinct, columns, define)
         if is_row_identity(function):
             return replace(function, type=BLOB)
-        self.aggregates.append(replace(function, is_distinct=node["aggregate_type"] == "DISTINCT", orders=orders))
-        return self.aggregates[-1]
+        self.aggregates.append(function)
+        return function
 
-    def read_window(self, node: Json, columns: Columns, define: Define) -> WindowCall:
-        kind = node["type"]
-        name = _WINDOW_FUNCTION_NAMES.get(kind, kind.removeprefix("WINDOW_").lower())
-        function = replace(
-            self._read_aggregate_function(
-                _get_function_name(node) if "qname" in node else name, node, node["filters"], columns, define
-            ),
-            is_distinct=node["distinct"],
-            orders=self.read_orders(node["arg_orders"], columns, define),
-            suffix=" IGNORE NULLS" if node["ignore_nulls"] else "",
+    def read_window(self, node: bound.WindowFunction, columns: Columns, define: Define) -> WindowCall:
+        name = _WINDOW_FUNCTION_NAMES.get(node.type, node.type.removeprefix("WINDOW_").lower())
+        function = self._read_aggregate_function(
+            node.qname.path[-1] if node.qname else name, node, node.arg_orders, node.distinct, columns, define
         )
-        orders = self.read_orders(node["orders"], columns, define)
+        function = replace(function, suffix=" IGNORE NULLS" if node.ignore_nulls else "")
+        orders = self.read_orders(node.orders, columns, define)
         self.windows.append(WindowCall(function, orders, self._read_frame(node, columns)))
         return self.windows[-1]
 
     def _read_aggregate_function(
-        self, name: str, node: Json, filter_node: Json | None, columns: Columns, define: Define
+        self,
+        name: str,
+        node: bound.AggregateFunction | bound.WindowFunction,
+        order_nodes: Sequence[bound.Order],
+        is_distinct: bool,
+        columns: Columns,
+        define: Define,
     ) -> AggregateCall:
         """Arguments that depend on the row become attributes; the others stay constants, as some functions require."""
-        _check_collations(name, node)
-        arguments = [self.read_scalar(child, columns) for child in node["children"]]
+        properties = get_properties(name)
+        if properties.stability != "deterministic":
+            raise refuse_construct(f"The function {name}")
+        # The binder applies the collation to the argument of count(DISTINCT), but not to that of other aggregates.
+        is_collation_applied = name == "count" and isinstance(node, bound.AggregateFunction)
+        if properties.reads_collation or (is_distinct and not is_collation_applied):
+            _refuse_collations(name, node.children)
+        arguments = [self.read_scalar(child, columns) for child in node.children]
+        bind_data = _format_bind_data(node.function_data)
         if name == "bitstring_agg" and len(arguments) == 1:
             raise UnsupportedQueryError(
                 "bitstring_agg() without bounds", "it takes them from statistics", "write bitstring_agg(x, min, max)"
             )
-        if name in _QUANTILE_FUNCTIONS and len(arguments) == 2 and "DECIMAL" in _format_bind_data(node):
+        if name in _QUANTILE_FUNCTIONS and len(arguments) == 2 and "DECIMAL" in bind_data:
             # DuckDB reads a DECIMAL quantile exactly, before it adds the cast to DOUBLE.
             arguments[1] = _strip_cast(arguments[1])
+
+        def define_distinct_key(key: Expression) -> Attribute:
+            """With DISTINCT, a sort key must be spelled like an argument. Binding adds their conversions again."""
+            for part in walk_expression(key):
+                for index, argument in enumerate(arguments):
+                    if part in (argument, _strip_cast(argument)):
+                        arguments[index] = part
+                        return define(part)
+            return define(key)
+
+        if is_distinct and order_nodes:
+            bind_data += ", ".join(str(argument.type) for argument in arguments)
+        orders = self.read_orders(order_nodes, columns, define_distinct_key if is_distinct else define)
         return AggregateCall(
             name,
             tuple(define(argument) if find_attributes(argument) else argument for argument in arguments),
-            _read_type(node),
-            filter=define(self.read_scalar(filter_node, columns)) if filter_node else None,
-            bind_data=_format_bind_data(node),
+            _read_type(node.return_type),
+            is_distinct,
+            define(self.read_scalar(node.filter, columns)) if node.filter else None,
+            orders,
+            bind_data=bind_data,
         )
 
-    def _read_frame(self, node: Json, columns: Columns) -> WindowFrame | None:
-        if (node["start"], node["end"], node["exclude_clause"]) == (
-            "UNBOUNDED_PRECEDING",
-            "CURRENT_ROW_RANGE",
-            "NO_OTHER",
-        ):
+    def _read_frame(self, node: bound.WindowFunction, columns: Columns) -> WindowFrame | None:
+        if (node.start, node.end, node.exclude_clause) == ("UNBOUNDED_PRECEDING", "CURRENT_ROW_RANGE", "NO_OTHER"):
             return None
-        units = {node[side].rpartition("_")[2] for side in ("start", "end")} & {"ROWS", "RANGE", "GROUPS"}
-        unit: Any = units.pop() if units else "ROWS"
+        start, start_unit = self._read_frame_bound(node.start, node.start_expr, columns)
+        end, end_unit = self._read_frame_bound(node.end, node.end_expr, columns)
+        exclusion: Any = None if node.exclude_clause == "NO_OTHER" else node.exclude_clause.replace("_", " ")
         # Ties are excluded by the ORDER BY values whatever the unit, so ROWS also serves for an unbounded frame.
-        bounds = []
-        for side in ("start", "end"):
-            kind, _, direction = node[side].removesuffix(f"_{unit}").partition("_")
-            offset = self._read(node[f"{side}_expr"], columns, 0) if kind == "EXPR" else None
-            offset = _get_range_offset(offset) if offset and unit == "RANGE" else offset
-            bounds.append(FrameBound("CURRENT ROW" if kind == "CURRENT" else direction, offset))
-        exclusion = None if node["exclude_clause"] == "NO_OTHER" else node["exclude_clause"].replace("_", " ")
-        return WindowFrame(unit, bounds[0], bounds[1], exclusion)
+        return WindowFrame(start_unit or end_unit or "ROWS", start, end, exclusion)
 
-    def _read(self, node: Json, columns: Columns, lambda_depth: int) -> Expression:
-        def read_child(child: Json) -> Expression:
+    def _read_frame_bound(self, kind: str, node: bound.Expression | None, columns: Columns) -> tuple[FrameBound, Any]:
+        """Returns the bound and its unit, which an unbounded one lacks."""
+        match: Any = _FRAME_BOUND.fullmatch(kind)
+        if not match or (match[1] == "EXPR_") != (node is not None):
+            raise refuse_construct(f"The window frame {kind}")
+        offset = self._read(node, columns, 0) if node else None
+        if offset and match[3] == "RANGE":
+            offset = _get_range_offset(offset)
+        return FrameBound(match[2].replace("_", " "), offset), match[3]
+
+    def _read(self, node: bound.Expression, columns: Columns, lambda_depth: int) -> Expression:
+        def read_child(child: bound.Expression) -> Expression:
             return self._read(child, columns, lambda_depth)
 
-        match kind := node["type"]:
-            case "BOUND_REF":
-                return _check_reference(columns[node["index"]], node)
-            case "BOUND_COLUMN_REF" if node["binding"]["table_index"] in self.bindings and node["depth"] == 0:
-                binding = node["binding"]
-                return _check_reference(self.bindings[binding["table_index"]][binding["column_index"]], node)
-            case "VALUE_CONSTANT":
-                return read_constant(node["value"])
-            case "CASE_EXPR":
-                branches = [(read_child(c["when_expr"]), read_child(c["then_expr"])) for c in node["case_checks"]]
-                return replace(build_case(branches, read_child(node["else_expr"])), type=_read_type(node))
-            case "BOUND_FUNCTION":
+        match node:
+            case bound.Reference():
+                return _check_reference(columns, node.index, node)
+            case bound.ColumnReference(binding=binding):
+                return _check_reference(self.bindings.get(binding.table_index, ()), binding.column_index, node)
+            case bound.Constant():
+                return read_constant(node.value)
+            case bound.Case():
+                branches = [(read_child(check.when_expr), read_child(check.then_expr)) for check in node.case_checks]
+                return replace(build_case(branches, read_child(node.else_expr)), type=_read_type(node.return_type))
+            case bound.Conjunction():
+                connective = node.type.removeprefix("CONJUNCTION_")
+                terms = [term for child in node.children for term in split_conjuncts(read_child(child), connective)]
+                return build_infix(connective, terms)
+            case bound.Function(type="BOUND_FUNCTION"):
                 return self._read_function(node, columns, lambda_depth)
-        arguments = tuple(map(read_child, node.get("children", ())))
-        match kind:
-            case _ if kind in COMPARISON_OPERATORS:
+            case bound.Function() | bound.Operation():
+                return self._read_operation(node, tuple(map(read_child, node.children)))
+        raise refuse_construct(f"The expression {node.type}")
+
+    def _read_operation(self, node: bound.Function | bound.Operation, arguments: tuple[Expression, ...]) -> Expression:
+        data = node.function_data if isinstance(node, bound.Function) else None
+        match kind := node.type:
+            case _ if kind in COMPARISON_OPERATORS and data is None:
                 return build_infix(COMPARISON_OPERATORS[kind], arguments)
-            case "CONJUNCTION_AND" | "CONJUNCTION_OR":
-                connective = kind.removeprefix("CONJUNCTION_")
-                return build_infix(
-                    connective, [term for item in arguments for term in split_conjuncts(item, connective)]
-                )
             case "OPERATOR_CAST":
-                if node["function_data"]["is_default_cast"]:
-                    self._check_default_cast(arguments[0].type, _read_type(node))
-                keyword = "TRY_CAST" if node["function_data"]["try_cast"] else "CAST"
-                return self._mark_invalid_cast(build_cast(arguments[0], _read_type(node), keyword))
-            case "COMPARE_BETWEEN" if all(node["function_data"].values()):
-                return Call("BETWEEN", arguments, BOOLEAN, ("(", " BETWEEN ", " AND ", ")"))
+                cast, target_type = bound.decode_node(data, bound.CastData), _read_type(node.return_type)
+                if cast.is_default_cast:
+                    self._check_default_cast(arguments[0].type, target_type)
+                keyword = "TRY_CAST" if cast.try_cast else "CAST"
+                return self._mark_invalid_cast(build_cast(arguments[0], target_type, keyword))
+            case "COMPARE_BETWEEN":
+                bounds = bound.decode_node(data, bound.BetweenData)
+                if bounds.lower_inclusive and bounds.upper_inclusive:
+                    return Call("BETWEEN", arguments, BOOLEAN, ("(", " BETWEEN ", " AND ", ")"))
             case "COMPARE_IN" | "COMPARE_NOT_IN":
                 test = Call("IN", arguments, BOOLEAN, ("(", " IN (", *[", "] * (len(arguments) - 2), "))"))
                 return test if kind == "COMPARE_IN" else build_not(test)
@@ -200,7 +232,7 @@ class ExpressionReader:
             case "OPERATOR_COALESCE":
                 return build_coalesce(arguments)
             case "OPERATOR_TRY":
-                return Call("TRY", arguments, _read_type(node), ("TRY(", ")"))
+                return Call("TRY", arguments, _read_type(node.return_type), ("TRY(", ")"))
         raise refuse_construct(f"The expression {kind}")
 
     def _check_default_cast(self, source_type: DataType, target_type: DataType) -> None:
@@ -221,52 +253,71 @@ class ExpressionReader:
                     return replace(cast, name=INVALID_CAST)
         return cast
 
-    def _read_function(self, node: Json, columns: Columns, lambda_depth: int) -> Expression:
-        name, result_type, children = _get_function_name(node), _read_type(node), node["children"]
-        is_python = name.lower() in self.python_function_names
-        stability = "deterministic" if is_python else get_properties(name).stability
-        if not is_python:
-            _check_collations(name, node)
-        if stability == "random" and self.row_id and lambda_depth == 0:
-            return self.build_random_value(name, self.row_id)
-        if stability in ("random", "unrepeatable"):
-            raise UnsupportedQueryError(
-                f"{name}() at this point",
-                "a retried task would compute other values",
-                "derive the value from hash(key, seed)",
-            )
-        if name == "age" and len(children) == 1:
-            raise UnsupportedQueryError("age() with one argument", "it reads the clock", "write age(current_date, x)")
-        if len(children) > 1 and children[1]["type"] == "LAMBDA":
-            return self._read_lambda_call(node, columns, lambda_depth)
-        arguments = [self._read(child, columns, lambda_depth) for child in children]
+    def _read_function(self, node: bound.Function, columns: Columns, lambda_depth: int) -> Expression:
+        name, result_type = node.qname.path[-1], _read_type(node.return_type)
+        if any(isinstance(child, bound.Lambda) for child in node.children):
+            arguments = self._read_lambda_arguments(node, columns, lambda_depth)
+            bind_data = ""
+        else:
+            arguments = [self._read(child, columns, lambda_depth) for child in node.children]
+            bind_data = _format_bind_data(node.function_data)
         if name in _ARITHMETIC_OPERATORS | {"||"} and len(arguments) == 2:
             call = build_infix(name, arguments, result_type)
             assert isinstance(call, Call)
         else:
-            call = build_named_call(name, arguments, node.get("named_arguments", ()), result_type)
+            call = build_named_call(name, arguments, node.named_arguments, result_type)
+        call = replace(call, bind_data=bind_data, is_python=name.lower() in self.python_function_names)
+        if call.is_python:
+            return call
+        properties = get_properties(call)
+        if properties.reads_collation:
+            _refuse_collations(name, node.children)
+        match properties.stability:
+            case "random" if self.row_id and lambda_depth == 0:
+                return self.build_random_value(name, self.row_id)
+            case "random" | "unrepeatable":
+                raise UnsupportedQueryError(
+                    f"{name}() at this point",
+                    "a task or its retry might compute other values",
+                    "use a constant, or derive the value from hash(key, seed)",
+                )
+            case "clock" | "session":
+                return self._evaluate_call(call)
+        if name == "age" and len(arguments) == 1:
+            raise UnsupportedQueryError("age() with one argument", "it reads the clock", "write age(current_date, x)")
         if name == "error":
             return build_cast(replace(call, type=NULL.type), result_type)
-        if stability in ("clock", "session"):
-            text = self.binder.evaluate_expression(f"CAST({call.sql} AS VARCHAR)")
-            return build_cast(NULL if text is None else build_string(text), result_type)
         if isinstance(result_type, DecimalType) and name in _ARITHMETIC_OPERATORS:
+            if node.function_data:
+                bound.decode_node(node.function_data, bound.DecimalArithmeticData)
             # The arguments already carry the binder's casts, so binding them again can widen the result.
-            return replace(call, fragments=(f"CAST({call.fragments[0]}", *call.fragments[1:-1], f") AS {result_type})"))
-        return replace(call, bind_data=_format_bind_data(node), is_python=is_python)
+            fragments = (f"CAST({call.fragments[0]}", *call.fragments[1:-1], f") AS {result_type})")
+            return replace(call, fragments=fragments, bind_data="")
+        return call
 
-    def _read_lambda_call(self, node: Json, columns: Columns, lambda_depth: int) -> Expression:
+    def _evaluate_call(self, call: Call) -> Expression:
+        if find_attributes(call):
+            raise refuse_construct(f"{call.name}() of a column")
+        if call.name == "current_setting":
+            check_readable_setting(self.binder.evaluate_expression(call.arguments[0].sql))
+        text = self.binder.evaluate_expression(f"CAST({call.sql} AS VARCHAR)")
+        return build_cast(NULL if text is None else build_string(text), call.type)
+
+    def _read_lambda_arguments(self, node: bound.Function, columns: Columns, lambda_depth: int) -> list[Expression]:
         """The body's references are the parameters in reverse, then the captured values that follow the arguments."""
-        first, function, *others = node["children"]
-        values = [self._read(child, columns, lambda_depth) for child in (first, *others)]
-        argument_count = 2 if node["function_data"].get("has_initial") else 1
-        names = [f"x{lambda_depth}p{index}" for index in range(function["parameter_count"])]
-        scope = [*(Literal(name, ScalarType.INTERNAL) for name in reversed(names)), *values[argument_count:]]
-        body = self._read(function["lambda_expr"], scope, lambda_depth + 1)
-        call = Call("LAMBDA", (body,), ScalarType.INTERNAL, (f"lambda {', '.join(names)}: ", ""))
-        return build_named_call(
-            _get_function_name(node), [values[0], call, *values[1:argument_count]], (), _read_type(node)
-        )
+        bound.decode_node(node.function_data, bound.LambdaData)
+        argument_count = node.positional_arguments + len(node.named_arguments)
+        captures = [self._read(child, columns, lambda_depth) for child in node.children[argument_count:]]
+
+        def read_argument(child: bound.Expression) -> Expression:
+            if not isinstance(child, bound.Lambda):
+                return self._read(child, columns, lambda_depth)
+            names = [f"x{lambda_depth}p{index}" for index in range(child.parameter_count)]
+            scope = [*(Literal(name, ScalarType.INTERNAL) for name in reversed(names)), *captures]
+            body = self._read(child.lambda_expr, scope, lambda_depth + 1)
+            return Call("LAMBDA", (body,), ScalarType.INTERNAL, (f"lambda {', '.join(names)}: ", ""))
+
+        return list(map(read_argument, node.children[:argument_count]))
 
 
 def refuse_construct(construct: str) -> UnsupportedQueryError:
@@ -279,43 +330,31 @@ def is_row_identity(value: Expression | AggregateCall) -> bool:
     return isinstance(value, Attribute) and value.name == ROW_IDENTITY_NAME
 
 
-def _get_function_name(node: Json) -> str:
-    return str(node["qname"]["path"][-1])
-
-
-def _read_type(node: Json) -> DataType:
-    sql_type = read_type(node["return_type"])
-    if is_nested(sql_type) and has_collation(node["return_type"]):
+def _read_type(node: bound.Type) -> DataType:
+    data_type = read_type(node)
+    if is_nested(data_type) and has_collation(node):
         raise UnsupportedQueryError(
             "A collated string inside a list or struct",
             "an exchange cannot keep its collation",
             'build the list or struct from the string COLLATE "binary"',
         )
-    return sql_type
+    return data_type
 
 
-def _check_collations(name: str, node: Json) -> None:
-    # The binder applies the collation to the argument of count(DISTINCT), but not to that of other aggregates.
-    is_distinct = node.get("aggregate_type") == "DISTINCT" and name != "count"
-    reads_collation = is_distinct or get_properties(name).reads_collation
-    if reads_collation and any(has_collation(_get_type(child)) for child in node["children"]):
+def _refuse_collations(name: str, arguments: Sequence[bound.Expression]) -> None:
+    if any(map(has_collation, arguments)):
         raise UnsupportedQueryError(
             f"{name}() of a collated string", "an exchange cannot keep its collation", "apply lower() or ORDER BY"
         )
 
 
-def _get_type(node: Json) -> Json:
-    serialized_type: Json = node["value"]["type"] if node["type"] == "VALUE_CONSTANT" else node.get("return_type", {})
-    return serialized_type
-
-
-def _check_reference(value: Expression | None, node: Json) -> Expression:
+def _check_reference(columns: Columns, index: int, node: bound.Reference | bound.ColumnReference) -> Expression:
     """A type that differs from DuckDB's would mean that the column layout of some operator was misread."""
-    expected_type = _read_type(node)
+    value, expected_type = columns[index] if index < len(columns) else None, _read_type(node.return_type)
     if isinstance(value, Literal) and value.type is ScalarType.INTERNAL:
         return replace(value, type=expected_type)
     if value is None or (value.type != expected_type and not is_row_identity(value)):
-        raise refuse_construct(f"The reference to {node['alias'] or 'an internal column'}")
+        raise refuse_construct(f"The reference to {node.alias or 'an internal column'}")
     return value
 
 
@@ -336,7 +375,7 @@ def _get_range_offset(boundary: Expression) -> Expression:
     return boundary.arguments[1]
 
 
-def _format_bind_data(node: Json) -> str:
+def _format_bind_data(function_data: Any) -> str:
     def remove_locations(value: Any) -> Any:
         if isinstance(value, Mapping):
             return {
@@ -344,4 +383,4 @@ def _format_bind_data(node: Json) -> str:
             }
         return list(map(remove_locations, value)) if isinstance(value, list) else value
 
-    return json.dumps(remove_locations(node["function_data"])) if node.get("function_data") else ""
+    return json.dumps(remove_locations(function_data)) if function_data else ""

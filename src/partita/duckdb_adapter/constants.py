@@ -1,9 +1,11 @@
 """Converts DuckDB's serialized values to expressions that evaluate to exactly those values."""
 
+import math
 import uuid
 from typing import Any
 
-from partita.duckdb_adapter.types import Json, read_type
+from partita.duckdb_adapter import bound_plan as bound
+from partita.duckdb_adapter.types import read_type
 from partita.ir.expressions import (
     FALSE,
     NULL,
@@ -16,91 +18,112 @@ from partita.ir.expressions import (
     build_named_call,
     build_string,
 )
-from partita.ir.types import BIGINT, DATE, INTEGER_TYPES, VARCHAR, DataType, ListType, ScalarType
+from partita.ir.types import (
+    BIGINT,
+    DATE,
+    INTEGER_TYPES,
+    VARCHAR,
+    ArrayType,
+    DataType,
+    DecimalType,
+    EnumType,
+    ListType,
+    MapType,
+    ScalarType,
+    StructType,
+    TupleType,
+)
 from partita.model.errors import UnsupportedQueryError
 
 _NUL_CHARACTER = build_call("chr", [build_integer(0)], VARCHAR)
 _TIMESTAMP_CONSTRUCTORS = {
-    "TIMESTAMP": ("make_timestamp", ScalarType.TIMESTAMP, 1),
-    "TIMESTAMP_S": ("make_timestamp", ScalarType.TIMESTAMP, 10**6),
-    "TIMESTAMP_MS": ("make_timestamp", ScalarType.TIMESTAMP, 10**3),
-    "TIMESTAMP_NS": ("make_timestamp_ns", ScalarType.TIMESTAMP_NS, 1),
-    "TIMESTAMP WITH TIME ZONE": ("make_timestamptz", ScalarType.TIMESTAMPTZ, 1),
+    ScalarType.TIMESTAMP: ("make_timestamp", ScalarType.TIMESTAMP, 1),
+    ScalarType.TIMESTAMP_S: ("make_timestamp", ScalarType.TIMESTAMP, 10**6),
+    ScalarType.TIMESTAMP_MS: ("make_timestamp", ScalarType.TIMESTAMP, 10**3),
+    ScalarType.TIMESTAMP_NS: ("make_timestamp_ns", ScalarType.TIMESTAMP_NS, 1),
+    ScalarType.TIMESTAMPTZ: ("make_timestamptz", ScalarType.TIMESTAMPTZ, 1),
 }
 """The function, its result type, and its units per stored unit."""
 _MAX_OFFSET_SECONDS = 16 * 3600 - 1
 """The low 24 bits of a TIMETZ hold this number minus its offset."""
-_INFINITIES = {"DATE": 2**31 - 1} | dict.fromkeys(_TIMESTAMP_CONSTRUCTORS, 2**63 - 1)
+_INFINITIES = {DATE: 2**31 - 1} | dict.fromkeys(_TIMESTAMP_CONSTRUCTORS, 2**63 - 1)
 
 
-def read_constant(value: Json, serialized_type: Json | None = None) -> Expression:
-    """The elements of a nested value may omit their type, which serialized_type then gives."""
-    serialized_type = value.get("type") or serialized_type
-    assert serialized_type is not None
-    data_type = read_type(serialized_type)
-    expression = NULL if value["is_null"] else _read_payload(value["value"], serialized_type, data_type)
-    return build_cast(expression, data_type)
+def read_constant(value: bound.Value, element_type: DataType | None = None) -> Expression:
+    """The elements of a nested value may omit their type, which element_type then gives."""
+    data_type = read_type(value.type) if value.type else element_type
+    assert data_type is not None
+    return build_cast(NULL if value.is_null else _read_payload(value.value, data_type), data_type)
 
 
-def _read_payload(payload: Any, serialized_type: Json, data_type: DataType) -> Expression:
-    details = serialized_type["type_info"]
-    if isinstance(payload, dict) and "upper" in payload:
-        payload = (payload["upper"] << 64) + payload["lower"]
-    match serialized_type["id"]:
-        case "BOOLEAN":
+def _read_payload(payload: Any, data_type: DataType) -> Expression:
+    match data_type:
+        case ScalarType.BOOLEAN:
             return TRUE if payload else FALSE
-        case _ if data_type in INTEGER_TYPES:
-            return build_integer(payload, data_type)
-        case "VARCHAR" if "\0" in payload:
+        case ScalarType() if data_type in INTEGER_TYPES:
+            return build_integer(_read_integer(payload), data_type)
+        case ScalarType.VARCHAR if "\0" in payload:
             parts = [item for text in payload.split("\0") for item in (build_string(text), _NUL_CHARACTER)]
             return build_call("concat", parts[:-1], VARCHAR)
-        case "VARCHAR" | "BLOB":
+        case ScalarType.VARCHAR | ScalarType.JSON | ScalarType.BLOB:
             return build_string(payload)
-        case "FLOAT" | "DOUBLE":
+        case ScalarType.FLOAT | ScalarType.DOUBLE if not math.isnan(payload):  # The plan omits the sign of a NaN.
             return build_string(repr(payload))
-        case "DECIMAL":
-            digits = str(abs(payload)).rjust(details["scale"] + 1, "0")
-            point = len(digits) - details["scale"]
-            return build_string(f"{'-' if payload < 0 else ''}{digits[:point]}.{digits[point:] or 0}")
-        case "ENUM":
-            return build_string(details["values"][payload])
-        case "UUID":
-            return build_string(str(uuid.UUID(int=payload + (1 << 127))))
-        case "INTERVAL":
-            return build_string("{months} months {days} days {micros} microseconds".format(**payload))
-        case name if name in _INFINITIES and abs(payload) == _INFINITIES[name]:
+        case DecimalType():
+            number = _read_integer(payload)
+            digits = str(abs(number)).rjust(data_type.scale + 1, "0")
+            point = len(digits) - data_type.scale
+            return build_string(f"{'-' if number < 0 else ''}{digits[:point]}.{digits[point:] or 0}")
+        case EnumType():
+            return build_string(data_type.values[payload])
+        case ScalarType.UUID:
+            return build_string(str(uuid.UUID(int=_read_integer(payload) + (1 << 127))))
+        case ScalarType.INTERVAL:
+            interval = bound.decode_node(payload, bound.Interval)
+            return build_string(f"{interval.months} months {interval.days} days {interval.micros} microseconds")
+        case ScalarType() if data_type in _INFINITIES and abs(payload) == _INFINITIES[data_type]:
             return build_string("infinity" if payload > 0 else "-infinity")
-        case "DATE":
+        case ScalarType.DATE:
             return build_infix("+", [build_cast(build_string("1970-01-01"), DATE), build_integer(payload)], DATE)
-        case name if name in _TIMESTAMP_CONSTRUCTORS:
-            function_name, result_type, factor = _TIMESTAMP_CONSTRUCTORS[name]
+        case ScalarType() if data_type in _TIMESTAMP_CONSTRUCTORS:
+            function_name, result_type, factor = _TIMESTAMP_CONSTRUCTORS[data_type]
             return build_call(function_name, [build_integer(payload * factor, BIGINT)], result_type)
-        case "TIME":
+        case ScalarType.TIME:
             return build_string(_format_time(payload))
-        case "TIME WITH TIME ZONE":
+        case ScalarType.TIMETZ:
             offset_seconds = _MAX_OFFSET_SECONDS - payload % 2**24
             offset = f"{'-' if offset_seconds < 0 else '+'}{_format_time(abs(offset_seconds) * 10**6)[:8]}"
             return build_string(_format_time(payload >> 24) + offset)
-        case "BIT":
+        case ScalarType.BIT:
             padding_bit_count, *data = payload.encode()
             return build_string("".join(f"{byte:08b}" for byte in data)[padding_bit_count:])
-        case "LIST" | "ARRAY" | "MAP":
-            elements = [read_constant(element, details["child_type"]) for element in payload["children"]]
-            values = build_call("list_value", elements, ListType(elements[0].type if elements else NULL.type))
-            if serialized_type["id"] != "MAP":
-                return values
-            entries = build_cast(values, ListType(read_type(details["child_type"])))
+        case ListType() | ArrayType():
+            return _read_list(payload, data_type.element)
+        case MapType():
+            entry_type = StructType(("key", "value"), (data_type.key, data_type.value))
+            entries = build_cast(_read_list(payload, entry_type), ListType(entry_type))
             return build_call("map_from_entries", [entries], data_type)
-        case "STRUCT" | "TUPLE":
-            members = details["child_types"]
-            pairs = zip(payload["children"], members, strict=True)
-            fields = [read_constant(child, member["second"]) for child, member in pairs]
-            if serialized_type["id"] == "TUPLE":
+        case StructType() | TupleType():
+            pairs = zip(bound.decode_node(payload, bound.NestedValue).children, data_type.members, strict=True)
+            fields = [read_constant(*pair) for pair in pairs]
+            if isinstance(data_type, TupleType):
                 return build_call("row", fields, data_type)
-            return build_named_call("struct_pack", fields, [member["first"] for member in members], data_type)
+            return build_named_call("struct_pack", fields, data_type.names, data_type)
     raise UnsupportedQueryError(
         f"A computed constant of type {data_type}", "it has no exact SQL form", "compute it from a column"
     )
+
+
+def _read_integer(payload: Any) -> int:
+    if isinstance(payload, int):
+        return payload
+    number = bound.decode_node(payload, bound.HugeInteger)
+    return (number.upper << 64) + number.lower
+
+
+def _read_list(payload: Any, element_type: DataType) -> Expression:
+    elements = [read_constant(child, element_type) for child in bound.decode_node(payload, bound.NestedValue).children]
+    return build_call("list_value", elements, ListType(elements[0].type if elements else NULL.type))
 
 
 def _format_time(total_microseconds: int) -> str:

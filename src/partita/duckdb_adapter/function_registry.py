@@ -40,7 +40,7 @@ _UNKNOWN = FunctionProperties()
 _GROUPS = (
     (
         _UNKNOWN,
-        """current_connection_id current_query current_query_id current_transaction_id currval index_key
+        """alias current_connection_id current_query current_query_id current_transaction_id currval index_key
         json_serialize_plan nextval setseed setval stats txid_current uuidv7 vector_type write_log""",
     ),
     (replace(_SCALAR, stability="random"), "gen_random_uuid random uuid uuidv4"),
@@ -106,7 +106,7 @@ _GROUPS = (
     (replace(_SCALAR, reads_collation=True), "create_sort_key"),
     (
         _SCALAR,
-        """!= !__postfix & && ** ->> <-> << <=> <@ >> @ @> ^ ^@ acos acosh add age aggregate alias apply array_aggr
+        """!= !__postfix & && ** ->> <-> << <=> <@ >> @ @> ^ ^@ acos acosh add age aggregate apply array_aggr
         array_aggregate array_apply array_cat array_concat array_contains array_cosine_distance
         array_cosine_similarity array_cross_product array_distance array_distinct array_dot_product array_filter
         array_grade_up array_has array_has_all array_has_any array_indexof array_inner_product array_intersect

@@ -4,6 +4,7 @@ from collections.abc import Collection
 from contextlib import suppress
 from dataclasses import dataclass
 
+from partita.duckdb_adapter import bound_plan as bound
 from partita.duckdb_adapter.binder import Binder, find_expressions
 from partita.duckdb_adapter.bound_expressions import ExpressionReader
 from partita.duckdb_adapter.types import Json
@@ -49,9 +50,9 @@ def _format_option(description: str, expression: Json, binder: Binder, parameter
     if {call["function_name"].lower() for call in find_expressions(expression, "FUNCTION")} <= _CONSTRUCTORS:
         return sql
     with suppress(PlanningError):
-        plan = binder.bind_query(f"SELECT {sql}")
-        if plan["children"][0]["type"] == "LOGICAL_DUMMY_SCAN":
-            return ExpressionReader(binder).read_scalar(plan["expressions"][0], ()).sql
+        plan = binder.bind_select(f"SELECT {sql}")
+        if isinstance(plan.children[0], bound.DummyScan):
+            return ExpressionReader(binder).read_scalar(plan.expressions[0], ()).sql
     raise _refuse_argument(f"{description}, {sql},")
 
 

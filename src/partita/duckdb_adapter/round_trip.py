@@ -3,15 +3,35 @@
 from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
+from partita.duckdb_adapter import bound_plan as bound
 from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.bound_expressions import Columns, ExpressionReader
-from partita.duckdb_adapter.types import Json
-from partita.ir.expressions import AggregateCall, Attribute, Call, Expression, Literal, WindowCall, find_attributes
+from partita.ir.expressions import (
+    AggregateCall,
+    Attribute,
+    Call,
+    Expression,
+    Literal,
+    WindowCall,
+    find_attributes,
+    walk_expression,
+)
 from partita.ir.quoting import format_empty_relation
 from partita.ir.types import DataType, DecimalType
 from partita.model.errors import PlanningError, UnsupportedQueryError
 
 Item = TypeVar("Item", Expression, AggregateCall, WindowCall)
+_TRAVERSAL_NAMES = {
+    "LAMBDA",
+    "CASE",
+    "CAST",
+    "IS NULL",
+    "invoke",
+    "list_transform",
+    "row",
+    "struct_extract_at",
+    "struct_pack",
+}
 
 
 def check_round_trip(original: ExpressionReader, binder: Binder) -> None:
@@ -25,7 +45,7 @@ def check_round_trip(original: ExpressionReader, binder: Binder) -> None:
     _check_items(original.windows, binder, lambda node, columns: reader.read_window(node, columns, _get_attribute))
 
 
-def _check_items(items: Sequence[Item], binder: Binder, read_item: Callable[[Json, Columns], Item]) -> None:
+def _check_items(items: Sequence[Item], binder: Binder, read_item: Callable[[Any, Columns], Item]) -> None:
     if not items:
         return
     operands = [
@@ -34,15 +54,15 @@ def _check_items(items: Sequence[Item], binder: Binder, read_item: Callable[[Jso
     attributes = sorted(find_attributes(*operands), key=lambda attribute: attribute.id)
     texts = [item.format_over(()) if isinstance(item, WindowCall) else item.sql for item in items]
     try:
-        plan = binder.bind_query(
+        plan = binder.bind_select(
             f"SELECT {', '.join(texts)} FROM {format_empty_relation((a.sql, a.type) for a in attributes)}"
         )
     except PlanningError as error:
         raise _refuse_expression(str(error).partition("\n")[0]) from error
-    nodes, child = plan["expressions"], plan["children"][0]
-    if child["type"] != "LOGICAL_PROJECTION":
-        first_index = len(attributes or [None]) if child["type"] == "LOGICAL_WINDOW" else 0
-        nodes = [child["expressions"][node["index"] - first_index] for node in nodes]
+    nodes: Sequence[Any] = plan.expressions
+    if isinstance(child := plan.children[0], bound.Aggregate | bound.Window):
+        first_index = len(attributes or [None]) if isinstance(child, bound.Window) else 0
+        nodes = [child.expressions[node.index - first_index] for node in nodes]
     for item, text, node in zip(items, texts, nodes, strict=True):
         if not _is_equivalent(item, read_item(node, attributes), binder):
             raise _refuse_expression(text)
@@ -65,10 +85,22 @@ def _get_attribute(expression: Expression) -> Attribute:
 
 def _strip_repeated_calls(item: Any) -> Any:
     """Removes the calls that the binder adds again on every binding. They do not change the value."""
-    if not isinstance(item, Call) or not item.arguments:
-        return item
-    is_widening = item.name == "CAST" and _remove_precision(item.type) == _remove_precision(item.arguments[0].type)
-    return _strip_repeated_calls(item.arguments[0]) if is_widening or item.name == "normalized_interval" else item
+    match item:
+        case Call(name="CAST", arguments=(value,)) if _remove_precision(item.type) == _remove_precision(value.type):
+            return _strip_repeated_calls(value)
+        case Call(name="normalized_interval", arguments=(value,)):
+            return _strip_repeated_calls(value)
+        case (
+            Call(name="list_transform", arguments=(value, function)) | Call(name="invoke", arguments=(function, value))
+        ) if item.type == value.type and _normalizes_intervals(function):
+            return _strip_repeated_calls(value)
+    return item
+
+
+def _normalizes_intervals(function: Expression) -> bool:
+    """Whether it is the lambda with which the binder reaches the intervals inside a list or struct."""
+    names = {node.name for node in walk_expression(function) if isinstance(node, Call)}
+    return names - _TRAVERSAL_NAMES == {"normalized_interval"}
 
 
 def _remove_precision(data_type: DataType) -> DataType:

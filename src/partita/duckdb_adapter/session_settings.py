@@ -47,6 +47,12 @@ def is_semantic_setting(name: str) -> bool:
     return name.lower() in _SEMANTIC_SETTINGS
 
 
+def check_readable_setting(name: str) -> None:
+    """The planner's connection has values of its own for the settings that do not affect results."""
+    if name.lower() not in _SEMANTIC_SETTINGS:
+        raise UnsupportedQueryError(f"current_setting({name!r})", "it describes a single process", "use a constant")
+
+
 def capture_settings(binder: Binder, names: Iterable[str]) -> tuple[str, ...]:
     """Returns SET statements that give another connection the current values of these settings."""
     unique_names = list(dict.fromkeys((*_ALWAYS_PINNED, *map(str.lower, names))))

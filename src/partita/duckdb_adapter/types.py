@@ -1,9 +1,12 @@
 """Reads the types of a bound plan. Collations are dropped, because the binder has already applied them."""
 
+from collections.abc import Sequence
 from typing import Any
 
+from partita.duckdb_adapter import bound_plan as bound
 from partita.ir import types
 from partita.ir.types import (
+    VARCHAR,
     ArrayType,
     DataType,
     DecimalType,
@@ -20,52 +23,63 @@ from partita.model.errors import UnsupportedQueryError
 
 Json = dict[str, Any]
 
-_NAME, _TYPE = "first", "second"
-"""The keys of a serialized member of a nested type."""
+_SCALAR_TYPES = {member.value.strip('"'): member for member in ScalarType}
 
 
-def read_type(serialized: Json) -> DataType:
-    name: str = serialized["id"]
-    details = serialized.get("type_info") or {}
-    if details.get("alias") == "JSON":
-        return ScalarType.JSON
-    if details.get("alias") or name in ("AGGREGATE_STATE", "TYPE"):
-        raise UnsupportedQueryError(
-            f"The type {details.get('alias') or name}", "it cannot be written to an exchange", "cast the value"
-        )
-    if name in ("STRUCT", "TUPLE") and not details.get("child_types"):
-        raise UnsupportedQueryError(f"An empty {name}", "its type has no SQL name", "give it a field")
-    names = tuple(m[_NAME] for m in details.get("child_types", ()))
-    members = tuple(read_type(m[_TYPE]) for m in details.get("child_types", ()))
-    match name:
-        case "NULL":
-            return ScalarType.NULL
-        case "DECIMAL":
-            return DecimalType(details["width"], details["scale"])
-        case "LIST":
-            return ListType(read_type(details["child_type"]))
-        case "ARRAY":
-            return ArrayType(read_type(details["child_type"]), details["size"])
-        case "MAP":
-            return MapType(*(read_type(m[_TYPE]) for m in details["child_type"]["type_info"]["child_types"]))
-        case "TUPLE":
-            return TupleType(members)
-        case "STRUCT":
-            return StructType(names, members)
-        case "UNION":
-            return UnionType(names[1:], members[1:])
-        case "ENUM":
-            return EnumType(tuple(details["values"]))
-        case "GEOMETRY":
-            return GeometryType(details.get("crs", {}).get("definition") or None)
-    return ScalarType(name)
+def read_type(node: bound.Type) -> DataType:
+    """Refuses an unknown type, and a known one with parameters that it should not have."""
+    match node.id, node.type_info:
+        case name, None if name in _SCALAR_TYPES:
+            return _SCALAR_TYPES[name]
+        case "VARCHAR", bound.JsonInfo():
+            return ScalarType.JSON
+        case "VARCHAR", bound.StringInfo():
+            return VARCHAR
+        case "DECIMAL", bound.DecimalInfo(width=precision, scale=scale):
+            return DecimalType(precision, scale)
+        case "ENUM", bound.EnumInfo(values=values):
+            return EnumType(values)
+        case "GEOMETRY", None:
+            return GeometryType()
+        case "GEOMETRY", bound.GeometryInfo(crs=system):
+            return GeometryType(system.definition or None)
+        case "LIST", bound.ListInfo(child_type=element):
+            return ListType(read_type(element))
+        case "ARRAY", bound.ArrayInfo(child_type=element, size=size):
+            return ArrayType(read_type(element), size)
+        case "MAP", bound.ListInfo(child_type=bound.Type(type_info=bound.StructInfo(child_types=[key, value]))):
+            return MapType(read_type(key.type), read_type(value.type))
+        case "TUPLE", bound.StructInfo(child_types=[_, *_] as members):
+            return TupleType(_read_members(members)[1])
+        case "STRUCT", bound.StructInfo(child_types=[_, *_] as members):
+            return StructType(*_read_members(members))
+        case "UNION", bound.StructInfo(child_types=[_, *members]):  # The first member is the tag.
+            return UnionType(*_read_members(members))
+        case "STRUCT" | "TUPLE", _:
+            raise UnsupportedQueryError(f"An empty {node.id}", "its type has no SQL name", "give it a field")
+    raise UnsupportedQueryError(f"The type {node.id}", "it cannot be written to an exchange", "cast the value")
 
 
-def has_collation(serialized: Json) -> bool:
-    details = serialized.get("type_info") or {}
-    members = [member[_TYPE] for member in details.get("child_types", ())]
-    members += [details["child_type"]] if "child_type" in details else []
-    return bool(details.get("collation")) or any(map(has_collation, members))
+def has_collation(node: bound.Type | bound.Expression | None) -> bool:
+    """Whether the type, or the type of the expression, is or contains a collated string."""
+    match node:
+        case None | bound.Conjunction():
+            return False
+        case bound.Constant():
+            return has_collation(node.value.type)
+        case bound.Type(type_info=bound.StringInfo(collation=collation)):
+            return bool(collation)
+        case bound.Type(type_info=bound.ListInfo(child_type=element) | bound.ArrayInfo(child_type=element)):
+            return has_collation(element)
+        case bound.Type(type_info=bound.StructInfo(child_types=members)):
+            return any(has_collation(member.type) for member in members)
+        case bound.Type():
+            return False
+    return has_collation(node.return_type)
+
+
+def _read_members(members: Sequence[bound.Member]) -> tuple[tuple[str, ...], tuple[DataType, ...]]:
+    return tuple(member.name for member in members), tuple(read_type(member.type) for member in members)
 
 
 def get_fixed_width(sql_type: str) -> int | None:

@@ -3,11 +3,11 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
+from partita.duckdb_adapter import bound_plan as bound
 from partita.duckdb_adapter.bound_expressions import ROW_IDENTITY_NAME, ExpressionReader, is_row_identity
 from partita.duckdb_adapter.function_registry import get_properties
 from partita.duckdb_adapter.lowering.relation import Relation
 from partita.duckdb_adapter.order_inheritance import inherit_aggregate_orders, inherit_window_orders
-from partita.duckdb_adapter.types import Json
 from partita.ir.context import Definitions, PlanContext
 from partita.ir.expressions import (
     NULL,
@@ -28,35 +28,35 @@ from partita.ir.positions import add_source_order
 from partita.ir.types import BIGINT, ListType
 
 
-def lower_aggregate(node: Json, child: Relation, reader: ExpressionReader, context: PlanContext) -> Relation:
+def lower_aggregate(node: bound.Aggregate, child: Relation, reader: ExpressionReader, context: PlanContext) -> Relation:
     definitions = Definitions(context)
-    keys = [definitions.define(reader.read_scalar(group, child.columns)) for group in node["groups"]]
-    functions = [reader.read_aggregate(item, child.columns, definitions.define) for item in node["expressions"]]
+    keys = [definitions.define(reader.read_scalar(group, child.columns)) for group in node.groups]
+    functions = [reader.read_aggregate(item, child.columns, definitions.define) for item in node.expressions]
     results = [context.create_attribute(ROW_IDENTITY_NAME if is_row_identity(f) else f.name, f) for f in functions]
     calls = {result: inherit_aggregate_orders(f, child.orders) for result, f in zip(results, functions, strict=True)}
     operator = definitions.extend(child.operator)
-    grouping_sets = node["grouping_sets"] or [list(range(len(keys)))]
-    if len(grouping_sets) > 1 or len(grouping_sets[0]) < len(keys) or node["grouping_functions"]:
-        return _lower_grouping_sets(operator, keys, calls, grouping_sets, node["grouping_functions"], context)
+    grouping_sets = node.grouping_sets or [list(range(len(keys)))]
+    if len(grouping_sets) > 1 or len(grouping_sets[0]) < len(keys) or node.grouping_functions:
+        return _lower_grouping_sets(operator, keys, calls, grouping_sets, node.grouping_functions, context)
     return Relation(Aggregate(operator, tuple(dict.fromkeys(keys)), calls), (*keys, *calls))
 
 
-def lower_distinct(node: Json, child: Relation, reader: ExpressionReader, context: PlanContext) -> Relation:
+def lower_distinct(node: bound.Distinct, child: Relation, reader: ExpressionReader, context: PlanContext) -> Relation:
     definitions = Definitions(context)
-    targets = [definitions.define(reader.read_scalar(item, child.columns)) for item in node["distinct_targets"]]
+    targets = [definitions.define(reader.read_scalar(item, child.columns)) for item in node.distinct_targets]
     keys = tuple(dict.fromkeys(targets))
-    orders = reader.read_orders((node["order_by"] or {}).get("orders", ()), child.columns, definitions.define)
+    orders = reader.read_orders(node.order_by.orders if node.order_by else (), child.columns, definitions.define)
     if set(keys) == set(child.columns):
         return Relation(Aggregate(child.operator, keys, {}), child.columns)
     return Relation(TopK(definitions.extend(child.operator), keys, orders + child.orders, 1), child.columns)
 
 
-def lower_window(node: Json, child: Relation, reader: ExpressionReader, context: PlanContext) -> Relation:
+def lower_window(node: bound.Window, child: Relation, reader: ExpressionReader, context: PlanContext) -> Relation:
     definitions = Definitions(context)
     results = []
     groups: dict[frozenset[Attribute], dict[Attribute, WindowCall]] = {}
-    for item in node["expressions"]:
-        keys = frozenset(definitions.define(reader.read_scalar(key, child.columns)) for key in item["partitions"])
+    for item in node.expressions:
+        keys = frozenset(definitions.define(reader.read_scalar(key, child.columns)) for key in item.partitions)
         call = inherit_window_orders(reader.read_window(item, child.columns, definitions.define), child.orders)
         calls = groups.setdefault(keys, {})
         # An alias in QUALIFY repeats the call that it names.

@@ -3,9 +3,10 @@
 from collections.abc import Sequence
 from dataclasses import replace
 
+from partita.duckdb_adapter import bound_plan as bound
 from partita.duckdb_adapter.bound_expressions import COMPARISON_OPERATORS, ExpressionReader, refuse_construct
 from partita.duckdb_adapter.lowering.relation import Relation, select_columns
-from partita.duckdb_adapter.types import Json, has_collation
+from partita.duckdb_adapter.types import has_collation
 from partita.ir.context import PlanContext
 from partita.ir.expressions import (
     NULL_SAFE_EQUAL,
@@ -23,7 +24,7 @@ from partita.ir.expressions import (
     find_attributes,
 )
 from partita.ir.operators import Aggregate, Join, JoinKind, Operator, UnionAll, Window, extend_operator
-from partita.ir.types import BIGINT, BOOLEAN, ScalarType
+from partita.ir.types import BIGINT, BOOLEAN, ScalarType, TupleType
 from partita.ir.uniqueness import is_lookup_join
 from partita.model.errors import UnsupportedQueryError
 
@@ -42,7 +43,7 @@ _MULTIPLE_ROWS_MESSAGE = "More than one row returned by a subquery used as an ex
 
 
 def lower_join(
-    node: Json,
+    node: bound.AnyJoin | bound.ComparisonJoin,
     left: Relation,
     right: Relation,
     reader: ExpressionReader,
@@ -50,17 +51,27 @@ def lower_join(
     domain_id: int | None = None,
     domain: tuple[Attribute, ...] = (),
 ) -> Relation:
-    join_type = node.get("join_type", "INNER")
-    is_asof = node["type"] == "LOGICAL_ASOF_JOIN"
+    join_type = node.join_type
+    is_asof = isinstance(node, bound.AsofJoin)
     if is_asof and join_type in ("RIGHT", "FULL"):
         raise UnsupportedQueryError(
             f"ASOF {join_type} JOIN",
             "DuckDB can drop its unmatched right rows or hang",
             "join the result of an ASOF LEFT JOIN with the right table on that table's key",
         )
-    if join_type not in _JOIN_KINDS or (join_type in ("RIGHT", "FULL") and domain):
+    if isinstance(node, bound.ComparisonJoin) and (
+        node.delim_flipped or len(node.duplicate_eliminated_columns) != len(domain)
+    ):
+        raise refuse_construct("This correlated subquery")
+    if join_type in ("RIGHT", "FULL") and domain:
         raise refuse_construct(f"This {join_type} JOIN")
-    comparisons, others = _read_conditions(node, left, right, reader)
+    left_columns = select_columns(left.columns, node.left_projection_map)
+    right_columns = select_columns(right.columns, node.right_projection_map)
+    comparisons: list[Call] = []
+    if isinstance(node, bound.AnyJoin):
+        others = [reader.read_scalar(node.condition, left_columns + right_columns)]
+    else:
+        comparisons, others = _read_conditions(node.conditions, left, right, reader)
     join = Join(
         left.operator,
         right.operator,
@@ -69,8 +80,6 @@ def lower_join(
         domain_id=domain_id,
         domain=domain,
     )
-    left_columns = select_columns(left.columns, node.get("left_projection_map", ()))
-    right_columns = select_columns(right.columns, node.get("right_projection_map", ()))
     # DuckDB streams the left rows past a subquery's result in their order.
     orders = left.orders if join_type in ("MARK", "SINGLE", "SEMI", "ANTI") or not join.conditions else ()
     if is_asof:
@@ -92,8 +101,10 @@ def lower_join(
     return Relation(join, left_columns + right_columns, orders)
 
 
-def lower_set_operation(node: Json, children: Sequence[Relation], context: PlanContext) -> Relation:
-    if node["type"] == "LOGICAL_UNION":
+def lower_set_operation(
+    node: bound.Union | bound.Intersect | bound.Except, children: Sequence[Relation], context: PlanContext
+) -> Relation:
+    if isinstance(node, bound.Union):
         origins = tuple(child.attributes for child in children)
         outputs = tuple(
             replace(
@@ -104,37 +115,35 @@ def lower_set_operation(node: Json, children: Sequence[Relation], context: PlanC
             for column in zip(*origins, strict=True)
         )
         union = UnionAll(tuple(child.operator for child in children), outputs, origins)
-        return Relation(union if node["setop_all"] else Aggregate(union, outputs, {}), outputs)
+        return Relation(union if node.setop_all else Aggregate(union, outputs, {}), outputs)
     if _mentions_collation(node):
         raise UnsupportedQueryError(
             "INTERSECT or EXCEPT with a collation", "an exchange cannot keep it", "use a SEMI or ANTI JOIN"
         )
     left, right = children
-    if node["setop_all"]:
+    if node.setop_all:
         left, right = _number_duplicates(left, context), _number_duplicates(right, context)
     else:
         left = replace(left, operator=Aggregate(left.operator, tuple(dict.fromkeys(left.attributes)), {}))
     pairs = zip(left.attributes, right.attributes, strict=True)
     conditions = tuple(build_infix(NULL_SAFE_EQUAL, pair) for pair in pairs)
-    kind: JoinKind = "semi" if node["type"] == "LOGICAL_INTERSECT" else "anti"
+    kind: JoinKind = "semi" if isinstance(node, bound.Intersect) else "anti"
     return Relation(Join(left.operator, right.operator, kind, conditions), children[0].columns)
 
 
 def _read_conditions(
-    node: Json, left: Relation, right: Relation, reader: ExpressionReader
+    conditions: Sequence[bound.JoinCondition], left: Relation, right: Relation, reader: ExpressionReader
 ) -> tuple[list[Call], list[Expression]]:
     """Returns the comparisons of a left with a right value, and the other conditions."""
-    comparisons = []
-    others = [reader.read_scalar(node["condition"], left.columns + right.columns)] if "condition" in node else []
-    for condition in node.get("conditions", ()):
-        if condition["comparison"] == "INVALID":
-            others.append(reader.read_scalar(condition["left"], left.columns + right.columns))
+    comparisons, others = [], []
+    for condition in conditions:
+        if condition.right is None and condition.comparison == "INVALID":
+            others.append(reader.read_scalar(condition.left, left.columns + right.columns))
             continue
-        sides = [
-            reader.read_scalar(condition["left"], left.columns),
-            reader.read_scalar(condition["right"], right.columns),
-        ]
-        comparison = build_infix(COMPARISON_OPERATORS[condition["comparison"]], sides)
+        if condition.right is None or condition.comparison not in COMPARISON_OPERATORS:
+            raise refuse_construct(f"The join condition {condition.comparison}")
+        sides = [reader.read_scalar(condition.left, left.columns), reader.read_scalar(condition.right, right.columns)]
+        comparison = build_infix(COMPARISON_OPERATORS[condition.comparison], sides)
         assert isinstance(comparison, Call)
         comparisons.append(comparison)
     return comparisons, others
@@ -144,6 +153,8 @@ def _add_mark(join: Join, comparisons: Sequence[Call], context: PlanContext) -> 
     """The null-safe comparisons select the subquery's rows for a correlated value; the others come from IN or ANY."""
     in_comparisons = tuple(comparison for comparison in comparisons if comparison.name != NULL_SAFE_EQUAL)
     is_row_inequality = len(in_comparisons) > 1 and any(comparison.name != "=" for comparison in in_comparisons)
+    # For <> ANY, DuckDB compares rows field by field or as whole values, depending on what its optimizer does.
+    is_row_inequality |= any(c.name == "<>" and isinstance(c.arguments[0].type, TupleType) for c in in_comparisons)
     if is_row_inequality or len(comparisons) != len(join.conditions):
         raise UnsupportedQueryError("This ANY or ALL comparison", "its NULL rules are not known", "use EXISTS")
     return replace(
@@ -181,11 +192,8 @@ def _number_duplicates(relation: Relation, context: PlanContext) -> Relation:
     return Relation(window, (*relation.columns, number))
 
 
-def _mentions_collation(node: Json) -> bool:
+def _mentions_collation(node: bound.Operator) -> bool:
     """Whether a projection that feeds this set operation returns a collated string."""
-    if node["type"] == "LOGICAL_PROJECTION":
-        return any(
-            has_collation(item.get("return_type") or item.get("value", {}).get("type", {}))
-            for item in node["expressions"]
-        )
-    return any(map(_mentions_collation, node["children"]))
+    if isinstance(node, bound.Projection):
+        return any(map(has_collation, node.expressions))
+    return any(map(_mentions_collation, node.children))

@@ -5,6 +5,9 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from typing import Any
 
+import msgspec
+
+from partita.duckdb_adapter import bound_plan as bound
 from partita.duckdb_adapter.bound_expressions import ROW_IDENTITY_NAME, ExpressionReader, refuse_construct
 from partita.duckdb_adapter.constants import read_constant
 from partita.duckdb_adapter.lowering.aggregates import lower_aggregate, lower_distinct, lower_window
@@ -33,6 +36,7 @@ from partita.ir.operators import (
     Constant,
     DomainScan,
     Filter,
+    Join,
     Output,
     Scan,
     TopK,
@@ -47,37 +51,35 @@ from partita.model.errors import UnsupportedQueryError
 
 UNLIMITED_COUNT = 1 << 61
 _SERIES_FUNCTIONS = ("range", "generate_series")
-_REFUSALS = {
-    "LOGICAL_RECURSIVE_CTE": ("WITH RECURSIVE", "the number of stages is unknown", "run one job per iteration"),
-    "LOGICAL_POSITIONAL_JOIN": ("POSITIONAL JOIN", "files are read in parallel", "join on a key"),
-}
 
 
-def lower_plan(plan: Json, column_names: tuple[str, ...], reader: ExpressionReader, context: PlanContext) -> Output:
+def lower_plan(
+    plan: bound.Operator, column_names: tuple[str, ...], reader: ExpressionReader, context: PlanContext
+) -> Output:
     relation = _Lowering(plan, reader, context).lower(plan)
     return Output(relation.operator, relation.attributes, column_names, relation.orders)
 
 
 class _Lowering:
-    def __init__(self, plan: Json, reader: ExpressionReader, context: PlanContext) -> None:
+    def __init__(self, plan: bound.Operator, reader: ExpressionReader, context: PlanContext) -> None:
         self._reader = reader
         self._context = context
         self._domains: list[tuple[int, tuple[Attribute, ...]]] = []
         self._ctes: dict[int, Callable[[], Relation]] = {}
-        self._cte_reference_counts = Counter(node.get("cte_index") for node in _walk_nodes(plan))
+        self._cte_reference_counts = Counter(
+            node.cte_index for node in _walk_nodes(plan) if isinstance(node, bound.CteReference)
+        )
 
-    def lower(self, node: Json) -> Relation:
-        match node["type"].removeprefix("LOGICAL_"):
-            case "MATERIALIZED_CTE":
+    def lower(self, node: bound.Operator) -> Relation:
+        match node:
+            case bound.MaterializedCte():
                 self._define_cte(node)
-                return self.lower(node["children"][1])
-            case "CTE_REF":
-                return self._ctes[node["cte_index"]]()
-            case "DELIM_JOIN":
+                return self.lower(node.children[1])
+            case bound.CteReference(is_recurring=False):
+                return self._ctes[node.cte_index]()
+            case bound.DelimJoin():
                 return self._lower_dependent_join(node)
-        if node["type"] in _REFUSALS:
-            raise UnsupportedQueryError(*_REFUSALS[node["type"]])
-        children = [self.lower(child) for child in node["children"]]
+        children = [self.lower(child) for child in node.children]
         if len(children) == 1 and _draws_random_values(node) and not has_free_domain(children[0].operator):
             operator, self._reader.row_id = add_row_id(children[0].operator, self._context)
             children[0] = replace(children[0], operator=operator)
@@ -85,66 +87,69 @@ class _Lowering:
         self._reader.row_id = None
         return relation
 
-    def _lower_node(self, node: Json, children: Sequence[Relation]) -> Relation:
-        match kind := node["type"].removeprefix("LOGICAL_"):
-            case "SAMPLE":
-                return self._lower_sample(node["sample_options"], children[0])
-            case "GET":
+    def _lower_node(self, node: bound.Operator, children: Sequence[Relation]) -> Relation:
+        match node:
+            case bound.Sample():
+                return self._lower_sample(node.sample_options, children[0])
+            case bound.Get():
                 return self._lower_get(node, children)
-            case "DELIM_GET":
+            case bound.DelimGet() if self._domains and len(node.chunk_types) == len(self._domains[-1][1]):
                 domain_id, domain = self._domains[-1]
                 outputs = tuple(map(self._context.copy_attribute, domain))
-                self._reader.bindings[node["table_index"]] = outputs
+                self._reader.bindings[node.table_index] = outputs
                 return Relation(DomainScan(outputs, domain_id), outputs)
-            case "DUMMY_SCAN":
+            case bound.DummyScan():
                 return Relation(Constant((), "(SELECT 1)", 1), (None,))
-            case "EMPTY_RESULT":
-                outputs = self._create_values(list(map(read_type, node["return_types"])), 0)
+            case bound.EmptyResult():
+                outputs = self._create_values(list(map(read_type, node.return_types)), 0)
                 return Relation(build_empty(outputs), outputs)
-            case "EXPRESSION_GET":
+            case bound.ExpressionGet():
                 return self._lower_values(node, children[0])
-            case "PROJECTION":
+            case bound.Projection():
                 return self._lower_projection(node, children[0])
-            case "FILTER":
+            case bound.Filter():
                 (child,) = children
-                predicates = tuple(self._reader.read_scalar(item, child.columns) for item in node["expressions"])
-                columns = select_columns(child.columns, node["projection_map"])
+                predicates = tuple(self._reader.read_scalar(item, child.columns) for item in node.expressions)
+                columns = select_columns(child.columns, node.projection_map)
                 return Relation(Filter(child.operator, predicates), columns, child.orders)
-            case "UNNEST":
+            case bound.Unnest():
                 (child,) = children
-                lists = [self._reader.read_scalar(item["child"], child.columns) for item in node["expressions"]]
-                unnest = self._build_unnest(child, lists, [read_type(i["return_type"]) for i in node["expressions"]])
+                lists = [self._reader.read_scalar(item.child, child.columns) for item in node.expressions]
+                unnest = self._build_unnest(child, lists, [read_type(i.return_type) for i in node.expressions])
                 # A batch function returns all its rows with the first row of the batch, whose sort keys are not theirs.
                 is_batch = any(isinstance(v, Call) and v.name in self._context.batch_function_names for v in lists)
                 return Relation(unnest, (*child.columns, *unnest.lists), () if is_batch else child.orders)
-            case "ORDER_BY":
+            case bound.OrderBy():
                 (child,) = children
                 definitions = Definitions(self._context)
-                orders = self._reader.read_orders(node["orders"], child.columns, definitions.define)
+                orders = self._reader.read_orders(node.orders, child.columns, definitions.define)
                 return Relation(
-                    definitions.extend(child.operator), select_columns(child.columns, node["projections"]), orders
+                    definitions.extend(child.operator), select_columns(child.columns, node.projections), orders
                 )
-            case "LIMIT":
-                count, offset = _read_limit(node["limit_val"], UNLIMITED_COUNT), _read_limit(node["offset_val"], 0)
+            case bound.Limit():
+                count, offset = _read_limit(node.limit_val, UNLIMITED_COUNT), _read_limit(node.offset_val, 0)
                 return replace(children[0], operator=TopK(children[0].operator, (), children[0].orders, count, offset))
-            case "AGGREGATE_AND_GROUP_BY":
+            case bound.Aggregate():
                 return lower_aggregate(node, children[0], self._reader, self._context)
-            case "DISTINCT":
+            case bound.Distinct():
                 return lower_distinct(node, children[0], self._reader, self._context)
-            case "WINDOW":
+            case bound.Window():
                 return lower_window(node, children[0], self._reader, self._context)
-            case "COMPARISON_JOIN" | "ANY_JOIN" | "ASOF_JOIN" | "CROSS_PRODUCT":
+            case bound.CrossProduct():
+                left, right = children
+                return Relation(Join(left.operator, right.operator, "inner"), left.columns + right.columns, left.orders)
+            case bound.ComparisonJoin() | bound.AnyJoin():
                 return lower_join(node, children[0], children[1], self._reader, self._context)
-            case "UNION" | "EXCEPT" | "INTERSECT":
+            case bound.Union() | bound.Intersect() | bound.Except():
                 return lower_set_operation(node, children, self._context)
-        raise refuse_construct(f"The operator {kind}")
+        raise refuse_construct(f"The operator {type(node).__name__}")
 
-    def _define_cte(self, node: Json) -> None:
-        definition = self.lower(node["children"][0])
-        reference_count = self._cte_reference_counts[node["table_index"]]
-        is_forced = node["materialize"] == "CTE_MATERIALIZE_ALWAYS"
-        is_inlined = node["materialize"] == "CTE_MATERIALIZE_NEVER"
-        if reference_count > 1 and is_inlined and any(map(_draws_random_values, _walk_nodes(node["children"][0]))):
+    def _define_cte(self, node: bound.MaterializedCte) -> None:
+        definition = self.lower(node.children[0])
+        reference_count = self._cte_reference_counts[node.table_index]
+        is_forced = node.materialize == "CTE_MATERIALIZE_ALWAYS"
+        is_inlined = node.materialize == "CTE_MATERIALIZE_NEVER"
+        if reference_count > 1 and is_inlined and any(map(_draws_random_values, _walk_nodes(node.children[0]))):
             raise UnsupportedQueryError(
                 "A NOT MATERIALIZED CTE with random values that is read twice",
                 "its readers would share the values that DuckDB draws for each of them",
@@ -162,23 +167,17 @@ class _Lowering:
             orders = tuple(replace(key, attribute=mapping[key.attribute]) for key in definition.orders)
             return Relation(operator, tuple(mapping[attribute] for attribute in definition.attributes), orders)
 
-        self._ctes[node["table_index"]] = copy_definition
+        self._ctes[node.table_index] = copy_definition
 
-    def _lower_dependent_join(self, node: Json) -> Relation:
-        left_node, domain_nodes = node["children"][0], node["duplicate_eliminated_columns"]
-        if node["delim_flipped"]:
-            raise refuse_construct("This correlated subquery")
-        if _is_row_numbering(left_node):
+    def _lower_dependent_join(self, node: bound.DelimJoin) -> Relation:
+        left_node, domain_nodes = node.children[0], node.duplicate_eliminated_columns
+        if isinstance(left_node, bound.Window) and _is_row_numbering(left_node):
             # The number only stands for the other correlated values, so an injective encoding of them can replace it.
-            left = self.lower(left_node["children"][0])
-            if domain_nodes[0].get("index") != len(left.columns):
+            left = self.lower(left_node.children[0])
+            if not isinstance(domain_nodes[0], bound.Reference) or domain_nodes[0].index != len(left.columns):
                 raise refuse_construct("A window with the alias limit_rownum")
-            values = self._reader.read_orders(
-                [{"expression": item, "type": "ASCENDING", "null_order": "NULLS LAST"} for item in domain_nodes[1:]],
-                left.columns,
-                _require_attribute,
-            )
-            identity = build_sort_key(values)
+            values = (_require_attribute(self._reader.read_scalar(item, left.columns)) for item in domain_nodes[1:])
+            identity = build_sort_key(list(map(SortKey, values)))
             attribute = self._context.create_attribute(ROW_IDENTITY_NAME, identity)
             left = Relation(
                 extend_operator(left.operator, {attribute: identity}), (*left.columns, attribute), left.orders
@@ -187,23 +186,23 @@ class _Lowering:
             left = self.lower(left_node)
         domain = tuple(_require_attribute(self._reader.read_scalar(item, left.columns)) for item in domain_nodes)
         self._domains.append((self._context.allocate_id(), domain))
-        right = self.lower(node["children"][1])
+        right = self.lower(node.children[1])
         domain_id, _ = self._domains.pop()
         return lower_join(node, left, right, self._reader, self._context, domain_id, domain)
 
-    def _lower_projection(self, node: Json, child: Relation) -> Relation:
+    def _lower_projection(self, node: bound.Projection, child: Relation) -> Relation:
         """Keeps the child's attributes too, since a later LIMIT may need its sort keys. Pruning removes the rest."""
         definitions = Definitions(self._context)
         columns = tuple(
-            definitions.define(self._reader.read_scalar(item, child.columns), item["alias"].lstrip("_") or "value")
-            for item in node["expressions"]
+            definitions.define(self._reader.read_scalar(item, child.columns), item.alias.lstrip("_") or "value")
+            for item in node.expressions
         )
-        self._reader.bindings[node["table_index"]] = columns
+        self._reader.bindings[node.table_index] = columns
         return Relation(definitions.extend(child.operator), columns, child.orders)
 
-    def _lower_sample(self, options: Json, child: Relation) -> Relation:
-        is_percentage, size = options["is_percentage"], options["sample_size"]["value"]
-        if self._reader.row_id is None or options["repeatable"] or is_percentage == (options["method"] == "Reservoir"):
+    def _lower_sample(self, options: bound.SampleOptions, child: Relation) -> Relation:
+        is_percentage, size = options.is_percentage, options.sample_size.value
+        if self._reader.row_id is None or options.repeatable or is_percentage == (options.method == "Reservoir"):
             raise UnsupportedQueryError(
                 "This SAMPLE",
                 "only a bernoulli or system percentage or a row count, without a seed or a correlation, is partitioned",
@@ -216,27 +215,27 @@ class _Lowering:
         operator, key = self._context.define_attribute(child.operator, "sample_key", value)
         return Relation(TopK(operator, (), (SortKey(key),), size), child.columns)
 
-    def _lower_values(self, node: Json, child: Relation) -> Relation:
+    def _lower_values(self, node: bound.ExpressionGet, child: Relation) -> Relation:
         if not isinstance(child.operator, Constant):
             raise UnsupportedQueryError(
                 "VALUES with a subquery or an outer column", "it is not constant", "use UNION ALL"
             )
-        rows = [format_list(self._reader.read_scalar(item, ()) for item in row) for row in node["expressions"]]
+        rows = [format_list(self._reader.read_scalar(item, ()) for item in row) for row in node.expressions]
         return self._create_constant(
-            f"(VALUES ({'), ('.join(rows)}))", list(map(read_type, node["expr_types"])), len(rows)
+            f"(VALUES ({'), ('.join(rows)}))", list(map(read_type, node.expr_types)), len(rows)
         )
 
-    def _lower_get(self, node: Json, children: Sequence[Relation]) -> Relation:
-        name, types = node["qname"]["path"][-1], list(map(read_type, node["returned_types"]))
-        table_name = node["function_data"]["table"] if name == "seq_scan" else ""
+    def _lower_get(self, node: bound.Get, children: Sequence[Relation]) -> Relation:
+        name, types = node.qname.path[-1], list(map(read_type, node.returned_types))
+        table_name = bound.decode_node(node.function_data, bound.TableScanData).table if name == "seq_scan" else ""
         passed_columns: tuple[Attribute | None, ...] = ()
         if table_name.startswith(SOURCE_TABLE_PREFIX):
             relation = self._create_scan(int(table_name.removeprefix(SOURCE_TABLE_PREFIX)), types)
         elif name in (*_SERIES_FUNCTIONS, "unnest") and children:
             relation = self._lower_lateral_function(name, children[0], node, types)
-            passed_columns = tuple(children[0].columns[index] for index in node["projected_input"])
+            passed_columns = tuple(children[0].columns[index] for index in node.projected_input)
         elif name in (*_SERIES_FUNCTIONS, "unnest"):
-            arguments = [read_constant(parameter) for parameter in node["parameters"]]
+            arguments = [read_constant(parameter) for parameter in node.parameters]
             call = f"{name}({format_list(arguments)})"
             relation = self._create_constant(call, types, _count_series_rows(name, arguments, self._context))
         else:
@@ -245,12 +244,18 @@ class _Lowering:
                 "only Parquet, CSV and JSON readers, series and unnest can be divided among tasks",
                 "unnest a list" if children else "write its result to a file",
             )
-        indexes = [column["index"] for column in node["column_indexes"]]
+        has_options = node.named_parameters or node.has_pushed_projection or (node.function_data and not table_name)
+        ordinality_index = 1 if children and len(types) == 2 else bound.NO_INDEX
+        if has_options or node.ordinality_idx != ordinality_index or not all(c.has_index for c in node.column_indexes):
+            raise refuse_construct(f"This call of {name} in FROM")
+        indexes = [column.index for column in node.column_indexes]
         columns = tuple(relation.columns[index] if index < len(types) else None for index in indexes)
         return replace(relation, columns=columns + passed_columns)
 
-    def _lower_lateral_function(self, name: str, child: Relation, node: Json, types: Sequence[DataType]) -> Relation:
-        arguments = child.attributes[: len(node["input_table_types"])]
+    def _lower_lateral_function(
+        self, name: str, child: Relation, node: bound.Get, types: Sequence[DataType]
+    ) -> Relation:
+        arguments = child.attributes[: len(node.input_table_types)]
         values: Expression = arguments[0] if name == "unnest" else build_call(name, arguments, ListType(types[0]))
         if not isinstance(values.type, ListType | ArrayType) or values.type.element != types[0] or len(types) > 2:
             raise refuse_construct(f"This call of {name} in FROM")
@@ -289,25 +294,23 @@ class _Lowering:
         )
 
 
-def _walk_nodes(node: Json) -> Iterator[Json]:
+def _walk_nodes(node: bound.Operator) -> Iterator[Json]:
     yield node
-    for child in node["children"]:
+    for child in node.children:
         yield from _walk_nodes(child)
 
 
-def _draws_random_values(node: Json) -> bool:
-    return node["type"] == "LOGICAL_SAMPLE" or _calls_random_function(node)
+def _draws_random_values(node: bound.Operator) -> bool:
+    parts = [part for name, part in msgspec.structs.asdict(node).items() if name != "children"]
+    return isinstance(node, bound.Sample) or _calls_random_function(parts)
 
 
 def _calls_random_function(value: Any) -> bool:
-    """Searches the expressions of a node, but not its child operators."""
-    if isinstance(value, list):
-        return any(map(_calls_random_function, value))
-    if not isinstance(value, dict):
-        return False
-    is_operator = str(value.get("type")).startswith("LOGICAL_")
-    parts = [part for key, part in value.items() if not (is_operator and key == "children")]
-    return value.get("qname", {"path": [""]})["path"][-1] in RANDOM_FUNCTIONS or _calls_random_function(parts)
+    if isinstance(value, bound.Function):
+        return value.qname.path[-1] in RANDOM_FUNCTIONS or _calls_random_function(value.children)
+    if isinstance(value, bound.Node) and not isinstance(value, bound.Reference | bound.Type):
+        value = msgspec.structs.astuple(value)
+    return isinstance(value, list | tuple) and any(map(_calls_random_function, value))
 
 
 def _require_attribute(expression: Expression) -> Attribute:
@@ -316,22 +319,16 @@ def _require_attribute(expression: Expression) -> Attribute:
     return expression
 
 
-def _is_row_numbering(node: Json) -> bool:
+def _is_row_numbering(node: bound.Window) -> bool:
     """Whether node is the row_number() OVER () that DuckDB adds as the first correlated value."""
-    if node["type"] != "LOGICAL_WINDOW" or [item["alias"] for item in node["expressions"]] != ["limit_rownum"]:
+    if [item.alias for item in node.expressions] != ["limit_rownum"]:
         return False
-    (window,) = node["expressions"]
-    return not window["partitions"] and not window["orders"]
+    (window,) = node.expressions
+    return not window.partitions and not window.orders
 
 
-def _read_limit(value: Json, default: int) -> int:
-    if value["type"] not in ("UNSET", "CONSTANT_VALUE"):
-        raise UnsupportedQueryError(
-            "LIMIT or OFFSET with a percentage or a subquery",
-            "the row count must be known for planning",
-            "use a constant",
-        )
-    return default if value["type"] == "UNSET" else min(value["constant_integer"], UNLIMITED_COUNT)
+def _read_limit(value: bound.LimitValue, default: int) -> int:
+    return default if value.type == "UNSET" else min(value.constant_integer, UNLIMITED_COUNT)
 
 
 def _count_series_rows(name: str, arguments: Sequence[Expression], context: PlanContext) -> int:
