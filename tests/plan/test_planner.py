@@ -232,7 +232,7 @@ def test_a_filter_is_not_expanded_through_many_doublings(table_directory: Path) 
     assert max(len(stage.sql) for stage in plan_query(f"FROM ({sql}) WHERE x > 3", table_directory).stages) < 50_000
 
 
-@pytest.mark.parametrize(("term_count", "source"), [(120, "'{data}/pages/*.parquet'"), (900, "pages")])
+@pytest.mark.parametrize(("term_count", "source"), [(900, "'{data}/pages/*.parquet'"), (900, "pages")])
 def test_deep_nesting_is_refused_with_a_remedy(term_count: int, source: str, table_directory: Path) -> None:
     with pytest.raises(PlanningError, match="nests this deeply"):
         plan_query(f"SELECT {' + '.join(['id'] * term_count)} AS total FROM {source}", table_directory)

@@ -1,7 +1,7 @@
 """Asks DuckDB to parse and bind SQL, without running it."""
 
 import json
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import Any
 
 import duckdb
@@ -14,6 +14,7 @@ from partita.ir.types import DataType
 from partita.model.errors import PlanningError, UnsupportedQueryError
 
 __all__ = ["Binder", "find_expressions", "format_empty_relation", "refuse_deep_nesting"]
+LOCATION_FIELDS = ("query_location", "query_location_length")
 
 
 class Binder:
@@ -23,6 +24,13 @@ class Binder:
         self.run_statement("SET delim_join_as_cte = false")
         # A PIVOT then always binds to aggregates with FILTER.
         self.run_statement("SET pivot_filter_threshold = 1000000")
+
+    def create_private_catalog(self) -> None:
+        """Gives the connection an empty catalog that no other searches, under the name that plain DuckDB uses."""
+        self.run_statement(
+            "ATTACH IF NOT EXISTS ':memory:' AS shared; USE shared; DETACH DATABASE IF EXISTS memory; "
+            "ATTACH ':memory:' AS memory; USE memory"
+        )
 
     def run_statement(self, sql: str) -> list[tuple[Any, ...]]:
         try:
@@ -38,21 +46,32 @@ class Binder:
         statement: Json = self._serialize(f"json_serialize_sql({quote_string(sql)})")["statements"][0]
         return statement
 
-    def print_query(self, statement: Json) -> str:
-        document = json.dumps({"error": False, "statements": [statement]})
+    def parses_to(self, sql: str, statement: Json) -> bool:
         try:
-            return str(self.evaluate_expression(f"json_deserialize_sql({quote_string(document)})"))
-        except PlanningError as error:
-            if "nesting depth" in str(error):
-                raise refuse_deep_nesting() from error
-            raise
+            return bool(
+                remove_fields(self.parse_query(sql), LOCATION_FIELDS) == remove_fields(statement, LOCATION_FIELDS)
+            )
+        except PlanningError:
+            return False
+
+    def print_query(self, statement: Json) -> str:
+        sql = self._print_unchecked(statement)
+        if not self.parses_to(sql, statement):
+            raise UnsupportedQueryError(
+                "The syntax around a reader in this query",
+                f"DuckDB prints it with another meaning ({sql[:200]})",
+                "call the reader with literal arguments in a view",
+            )
+        return sql
 
     def print_expression(self, expression: Json) -> str:
-        statement = self.parse_query("SELECT 1")
-        statement["node"]["select_list"] = [expression]
-        return self.print_query(statement).removeprefix("SELECT ")
+        return self.print_query(self._build_select(expression)).removeprefix("SELECT ")
 
-    def bind_query(self, sql: str) -> bound.Operator:
+    def format_column_name(self, expression: Json) -> str:
+        """Returns DuckDB's name for a column without an alias. It need not be valid SQL."""
+        return self._print_unchecked(self._build_select(expression)).removeprefix("SELECT ")
+
+    def bind_query(self, sql: str) -> Any:
         """Returns the unoptimized logical plan, in which macros, views, casts and collations are explicit."""
         return bound.decode_node(self.serialize_plan(sql), bound.Document).plans[0]
 
@@ -84,6 +103,20 @@ class Binder:
         layout = {**state_type, "type_info": None if details["type"] == "GENERIC_TYPE_INFO" else details}
         return read_type(bound.decode_node(layout, bound.Type))
 
+    def _build_select(self, expression: Json) -> Json:
+        statement = self.parse_query("SELECT 1")
+        statement["node"]["select_list"] = [expression]
+        return statement
+
+    def _print_unchecked(self, statement: Json) -> str:
+        document = json.dumps({"error": False, "statements": [statement]})
+        try:
+            return str(self.evaluate_expression(f"json_deserialize_sql({quote_string(document)})"))
+        except PlanningError as error:
+            if "nesting depth" in str(error):
+                raise refuse_deep_nesting() from error
+            raise
+
     def _serialize(self, call: str) -> Json:
         try:
             # A quote inside a string is escaped, so this text can only be a number.
@@ -108,6 +141,13 @@ def find_expressions(node: Any, expression_class: str, *, includes_subqueries: b
     if isinstance(node, dict | list) and (includes_subqueries or "cte_map" not in node):
         for child in node.values() if isinstance(node, dict) else node:
             yield from find_expressions(child, expression_class, includes_subqueries=includes_subqueries)
+
+
+def remove_fields(node: Any, names: Collection[str]) -> Any:
+    """Returns a copy of a JSON value without these fields, at any depth."""
+    if isinstance(node, dict):
+        return {name: remove_fields(child, names) for name, child in node.items() if name not in names}
+    return [remove_fields(child, names) for child in node] if isinstance(node, list) else node
 
 
 def refuse_deep_nesting() -> UnsupportedQueryError:

@@ -2,12 +2,12 @@
 
 import json
 import re
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
 
 from partita.duckdb_adapter import bound_plan as bound
-from partita.duckdb_adapter.binder import Binder
+from partita.duckdb_adapter.binder import LOCATION_FIELDS, Binder, remove_fields
 from partita.duckdb_adapter.constants import read_constant
 from partita.duckdb_adapter.function_properties import INVALID_CAST
 from partita.duckdb_adapter.function_registry import get_properties
@@ -210,7 +210,7 @@ class ExpressionReader:
     def _read_operation(self, node: bound.Function | bound.Operation, arguments: tuple[Expression, ...]) -> Expression:
         data = node.function_data if isinstance(node, bound.Function) else None
         match kind := node.type:
-            case _ if kind in COMPARISON_OPERATORS and data is None:
+            case _ if kind in COMPARISON_OPERATORS and not data:
                 return build_infix(COMPARISON_OPERATORS[kind], arguments)
             case "OPERATOR_CAST":
                 cast, target_type = bound.decode_node(data, bound.CastData), _read_type(node.return_type)
@@ -376,11 +376,4 @@ def _get_range_offset(boundary: Expression) -> Expression:
 
 
 def _format_bind_data(function_data: Any) -> str:
-    def remove_locations(value: Any) -> Any:
-        if isinstance(value, Mapping):
-            return {
-                k: remove_locations(v) for k, v in value.items() if not k.startswith(("query_location", "collation"))
-            }
-        return list(map(remove_locations, value)) if isinstance(value, list) else value
-
-    return json.dumps(remove_locations(function_data)) if function_data else ""
+    return json.dumps(remove_fields(function_data, (*LOCATION_FIELDS, "collation"))) if function_data else ""

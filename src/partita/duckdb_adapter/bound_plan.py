@@ -193,7 +193,7 @@ class Lambda(ExpressionNode, tag="BOUND_LAMBDA"):
     type: Literal["LAMBDA"]
     return_type: Redundant[Type]
     lambda_expr: "Expression"
-    captures: Empty
+    captures: "Redundant[list[Expression]]"
     parameter_count: int
     parameter_names: Redundant[list[str]]
 

@@ -11,6 +11,7 @@ from partita.ir.expressions import (
     NULL,
     TRUE,
     Expression,
+    Literal,
     build_call,
     build_cast,
     build_infix,
@@ -35,6 +36,8 @@ from partita.ir.types import (
 )
 from partita.model.errors import UnsupportedQueryError
 
+UNKNOWN_NAN = Literal("('nan')", VARCHAR)
+"""A NaN that the binder has computed. The plan omits its sign."""
 _NUL_CHARACTER = build_call("chr", [build_integer(0)], VARCHAR)
 _TIMESTAMP_CONSTRUCTORS = {
     ScalarType.TIMESTAMP: ("make_timestamp", ScalarType.TIMESTAMP, 1),
@@ -67,8 +70,8 @@ def _read_payload(payload: Any, data_type: DataType) -> Expression:
             return build_call("concat", parts[:-1], VARCHAR)
         case ScalarType.VARCHAR | ScalarType.JSON | ScalarType.BLOB:
             return build_string(payload)
-        case ScalarType.FLOAT | ScalarType.DOUBLE if not math.isnan(payload):  # The plan omits the sign of a NaN.
-            return build_string(repr(payload))
+        case ScalarType.FLOAT | ScalarType.DOUBLE:
+            return UNKNOWN_NAN if math.isnan(payload) else build_string(repr(payload))
         case DecimalType():
             number = _read_integer(payload)
             digits = str(abs(number)).rjust(data_type.scale + 1, "0")

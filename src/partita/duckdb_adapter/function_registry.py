@@ -41,13 +41,13 @@ _GROUPS = (
     (
         _UNKNOWN,
         """alias current_connection_id current_query current_query_id current_transaction_id currval index_key
-        json_serialize_plan nextval setseed setval stats txid_current uuidv7 vector_type write_log""",
+        current_schemas json_serialize_plan nextval setseed setval stats txid_current uuidv7 vector_type write_log""",
     ),
     (replace(_SCALAR, stability="random"), "gen_random_uuid random uuid uuidv4"),
     (replace(_SCALAR, stability="side_effect"), "error sleep_ms"),
     (
         replace(_SCALAR, stability="session"),
-        "current_database current_schema current_schemas current_setting in_search_path",
+        "current_database current_schema current_setting in_search_path",
     ),
     (
         replace(_SCALAR, stability="clock"),

@@ -15,6 +15,7 @@ from partita.ir.expressions import (
     build_infix,
     find_attributes,
     format_list,
+    walk_expression,
 )
 from partita.ir.operators import Aggregate, Constant, Filter, Join, Operator, Project, TopK, UnionAll, Unnest, Window
 from partita.ir.types import BIGINT, INTERVAL
@@ -127,6 +128,10 @@ def _build_join(join: Join, left: Select, right: Select) -> Select:
     if join.kind in ("semi", "anti") and not join.keys and any(map(_compares_intervals, join.conditions)):
         # DuckDB's nested loop join, which it picks for a task with few rows, cannot compare intervals for these kinds.
         condition = f"coalesce({condition}, false)"
+    elif join.kind in ("semi", "anti") and not join.asof_condition and _may_run_as_inequality_join(join):
+        # With a further predicate, DuckDB's semi IEJoin turns NULL payloads into garbage. EXISTS runs an inner one.
+        test = f"{'NOT ' if join.kind == 'anti' else ''}EXISTS (FROM {right.format_source()} WHERE {condition})"
+        return Select(names, left.format_source(), (test,)).block_filter_pushdown()
     if join.mark is None:
         keyword = ("ASOF " if join.asof_condition else "") + _JOIN_KEYWORDS[join.kind]
         return Select(names, f"{left.format_source()} {keyword} {right.format_source()} ON {condition}")
@@ -139,6 +144,14 @@ def _build_join(join: Join, left: Select, right: Select) -> Select:
     return Select(
         names | {join.mark: "(is_found IS NOT NULL)"}, f"{left.format_source()} LEFT JOIN {matches} ON {condition}"
     )
+
+
+def _may_run_as_inequality_join(join: Join) -> bool:
+    """It needs two inequalities. DuckDB also finds them in BETWEEN and under NOT."""
+    names = [
+        node.name for condition in join.conditions for node in walk_expression(condition) if isinstance(node, Call)
+    ]
+    return not join.keys and sum(name in ("<", "<=", ">", ">=") for name in names) + 2 * names.count("BETWEEN") >= 2
 
 
 def _compares_intervals(condition: Expression) -> bool:

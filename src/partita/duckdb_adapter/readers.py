@@ -6,6 +6,7 @@ from pathlib import PurePosixPath
 from typing import Any
 
 from partita.duckdb_adapter.binder import Binder, find_expressions
+from partita.duckdb_adapter.query_edits import QueryEdits
 from partita.duckdb_adapter.reader_calls import ReaderCall, evaluate_reader_call
 from partita.duckdb_adapter.script import SetupStatement
 from partita.duckdb_adapter.tokens import Token, find_token, get_text, split_tokens, strip_parentheses, tokenize
@@ -42,8 +43,12 @@ class ReaderReplacer:
 
     def replace_readers(self, query: str) -> str:
         statement = self.binder.parse_query(query)
-        replaced = self._visit(statement, frozenset(self.view_names))
-        return query if replaced == statement else self.binder.print_query(replaced)
+        edits = QueryEdits(query)
+        replaced = self._visit(statement, edits, frozenset(self.view_names))
+        if replaced == statement:
+            return query
+        edited = edits.format_query()
+        return edited if self.binder.parses_to(edited, replaced) else self.binder.print_query(replaced)
 
     def replace_in_statement(self, statement: SetupStatement) -> str:
         """Returns the statement's SQL, with the readers of a view or a macro replaced."""
@@ -68,9 +73,9 @@ class ReaderReplacer:
         query = replacer.replace_readers(f"SELECT {definition} AS value")
         return f"{head} {query.removeprefix('SELECT ').rpartition(' AS ')[0]}"
 
-    def _visit(self, node: Any, table_names: frozenset[str], has_outer_query: bool = False) -> Any:
+    def _visit(self, node: Any, edits: QueryEdits, table_names: frozenset[str], has_outer_query: bool = False) -> Any:
         if isinstance(node, list):
-            return [self._visit(item, table_names, has_outer_query) for item in node]
+            return [self._visit(item, edits, table_names, has_outer_query) for item in node]
         if not isinstance(node, dict):
             return node
         if "cte_map" in node:
@@ -79,13 +84,13 @@ class ReaderReplacer:
             function = node["function"]
             call = evaluate_reader_call(function, self.binder, self.parameter_names)
             self._calls.append((function, call))
-            return self._build_reference(node, call, function["function_name"])
+            return self._build_reference(node, edits, call, function["function_name"])
         if node.get("type") == "BASE_TABLE":
             path = ".".join(node["qualified_name"]["path"])
             if ("." in path or "/" in path) and node["table_name"].lower() not in table_names:
-                return self._build_reference(node, ReaderCall(None, (path,)), _get_default_alias(path))
+                return self._build_reference(node, edits, ReaderCall(None, (path,)), _get_default_alias(path))
         has_outer_query |= node.get("class") == "SUBQUERY" or node.get("type") == "JOIN"  # Any join may be lateral.
-        result = {key: self._visit(value, table_names, has_outer_query) for key, value in node.items()}
+        result = {key: self._visit(value, edits, table_names, has_outer_query) for key, value in node.items()}
         for original, item in zip(node.get("select_list", ()), result.get("select_list", ()), strict=True):
             # DuckDB names a column without an alias after the text of its expression.
             if not item["alias"] and item["class"] != "STAR" and item != original:
@@ -95,18 +100,20 @@ class ReaderReplacer:
                         "the names of its results are not known",
                         "call the reader in a view",
                     )
-                item["alias"] = self.binder.print_expression(original)
+                item["alias"] = self.binder.format_column_name(original)
+                edits.add_alias(original, item["alias"])
         if "from_table" in node:
             check_virtual_columns(result, node["from_table"], has_outer_query, self.binder)
         return result
 
-    def _build_reference(self, node: Json, call: ReaderCall, default_alias: str) -> Json:
+    def _build_reference(self, node: Json, edits: QueryEdits, call: ReaderCall, default_alias: str) -> Json:
         if node.get("with_ordinality") == "WITH_ORDINALITY":
             raise UnsupportedQueryError("A reader WITH ORDINALITY", "files are read in parallel", "use file_row_number")
         # The subquery hides the table's rowid.
-        query = f"FROM (FROM {quote_identifier(self.create_table(call))})"
+        subquery = f"(FROM {quote_identifier(self.create_table(call))})"
+        edits.replace_table(node, subquery if node["alias"] else f"{subquery} AS {quote_identifier(default_alias)}")
         return {
-            **self.binder.parse_query(query)["node"]["from_table"],
+            **self.binder.parse_query(f"FROM {subquery}")["node"]["from_table"],
             "alias": node["alias"] or default_alias,
             "column_name_alias": node["column_name_alias"],
             "sample": node["sample"],

@@ -6,6 +6,7 @@ from typing import Any, TypeVar
 from partita.duckdb_adapter import bound_plan as bound
 from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.bound_expressions import Columns, ExpressionReader
+from partita.duckdb_adapter.constants import UNKNOWN_NAN
 from partita.ir.expressions import (
     AggregateCall,
     Attribute,
@@ -36,6 +37,10 @@ _TRAVERSAL_NAMES = {
 
 def check_round_trip(original: ExpressionReader, binder: Binder) -> None:
     """binder must know the job's settings and Python functions, but not its macros, like a worker."""
+    if any(node is UNKNOWN_NAN for scalar in original.scalars for node in walk_expression(scalar)):
+        raise UnsupportedQueryError(
+            "A NaN that is computed from constants", "DuckDB's plan omits its sign", "write 'nan' without a cast"
+        )
     reader = ExpressionReader(binder, original.python_function_names)
     scalars: list[Expression] = [scalar for scalar in dict.fromkeys(original.scalars) if isinstance(scalar, Call)]
     _check_items(scalars, binder, reader.read_scalar)

@@ -15,7 +15,7 @@ from partita.duckdb_adapter.lowering.joins import lower_join, lower_set_operatio
 from partita.duckdb_adapter.lowering.relation import Relation, select_columns
 from partita.duckdb_adapter.randomness import RANDOM_FUNCTIONS
 from partita.duckdb_adapter.readers import SOURCE_TABLE_PREFIX
-from partita.duckdb_adapter.types import Json, read_type
+from partita.duckdb_adapter.types import read_type
 from partita.ir.context import Definitions, PlanContext
 from partita.ir.expressions import (
     Attribute,
@@ -53,9 +53,7 @@ UNLIMITED_COUNT = 1 << 61
 _SERIES_FUNCTIONS = ("range", "generate_series")
 
 
-def lower_plan(
-    plan: bound.Operator, column_names: tuple[str, ...], reader: ExpressionReader, context: PlanContext
-) -> Output:
+def lower_plan(plan: Any, column_names: tuple[str, ...], reader: ExpressionReader, context: PlanContext) -> Output:
     relation = _Lowering(plan, reader, context).lower(plan)
     return Output(relation.operator, relation.attributes, column_names, relation.orders)
 
@@ -294,7 +292,7 @@ class _Lowering:
         )
 
 
-def _walk_nodes(node: bound.Operator) -> Iterator[Json]:
+def _walk_nodes(node: bound.Operator) -> Iterator[bound.Operator]:
     yield node
     for child in node.children:
         yield from _walk_nodes(child)

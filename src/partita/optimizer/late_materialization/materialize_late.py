@@ -6,7 +6,7 @@ from itertools import pairwise
 
 from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute
-from partita.ir.operators import Fetch, Operator, Scan, UnionAll, find_path, walk_operators
+from partita.ir.operators import Fetch, Join, Operator, Scan, UnionAll, find_path, walk_operators
 from partita.model.plan import POSITION_COLUMN
 from partita.optimizer.costs import PlanCost, estimate_cost, format_shuffle_change, is_preferred
 from partita.optimizer.estimates import estimate_width
@@ -90,7 +90,8 @@ def _generate_candidates(root: Operator, base: FetchBase, context: PlanContext) 
     for index, (child, step) in enumerate(pairwise(path), start=1):
         if not keeps_source_rows(step, child):
             return
-        if is_row_wise(step):
+        # A cross join exchanges none of these rows, and a fetch would carry its other side in each of them.
+        if is_row_wise(step) or (isinstance(step, Join) and not step.operands):
             continue
         for replacement in defer_columns(Chain(base, path[1 : index + 1]), context):
             plan = prune_attributes(replace_operator(path[index:], replacement), set(root.attributes))
