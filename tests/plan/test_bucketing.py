@@ -77,17 +77,22 @@ def test_few_buckets_are_not_read_by_each_of_many_tasks(directory: Path, monkeyp
     assert count_bucketed_inputs(run_query(JOIN.replace("JOIN", "FULL JOIN"), directory)) == 0
 
 
-@pytest.mark.parametrize("change", ["other engine", "other program", "extra file"])
+@pytest.mark.parametrize("change", ["other engine", "other program"])
 def test_manifest_that_proves_nothing_is_not_used(directory: Path, change: str) -> None:
     path = directory / "right/_manifest.json"
     manifest = json.loads(path.read_text())
-    if change == "extra file":
-        duckdb.sql("SELECT 1 AS k, 0::BIGINT right_id, 0::BIGINT p").write_parquet(str(directory / "right/x.parquet"))
-    else:
-        manifest["bucketing"]["engine_version"] = "1.2.2"
-        path.write_text(json.dumps(manifest if change == "other engine" else {"files": []}))
+    manifest["bucketing"]["engine_version"] = "1.2.2"
+    path.write_text(json.dumps(manifest if change == "other engine" else {"files": []}))
     plan = run_query(JOIN, directory)
     assert (count_bucketed_inputs(plan), len(plan.exchanges)) == (1, 1)
+
+
+@pytest.mark.parametrize("name", ["copy.parquet", "backup/copy.parquet"])
+def test_file_that_the_manifest_lacks_is_refused(directory: Path, name: str) -> None:
+    (directory / "right/backup").mkdir()
+    shutil.copy(next((directory / "right").glob("*.parquet")), directory / "right" / name)
+    with pytest.raises(PlanningError, match=f"right/{name} is inside a Partita output"):
+        run_query("FROM read_parquet('{data}/right')", directory)
 
 
 def test_replaced_file_fails_the_job(directory: Path) -> None:

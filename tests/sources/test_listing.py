@@ -41,14 +41,17 @@ def test_glob_lists_the_files_of_duckdb_in_its_order(
     regular_paths = expand_path("**", "parquet", "marker").paths
     os.symlink(regular_paths[0], "file-link")
     os.symlink(os.path.dirname(regular_paths[-1]), "directory-link")
-    os.symlink("absent", "broken-link")
     matched_count = 0
     for _ in range(80):
         components = [*generator.choices(COMPONENTS, k=generator.randint(0, 3)), generator.choice(COMPONENTS[:7])]
         if components.count("**") > 1:
             continue
         pattern = os.path.join(generator.choice(["", str(tmp_path)]), *components)
-        expansion = expand_path(pattern, "parquet", "marker")
+        try:
+            expansion = expand_path(pattern, "parquet", "marker")
+        except PlanningError as error:
+            assert "**" in components and "is a symbolic link" in str(error)
+            continue
         assert expansion.paths == list_with_duckdb(pattern), pattern
         matched_count += bool(expansion.paths)
         if expansion.glob and not os.path.isabs(pattern):

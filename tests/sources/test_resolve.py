@@ -11,11 +11,12 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from partita.duckdb_adapter.reader_options import infer_reader_name
 from partita.ir.quoting import quote_identifier, quote_string, quote_string_list
 from partita.model.errors import PlanningError, StorageUnavailableError
 from partita.sources.errors import translate_duckdb_error
 from partita.sources.reader import format_reader_call
-from partita.sources.resolve import infer_reader_name, resolve_source
+from partita.sources.resolve import resolve_source
 
 DRIFTING_FILES = {
     "1.parquet": "SELECT 1 AS a, 'x' AS b, {'p': 1} AS s",
@@ -55,6 +56,7 @@ def write_files(files: dict[str, str]) -> None:
         (DRIFTING_FILES, "parquet_scan", ["2.parquet", "./2.parquet"], {"filename": "true"}),
         (DRIFTING_FILES, "read_parquet", ["*.parquet", "1.parquet"], {"file_row_number": "true", "filename": "'f'''"}),
         (DRIFTING_FILES, "read_parquet", ["*.parquet"], {"union_by_name": "1", "file_row_number": "true"}),
+        (DRIFTING_FILES, "read_parquet", ["1.parquet", "absent*.parquet"], {"allow_empty": "true"}),
         (HIVE_FILES, "read_parquet", ["h"], {}),
         (HIVE_FILES, "read_parquet", ["h/**"], {"hive_partitioning": "false"}),
         (HIVE_FILES, "read_parquet", ["h/*/*/*"], {"hive_types": "{'day': 'TIMESTAMP'}", "filename": "true"}),

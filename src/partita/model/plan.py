@@ -56,7 +56,16 @@ class InputFile(Record, frozen=True, omit_defaults=True):
     footer_hash: str | None = None
     key_range: KeyRange | None = None
     planned_version: FileVersion | None = None
-    """Set if the planner took the source's schema from this file."""
+    """From the time of the listing. With another version, rows may have moved to a file that the listing lacks."""
+
+
+class FieldUsage(Record, frozen=True):
+    """The parts of a source that can affect the job's result."""
+
+    paths: tuple[tuple[str, ...], ...] | None = None
+    """Each is the lower-case name of a column, then those of struct fields within it. None stands for everything."""
+    includes_unknown_columns: bool = True
+    """A star would also select a column that the schema lacks."""
 
 
 class Source(Record, frozen=True):
@@ -90,6 +99,9 @@ class Source(Record, frozen=True):
     """The CSV or JSON files from which DuckDB detects the schema of the whole listing."""
     schema_versions: dict[str, FileVersion] = {}
     """The planned version of each of schema_paths."""
+    has_detected_types: bool = True
+    """False if the script states the types, and so asks for the casts."""
+    field_usage: FieldUsage = FieldUsage()
 
     def estimate_row_width(self, column_names: Iterable[str]) -> float:
         """Returns decoded bytes. column_names may include POSITION_COLUMN."""

@@ -7,8 +7,10 @@ from dataclasses import dataclass
 import duckdb
 
 from partita.duckdb_adapter.binder import Binder
+from partita.duckdb_adapter.field_usage import add_field_usage
 from partita.duckdb_adapter.function_registry import list_function_names
 from partita.duckdb_adapter.reader_calls import ReaderCall
+from partita.duckdb_adapter.reader_options import READER_FORMATS, infer_reader_name
 from partita.duckdb_adapter.readers import SOURCE_TABLE_PREFIX, ReaderReplacer
 from partita.duckdb_adapter.script import Script, SetupStatement
 from partita.duckdb_adapter.session_settings import capture_settings, is_semantic_setting
@@ -18,7 +20,6 @@ from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, refuse_virtu
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.model.plan import POSITION_COLUMN, ROW_INDEX_COLUMN, InputFile, Source
-from partita.sources.resolve import READER_FORMATS, infer_reader_name
 
 SourceResolver = Callable[
     [duckdb.DuckDBPyConnection, str, Sequence[str], Mapping[str, str]], tuple[Source, tuple[InputFile, ...]]
@@ -66,6 +67,7 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
             binder.run_statement(replacer.replace_in_statement(statement))
     replacer.check_calls_unchanged()
     query = replacer.replace_readers(script.query)
+    sources = add_field_usage(tables.sources, SOURCE_TABLE_PREFIX, query, script, binder)
     # The clock stands still within a transaction, so every now() that the planner evaluates is the same.
     binder.run_statement("BEGIN")
     try:
@@ -84,7 +86,7 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
     return BoundScript(
         plan,
         column_names,
-        tuple(tables.sources),
+        sources,
         tuple(tables.listings),
         capture_settings(binder, filter(is_semantic_setting, settings)),
         tuple(ignored_settings),

@@ -1,7 +1,6 @@
-"""Estimates a source's size and column statistics from a few stat calls and footers, without reading rows."""
+"""Estimates a source's size and column statistics from a few footers, without reading rows."""
 
 import math
-import os
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from typing import TypeVar
@@ -9,14 +8,11 @@ from typing import TypeVar
 import duckdb
 
 from partita.duckdb_adapter.databases import use_threads
+from partita.duckdb_adapter.reader_sql import format_path_list
 from partita.duckdb_adapter.types import get_fixed_width
 from partita.model.plan import Column
 from partita.sources.errors import is_storage_fault
-from partita.sources.hive import parse_partitions
-from partita.sources.reader import format_path_list
-from partita.storage.posix import PosixStorage
 
-_STAT_SAMPLE_SIZE = 256
 _FOOTER_SAMPLE_SIZE = 3
 _TEXT_COMPRESSION_RATIO = 4
 _COMPRESSED_EXTENSIONS = (".gz", ".zst")
@@ -98,11 +94,13 @@ class _LeafStatistics:
 
 
 def estimate_source(
-    connection: duckdb.DuckDBPyConnection, file_format: str, paths: Sequence[str], columns: Sequence[Column]
+    connection: duckdb.DuckDBPyConnection,
+    file_format: str,
+    paths: Sequence[str],
+    file_sizes: Sequence[int],
+    columns: Sequence[Column],
 ) -> SourceEstimate:
-    sampled_paths = _sample_evenly(paths, _STAT_SAMPLE_SIZE)
-    sizes = dict(zip(sampled_paths, _read_sizes(sampled_paths), strict=True))
-    size_bytes = sum(sizes.values()) * len(paths) // len(sizes)
+    sizes, size_bytes = dict(zip(paths, file_sizes, strict=True)), sum(file_sizes)
     widths = {column.name: _get_default_width(column) for column in columns}
     # The largest file shows typical rows even if the others are empty. The first and last show a sorted key's range.
     candidates = dict.fromkeys([max(sizes, key=sizes.__getitem__), *_sample_evenly(list(sizes), _FOOTER_SAMPLE_SIZE)])
@@ -124,23 +122,12 @@ def estimate_source(
     return SourceEstimate(size_bytes, row_count, widths, distinct_counts, struct_widths, footer_paths)
 
 
-def _read_sizes(paths: Sequence[str]) -> list[int]:
-    """Looks the common directory up once, because each path component is a round trip on a network mount."""
-    prefix_length = os.path.commonprefix(paths).rfind("/")  # noqa: RUF071  commonpath would normalize them.
-    descriptor = os.open(paths[0][: prefix_length + 1], os.O_PATH | os.O_DIRECTORY)
-    try:
-        relative_paths = [f".{path[prefix_length:]}" for path in paths]
-        return PosixStorage(".").run_parallel(lambda path: os.stat(path, dir_fd=descriptor).st_size, relative_paths)
-    finally:
-        os.close(descriptor)
-
-
 def _read_footers(
     connection: duckdb.DuckDBPyConnection, paths: tuple[str, ...]
 ) -> tuple[tuple[str, ...], list[_LeafStatistics]]:
     """Returns the paths whose statistics DuckDB can decode, and their totals.
 
-    A job may never read the column with an invalid bound, or the hive partition with a damaged file.
+    A job may never read the column with an invalid bound, and the snapshot stage reports every damaged file.
     """
     if not paths:
         return (), []
@@ -148,8 +135,7 @@ def _read_footers(
         with use_threads(connection, len(paths)):  # A footer takes DuckDB about 11 serial round trips.
             rows = connection.execute(_LEAF_STATISTICS_SQL.format(path_list=format_path_list(paths))).fetchall()
     except duckdb.Error as error:
-        may_be_unused = isinstance(error, duckdb.ConversionException) or any(map(parse_partitions, paths))
-        if is_storage_fault(error) or not may_be_unused:
+        if is_storage_fault(error):
             raise
         usable_paths = tuple(path for path in paths if len(paths) > 1 and _read_footers(connection, (path,))[0])
         return _read_footers(connection, usable_paths if usable_paths != paths else ())

@@ -1,18 +1,22 @@
-"""Expands a path as DuckDB does, from directory entries alone. DuckDB's own glob calls stat on every file."""
+"""Expands a path to the files that DuckDB would read, and refuses it where DuckDB would silently skip data."""
 
 import fnmatch
 import itertools
 import os
 import re
 import stat
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from partita.model.errors import PlanningError, UnsupportedQueryError
-from partita.sources.errors import translate_os_error
-from partita.storage.layout import LOCAL_STORAGE_PREFIX
+from partita.sources.errors import UnstableListingError, translate_os_error
+from partita.storage.file_systems import is_on_network_mount
+from partita.storage.layout import LOCAL_STORAGE_PREFIX, SEAL_NAME
+from partita.storage.revalidation import revalidate_entry
 
+_FILE_URL_PREFIX = re.compile(r"\Afile:(//(localhost)?)?(?=/[^/])")
+_FILE_EXTENSION = re.compile(r"\.[A-Za-z]\w*\Z")
 _GLOB_CHARACTER = re.compile(r"[*?\[]")
 _LISTING_THREAD_COUNT = 32
 _MAX_OPEN_DIRECTORY_COUNT = 256
@@ -31,27 +35,33 @@ class Expansion:
 
 @dataclass(frozen=True)
 class _DirectoryEntries:
-    file_names: list[str]
-    directory_names: list[str]
-    symlink_names: set[str]
+    file_names: list[str] = field(default_factory=list)
+    directory_names: list[str] = field(default_factory=list)
+    symlink_names: set[str] = field(default_factory=set)
+    """Those of file_names and directory_names that are symbolic links."""
+    dangling_names: list[str] = field(default_factory=list)
 
 
 def expand_path(pattern: str, extension: str, marker_name: str) -> Expansion:
     """Lists a file, a glob or a directory, which stands for all files below it that have the extension."""
-    if "://" in pattern.removeprefix("file://"):
+    pattern = _FILE_URL_PREFIX.sub("", pattern)
+    if "://" in pattern:
         raise UnsupportedQueryError(
             f"The URL {pattern}", "tasks read from a mounted file system", "mount the storage and use its path"
         )
-    pattern = os.path.expanduser(pattern.removeprefix("file://"))
+    pattern = os.path.expanduser(pattern)
     try:
         if _GLOB_CHARACTER.search(pattern):
             expansion = _expand_glob(pattern, marker_name)
             if expansion.paths or not os.path.isfile(pattern):
                 return expansion
-        if stat.S_ISDIR(os.stat(pattern).st_mode):
+        try:
+            mode = os.stat(pattern).st_mode
+        except FileNotFoundError:
+            _refuse_dangling_symlinks(filter(os.path.islink, [pattern]))
+            return Expansion([])
+        if stat.S_ISDIR(mode):
             return _expand_glob(os.path.join(pattern, _RECURSIVE_COMPONENT, f"*.{extension}"), marker_name)
-    except FileNotFoundError:
-        return Expansion([])
     except OSError as error:
         # Skipping a directory after any other error would silently shorten the listing.
         raise translate_os_error(pattern, error) from error
@@ -60,15 +70,18 @@ def expand_path(pattern: str, extension: str, marker_name: str) -> Expansion:
 
 def match_glob(glob: str, path: str) -> bool:
     """Tells whether expanding the normalized glob would list a regular file at path."""
-    glob_components, path_components = glob.split("/"), path.split("/")
-    if _RECURSIVE_COMPONENT in glob_components:
-        index = glob_components.index(_RECURSIVE_COMPONENT)
-        minimum_depth = 1 if index == len(glob_components) - 1 else 0
-        depth = max(minimum_depth, len(path_components) - len(glob_components) + 1)
-        glob_components[index : index + 1] = ["*"] * depth
-    return len(glob_components) == len(path_components) and all(
-        map(fnmatch.fnmatchcase, path_components, glob_components)
-    )
+    components, names = align_glob(glob, path), path.split("/")
+    return len(components) == len(names) and all(map(fnmatch.fnmatchcase, names, components))
+
+
+def align_glob(glob: str, path: str) -> list[str]:
+    """Returns the components of the glob, with '**' replaced by one '*' for each level of path that it spans."""
+    components = glob.split("/")
+    if _RECURSIVE_COMPONENT in components:
+        index = components.index(_RECURSIVE_COMPONENT)
+        minimum_depth = 1 if index == len(components) - 1 else 0
+        components[index : index + 1] = ["*"] * max(minimum_depth, path.count("/") - len(components) + 2)
+    return components
 
 
 def _expand_glob(pattern: str, marker_name: str) -> Expansion:
@@ -81,7 +94,7 @@ def _expand_glob(pattern: str, marker_name: str) -> Expansion:
     if file_component == _RECURSIVE_COMPONENT:
         directory_components.append(_RECURSIVE_COMPONENT)
     with ThreadPoolExecutor(_LISTING_THREAD_COUNT) as pool:
-        walker = _Walker(pool)
+        walker = _Walker(pool, file_component)
         directories = ["/" if glob.startswith("/") else ""]
         for component in directory_components:
             directories = walker.find_directories(directories, component)
@@ -89,7 +102,7 @@ def _expand_glob(pattern: str, marker_name: str) -> Expansion:
         path_groups = [
             [directory + name for name in names]
             for directory, entries in zip(directories, walker.list_directories(directories), strict=True)
-            if (names := _filter_file_names(entries, file_component))
+            if (names := _filter_file_names(directory, entries, file_component))
         ]
     if path_groups and len(path_groups[0]) == 1:
         # DuckDB lists directories until it has two files, and sorts all that it has by then.
@@ -99,17 +112,27 @@ def _expand_glob(pattern: str, marker_name: str) -> Expansion:
     return Expansion(paths, glob, marked)
 
 
-def _filter_file_names(entries: _DirectoryEntries, component: str) -> list[str]:
+def _filter_file_names(directory: str, entries: _DirectoryEntries, component: str) -> list[str]:
+    _refuse_dangling_symlinks(directory + name for name in fnmatch.filter(entries.dangling_names, component))
     if component == _RECURSIVE_COMPONENT:
         return [name for name in entries.file_names if name not in entries.symlink_names]
     return fnmatch.filter(entries.file_names, component)
 
 
+def _refuse_dangling_symlinks(paths: Iterable[str]) -> None:
+    for path in paths:
+        raise PlanningError(
+            f"the input {path} is a symbolic link to {os.readlink(path)}, which does not exist: "
+            "restore the target or remove the link"
+        )
+
+
 class _Walker:
     """Lists each directory once, many at a time. A directory is a path prefix: empty, or ending in a slash."""
 
-    def __init__(self, pool: ThreadPoolExecutor) -> None:
+    def __init__(self, pool: ThreadPoolExecutor, file_component: str) -> None:
         self._pool = pool
+        self._file_component = file_component
         self.entries: dict[str, _DirectoryEntries] = {}
 
     def list_directories(self, directories: Sequence[str]) -> list[_DirectoryEntries]:
@@ -119,48 +142,117 @@ class _Walker:
             # Threads overlap only the first round trip. They would contend for the GIL at every further entry.
             iterators = list(self._pool.map(_open_directory, group))
             self.entries.update(zip(group, map(_classify_entries, iterators), strict=True))
+            for directory, iterator in zip(group, iterators, strict=True):
+                if iterator is None:
+                    self._confirm_absence(directory)
+                elif SEAL_NAME in self.entries[directory].file_names:
+                    raise UnstableListingError(directory, "was replaced")
         return [self.entries[directory] for directory in directories]
 
     def find_directories(self, parents: list[str], component: str) -> list[str]:
         if component == _RECURSIVE_COMPONENT:
             return self._find_descendants(parents)
         if not _GLOB_CHARACTER.search(component):
-            return [f"{parent}{component}/" for parent in parents]
-        return [
-            f"{parent}{name}/"
-            for parent, entries in zip(parents, self.list_directories(parents), strict=True)
-            for name in fnmatch.filter(entries.directory_names, component)
-        ]
+            return self._revalidate_directories([f"{parent}{component}/" for parent in parents])
+        directories = []
+        for parent, entries in zip(parents, self.list_directories(parents), strict=True):
+            _refuse_dangling_symlinks(_list_dangling_directories(parent, entries, component))
+            directories += [f"{parent}{name}/" for name in fnmatch.filter(entries.directory_names, component)]
+        return self._revalidate_directories(directories)
 
-    def _find_descendants(self, parents: list[str]) -> list[str]:
-        descendants = []
+    def _revalidate_directories(self, directories: list[str]) -> list[str]:
+        """A cached entry can lead to a directory that has since been replaced."""
+        if directories and is_on_network_mount(os.path.abspath(directories[0])):
+            list(self._pool.map(lambda directory: revalidate_entry(directory[:-1]), directories))
+        return directories
+
+    def _confirm_absence(self, directory: str) -> None:
+        """ENOENT also results from a remount or a cached lookup, so only the parent's listing proves an absence."""
+        parent, separator, name = directory[:-1].rpartition("/")
+        if name:
+            (entries,) = self.list_directories([parent + separator])
+            _refuse_dangling_symlinks([directory[:-1]] if name in entries.dangling_names else [])
+            if name not in entries.directory_names:
+                return
+        raise UnstableListingError(directory or ".", "disappeared")
+
+    def _find_descendants(self, roots: list[str]) -> list[str]:
+        descendants, parents, skipped_paths = [], roots, []
         while parents:
             descendants += parents
-            parents = [
-                f"{parent}{name}/"
-                for parent, entries in zip(parents, self.list_directories(parents), strict=True)
-                for name in entries.directory_names
-                if name not in entries.symlink_names
-            ]
+            children = []
+            for parent, entries in zip(parents, self.list_directories(parents), strict=True):
+                _refuse_dangling_symlinks(_list_dangling_directories(parent, entries, "*"))
+                children += [
+                    f"{parent}{name}/" for name in entries.directory_names if name not in entries.symlink_names
+                ]
+                skipped_names = entries.symlink_names
+                if self._file_component != _RECURSIVE_COMPONENT:
+                    skipped_names = skipped_names.intersection(entries.directory_names)
+                skipped_paths += [parent + name for name in sorted(skipped_names)]
+            parents = self._revalidate_directories(children)
+        covered_paths = {os.path.realpath(root) for root in roots} if skipped_paths else set()
+        for path in skipped_paths:
+            if self._reaches_other_files(path, covered_paths):
+                raise PlanningError(
+                    f"{path} is a symbolic link to input files, which DuckDB skips below '**' or a directory: "
+                    "match each level with '*', or list the paths"
+                )
         return descendants
 
+    def _reaches_other_files(self, path: str, covered_paths: set[str]) -> bool:
+        """Whether path leads to a matching file outside covered_paths, to which it adds each visited directory."""
+        target = os.path.realpath(path)
+        ancestors = itertools.accumulate(target.split("/"), lambda parent, name: f"{parent}/{name}")
+        if os.path.islink(path) and not covered_paths.isdisjoint(ancestors):
+            return False
+        if not os.path.isdir(target):
+            return True
+        if target in covered_paths:
+            return False
+        covered_paths.add(target)
+        entries = _classify_entries(_open_directory(target))
+        return bool(fnmatch.filter(entries.file_names, self._file_component)) or any(
+            self._reaches_other_files(f"{target}/{name}", covered_paths) for name in entries.directory_names
+        )
 
-def _open_directory(directory: str) -> Iterator[os.DirEntry[str]]:
-    """Reads the first entry, and with it the C library's first buffer of entries."""
+
+def _list_dangling_directories(parent: str, entries: _DirectoryEntries, component: str) -> list[str]:
+    """A dangling link counts as a directory unless its name has a file extension."""
+    names = fnmatch.filter(entries.dangling_names, component)
+    return [parent + name for name in names if not _FILE_EXTENSION.search(name)]
+
+
+def _open_directory(directory: str) -> Iterator[os.DirEntry[str]] | None:
+    """Reads the first entry, and with it the C library's first buffer of entries. Returns None after ENOENT."""
     try:
         iterator = os.scandir(directory or ".")
     except (FileNotFoundError, NotADirectoryError):
-        return iter(())
+        return None
     return itertools.chain(list(itertools.islice(iterator, 1)), iterator)
 
 
-def _classify_entries(iterator: Iterator[os.DirEntry[str]]) -> _DirectoryEntries:
-    entries = _DirectoryEntries([], [], set())
-    for entry in iterator:
-        if entry.is_symlink():
-            entries.symlink_names.add(entry.name)
+def _classify_entries(iterator: Iterator[os.DirEntry[str]] | None) -> _DirectoryEntries:
+    entries = _DirectoryEntries()
+    for entry in iterator or ():
         if entry.is_file():
             entries.file_names.append(entry.name)
-        elif entry.is_dir() and not entry.name.startswith(LOCAL_STORAGE_PREFIX):  # DuckDB finds no input there.
-            entries.directory_names.append(entry.name)
+        elif entry.is_dir():
+            if not entry.name.startswith(LOCAL_STORAGE_PREFIX):  # DuckDB finds no input there.
+                entries.directory_names.append(entry.name)
+        else:
+            if entry.is_symlink():
+                entries.dangling_names.append(entry.name)
+            elif not _is_special_file(entry.path):  # Without d_type, the three tests return False after ENOENT.
+                raise UnstableListingError(entry.path, "disappeared")
+            continue
+        if entry.is_symlink():
+            entries.symlink_names.add(entry.name)
     return entries
+
+
+def _is_special_file(path: str) -> bool:
+    try:
+        return stat.S_IFMT(os.stat(path).st_mode) not in (stat.S_IFREG, stat.S_IFDIR)
+    except FileNotFoundError:
+        return False

@@ -22,15 +22,20 @@ class CommittedFile:
 
 
 def find_committed_files(expansion: Expansion) -> dict[str, CommittedFile]:
-    """Returns the listed files that a manifest names, by path. A named file that matches the glob must be listed."""
+    """Returns the listed files that a manifest names, by path.
+
+    Within an output's directory, the glob must list exactly those of the manifest's files that it matches.
+    """
     if expansion.glob is None:
         return {}
     listed_paths = set(expansion.paths)
     committed_files = {}
+    output_directories = set()
     for directory in {*expansion.marked_directories, *_iterate_partition_parents(expansion.glob)}:
         manifest = read_output_manifest(PosixStorage("."), os.path.abspath(directory))
         if manifest is None:
             continue
+        output_directories.add(directory)
         for entry in manifest.files:
             path = directory + entry.path
             if path in listed_paths:
@@ -40,6 +45,13 @@ def find_committed_files(expansion: Expansion) -> dict[str, CommittedFile]:
                     f"the input file {path} is missing, but {directory}{OUTPUT_MANIFEST_NAME} lists it: "
                     "restore the file or write that output again"
                 )
+    for path in sorted(listed_paths - committed_files.keys()) if output_directories else ():
+        parents = (path[: index + 1] for index in range(-1, len(path)) if index < 0 or path[index] == "/")
+        for directory in output_directories.intersection(parents):
+            raise PlanningError(
+                f"the input file {path} is inside a Partita output, but {directory}{OUTPUT_MANIFEST_NAME} does not "
+                "list it: move the file out of that directory"
+            )
     return committed_files
 
 

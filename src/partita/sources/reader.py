@@ -1,7 +1,8 @@
 """Writes the SQL that reads some files of a source as DuckDB reads them within the whole listing."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Sequence
 
+from partita.duckdb_adapter.reader_sql import format_function_call, format_path_list
 from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.plan import Source
 
@@ -28,13 +29,3 @@ def format_reader_call(source: Source, paths: Sequence[str]) -> str:
         f"(SELECT {column_list} FROM {format_function_call(source.format, path_list, options)} "
         f"WHERE NOT starts_with({quote_identifier(filename_column)}, {quote_string(SCHEMA_PATH_PREFIX)}))"
     )
-
-
-def format_function_call(file_format: str, path_list: str, options: Mapping[str, str]) -> str:
-    arguments = [path_list, *(f"{quote_identifier(name)} := {value}" for name, value in options.items())]
-    return f"read_{file_format}({', '.join(arguments)})"
-
-
-def format_path_list(paths: Iterable[str]) -> str:
-    """Returns a list argument whose paths DuckDB neither expands as globs nor checks with stat."""
-    return "[" + ", ".join(f"{{'filename': {quote_string(path)}}}" for path in paths) + "]"

@@ -1,22 +1,24 @@
 """Binds a reader over its whole listing, and pins what DuckDB derived from the listing in reader options."""
 
 import os
+import re
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any
 
 import duckdb
 
+from partita.duckdb_adapter.databases import use_threads
+from partita.duckdb_adapter.reader_options import FILE_OPTIONS, evaluate_option
+from partita.duckdb_adapter.reader_sql import format_function_call, format_path_list
 from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.errors import UnsupportedQueryError
-from partita.model.plan import Column, FileVersion
+from partita.model.plan import Column
 from partita.sources.hive import parse_partitions, select_representative_paths
-from partita.sources.reader import format_function_call, format_path_list
-from partita.sources.versions import read_file_version
-from partita.storage.posix import PosixStorage
 
 MAX_SCHEMA_FILE_COUNT = 256
-"""Every task samples the schema files of a CSV or JSON source again."""
+"""Applies where no option can pin what DuckDB detected, so that every task samples the schema files again."""
+_SHORT_DATE = re.compile(r'"\d\d?-\d\d?-\d\d')
+_TEXT_SAMPLE_SIZE = 100
 _FOOTER_THREAD_COUNT = 32
 _SAMPLE_OPTIONS = {"csv": ("files_to_sniff", 10), "json": ("maximum_sample_files", 32)}
 """The option that limits the number of files that a reader samples, and DuckDB's default."""
@@ -28,28 +30,27 @@ class ResolvedSchema:
     options: dict[str, str]
     generated_column_names: tuple[str, ...]
     column_expressions: dict[str, str]
-    file_versions: list[FileVersion]
-    """Of the leading files that determine the schema, from before they were read."""
+    resampled_file_count: int
+    """The number of leading CSV or JSON files from which each task must detect the schema again."""
 
 
 def resolve_schema(
     connection: duckdb.DuckDBPyConnection, file_format: str, paths: Sequence[str], options: Mapping[str, str]
 ) -> ResolvedSchema:
     """The returned options are for absolute paths, while paths are spelled as in the script."""
-    is_union = bool(_evaluate_option(connection, options, "union_by_name", "BOOLEAN"))
+    is_union = bool(evaluate_option(connection, options, "union_by_name", "BOOLEAN"))
     schema_file_count = _count_schema_files(connection, file_format, options, len(paths), is_union)
-    if schema_file_count > _FOOTER_THREAD_COUNT:
-        connection.execute(f"SET threads = {_FOOTER_THREAD_COUNT}")
-    file_versions = PosixStorage(".").run_parallel(read_file_version, paths[:schema_file_count])
     representative_paths = select_representative_paths(paths)
     bound_paths = [*paths[:schema_file_count], *representative_paths] if len(paths) > schema_file_count else paths
-    columns = _bind_columns(connection, file_format, bound_paths, options)
+    thread_count = _FOOTER_THREAD_COUNT if file_format == "parquet" else len(os.sched_getaffinity(0))
+    with use_threads(connection, min(thread_count, schema_file_count)):
+        columns = _bind_columns(connection, file_format, bound_paths, options)
 
     if file_format == "parquet":
         _refuse_unnamed_columns(connection, paths[:schema_file_count], columns)
     hive_columns = _find_hive_columns(connection, options, representative_paths, columns)
     filename_column = _find_filename_column(connection, options)
-    has_row_number = _evaluate_option(connection, options, "file_row_number", "BOOLEAN")
+    has_row_number = evaluate_option(connection, options, "file_row_number", "BOOLEAN")
     generated_names = [column.name for column in hive_columns.values()]
     generated_names += [name for name in (filename_column, has_row_number and "file_row_number") if name]
 
@@ -60,30 +61,26 @@ def resolve_schema(
         pinned_options |= {"hive_types": _format_type_struct(key_columns), "hive_types_autocast": "false"}
     if filename_column:
         pinned_options["filename"] = quote_string(filename_column)
-    if file_format == "parquet":
-        pinned_options.pop("union_by_name", None)
-        if is_union:
-            file_columns = [column for column in columns if column.name not in generated_names]
-            pinned_options["schema"] = _format_schema_map(file_columns)
-        else:
-            pinned_options["bound_schema"] = _format_type_struct(columns)
-    else:
-        pinned_options[_SAMPLE_OPTIONS[file_format][0]] = str(schema_file_count)
+    file_columns = [column for column in columns if column.name not in generated_names]
+    resampled_file_count = 0
+    if "columns" in options:
+        pass
+    elif file_format == "json" and _can_state_json_types(connection, paths[:schema_file_count], options, file_columns):
+        pinned_options |= {"columns": _format_type_struct(file_columns), "union_by_name": "false"}
+    elif file_format != "json" and is_union:
+        pinned_options |= {"schema": _format_schema_map(file_columns), "union_by_name": "false"}
+    elif file_format == "parquet":
+        pinned_options["bound_schema"] = _format_type_struct(columns)
+    elif len(paths) > 1:
+        _check_resampled_file_count(file_format, schema_file_count)
+        pinned_options[_SAMPLE_OPTIONS[file_format][0]] = str(resampled_file_count := schema_file_count)
     return ResolvedSchema(
         columns,
         pinned_options,
         tuple(generated_names),
         _build_filename_expressions(filename_column, paths),
-        file_versions,
+        resampled_file_count,
     )
-
-
-def _evaluate_option(
-    connection: duckdb.DuckDBPyConnection, options: Mapping[str, str], name: str, type_name: str
-) -> Any:
-    if name not in options:
-        return None
-    return connection.execute(f"SELECT CAST(({options[name]}) AS {type_name})").fetchall()[0][0]
 
 
 def _count_schema_files(
@@ -93,15 +90,43 @@ def _count_schema_files(
     if file_format == "parquet":
         return file_count if is_union else 1
     option_name, default_limit = _SAMPLE_OPTIONS[file_format]
-    limit = _evaluate_option(connection, options, option_name, "BIGINT") or default_limit
-    schema_file_count = file_count if is_union or limit < 0 else min(limit, file_count)
-    if schema_file_count > MAX_SCHEMA_FILE_COUNT:
+    limit = evaluate_option(connection, options, option_name, "BIGINT") or default_limit
+    return file_count if is_union or limit < 0 else min(limit, file_count)
+
+
+def _check_resampled_file_count(file_format: str, file_count: int) -> None:
+    if file_count > MAX_SCHEMA_FILE_COUNT:
         raise UnsupportedQueryError(
-            f"Detecting a schema from {schema_file_count} {file_format.upper()} files",
+            f"Detecting this schema from {file_count} {file_format.upper()} files",
             f"each task samples them again, and the limit is {MAX_SCHEMA_FILE_COUNT}",
-            f"state the types with columns = {{...}} and omit union_by_name and {option_name}",
+            "pass union_by_name = true" if file_format == "csv" else "state the types with columns = {...}",
         )
-    return schema_file_count
+
+
+def _can_state_json_types(
+    connection: duckdb.DuckDBPyConnection, paths: Sequence[str], options: Mapping[str, str], columns: Sequence[Column]
+) -> bool:
+    """Whether the columns option reads as detection does. It knows only ISO dates, and records with these very keys."""
+    names = {column.name.lower() for column in columns}
+    if names <= {"json"} or options.keys() & {"array", "geojson", "records"}:
+        return False
+    file_options = {name: value for name, value in options.items() if name in FILE_OPTIONS["json"]}
+
+    def sample_texts(column: Column, pattern: str) -> list[str]:
+        text_options = {"columns": _format_type_struct([Column(column.name, "JSON")]), "hive_partitioning": "false"}
+        call = format_function_call("json", format_path_list(paths), file_options | text_options)
+        sql = f"FROM {call} AS t(text) WHERE regexp_matches(text, '{pattern}') LIMIT {_TEXT_SAMPLE_SIZE}"
+        return [text for (text,) in connection.execute(sql).fetchall()]
+
+    def needs_detection(column: Column) -> bool:
+        base_name, _, suffix = column.name.lower().rpartition("_")
+        may_be_renamed = (base_name in names and suffix.isdigit()) or re.fullmatch(r"C\d+", column.name)
+        if "GEOMETRY" in column.type or (may_be_renamed and not sample_texts(column, "")):
+            return True
+        dates = sample_texts(column, r"\d-\d+-\d") if re.search("DATE|TIMESTAMP", column.type) else ()
+        return any(map(_SHORT_DATE.search, dates))
+
+    return not any(map(needs_detection, columns))
 
 
 def _bind_columns(
@@ -129,7 +154,7 @@ def _find_hive_columns(
 ) -> dict[str, Column]:
     """Returns the column of each key. A stored column that a key overrides may spell its name in another case."""
     keys = parse_partitions(paths[0]).keys()
-    is_enabled = _evaluate_option(connection, options, "hive_partitioning", "BOOLEAN")
+    is_enabled = evaluate_option(connection, options, "hive_partitioning", "BOOLEAN")
     if is_enabled is None:
         is_enabled = "hive_types" in options or all(parse_partitions(path).keys() == keys for path in paths)
     if not is_enabled or not keys:

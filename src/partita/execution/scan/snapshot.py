@@ -2,7 +2,7 @@
 
 import os
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from operator import attrgetter, itemgetter
@@ -12,6 +12,8 @@ import pyarrow.parquet as pq
 
 from partita.execution.context import TaskContext
 from partita.execution.parquet.footer import ParquetFooter, read_footer
+from partita.execution.scan.content_check import ContentChecker
+from partita.execution.session import open_session
 from partita.model.errors import InputFileError, StorageUnavailableError
 from partita.model.plan import FileVersion, InputFile, Plan
 from partita.model.task import FileSnapshot, SnapshotTask
@@ -25,9 +27,20 @@ _MAX_CLOCK_SKEW_SECONDS = 10
 
 
 def snapshot_files(task: SnapshotTask, plan: Plan, context: TaskContext) -> tuple[FileSnapshot, ...]:
-    is_parquet = plan.sources[task.source_index].format == "parquet"
+    source = plan.sources[task.source_index]
     context.counters.files_opened += len(task.files)
-    snapshots = map_concurrently(lambda file: _snapshot_file(file, is_parquet, context), task.files, attrgetter("path"))
+    results = map_concurrently(
+        lambda file: _snapshot_file(file, source.format == "parquet", context), task.files, attrgetter("path")
+    )
+    snapshots = [snapshot for snapshot, _ in results]
+    with open_session(plan, context) as session:
+        checker = ContentChecker(session.get_cursor("scan").connection, source, context)
+        for snapshot, schema in results:
+            with _translate_errors(snapshot.path, context):
+                if schema is None:
+                    checker.check_text_file(snapshot.path, snapshot.size_bytes)
+                else:
+                    checker.check_parquet_file(snapshot.path, schema)
     if any(map(_can_change_unnoticed, snapshots)):
         time.sleep(1)  # All tasks read after this, when a write gets a later modification time.
     return tuple(snapshots)
@@ -76,13 +89,16 @@ def _open_input(path: str, context: TaskContext) -> Iterator[int]:
         os.close(descriptor)
 
 
-def _snapshot_file(file: InputFile, is_parquet: bool, context: TaskContext) -> FileSnapshot:
+def _snapshot_file(file: InputFile, is_parquet: bool, context: TaskContext) -> tuple[FileSnapshot, Hashable]:
+    """Also returns the schema of a Parquet file."""
     with _open_input(file.path, context) as descriptor, _translate_errors(file.path, context):
         version = read_file_version(descriptor)
         _check_version(file.path, file.planned_version or version, version)
         if not is_parquet:
             os.read(descriptor, 0)  # Fails for a directory, whose files DuckDB would read.
-            return FileSnapshot(file.path, version.size_bytes, version.modified_ns, "", (0,), (version.size_bytes,))
+            return FileSnapshot(
+                file.path, version.size_bytes, version.modified_ns, "", (0,), (version.size_bytes,)
+            ), None
         footer = read_footer(descriptor, version.size_bytes)
         metadata = footer.parse_metadata()
     footer_hash = footer.compute_hash()
@@ -98,7 +114,7 @@ def _snapshot_file(file: InputFile, is_parquet: bool, context: TaskContext) -> F
         row_group_row_counts=tuple(row_group.num_rows for row_group in row_groups),
         row_group_sizes=tuple(map(_sum_compressed_bytes, row_groups)),
         key_range=file.key_range,
-    )
+    ), str(metadata.schema).partition("\n")[2]
 
 
 def _sum_compressed_bytes(row_group: pq.RowGroupMetaData) -> int:

@@ -1,0 +1,78 @@
+"""Finds which columns and struct fields of a table can affect a query's result, including those that it lacks."""
+
+import itertools
+import json
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any
+
+from msgspec.structs import replace
+
+from partita.duckdb_adapter.binder import Binder
+from partita.duckdb_adapter.script import Script
+from partita.duckdb_adapter.tokens import tokenize
+from partita.ir.quoting import quote_string
+from partita.model.plan import FieldUsage, Source
+
+_PROBE_PREFIX = "__partita_probe_"
+_DISABLED_OPTIMIZERS_SQL = (
+    "(SELECT string_agg(name) FROM duckdb_optimizers() WHERE name NOT IN ('unused_columns', 'cte_inlining'))"
+)
+_PATTERN_WORDS = ("LIKE", "ILIKE", "GLOB", "SIMILAR", "NOT")
+
+
+def add_field_usage(
+    sources: Sequence[Source], table_prefix: str, query: str, script: Script, binder: Binder
+) -> tuple[Source, ...]:
+    """query reads source i from the table table_prefix + i."""
+    can_drift = any(source.file_count > 1 or source.format != "parquet" for source in sources)
+    if not can_drift or _has_column_pattern([query, *(statement.body for statement in script.setup_statements)]):
+        return tuple(sources)
+    usages = _find_field_usage(binder, query, [f"{table_prefix}{index}" for index in range(len(sources))])
+    return tuple(replace(source, field_usage=usage) for source, usage in zip(sources, usages, strict=True))
+
+
+def _find_field_usage(binder: Binder, query: str, table_names: Sequence[str]) -> list[FieldUsage]:
+    """Adds a probe column to each table, and reads what DuckDB's column pruning leaves of it and of the others."""
+    binder.run_statement(f"SET disabled_optimizers = '{binder.evaluate_expression(_DISABLED_OPTIMIZERS_SQL)}'; BEGIN")
+    try:
+        for name in table_names:
+            binder.run_statement(f"ALTER TABLE {name} ADD COLUMN {_PROBE_PREFIX}{name} VARCHAR")
+        text = binder.evaluate_expression(f"json_serialize_plan({quote_string(query)}, optimize := true)")
+    finally:
+        binder.run_statement("ROLLBACK; RESET disabled_optimizers")
+    try:
+        (plan,) = json.loads(text.replace('"value":NAN', '"value":NaN'))["plans"]
+    except (KeyError, json.JSONDecodeError):  # A star may have passed the probe to something that rejects it.
+        return [FieldUsage()] * len(table_names)
+    paths: dict[str, set[tuple[str, ...]]] = {name: set() for name in table_names}
+    for scan in _iterate_scans(plan):
+        for column in scan["column_indexes"]:
+            if column["index"] < len(scan["names"]) and scan["function_data"]["table"] in paths:
+                name, sql_type = scan["names"][column["index"]], scan["returned_types"][column["index"]]
+                paths[scan["function_data"]["table"]].update(_iterate_paths(column, name, sql_type))
+    return [FieldUsage(tuple(sorted(paths[name])), (f"{_PROBE_PREFIX}{name}",) in paths[name]) for name in table_names]
+
+
+def _has_column_pattern(texts: Iterable[str]) -> bool:
+    """COLUMNS(...) and * LIKE may select a column of another name than the probe's."""
+    tokens = (token for text in texts for token in tokenize(text) if token.kind != "comment")
+    return any(
+        (first.word == "COLUMNS" and second.text == "(") or (first.text == "*" and second.word in _PATTERN_WORDS)
+        for first, second in itertools.pairwise(tokens)
+    )
+
+
+def _iterate_scans(operator: Any) -> Iterator[Any]:
+    if operator["type"] == "LOGICAL_GET" and operator["qname"]["path"][-1] == "seq_scan":
+        yield operator
+    for child in operator["children"]:
+        yield from _iterate_scans(child)
+
+
+def _iterate_paths(column: Any, name: str, sql_type: Any) -> Iterator[tuple[str, ...]]:
+    if sql_type["id"] != "STRUCT" or not column["child_indexes"]:
+        yield (name.lower(),)
+        return
+    for child in column["child_indexes"]:
+        member = sql_type["type_info"]["child_types"][child["index"]]
+        yield from ((name.lower(), *path) for path in _iterate_paths(child, member["first"], member["second"]))

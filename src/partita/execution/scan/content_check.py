@@ -1,0 +1,81 @@
+"""Checks, before any scan, what DuckDB would accept silently: a damaged compressed stream, or a drifted schema."""
+
+import os
+import shutil
+import tempfile
+from collections.abc import Hashable
+
+import duckdb
+import pyarrow as pa
+
+from partita.duckdb_adapter.reader_options import evaluate_option, infer_codec
+from partita.duckdb_adapter.schema_drift import DriftFinder
+from partita.execution.context import TaskContext
+from partita.model.errors import LocalDiskError, StorageUnavailableError
+from partita.model.plan import Source
+from partita.sources.errors import is_storage_fault, shorten_message
+
+_CHUNK_BYTES = 1 << 20
+_MAX_COPY_BYTES = 2 << 30
+_MAX_COPY_DISK_SHARE = 1 / 64
+
+
+class ContentChecker:
+    """Its methods raise ValueError with the defect of a file, and OSError if storage fails."""
+
+    def __init__(self, connection: duckdb.DuckDBPyConnection, source: Source, context: TaskContext) -> None:
+        self._finder = DriftFinder(connection, source)
+        self._has_detected_types = source.has_detected_types
+        self._compression_option = evaluate_option(connection, source.options, "compression", "VARCHAR")
+        self._context = context
+        self._lossless_schemas: set[Hashable] = set()
+
+    def check_parquet_file(self, path: str, schema: Hashable) -> None:
+        if schema not in self._lossless_schemas and self._check_values(path, path):
+            self._lossless_schemas.add(schema)
+
+    def check_text_file(self, path: str, size_bytes: int) -> None:
+        codec = infer_codec(path, self._compression_option)
+        if codec is None:
+            self._check_values(path, path)
+            return
+        if not size_bytes:
+            raise ValueError(f"it is empty, which no {codec} stream is. Restore the file.")
+        # DuckDB reads a decompressed copy several times faster than it decompresses the file.
+        spare_bytes = shutil.disk_usage(self._context.spill_directory).free * _MAX_COPY_DISK_SHARE
+        max_copy_bytes = min(spare_bytes, _MAX_COPY_BYTES) if self._has_detected_types else 0
+        with tempfile.NamedTemporaryFile(dir=self._context.spill_directory) as copy:
+            is_copied = self._decompress_file(path, codec, copy.fileno(), max_copy_bytes)
+            self._check_values(path, copy.name if is_copied else path)
+
+    def _decompress_file(self, path: str, codec: str, copy_descriptor: int, max_copy_bytes: float) -> bool:
+        """Reads the whole stream, which verifies its checksums and its end. Returns whether the copy is complete."""
+        total_bytes = copied_bytes = 0
+        with pa.input_stream(path, codec, _CHUNK_BYTES) as stream:
+            while chunk := _read_chunk(stream, codec):
+                total_bytes += len(chunk)
+                self._context.counters.progress_bytes += len(chunk)
+                try:
+                    copied_bytes += os.write(copy_descriptor, chunk) if total_bytes <= max_copy_bytes else 0
+                except OSError as error:
+                    raise LocalDiskError(f"cannot write to {self._context.spill_directory}: {error}") from error
+        return copied_bytes == total_bytes
+
+    def _check_values(self, path: str, readable_path: str) -> bool:
+        """Returns whether the file's schema alone shows that no value is lost."""
+        try:
+            return not self._has_detected_types or self._finder.check_file(readable_path, readable_path != path)
+        except duckdb.OutOfMemoryException:
+            raise
+        except duckdb.Error as error:
+            message = shorten_message(error).replace(readable_path, path)
+            raise (StorageUnavailableError if is_storage_fault(error) else ValueError)(message) from error
+
+
+def _read_chunk(stream: pa.NativeFile, codec: str) -> pa.Buffer:
+    try:
+        return stream.read_buffer(_CHUNK_BYTES)
+    except OSError as error:
+        if error.errno:
+            raise
+        raise ValueError(f"its {codec} stream is damaged or incomplete ({error}). Restore the file.") from error

@@ -1,0 +1,48 @@
+"""Refuses a listing that includes the uncommitted or auxiliary files of a writer."""
+
+import os
+import re
+from collections.abc import Iterator
+
+from partita.model.errors import PlanningError
+from partita.sources.listing import Expansion, align_glob
+from partita.storage.layout import GLOB_GUARD_NAME, UNPUBLISHED_DIRECTORY_PATTERN
+
+_HIDDEN_PREFIXES = ("_", ".")
+"""Spark, Hive, Flink and PyArrow ignore such names, and keep unfinished attempts and metadata under them."""
+_UPLOAD_SUFFIXES = (".tmp", ".temp", ".part", ".partial", ".incomplete", ".inprogress", ".crdownload", "._COPYING_")
+_SUSPECT_NAME = re.compile(rf"/[_.]|(?:{'|'.join(map(re.escape, _UPLOAD_SUFFIXES))})/")
+
+
+def refuse_work_files(expansion: Expansion) -> None:
+    """A name counts only if a wildcard matches its prefix or suffix, so a glob can still ask for such files."""
+    _refuse_unpublished_files(expansion.paths)
+    if expansion.glob is None:
+        return
+    literal_length = re.split(r"[*?\[]", expansion.glob)[0].rfind("/") + 1
+    for path in expansion.paths:
+        if _SUSPECT_NAME.search(f"/{path[literal_length:]}/"):
+            for name in _iterate_work_names(expansion.glob, path):
+                raise PlanningError(
+                    f"{expansion.glob} matches {path}, but a name like {name} marks unfinished or auxiliary files of "
+                    "a writer. Remove it, or narrow the glob: '[!_.]*.parquet' skips such names. "
+                    "To read it, spell out its prefix or suffix in a path."
+                )
+
+
+def _iterate_work_names(glob: str, path: str) -> Iterator[str]:
+    for component, name in zip(align_glob(glob, path), path.split("/"), strict=True):
+        is_hidden = name.startswith(_HIDDEN_PREFIXES) and not component.startswith(_HIDDEN_PREFIXES)
+        is_upload = name.endswith(_UPLOAD_SUFFIXES) and component.endswith("*")
+        if (is_hidden or is_upload) and "=" not in name and (name != "_SUCCESS" or os.path.getsize(path)):
+            yield name
+
+
+def _refuse_unpublished_files(paths: list[str]) -> None:
+    """A ** glob descends into the storage directory of any cluster, where it would read uncommitted output."""
+    directories = filter(UNPUBLISHED_DIRECTORY_PATTERN.search, {path.rpartition("/")[0] for path in paths})
+    for directory in (*directories, *(os.path.dirname(path) for path in paths if path.endswith(GLOB_GUARD_NAME))):
+        raise PlanningError(
+            f"input directory {directory} holds working files of another job. "
+            "Narrow the glob, so that it does not enter the storage directory."
+        )

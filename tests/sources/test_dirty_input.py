@@ -1,0 +1,201 @@
+"""Input that DuckDB would silently alter fails the job. A difference that loses nothing gives DuckDB's result."""
+
+import gzip
+import json
+from pathlib import Path
+
+import duckdb
+import pytest
+import zstandard
+
+from partita.model.errors import InputFileError
+from partita.model.settings import JobSettings
+from tests.support.inline import run_script
+from tests.support.oracle import assert_matches_duckdb
+
+SAMPLED_ROW_COUNT = 25_000
+"""More than DuckDB samples of a text file."""
+
+
+@pytest.fixture(autouse=True)
+def change_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def check_query(query, error_pattern=None):
+    output_directory = Path("output").absolute()
+    script = f"COPY ({query}) TO '{output_directory}' (FORMAT parquet)"
+    if error_pattern is None:
+        job = run_script(script, JobSettings(task_size_bytes=1))
+        assert assert_matches_duckdb(script, output_directory) > 0
+        return job
+    with pytest.raises(InputFileError, match=error_pattern):
+        run_script(script)
+
+
+def write_parquet_files(*select_lists):
+    for index, select_list in enumerate(select_lists):
+        duckdb.execute(f"COPY (SELECT {select_list}) TO '{index}.parquet'")
+
+
+@pytest.mark.parametrize(
+    ("first_value", "later_value", "lost_field"),
+    [
+        ("1", "0.625::DOUBLE", "v"),
+        ("1", "2::DOUBLE", None),
+        ("1", "2::BIGINT", None),
+        ("1", "1::BIGINT << 40", "v"),
+        ("1", "'007'", "v"),
+        ("true", "2", "v"),
+        ("'a'", "0.625", None),
+        ("0.5::FLOAT", "0.1::DOUBLE", "v"),
+        ("0.5::DOUBLE", "(1::BIGINT << 60) + 1", "v"),
+        ("1.5", "1.25", "v"),
+        ("NULL", "'text'", "v"),
+        ("DATE '2024-01-01'", "TIMESTAMP '2024-01-01 10:00'", "v"),
+        ("TIMESTAMP '2024-01-01'", "TIMESTAMP_NS '2024-01-01 00:00:00.000000001'", "v"),
+        ("TIMESTAMP '2024-01-01'", "TIMESTAMP_NS '2024-01-01 00:00:00.001'", None),
+        ("{'a': 1}", "{'b': 'x', 'A': 1}", "v.b"),
+        ("{'a': 1, 'b': 'x'}", "{'A': 1}", None),
+        ("[[{'a': 1}]]", "[[{'a': 1.0}], NULL, [{'a': 1.5}]]", "v.a"),
+        ("MAP {'k': 1}", "MAP {'k': 1.5}", "v"),
+        ("[1.5::DOUBLE]", "[1, NULL]", None),
+    ],
+)
+def test_later_parquet_file_with_another_type(first_value, later_value, lost_field):
+    write_parquet_files(f"{first_value} AS v", f"{later_value} AS v")
+    check_query("FROM '*.parquet'", lost_field and rf'1\.parquet.*column "{lost_field}".*union_by_name')
+
+
+@pytest.mark.parametrize(
+    ("query", "lost_field"),
+    [
+        ("SELECT * EXCLUDE (score, meta) FROM t", "extra"),
+        ("SELECT count(*) FROM (SELECT DISTINCT * EXCLUDE (score, meta) FROM t)", "extra"),
+        ("SELECT COLUMNS('id|extra') FROM t", "extra"),
+        ("SELECT id, meta FROM t", "meta.license"),
+        ("SELECT id FROM t WHERE score > 0.9", "score"),
+        ("SELECT id, meta.source FROM t", None),
+        ("SELECT a.id FROM t a JOIN t b USING (id)", None),
+        ("SELECT id FROM (FROM t QUALIFY row_number() OVER (PARTITION BY id) = 1)", None),
+        ("SELECT count(*) FROM t", None),
+    ],
+)
+def test_only_fields_that_affect_the_result_must_survive(query, lost_field):
+    write_parquet_files(
+        "1 AS id, 1 AS score, {'source': 'web'} AS meta",
+        "'x' AS extra, 2 AS id, 0.625 AS score, {'source': 'web', 'license': 'cc'} AS meta",
+    )
+    check_query(f"WITH t AS (FROM '*.parquet') {query}", lost_field and rf'1\.parquet.*column "{lost_field}"')
+
+
+def test_values_are_checked_in_each_file_of_a_drifted_schema():
+    write_parquet_files("1 AS v", "2::DOUBLE AS v", "2.5::DOUBLE AS v")
+    check_query("FROM '*.parquet'", r"2\.parquet.*'2\.5'")
+    check_query("FROM read_parquet('*.parquet', union_by_name = true)")
+
+
+JSON_VALUES = [
+    (1, 0.625, "v"),
+    (None, "text", "v"),
+    ({"a": 1}, {"a": 1, "b": "x"}, "v.b"),
+    ({"a": 1, "b": None}, {"a": 1, "b": "x"}, "v.b"),
+    ([1], [1, 1.5], "v"),
+    ("2024-01-01", "2024-01-01 10:00:00", "v"),
+    ("2024-01-01 10:00:00", "2024-01-01T10:00:00+02:00", "v"),
+    (0.5, 2, None),
+    ("text", {"a": 1}, None),
+    ("text", "2024-01-01T10:00:00Z", None),
+    ("2024-01-01T10:00:00Z", "2024-01-01T10:00:00.5+02:00", None),
+    ("13-02-2024", "01-02-2024", None),
+    ({"a": 1}, {"a": 2, "b": None}, None),
+    ({"a": 1}, {}, None),
+    ([1], [], None),
+    ({}, {"a": 1}, None),
+]
+
+
+@pytest.mark.parametrize(("first_value", "later_value", "lost_field"), JSON_VALUES)
+@pytest.mark.parametrize("is_same_file", [False, True])
+def test_json_value_after_the_sample(first_value, later_value, lost_field, is_same_file):
+    first_line, later_line = (json.dumps({"id": 1, "v": value}) + "\n" for value in (first_value, later_value))
+    Path("0.jsonl").write_text(first_line)
+    Path("1.jsonl").write_text(first_line * SAMPLED_ROW_COUNT * is_same_file + later_line)
+    query = f"FROM read_json('*.jsonl', maximum_sample_files = {1 + is_same_file})"
+    check_query(query, lost_field and rf'1\.jsonl.*column "{lost_field}".*sample_size')
+
+
+def test_json_key_in_another_case():
+    Path("0.jsonl").write_text('{"url": "a"}')
+    Path("1.jsonl").write_text('{"URL": "b"}')
+    check_query("SELECT url FROM read_json('*.jsonl', maximum_sample_files = 1)", r'1\.jsonl.*"URL"')
+    check_query("SELECT url FROM read_json('*.jsonl', maximum_sample_files = 1, case_insensitive_keys = true)")
+
+
+def test_json_union_samples_each_file():
+    Path("0.jsonl").write_text('{"v": 0.5, "w": 1}')
+    Path("1.jsonl").write_text('{"v": 1, "w": 1}\n' * SAMPLED_ROW_COUNT + '{"v": 0.625, "w": 0.625}')
+    check_query("FROM read_json('*.jsonl', union_by_name = true)", r'1\.jsonl.*"w"')
+    check_query("SELECT v FROM read_json('*.jsonl', union_by_name = true)")
+
+
+@pytest.mark.parametrize(("extension", "content"), [("jsonl", '{{"k{0}": {0}, "id": 1}}'), ("csv", "k{0},id\n{0},1\n")])
+def test_union_by_name_has_no_file_limit(extension, content):
+    for index in range(300):
+        Path(f"{index:03}.{extension}").write_text(content.format(index // 100))
+    reader = f"read_{extension.removesuffix('l')}('*.{extension}', union_by_name = true)"
+    script = f"COPY (FROM {reader}) TO '{{output}}' (FORMAT parquet)"
+    run_script(script, variables={"output": "output"})
+    assert assert_matches_duckdb(script, Path("output")) == 300
+
+
+def test_tasks_do_not_sample_json_files_again():
+    for index in range(2):
+        Path(f"{index}.jsonl").write_text('{"id": 1, "meta": {"fetched_at": "2024-01-01T10:00:00Z"}}')
+    assert check_query("FROM '*.jsonl'").plan.sources[0].schema_paths == ()
+
+
+@pytest.mark.parametrize(
+    ("first_value", "later_value", "is_lost"),
+    [
+        ("1", "0.625", True),
+        ("1", "007", True),
+        ("0.5", "12345678901234567891", True),
+        ("13/02/2024", "01/02/2024", False),
+        ("2024-01-01", "2024-01-01 10:00:00", True),
+        ("2024-01-01 10:00:00", "2024-01-01 10:00:00+02", True),
+        ("1.50", "2", False),
+        ("1", "2.0", False),
+        ("", "text", False),
+    ],
+)
+def test_csv_value_after_the_sample(first_value, later_value, is_lost):
+    Path("a.csv").write_text("id,v\n" + f"1,{first_value}\n" * SAMPLED_ROW_COUNT + f"2,{later_value}\n")
+    check_query("FROM 'a.csv'", r'a\.csv.*column "v"' if is_lost else None)
+
+
+def test_csv_column_of_a_later_file():
+    Path("0.csv").write_text("id\n1\n")
+    Path("1.csv").write_text("id,license\n2,cc\n")
+    check_query("FROM '*.csv'", r'1\.csv.*column "license"')
+    check_query("SELECT id FROM '*.csv'")
+
+
+@pytest.mark.parametrize("options", ["", ", ignore_errors = true", ", columns = {'host': 'VARCHAR'}"])
+@pytest.mark.parametrize("extension", ["gz", "ZST"])
+@pytest.mark.parametrize("damage", ["none", "half", "last byte", "checksum", "empty", "second member"])
+def test_compressed_stream_is_verified(options, extension, damage):
+    compress = gzip.compress if extension == "gz" else zstandard.ZstdCompressor(write_checksum=True).compress
+    content = compress(b"host\n" + b"".join(b"h%d.example\n" % (index * 7919) for index in range(60_000)))
+    variants = {
+        "none": content + compress(b"last.example\n"),
+        "half": content[: len(content) // 2],
+        "last byte": content[:-1],
+        "checksum": content[:-8] + bytes(8),
+        "empty": b"",
+        "second member": content + content[:5],
+    }
+    Path(f"0.csv.{extension}").write_bytes(content)
+    Path(f"1.csv.{extension}").write_bytes(variants[damage])
+    query = f"SELECT count(*) FROM read_csv('*.csv.*', files_to_sniff = 1{options})"
+    check_query(query, None if damage == "none" else rf"1\.csv\.{extension}.*Restore the file")

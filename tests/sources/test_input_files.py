@@ -1,0 +1,114 @@
+"""A listing holds each committed file of the input and nothing else, or the job is refused."""
+
+import os
+from pathlib import Path
+
+import duckdb
+import pytest
+
+from partita.duckdb_adapter.reader_options import FILE_OPTIONS, LISTING_OPTIONS, READER_FORMATS, REFUSED_OPTIONS
+from partita.model.errors import PlanningError, StorageUnavailableError
+from partita.sources import input_files
+from partita.sources.input_files import list_input_files
+from partita.storage.layout import SEAL_NAME
+
+
+@pytest.fixture(autouse=True)
+def change_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(input_files, "_RETRY_DELAYS_SECONDS", (0,))
+
+
+def create_files(*paths):
+    for path in map(Path, paths):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text("content")
+
+
+def list_paths(pattern):
+    return list_input_files("parquet", [pattern]).spelled_paths
+
+
+@pytest.mark.parametrize(
+    ("link", "target", "pattern"),
+    [
+        ("in/b.parquet", "absent", "in/*.parquet"),
+        ("in/b.parquet", "absent", "in/b.parquet"),
+        ("in/day", "absent", "in"),
+        ("in/day", "absent", "in/*/*.parquet"),
+        ("in/x/clean", "absent", "in/*/clean/*.parquet"),
+        ("in/day", "../other", "in"),
+        ("in/day", "..", "in/**/*.parquet"),
+        ("in/b.parquet", "../other/deep/c.parquet", "in/**"),
+    ],
+)
+def test_symlink_that_duckdb_would_skip_is_refused(link, target, pattern):
+    create_files("in/a.parquet", "in/x/a.parquet", "in/y/clean/a.parquet", "other/deep/c.parquet")
+    os.symlink(target, link)
+    with pytest.raises(PlanningError, match=f"{link} is a symbolic link"):
+        list_paths(pattern)
+
+
+@pytest.mark.parametrize(("name", "target"), [("latest", "x"), ("logs", "../logs"), ("README.md", "absent")])
+def test_symlink_that_hides_no_input_is_skipped(name, target):
+    create_files("in/x/a.parquet", "logs/run.log")
+    os.symlink(".", "logs/cycle")
+    os.symlink(target, f"in/{name}")
+    assert list_paths("in") == ["in/x/a.parquet"]
+
+
+@pytest.mark.parametrize(
+    ("work_path", "refused_pattern", "explicit_pattern"),
+    [
+        ("in/_temporary/0/a.parquet", "in", "in/_temporary"),
+        ("in/.spark-staging-1/a.parquet", "in/*/*.parquet", "in/.*/*.parquet"),
+        ("in/_delta_log/1.checkpoint.parquet", "in/**/*.parquet", "*/_delta_log/*"),
+        ("in/_k=1/.b.parquet", "in/*/*.parquet", "in/*/.*.parquet"),
+        ("in/_k=1/a.parquet._COPYING_", "in/*/*", "in/*/*._COPYING_"),
+    ],
+)
+def test_work_files_are_read_only_by_name(work_path, refused_pattern, explicit_pattern):
+    create_files("in/_k=1/a.parquet")
+    assert list_paths(refused_pattern) == ["in/_k=1/a.parquet"]
+    create_files(work_path)
+    with pytest.raises(PlanningError, match=work_path):
+        list_paths(refused_pattern)
+    assert list_paths(explicit_pattern) == [work_path]
+
+
+@pytest.mark.parametrize("pattern", ["in", "in/*/*/*", "in/*/clean/*"])
+@pytest.mark.parametrize("failure_count", [1, 100])
+def test_directory_that_disappears_is_not_taken_for_empty(monkeypatch, pattern, failure_count):
+    def scan_during_remount(path):
+        if path.startswith("in/b/") and next(failures, False):
+            raise FileNotFoundError(2, "No such file or directory", path)
+        return scan_directory(path)
+
+    create_files("in/a/clean/1.parquet", "in/b/clean/1.parquet", "in/c/notes")
+    scan_directory, failures = os.scandir, iter([True] * failure_count)
+    with monkeypatch.context() as patches:
+        patches.setattr(os, "scandir", scan_during_remount)
+        if failure_count == 1:
+            assert list_paths(pattern) == ["in/a/clean/1.parquet", "in/b/clean/1.parquet"]
+        else:
+            with pytest.raises(StorageUnavailableError, match="in/b/ disappeared"):
+                list_paths(pattern)
+
+
+def test_stale_view_of_a_replaced_output_is_not_taken_for_empty():
+    create_files("in/a/1.parquet", f"in/b/{SEAL_NAME}")
+    with pytest.raises(StorageUnavailableError, match="in/b/ was replaced"):
+        list_paths("in/*/*.parquet")
+
+
+@pytest.mark.parametrize("prefix", ["file:", "file://", "file://localhost"])
+def test_file_url_is_a_path(tmp_path, prefix):
+    create_files("a.parquet")
+    assert list_paths(f"{prefix}{tmp_path}/*.parquet") == [f"{tmp_path}/a.parquet"]
+
+
+@pytest.mark.parametrize("function_name", READER_FORMATS)
+def test_every_reader_option_is_classified(function_name):
+    sql = "SELECT DISTINCT unnest(parameters[2:]) FROM duckdb_functions() WHERE function_name = ?"
+    names = {name for (name,) in duckdb.execute(sql, [function_name]).fetchall()}
+    assert names - REFUSED_OPTIONS.keys() == LISTING_OPTIONS | FILE_OPTIONS[READER_FORMATS[function_name]]
