@@ -6,7 +6,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from tests.support.command import run_command
-from tests.support.oracle import assert_matches_duckdb, run_in_duckdb
+from tests.support.oracle import assert_matches_duckdb, read_output, run_in_duckdb
 
 ROW_GROUP_COUNT = 24
 
@@ -48,3 +48,12 @@ def test_compacted_buckets_can_be_joined(input_path: Path, tmp_path: Path) -> No
     query = f"SELECT id, b.text FROM '{input_path}' JOIN '{tmp_path}/buckets/*.parquet' AS b USING (id)"
     run_query(query, tmp_path / "output", "", "--broadcast-limit=0")
     assert "without an exchange" in run_command("explain", tmp_path / "output.sql", "--broadcast-limit=0").stdout
+
+
+@pytest.mark.parametrize(
+    ("other_value", "expected_type"), [("NULL", "GEOMETRY('OGC:CRS83')"), ("'POINT M (1 2 3)'", "BLOB")]
+)
+def test_geometry_has_one_type_in_all_files(input_path: Path, tmp_path: Path, other_value, expected_type) -> None:
+    point = f"if(id < 2048, {other_value}, 'POINT (1 2)')::GEOMETRY('OGC:CRS83')"
+    paths = run_query(f"SELECT id, {point} AS point FROM '{input_path}' WHERE id < 5000", tmp_path / "output")
+    assert [read_output(path)[0][1] for path in paths] == [("point", expected_type)] * 3

@@ -8,11 +8,11 @@ import pytest
 from partita.execution.context import TaskContext
 from partita.execution.parquet import thrift
 from partita.execution.runner import execute_task
-from partita.execution.sink.sink import create_output_file
 from partita.model.errors import IntermediateFileError
 from partita.model.plan import KeyRange
 from partita.model.task import CompactionTask, OutputFile
-from tests.support.tasks import build_plan, create_context
+from partita.scheduler.graph.checks import IntegrityError, check_output_schema
+from tests.support.tasks import build_plan, create_context, write_output_file
 
 NESTED_ROWS = "SELECT range AS id, 'label' || id // 700 AS label, [{{'x': id / 2}}] AS items FROM range({}, {})"
 
@@ -22,18 +22,11 @@ def context(tmp_path: Path) -> TaskContext:
     return create_context(tmp_path)
 
 
-def write_files(
-    context: TaskContext, queries: Sequence[str], writer: str = "duckdb", directory: str = ""
-) -> list[OutputFile]:
-    files, path = [], context.spill_directory / "rows.parquet"
-    for index, query in enumerate(queries):
-        if writer == "duckdb":
-            duckdb.sql(query).write_parquet(str(path), row_group_size=2048)
-        else:
-            pq.write_table(duckdb.sql(query).to_arrow_table(), path, row_group_size=2048, write_page_index=True)
-        key_range = KeyRange(index, index + 1)
-        files.append(create_output_file(lambda file: file.write(path.read_bytes()), key_range, directory, context))
-    return files
+def write_files(context: TaskContext, queries: Sequence[str], **options) -> list[OutputFile]:
+    return [
+        write_output_file(query, context, KeyRange(i, i + 1), row_group_size=2048, **options)
+        for i, query in enumerate(queries)
+    ]
 
 
 def compact_files(context: TaskContext, files: Sequence[OutputFile]) -> tuple[OutputFile, ...]:
@@ -44,15 +37,17 @@ def query_files(context: TaskContext, sql: str, files: Sequence[OutputFile]) -> 
     return [row for file in files for row in duckdb.execute(sql, [str(context.job_directory / file.path)]).fetchall()]
 
 
-@pytest.mark.parametrize("writer", ["duckdb", "pyarrow"])
-def test_rows_keep_their_order_and_statistics(context: TaskContext, writer: str) -> None:
-    files = write_files(context, [NESTED_ROWS.format(start, start + 5000) for start in range(0, 30_000, 5000)], writer)
+@pytest.mark.parametrize("compression", ["gzip", "zstd"])
+def test_rows_keep_their_order_and_statistics(context: TaskContext, compression: str) -> None:
+    files = write_files(
+        context, [NESTED_ROWS.format(start, start + 5000) for start in range(0, 30_000, 5000)], compression=compression
+    )
     (result,) = compact_files(context, files)
     assert (result.row_count, result.key_range) == (30_000, KeyRange(0, 6))
     expected_rows = duckdb.sql(NESTED_ROWS.format(0, 30_000)).to_arrow_table().to_pylist()
     assert pq.read_table(context.job_directory / result.path).to_pylist() == expected_rows
     for sql in (
-        "FROM read_parquet(?) WHERE label = 'label33'",  # DuckDB consults its Bloom filters.
+        "FROM read_parquet(?) WHERE label = 'label33'",
         "SELECT stats_min_value, stats_max_value, bloom_filter_length, encodings FROM parquet_metadata(?)",
     ):
         assert query_files(context, sql, [result]) == query_files(context, sql, files) != []
@@ -65,10 +60,13 @@ def test_every_type_is_kept(context: TaskContext) -> None:
     assert query_files(context, sql, [result]) == query_files(context, sql, files)
 
 
-def test_files_with_different_metadata_or_directories_stay_separate(context: TaskContext) -> None:
-    """The key-value metadata of a geometry column holds the bounding box of the file."""
-    queries = [f"SELECT 'POINT({x} 0)'::GEOMETRY AS point" for x in (1, 1, 2)]
-    results = compact_files(context, write_files(context, queries) + write_files(context, queries[2:], directory="a=1"))
+def test_files_with_different_schemas_or_directories_stay_separate(context: TaskContext) -> None:
+    queries = [f"SELECT {x} AS x, 1 AS a" for x in (1, 2, 2.5)]
+    partitioned_files = write_files(context, queries[2:], partition_by=("a",), write_partition_columns=True)
+    results = compact_files(context, write_files(context, queries) + partitioned_files)
+    check_output_schema(results[1:])
+    with pytest.raises(IntegrityError, match="different schemas"):
+        check_output_schema(results)
     assert [(file.partition_directory, file.row_count) for file in results] == [("", 2), ("", 1), ("a=1", 1)]
 
 
@@ -89,5 +87,5 @@ def test_damaged_file_is_named(context: TaskContext, damage: str) -> None:
 def test_thrift_field_with_a_distant_id() -> None:
     content = bytes([0x16, 0x01, 0x06, 0xC8, 0x01, 0xD8, 0x04, 0x00])
     fields = thrift.decode_struct(content)
-    assert {field_id: thrift.decode_int64(field) for field_id, field in fields.items()} == {1: -1, 100: 300}
+    assert {field_id: thrift.decode_integer(field) for field_id, field in fields.items()} == {1: -1, 100: 300}
     assert thrift.encode_struct({1: thrift.encode_int64(-1), 100: thrift.encode_int64(300)}) == content

@@ -1,3 +1,4 @@
+import itertools
 import os
 
 import duckdb
@@ -7,6 +8,8 @@ import pytest
 import xxhash
 
 from partita.execution.file_writer import DurableFileWriter
+from partita.ir.quoting import quote_string
+from partita.model.errors import PermanentTaskError
 from partita.model.settings import JobSettings
 from tests.support.inline import run_script
 from tests.support.oracle import assert_matches_duckdb
@@ -36,18 +39,39 @@ def copy_rows(tmp_path, select_list, options="", condition="true", row_count=500
         ("to_timestamp(i)", "parquet-cpp"),
         ("encode('é' || i)", "parquet-cpp"),
         ("{'a': [i, NULL], 'b': {'c': i::VARCHAR}}", "parquet-cpp"),
-        ("[i % 2 = 0]", "DuckDB"),
+        ("[{'a': i % 2 = 0}]", "parquet-cpp"),
+        ("['infinity', '2020-01-01 01:02:03.456789123'][i % 3]::TIMESTAMP_NS", "parquet-cpp"),
+        ("array_value(i, NULL)::FLOAT[2]", "parquet-cpp"),
         ("i::HUGEINT", "DuckDB"),
         ("md5(i::VARCHAR)::UUID", "DuckDB"),
         ("to_days(i::INTEGER)", "DuckDB"),
         ("to_json({'a': i})", "DuckDB"),
-        ("MAP {i: 'x'}", "DuckDB"),
+        ("MAP {i: ['x']}", "parquet-cpp"),
         ("['a', 'b'][i % 3]::ENUM('a', 'b')", "DuckDB"),
     ],
 )
 def test_types_read_back_as_after_duckdb_copy(tmp_path, expression, writer):
     files = copy_rows(tmp_path, f"CASE WHEN i % 11 > 0 THEN {expression} END AS value", row_count=100)
     assert files[0].created_by.startswith(writer)
+
+
+def list_all_types():
+    relation = duckdb.sql("SELECT * EXCLUDE (empty_struct, medium_enum, large_enum) FROM test_all_types()")
+    rows = relation.project("replace(CAST(COLUMNS(*) AS VARCHAR), chr(0), '')").fetchall()
+    return [
+        f"TRY_CAST([{', '.join(quote_string(row[index]) for row in rows[:2])}][i % 3] AS {data_type})"
+        for index, data_type in enumerate(relation.types)
+    ]
+
+
+def test_columns_of_both_encoders_share_row_groups(tmp_path):
+    select_list = ", ".join(f"{expression} AS c{index}" for index, expression in enumerate(list_all_types()))
+    (file,) = copy_rows(tmp_path, select_list, ", ROW_GROUP_SIZE 8", row_count=20)
+    assert [file.row_group(index).num_rows for index in range(file.num_row_groups)] == [8, 8, 4]
+    chunks = [file.row_group(index).column(leaf) for index in range(3) for leaf in range(file.num_columns)]
+    offsets = [chunk.dictionary_page_offset or chunk.data_page_offset for chunk in chunks]
+    assert offsets == list(itertools.accumulate((chunk.total_compressed_size for chunk in chunks[:-1]), initial=4))
+    assert pq.read_table(tmp_path / "output").num_rows == 20
 
 
 @pytest.mark.parametrize("codec", ["zstd", "snappy", "gzip", "uncompressed", "brotli"])
@@ -66,6 +90,30 @@ def test_file_size_rotates_files_at_row_group_boundaries(tmp_path, select_list):
 def test_partition_by_writes_hive_directories(tmp_path):
     copy_rows(tmp_path, "i, ['a/b', 'c d', '..'][i % 4] AS k", ", PARTITION_BY (k)", task_size_bytes=1)
     assert len(list((tmp_path / "output").glob("k=*"))) == 4
+
+
+@pytest.mark.parametrize(
+    "key",
+    [
+        "['NULL', '__HIVE_DEFAULT_PARTITION__', '__hive_default_partition__', '', 'é=%20+~'][i % 6]",
+        "to_timestamp(i % 3)",
+        "[i % 2 = 0]",
+        "(i % 3 / 2)::DECIMAL(4, 2)",
+    ],
+)
+def test_partition_directories_have_duckdb_s_names(tmp_path, key):
+    pq.write_table(pa.table({"i": range(12)}), tmp_path / "input.parquet")
+    query = f"""SELECT i, {key} AS "k /", i % 2 AS parity FROM '{tmp_path}/input.parquet'"""
+    text = f"""SET TimeZone = 'Asia/Tokyo'; COPY ({query}) TO '@' (FORMAT parquet, PARTITION_BY (parity, "K /"))"""
+    run_script(text.replace("@", f"{tmp_path}/actual"))
+    duckdb.connect().execute(text.replace("@", f"{tmp_path}/expected"))
+    actual, expected = ({path.parts[-2:] for path in (tmp_path / name).glob("*/*")} for name in ("actual", "expected"))
+    assert actual == expected and len(actual) > 1
+
+
+def test_overlong_partition_value_is_an_error(tmp_path):
+    with pytest.raises(PermanentTaskError, match="exceeds 255 bytes"):
+        copy_rows(tmp_path, "i, repeat('x', 254) AS k", ", PARTITION_BY (k)")
 
 
 def test_empty_result_is_one_file_with_the_schema(tmp_path):

@@ -1,39 +1,59 @@
-"""DuckDB reads ahead on a network mount, if several row groups fit in its memory."""
+import random
+import threading
 
-import duckdb
 import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 
-from partita.duckdb_adapter.script import parse_script
-from partita.execution.scan import source_input
-from partita.execution.session import Session
-from partita.model.settings import JobSettings
-from partita.planner.planner import plan_job
-from partita.storage import file_systems
-from tests.support.inline import InlineJob
+from partita.execution.scan.read_ahead import ReadAhead
+from tests.support.tasks import create_context
+
+MIB = 1 << 20
+CONTENT = pa.py_buffer(random.Random(1).randbytes(MIB + 1) * 200)
 
 
-@pytest.mark.parametrize(
-    ("is_network_mount", "has_large_row_groups", "is_read_ahead_expected"),
-    [(True, False, True), (True, True, False), (False, False, False)],
-)
-def test_filtered_scan(tmp_path, monkeypatch, is_network_mount, has_large_row_groups, is_read_ahead_expected):
-    def record_thread_count(session):
-        cursor = session.get_cursor("sink").connection
-        thread_counts.append(cursor.sql("SELECT current_setting('async_threads')").fetchall()[0][0])
-        end_task(session)
+class RecordingFile:
+    def __init__(self):
+        self.requests = []
 
-    thread_counts, end_task = [], Session.end_task
-    monkeypatch.setattr(Session, "end_task", record_thread_count)
-    monkeypatch.setattr(file_systems, "_is_network_directory", lambda _: is_network_mount)
-    if has_large_row_groups:
-        monkeypatch.setattr(source_input, "_MIN_ROW_GROUPS_IN_MEMORY", 1 << 30)
-    for index in range(3):
-        table = pa.table({"n": pa.arange(1000 * index, 1000 * (index + 1))})
-        pq.write_table(table, tmp_path / f"{index}.parquet", row_group_size=50)
-    query = f"FROM '{tmp_path}/*.parquet' WHERE n >= 520 AND n % 7 = 0"
-    script = parse_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
-    InlineJob(plan_job(script, JobSettings()), JobSettings()).run()
-    assert duckdb.sql(f"FROM '{tmp_path}/output/*.parquet'").fetchall() == [(n,) for n in range(525, 3000, 7)]
-    assert {count > 0 for count in thread_counts} == {is_read_ahead_expected}
+    def read(self, start, end, pages):
+        self.requests.append((start, end, threading.current_thread() is not threading.main_thread()))
+        return CONTENT[start:end]
+
+
+@pytest.fixture
+def context(tmp_path):
+    return create_context(tmp_path)
+
+
+def test_interleaved_chunks_larger_than_memory_are_read_once_and_on_threads(context):
+    file, read_ahead = RecordingFile(), ReadAhead(context)
+    chunks = [range(5, 150 * MIB + 5), range(160 * MIB, 190 * MIB)]
+    read_ahead.schedule_ranges(file.read, chunks)
+    for page_index in range(30):
+        for chunk in chunks:
+            start, end = (chunk.start + index * len(chunk) // 30 for index in (page_index, page_index + 1))
+            assert read_ahead.read_range(file.read, start, end) == CONTENT[start:end]
+    assert sum(end - start for start, end, _ in file.requests) == 180 * MIB
+    assert all(is_on_thread for *_, is_on_thread in file.requests)
+
+
+def test_requested_bytes_follow_the_limit_in_the_context(context):
+    file, read_ahead = RecordingFile(), ReadAhead(context)
+    for index in range(100):
+        read_ahead.schedule_ranges(file.read, [range(2 * index * MIB, (2 * index + 1) * MIB)])
+    for index in range(60):
+        context.read_ahead_bytes = [3, 12, 1][index // 20] * MIB
+        read_ahead.read_range(file.read, 2 * index * MIB, 2 * index * MIB + 1)
+        if index % 20 == 19:
+            assert context.counters.input_bytes == (index + 1) * MIB + context.read_ahead_bytes
+    read_ahead.close()
+
+
+def test_any_range_can_be_read_in_any_order(context):
+    file, read_ahead, generator = RecordingFile(), ReadAhead(context), random.Random(2)
+    offsets = sorted(generator.sample(range(len(CONTENT)), 60))
+    read_ahead.schedule_ranges(file.read, map(range, offsets[::2], offsets[1::2]))
+    for start in generator.sample(range(len(CONTENT) - 9 * MIB), 100):
+        end = start + generator.choice([0, 1, 9 * MIB])
+        assert read_ahead.read_range(file.read, start, end) == CONTENT[start:end]
+    read_ahead.close()

@@ -1,6 +1,7 @@
 import errno
 import itertools
 import os
+from contextlib import ExitStack, contextmanager
 
 import duckdb
 import numpy as np
@@ -10,14 +11,14 @@ import pyarrow.parquet as pq
 import pytest
 
 from partita.duckdb_adapter.script import parse_script
-from partita.execution.arrow.cursor import Cursor
-from partita.execution.arrow.transport import TRANSPORT_SETTINGS
 from partita.execution.context import TaskContext
-from partita.execution.scan.fetch import fetch_rows
-from partita.execution.scan.scan import build_scan_sql
+from partita.execution.scan import source_input
+from partita.execution.scan.scan_sql import build_scan_sql
 from partita.execution.scan.snapshot import snapshot_files, verify_unchanged
+from partita.execution.scan.source_input import SourceRelation
+from partita.execution.session import open_session
 from partita.model.errors import PermanentTaskError, StorageUnavailableError
-from partita.model.plan import POSITION_COLUMN, InputFile
+from partita.model.plan import ALL_KEYS, POSITION_COLUMN, InputFile, ScanInput
 from partita.model.settings import JobSettings
 from partita.model.task import FileSplit, SnapshotTask
 from partita.planner.planner import plan_job
@@ -37,28 +38,29 @@ class SnapshotSource:
         job = plan_job(parse_script(text), JobSettings())
         self.source = job.plan.sources[0]
         self.context = TaskContext(directory, "attempt", 1 << 30, directory)
-        self.connection = duckdb.connect(config={"threads": 1, **TRANSPORT_SETTINGS})
+        self.plan = job.plan
         self.splits = []
         for file in snapshot_files(SnapshotTask(0, job.listings[0]), job.plan, self.context):
             first_key = sum(split.row_group_end for split in self.splits)
             self.splits.append(FileSplit(file, 0, len(file.row_group_row_counts), first_key))
 
+    @contextmanager
+    def open_relation(self, column_names, splits=None):
+        with ExitStack() as stack:
+            session = stack.enter_context(open_session(self.plan, self.context))
+            scan = ScanInput("source", 0, tuple(column_names))
+            yield session, SourceRelation(scan, self.plan, splits or self.splits, None, session, self.context, stack)
+
     def scan(self, column_names, splits=None):
-        return self.connection.sql(
-            build_scan_sql(self.source, column_names, splits or self.splits, self.context)
-        ).fetchall()
+        with self.open_relation(column_names, splits) as (session, relation):
+            relation.define_scan_view(session.get_cursor("stage"), ALL_KEYS)
+            return session.get_cursor("stage").connection.sql("FROM source").fetchall()
 
     def fetch(self, column_names, positions):
         batch = pa.record_batch([pa.array(positions, pa.uint64())], [POSITION_COLUMN])
-        batches = fetch_rows(
-            Cursor(self.connection, []),
-            self.source,
-            column_names,
-            iter([batch[:2], batch[2:]]),
-            self.splits,
-            self.context,
-        )
-        return [tuple(row.values()) for batch in batches for row in batch.to_pylist()]
+        with self.open_relation(column_names) as (_, relation):
+            batches = relation.fetch_rows(iter([batch[:2], batch[2:]]), POSITION_COLUMN, use_views=True)
+            return [tuple(row.values()) for batch in batches for row in batch.to_pylist()]
 
 
 def write_row_groups(path, name, row_groups, **options):
@@ -104,7 +106,7 @@ def test_files_with_equal_row_groups_share_a_reader(tmp_path, layouts, reader_co
         write_row_groups(tmp_path / f"{file_index}.parquet", "expected", row_groups)
     source = SnapshotSource(tmp_path)
     names = [POSITION_COLUMN, "expected"]
-    assert build_scan_sql(source.source, names, source.splits, source.context).count("read_parquet") == reader_count
+    assert build_scan_sql(source.source, names, source.splits).count("read_parquet") == reader_count
     partial_splits = [FileSplit(source.splits[0].file, 1, len(layouts[0]), 0), *source.splits[1:]]
     for splits, skipped_row_count in ((source.splits, 0), (partial_splits, layouts[0][0])):
         positions, expected = zip(*source.scan(names, splits), strict=True)
@@ -143,22 +145,17 @@ def test_fetch_does_not_read_row_groups_without_survivors(tmp_path):
     assert source.context.counters.input_bytes == source.splits[0].file.row_group_sizes[1]
 
 
-def test_fetch_of_many_files_bounds_its_descriptors_and_closes_them_when_abandoned(tmp_path):
-    for index in range(60):
+def test_a_task_bounds_its_descriptors_and_closes_them(tmp_path, monkeypatch):
+    def count_open_inputs():
+        return sum(file.path.startswith(str(tmp_path)) for file in psutil.Process().open_files())
+
+    monkeypatch.setattr(source_input, "_MAX_OPEN_FILE_COUNT", 5)
+    for index in range(30):
         write_row_groups(tmp_path / f"{index:02}.parquet", "x", [[index]])
-    source = SnapshotSource(tmp_path)
-    positions = pa.record_batch([pa.array([index << 32 for index in range(60)], pa.uint64())], [POSITION_COLUMN])
-    cursor = Cursor(source.connection, [])
-    batches = fetch_rows(cursor, source.source, ["x"], iter([positions]), source.splits, source.context)
-
-    def list_open_inputs():
-        return {file.path for file in psutil.Process().open_files() if file.path.startswith(str(tmp_path))}
-
-    for index in range(40):
-        assert next(batches)["x"].to_pylist() == [index]
-        assert 1 <= len(list_open_inputs()) <= 20
-    batches.close()
-    assert not list_open_inputs()
+    with SnapshotSource(tmp_path).open_relation(["x"]) as (_, relation):
+        assert [value for batch in relation.read_batches() for value in batch["x"].to_pylist()] == list(range(30))
+        assert count_open_inputs() == 5
+    assert count_open_inputs() == 0
 
 
 def test_fetch_reports_a_failed_read_as_a_storage_error(tmp_path, monkeypatch):
@@ -176,15 +173,15 @@ def test_fetch_rejects_invalid_utf8_as_duckdb_does(tmp_path):
     write_row_groups(
         tmp_path / "a.parquet", "x", [pa.array([b"ok", b"\xff\xfe"]).view(pa.string())], write_statistics=False
     )
-    with pytest.raises(PermanentTaskError, match=r"a\.parquet is unreadable.*UTF"):
+    with pytest.raises((duckdb.Error, OSError), match=r"a\.parquet.*UTF"):
         SnapshotSource(tmp_path).fetch(["x"], [0, 1])
 
 
 def test_fetch_joins_wide_rows_of_files_with_different_encodings(tmp_path):
     texts = [str(index) * 1000 for index in range(14)]
     dictionary = pa.dictionary(pa.int32(), pa.string())
-    duckdb_only = pa.dictionary(pa.int8(), pa.string())
-    types = [pa.string(), pa.string(), duckdb_only, pa.large_string(), dictionary, dictionary, pa.string()]
+    narrow_dictionary = pa.dictionary(pa.int8(), pa.string())
+    types = [pa.string(), pa.string(), narrow_dictionary, pa.large_string(), dictionary, dictionary, pa.string()]
     for index, data_type in enumerate(types):
         columns = {"text": texts[2 * index : 2 * index + 2], "name": [None, f"file {index}"]}
         table = pa.table({name: pa.array(values, data_type) for name, values in columns.items()})
@@ -200,7 +197,7 @@ def test_fetch_names_the_file_with_invalid_utf8_among_joined_files(tmp_path):
     for name, value in {"a": b"ok", "b": b"\xff\xfe", "c": b"ok"}.items():
         array = pa.array([value * 1000]).view(pa.string())
         write_row_groups(tmp_path / f"{name}.parquet", "x", [array], write_statistics=False)
-    with pytest.raises(PermanentTaskError, match=r"b\.parquet is unreadable.*UTF"):
+    with pytest.raises((duckdb.Error, OSError), match=r"b\.parquet.*UTF"):
         SnapshotSource(tmp_path).fetch(["x"], build_positions((0, 0), (1, 0), (2, 0)))
 
 

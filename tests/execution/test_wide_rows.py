@@ -134,19 +134,19 @@ def test_sort_range_larger_than_memory(order: str, pages_path: Path, tmp_path: P
 def test_external_sort(row_count: int, key_count: int, tmp_path: Path) -> None:
     generator = random.Random(0)
     rows = [{"key": str(generator.randrange(key_count)).encode(), "id": index} for index in range(row_count)]
-    batches = [pa.RecordBatch.from_pylist(rows[start : start + 30]) for start in range(0, row_count, 30)]
+    schema = pa.schema({"key": pa.large_binary(), "id": pa.int64()})
+    batches = [pa.RecordBatch.from_pylist(rows[start : start + 30], schema) for start in range(0, row_count, 30)]
     result = [row for batch in sort_batches(batches, 2000, tmp_path) for row in batch.to_pylist()]
-    assert [row["key"] for row in result] == sorted(row["key"] for row in rows)
-    assert sorted(result, key=lambda row: row["id"]) == rows
+    assert result == sorted(rows, key=lambda row: row["key"])
     assert not any(tmp_path.iterdir())
 
 
-def test_partitioned_output_is_written_in_parts(pages_path: Path, tmp_path: Path) -> None:
+def test_partitioned_output_larger_than_memory_has_one_file_per_directory(pages_path: Path, tmp_path: Path) -> None:
     query = f"SELECT id, text, reverse(text) AS other, id % 2 AS part FROM '{pages_path}'"
     script = f"COPY ({query}) TO '{{output}}' (FORMAT parquet, PARTITION_BY (part))"
     settings = JobSettings(task_size_bytes=1 << 30)
     run_script(script, settings, {"output": str(tmp_path / "output")}, memory_limit_bytes=200 << 20)
-    assert len(list(tmp_path.glob("output/part=0/*"))) > 1
+    assert len(list(tmp_path.glob("output/part=0/*"))) == 1
     assert_matches_duckdb(script, tmp_path / "output")
 
 

@@ -1,15 +1,11 @@
 import os
 
-import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 
-from partita.execution.sink.sink import create_output_file
 from partita.model.errors import StorageUnavailableError
-from partita.model.plan import ALL_KEYS
 from partita.storage.posix import PosixStorage
 from partita.storage.records import create_exclusively
-from tests.support.tasks import create_context
+from tests.support.tasks import create_context, write_output_file
 
 ROW_COUNT = 2_500_000
 
@@ -19,19 +15,19 @@ def use_network_mount(monkeypatch):
     monkeypatch.setattr("partita.execution.write_verifier.is_on_network_mount", lambda path: True)
 
 
-def write_numbers(file):
-    pq.write_table(pa.table({"n": pa.arange(0, ROW_COUNT)}), file, compression="none", use_dictionary=False)
+def write_numbers(context):
+    return write_output_file(f"FROM range({ROW_COUNT})", context, compression="uncompressed")
 
 
 def test_intact_file_is_accepted(tmp_path):
-    assert create_output_file(write_numbers, ALL_KEYS, "", create_context(tmp_path)).row_count == ROW_COUNT
+    assert write_numbers(create_context(tmp_path)).row_count == ROW_COUNT
 
 
 @pytest.mark.parametrize("offset", [100, 9 << 20, 18 << 20])
 def test_file_that_was_damaged_before_fsync_returned_is_rejected(tmp_path, monkeypatch, offset):
     monkeypatch.setattr(os, "fsync", lambda descriptor: os.pwrite(descriptor, b"damage", offset))
     with pytest.raises(StorageUnavailableError, match="differs from what was written"):
-        create_output_file(write_numbers, ALL_KEYS, "", create_context(tmp_path))
+        write_numbers(create_context(tmp_path))
 
 
 @pytest.mark.parametrize(

@@ -19,7 +19,7 @@ from partita.model.plan import (
     Sink,
     Stage,
 )
-from partita.model.task import ExchangeFile, QueryTask, TaskResult
+from partita.model.task import ExchangeFile, OutputFile, QueryTask, TaskResult
 
 MEMORY_LIMIT_BYTES = 1 << 30
 
@@ -50,6 +50,15 @@ def build_plan(
         sink=Sink("/unused", tuple(output_columns), ParquetOptions()),
         engine_version=duckdb.__version__,
     )
+
+
+def write_output_file(query: str, context: TaskContext, key_range: KeyRange = ALL_KEYS, **options) -> OutputFile:
+    """options are those of ParquetOptions."""
+    relation = duckdb.sql(query)
+    sink = Sink("/unused", tuple(map(Column, relation.columns, map(str, relation.types))), ParquetOptions(**options))
+    plan = Plan((), (), (), (Stage("output", (), query, None),), sink, duckdb.__version__)
+    (file,) = execute_task(QueryTask(0, key_range, {}, {}), plan, context).output_files
+    return file
 
 
 def run_producer(plan: Plan, context: TaskContext) -> ExchangeFile:

@@ -34,6 +34,12 @@ class TaskContext:
     spill_directory: Path
     """An existing local directory that no other running executor uses."""
     counters: TaskCounters = field(default_factory=TaskCounters)
+    read_ahead_bytes: int = 32 << 20
+    """Limit on the input bytes that are requested before the task needs them. It may change while the task runs."""
+    memory_failure_count: int = 0
+    """The number of earlier attempts on these rows that ran out of memory."""
+    has_repeated_map_keys: bool = False
+    """Set when DuckDB has rejected such a map, before the task starts again on a slower path."""
     allocated_paths: list[str] = field(default_factory=list, init=False)
     """Every result of allocate_file_path, so that the files of a failed attempt can be removed."""
     _file_indexes: Iterator[int] = field(default_factory=itertools.count, init=False, repr=False)

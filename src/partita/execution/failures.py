@@ -6,6 +6,7 @@ import re
 
 import duckdb
 
+from partita.duckdb_adapter.file_system import restore_paths
 from partita.execution.context import TaskContext
 from partita.model.errors import (
     InputFileError,
@@ -28,7 +29,7 @@ def classify_error(error: Exception, context: TaskContext, input_paths: list[str
     """Returns None for an exception that is not expected, which the worker reports as a crash."""
     if isinstance(error, MemoryError):
         return TaskMemoryError(f"an allocation failed: {error}")
-    message = _QUERY_EXCERPT.sub("", str(error)).strip()
+    message = _QUERY_EXCERPT.sub("", restore_paths(str(error))).strip()
     # An error in a streamed result reaches Python as an OSError with DuckDB's text and no errno.
     is_streamed = isinstance(error, OSError) and error.errno is None and _ERROR_PREFIX.match(message) is not None
     if isinstance(error, duckdb.Error) or is_streamed:

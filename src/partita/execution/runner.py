@@ -6,6 +6,7 @@ from contextlib import ExitStack
 import msgspec
 
 from partita.execution.arrow.allocator import release_freed_memory
+from partita.execution.arrow.cursor import REPEATED_MAP_KEY_MESSAGE
 from partita.execution.context import TaskContext
 from partita.execution.exchange.hot_key_filter import filter_hot_keys
 from partita.execution.exchange.sorting import merge_files
@@ -44,6 +45,9 @@ def execute_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
     except PartitaError:
         raise
     except Exception as error:
+        if REPEATED_MAP_KEY_MESSAGE in str(error) and not context.has_repeated_map_keys:
+            context.has_repeated_map_keys = True
+            return execute_task(task, plan, context)
         verify_unchanged(_list_input_versions(task, plan), context)  # A changed or missing input explains any error.
         expected_error = classify_error(error, context, [split.file.path for split in _list_splits(task)])
         if expected_error is None:
@@ -72,7 +76,7 @@ def _run_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
         case MergeTask():
             return _run_merge_task(task, plan, context)
         case CompactionTask():
-            return _build_output_result(tuple(compact_files(task.output_files, context)))
+            return _build_output_result(compact_files(task.output_files, context))
 
 
 def _run_query_task(task: QueryTask, plan: Plan, context: TaskContext) -> TaskResult:
@@ -85,7 +89,7 @@ def _run_query_task(task: QueryTask, plan: Plan, context: TaskContext) -> TaskRe
             result = _build_output_result(files)
         else:
             exchange = plan.exchanges[exchange_index]
-            batches = filter_hot_keys(query.read_batches(), exchange, session.get_cursor("sink"))
+            batches = filter_hot_keys(query.read_batches(), exchange, session.get_cursor("exchange"))
             written = write_exchange(batches, exchange, context)
             result = TaskResult(
                 _NO_METRICS, output_row_count=written.row_count, exchange_file=written.file, histogram=written.histogram

@@ -9,6 +9,7 @@ from typing import Any, Literal
 import duckdb
 import numpy.ma  # noqa: F401  PyArrow imports it on first use, which would be once per executor after the fork.
 
+from partita.duckdb_adapter.file_system import VirtualFileSystem
 from partita.duckdb_adapter.functions import register_functions
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.arrow.transport import TRANSPORT_SETTINGS
@@ -18,7 +19,7 @@ from partita.ir.quoting import quote_string
 from partita.model.memory import divide_memory
 from partita.model.plan import Plan
 
-CursorRole = Literal["stage", "scan", "sink"]
+CursorRole = Literal["stage", "scan", "exchange", "sink"]
 
 _DISABLED_OPTIMIZERS = (
     # It has dropped rows and kept wrong ones when the ordering expression is NULL (duckdb#23677, #23678, #24363).
@@ -37,8 +38,13 @@ _DATABASE_SETTINGS: dict[str, Any] = {
     "disabled_optimizers": ",".join(_DISABLED_OPTIMIZERS),
     **TRANSPORT_SETTINGS,
 }
+_CONNECTION_STATEMENTS = (
+    "SET enable_progress_bar = false",
+    "SET disable_parquet_prefetching = true",  # It would hold whole row groups. scan/read_ahead.py replaces it.
+)
+_SINK_STATEMENTS = ("SET SESSION TimeZone = 'UTC'", "SET SESSION Calendar = 'gregorian'")
+"""COPY names partition directories without regard to the script's settings."""
 _MAX_SESSION_COUNT = 8
-_READ_THREAD_COUNT = 8
 
 _sessions: OrderedDict[Hashable, "Session"] = OrderedDict()
 _session_numbers = itertools.count()
@@ -56,18 +62,23 @@ class Session:
         register_functions(self._database, plan.functions)
         self.tail_cache = TailCache()
         self._setup_statements = plan.setup_statements
+        self._map_directory = context.spill_directory if context.has_repeated_map_keys else None
         self._memory_limit_bytes = 0
-        self._is_reading_ahead = False
         self._cursors: dict[CursorRole, Cursor] = {}
         self._stream_errors: list[Exception] = []
+        self.file_system = VirtualFileSystem(self._stream_errors)
+        self._database.register_filesystem(self.file_system)
 
     def get_cursor(self, role: CursorRole) -> Cursor:
         """A connection streams one result at a time, so each step of a pipeline has its own."""
         if role not in self._cursors:
             connection = self._database.cursor()
-            for statement in ("SET enable_progress_bar = false", *self._setup_statements):
+            for statement in (
+                *_CONNECTION_STATEMENTS,
+                *(_SINK_STATEMENTS if role == "sink" else self._setup_statements),
+            ):
                 connection.execute(statement)
-            self._cursors[role] = Cursor(connection, self._stream_errors)
+            self._cursors[role] = Cursor(connection, self._stream_errors, self._map_directory)
         return self._cursors[role]
 
     def begin_task(self, context: TaskContext) -> None:
@@ -76,16 +87,11 @@ class Session:
             self._database.execute(f"SET memory_limit = '{limit_bytes} bytes'")
             self._memory_limit_bytes = limit_bytes
 
-    def set_read_ahead(self, is_enabled: bool) -> None:
-        """Lets DuckDB's Parquet reader open files and read row groups ahead. The rows still arrive in file order."""
-        if is_enabled != self._is_reading_ahead:
-            self._database.execute(f"SET async_threads = {_READ_THREAD_COUNT if is_enabled else 0}")
-            self._is_reading_ahead = is_enabled
-
     def end_task(self) -> None:
         """Raises the first exception of a stream that DuckDB read, which DuckDB itself reports only as text."""
         for cursor in self._cursors.values():
             cursor.release_streams()
+        self.file_system.remove_files()
         if self._stream_errors:
             raise self._stream_errors[0]
 
@@ -97,7 +103,8 @@ class Session:
 def open_session(plan: Plan, context: TaskContext) -> Iterator[Session]:
     """Lends a cached session. One that raised is closed, because DuckDB may have invalidated it."""
     # A Python function may keep state, so its session serves one job only.
-    key = (plan.setup_statements, context.spill_directory, context.job_directory if plan.functions else None)
+    job_directory = context.job_directory if plan.functions else None
+    key = (plan.setup_statements, context.spill_directory, job_directory, context.has_repeated_map_keys)
     session = _sessions.pop(key, None) or Session(plan, context)
     try:
         session.begin_task(context)

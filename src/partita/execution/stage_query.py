@@ -4,7 +4,6 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from functools import partial
 
 import pyarrow as pa
 
@@ -57,8 +56,8 @@ class StageQuery:
                 )
             else:
                 positions = self._open_exchange(item, task.key_range, stack) if isinstance(item, FetchInput) else None
-                self._sources.append(SourceRelation(item, plan, task.file_splits[item.relation], positions, context))
-        session.set_read_ahead(bool(self._sources) and all(s.can_read_ahead(self._stage) for s in self._sources))
+                splits = task.file_splits[item.relation]
+                self._sources.append(SourceRelation(item, plan, splits, positions, session, context, stack))
         self._estimate_progress()
         row_bytes = self._estimate_row_bytes(item for item in self._readers if item.can_widen_output)
         self._batch_row_count = min(max(int(self._budget.batch_bytes / row_bytes), 1), _MAX_BATCH_ROW_COUNT)
@@ -68,7 +67,7 @@ class StageQuery:
         """Yields the result in transport encoding, after the routing key if the stage writes an exchange."""
         if self._stage.selection_sql is not None and self._sources and self._sources[0].is_streamed(self._stage):
             (source,) = self._sources
-            batches = source.read_batches(self._session, use_views=self._routing_key is None)
+            batches = source.read_batches(use_views=self._routing_key is None)
             yield from select_rows(
                 self._cursor,
                 self._stage,
@@ -100,8 +99,9 @@ class StageQuery:
     def _define_source_views(self, key_range: KeyRange) -> None:
         for source in self._sources:
             if source.is_streamed(self._stage):
-                open_batches = partial(source.read_batches, self._session)
-                self._cursor.define_stream_view(source.name, source.columns, open_batches, source.split_row_count)
+                self._cursor.define_stream_view(
+                    source.name, source.columns, source.read_batches, source.split_row_count
+                )
             else:
                 source.define_scan_view(self._cursor, key_range)
 
@@ -225,5 +225,5 @@ class StageQuery:
             rows.release_cache()
 
     def _estimate_row_bytes(self, exchange_inputs: Iterable[ExchangeInput]) -> float:
-        row_bytes = sum(source.row_bytes for source in self._sources)
+        row_bytes = sum(source.max_row_bytes for source in self._sources)
         return max(row_bytes + sum(self._readers[item].row_bytes for item in exchange_inputs), 1)

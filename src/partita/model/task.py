@@ -1,5 +1,6 @@
 """What a task is asked to do, and what it produced. Intermediate paths are relative to the job directory."""
 
+from collections.abc import Iterable, Mapping
 from typing import Literal
 
 from partita.model.plan import FileVersion, InputFile, KeyRange
@@ -45,7 +46,7 @@ class ExchangeFile(Record, frozen=True, array_like=True):
     """Contains the routing keys of all rows."""
 
 
-class OutputFile(Record, frozen=True):
+class OutputFile(Record, frozen=True, omit_defaults=True):
     """One Parquet file written to the sink."""
 
     path: str
@@ -59,6 +60,22 @@ class OutputFile(Record, frozen=True):
     """Relative hive directory under PARTITION_BY."""
     footer_bytes: int | None = None
     """The number of final bytes that footer_hash covers. Version 0.1.0 did not record it."""
+    schema_hash: str = ""
+    """Of the parts of the footer that determine the names and types of the columns."""
+    geometry_columns: dict[str, str] = {}
+    """The GeoParquet entry of each GEOMETRY column that has a value, or "" if GeoParquet cannot describe a value.
+
+    As in DuckDB, a column without an entry reads as BLOB. So its type depends on the rows of all files.
+    """
+    has_outdated_footer: bool = False
+    """geometry_columns are those of the whole output, and a compaction task has to put them into the footer."""
+
+
+def merge_geometry_columns(parts: Iterable[Mapping[str, str]]) -> dict[str, str]:
+    merged: dict[str, str] = {}
+    for part in parts:
+        merged |= {name: merged.get(name, entry) and entry for name, entry in part.items()}
+    return merged
 
 
 class SnapshotTask(Record, frozen=True, tag="snapshot"):

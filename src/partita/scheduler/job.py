@@ -6,7 +6,7 @@ from partita.model.job import JobHistory, StageLedger
 from partita.model.status import AttemptStatus, JobError, JobState, JobStatus
 from partita.scheduler import commands, events
 from partita.scheduler.context import SchedulerContext
-from partita.scheduler.graph.checks import IntegrityError, verify_task_set
+from partita.scheduler.graph.checks import IntegrityError, check_output_schema, verify_task_set
 from partita.scheduler.graph.task_set import TaskSet
 from partita.scheduler.recovery.stall import Stall
 from partita.scheduler.recovery.storage_requests import StorageRequests
@@ -175,6 +175,7 @@ class Job:
         try:
             for task_set in graph.task_sets:
                 verify_task_set(task_set, graph.plan)
+            check_output_schema(output_files := list_output_files(graph.compaction_set))
         except IntegrityError as error:
             run.fail(JobError(f"integrity check failed: {error}"))
             return
@@ -185,7 +186,7 @@ class Job:
             self._context.epoch,
             run.spec,
             graph.plan,
-            list_output_files(graph.compaction_set),
+            output_files,
             tuple(map(_build_stage_ledger, graph.stage_sets)),
             tuple(task_set.get_source_index().files for task_set in graph.snapshot_sets),
             self.get_status(),

@@ -1,23 +1,14 @@
 """Groups small Arrow batches, because each call into PyArrow or DuckDB has a fixed cost."""
 
-import itertools
 from collections import deque
-from collections.abc import Iterable, Iterator
-from typing import Protocol, TypeVar
+from collections.abc import Iterable, Iterator, MutableSequence
 
 import pyarrow as pa
 
 
-class _HasBuffers(Protocol):
-    def get_total_buffer_size(self) -> int: ...
-
-
-_Batch = TypeVar("_Batch", bound=_HasBuffers)
-
-
-def group_batches(batches: Iterable[_Batch], group_bytes: int) -> Iterator[deque[_Batch]]:
+def group_batches(batches: Iterable[pa.RecordBatch], group_bytes: int) -> Iterator[deque[pa.RecordBatch]]:
     """A group ends with the batch that takes the size of its buffers to group_bytes. The caller may empty it."""
-    group: deque[_Batch] = deque()
+    group: deque[pa.RecordBatch] = deque()
     byte_count = 0
     for batch in batches:
         group.append(batch)
@@ -30,21 +21,11 @@ def group_batches(batches: Iterable[_Batch], group_bytes: int) -> Iterator[deque
         yield group
 
 
-def concatenate_batches(batches: list[pa.RecordBatch]) -> pa.RecordBatch:
-    """Does not copy a single batch."""
-    return pa.concat_batches(batches) if len(batches) > 1 else batches[0]
-
-
-def split_stream(batches: Iterable[pa.RecordBatch], size_bytes: int) -> Iterator[Iterator[pa.RecordBatch]]:
-    """Yields streams of about size_bytes without holding their batches. Each must be read before the next."""
-    end_offset = 0
-
-    def compute_stream_index(batch: pa.RecordBatch) -> int:
-        nonlocal end_offset
-        start_offset, end_offset = end_offset, end_offset + batch.nbytes
-        return start_offset // size_bytes
-
-    return (stream for _, stream in itertools.groupby(batches, compute_stream_index))
+def concatenate_batches(batches: MutableSequence[pa.RecordBatch]) -> pa.RecordBatch:
+    """Empties batches, to release their memory. Does not copy a single batch."""
+    result = pa.concat_batches(batches) if len(batches) > 1 else batches[0]
+    batches.clear()
+    return result
 
 
 def zip_batches(left: Iterable[pa.RecordBatch], right: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:

@@ -1,29 +1,41 @@
 """A DuckDB connection that reads and returns streams of Arrow batches in transport encoding."""
 
 import functools
+import tempfile
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from pathlib import Path
+from typing import IO
 
 import duckdb
 import pyarrow as pa
+import pyarrow.parquet as pq
 from duckdb._sources import ArrowScanSource
 
 from partita.execution.arrow.string_views import copy_views
 from partita.execution.arrow.transport import Transport
-from partita.ir.quoting import quote_identifier
+from partita.execution.parquet.types import get_parquet_type
+from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.plan import Column
 
 BatchOpener = Callable[[], Iterable[pa.RecordBatch]]
+REPEATED_MAP_KEY_MESSAGE = "Arrow map contains duplicate key"
+"""A Parquet map may repeat a key. DuckDB's Parquet reader accepts that, but no import, cast or function does."""
 
 
 class Cursor:
-    def __init__(self, connection: duckdb.DuckDBPyConnection, stream_errors: list[Exception]) -> None:
+    def __init__(
+        self, connection: duckdb.DuckDBPyConnection, stream_errors: list[Exception], map_directory: Path | None = None
+    ) -> None:
+        """With map_directory, the maps of a stream pass through Parquet files there. See REPEATED_MAP_KEY_MESSAGE."""
         self.connection = connection
         self.get_transport = functools.lru_cache(maxsize=256)(functools.partial(Transport, connection))
         """Takes a tuple of columns."""
         self._stream_errors = stream_errors
         self._sources: dict[str, _StreamSource] = {}
         self._is_vector_filling_enabled = True
+        self._map_directory = map_directory
+        self._map_files: dict[str, IO[bytes]] = {}
 
     def define_view(self, name: str, query: str) -> None:
         """Only the queries that read the view bind it, which for a scan means opening files."""
@@ -42,13 +54,22 @@ class Cursor:
 
         String views are copied, unless view_schema states the exact schema of the batches.
         """
+        transport = self.get_transport(columns)
+        if self._map_directory and (map_names := [n for n, f in transport.plain_fields.items() if _has_map(f.type)]):
+            relations = [self._write_parquet_file(name, [transport.plain_fields[n] for n in map_names], open_batches)]
+            if other_columns := tuple(column for column in columns if column.name not in map_names):
+                self.define_stream_view(f"{name}_others", other_columns, open_batches)
+                relations.append(quote_identifier(f"{name}_others"))
+            select_list = ", ".join(quote_identifier(column.name) for column in columns)
+            query = f"SELECT {select_list} FROM {' POSITIONAL JOIN '.join(relations)}"
+            self.define_view(name, transport.build_typed_query(query))
+            return
         source = self._sources.get(name)
         if source is None or (source.columns, source.view_schema) != (columns, view_schema):
-            transport = self.get_transport(columns)
             source = _StreamSource(transport, view_schema, self._stream_errors)
             source_name = f"__partita_stream_{name}"
             self.connection._register_arrow_source(source_name, source)
-            self.define_view(name, transport.build_decode_query(source_name))
+            self.define_view(name, transport.build_decode_query(quote_identifier(source_name)))
             self._sources[name] = source
         source.open_batches = open_batches
         source.estimated_row_count = estimated_row_count
@@ -77,6 +98,20 @@ class Cursor:
     def release_streams(self) -> None:
         for source in self._sources.values():
             source.open_batches = tuple
+        self._map_files.clear()
+
+    def _write_parquet_file(self, view_name: str, fields: list[pa.Field], open_batches: BatchOpener) -> str:
+        """Returns the call that reads the file."""
+        schema = pa.schema((field.name, get_parquet_type(field.type)) for field in fields)
+        file = self._map_files[view_name] = tempfile.NamedTemporaryFile(dir=self._map_directory)  # noqa: SIM115
+        with pq.ParquetWriter(file.name, schema) as writer:
+            for batch in open_batches():
+                writer.write_batch(batch.select(schema.names).cast(schema))
+        return f"read_parquet([{{'filename': {quote_string(file.name)}}}], hive_partitioning = false)"
+
+
+def _has_map(data_type: pa.DataType) -> bool:
+    return pa.types.is_map(data_type) or any(_has_map(data_type.field(i).type) for i in range(data_type.num_fields))
 
 
 class _StreamSource(ArrowScanSource):
@@ -90,7 +125,9 @@ class _StreamSource(ArrowScanSource):
         self.open_batches: BatchOpener = tuple
         self.estimated_row_count = 1
         self.view_schema = view_schema
-        self._schema = transport.schema if view_schema is None else view_schema
+        # Arrow's C interface ends a name at a NUL character, so the fields are named by index.
+        types = (transport.schema if view_schema is None else view_schema).types
+        self._schema = pa.schema(pa.field(f"c{i}", types[i], True, f.metadata) for i, f in enumerate(transport.schema))
         self._errors = errors
 
     def __arrow_c_schema__(self) -> object:
@@ -100,14 +137,15 @@ class _StreamSource(ArrowScanSource):
         return max(self.estimated_row_count, 1)
 
     def stream(self, columns: Sequence[int] | None, filters: Sequence[object]) -> tuple[object, bool]:
-        schema = self._schema if columns is None else pa.schema([self._schema.field(index) for index in columns])
-        reader = pa.RecordBatchReader.from_batches(schema, self._read_batches(schema.names))
+        indexes = range(len(self.columns)) if columns is None else columns
+        batches = self._read_batches([self.columns[index].name for index in indexes], indexes)
+        reader = pa.RecordBatchReader.from_batches(pa.schema(map(self._schema.field, indexes)), batches)
         return reader.__arrow_c_stream__(), columns is not None
 
-    def _read_batches(self, column_names: list[str]) -> Iterator[pa.RecordBatch]:
+    def _read_batches(self, column_names: list[str], indexes: Sequence[int]) -> Iterator[pa.RecordBatch]:
         try:
             for batch in self.open_batches():
-                batch = batch.select(column_names)
+                batch = batch.select(column_names).rename_columns([f"c{index}" for index in indexes])
                 yield copy_views(batch) if self.view_schema is None else batch
         except Exception as error:
             self._errors.append(error)

@@ -1,8 +1,12 @@
 """Measures the decoded size of each row of an Arrow batch from its offsets, without reading values."""
 
+import itertools
+
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
+
+from partita.execution.arrow.string_views import get_view_lengths, is_view_type
 
 Sizes = NDArray[np.int64]
 OFFSET_BYTES = 8
@@ -10,6 +14,13 @@ OFFSET_BYTES = 8
 
 def compute_row_sizes(batch: pa.RecordBatch) -> Sizes:
     return _sum_value_sizes(batch.columns, batch.num_rows)
+
+
+def cut_by_size(sizes: Sizes, size_bytes: int) -> list[slice]:
+    """Returns slices that each exceed size_bytes by one row at most."""
+    slice_indexes = (np.cumsum(sizes) - sizes) // max(size_bytes, 1)
+    boundaries = [0, *(np.flatnonzero(np.diff(slice_indexes)) + 1).tolist(), len(sizes)]
+    return list(itertools.starmap(slice, itertools.pairwise(boundaries)))
 
 
 def _sum_value_sizes(arrays: list[pa.Array], row_count: int) -> Sizes:
@@ -35,6 +46,8 @@ def _compute_value_sizes(array: pa.Array) -> Sizes | int:
     if pa.types.is_large_string(data_type) or pa.types.is_large_binary(data_type):
         offsets = np.frombuffer(array.buffers()[1], np.int64, len(array) + 1, array.offset * 8)
         return offsets[1:] - offsets[:-1] + OFFSET_BYTES
+    if is_view_type(data_type):
+        return get_view_lengths(array).astype(np.int64) + OFFSET_BYTES
     if pa.types.is_struct(data_type):
         return _sum_value_sizes([array.field(index) for index in range(data_type.num_fields)], len(array))
     if pa.types.is_fixed_size_list(data_type):

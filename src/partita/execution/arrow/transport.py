@@ -6,6 +6,7 @@ before the export and decoded by another after the import, at any nesting depth:
     ENUM      VARCHAR                          Arrow returns it as VARCHAR.
     INTERVAL  STRUCT(months, days, micros)     Arrow's nanoseconds overflow above 292 years.
     TUPLE     STRUCT with generated names      Arrow returns it as STRUCT.
+    STRUCT    STRUCT with generated names      Only if a name has a NUL character, at which Arrow ends it.
     UNION     STRUCT of the tag and members    Arrow cannot tell a NULL union from a NULL member.
 """
 
@@ -23,6 +24,7 @@ from partita.model.plan import Column
 TRANSPORT_SETTINGS = {"arrow_lossless_conversion": True, "arrow_large_buffer_size": True}
 
 _ENCODED_TYPE_IDS = frozenset({"enum", "interval", "tuple", "union"})
+_LOSSY_TYPE_IDS = frozenset({"variant", "type", "aggregate_state"})
 _NESTED_TYPE_IDS = frozenset({"array", "list", "map", "struct", "tuple", "union"})
 _Converter = Callable[[str, DuckDBPyType], str]
 
@@ -38,9 +40,20 @@ class Transport:
     @functools.cached_property
     def schema(self) -> pa.Schema:
         nulls = ", ".join("NULL" for _ in self.columns)
-        return self._connection.sql(self.build_encode_query(f"SELECT {nulls} LIMIT 0")).to_arrow_table().schema
+        schema = self._connection.sql(self.build_encode_query(f"SELECT {nulls} LIMIT 0")).to_arrow_table().schema
+        return pa.schema(field.with_name(column.name) for field, column in zip(schema, self.columns, strict=True))
 
-    def _build_typed_query(self, query: str) -> str:
+    @functools.cached_property
+    def plain_fields(self) -> dict[str, pa.Field]:
+        """By name, the columns that travel without an encoding."""
+        columns = zip(self.columns, self._types, self.schema, strict=True)
+        return {column.name: field for column, data_type, field in columns if not _needs_encoding(data_type)}
+
+    @functools.cached_property
+    def is_lossless(self) -> bool:
+        return all(map(_is_lossless, self._types))
+
+    def build_typed_query(self, query: str) -> str:
         """Returns a SELECT that gives the query's columns, by position, their planned names and types."""
         aliases = [f"c{index}" for index in range(len(self.columns))]
         projections = [
@@ -55,15 +68,15 @@ class Transport:
         for column, column_type in zip(self.columns, self._types, strict=True):
             name = quote_identifier(column.name)
             projections.append(f"{_encode_value(f'typed.{name}', column_type)} AS {name}")
-        return f"SELECT {', '.join(projections)} FROM ({self._build_typed_query(query)}) AS typed"
+        return f"SELECT {', '.join(projections)} FROM ({self.build_typed_query(query)}) AS typed"
 
     def build_decode_query(self, relation: str) -> str:
-        """Returns a SELECT that restores the rows of an imported relation, which has at least the encoded columns."""
-        projections = []
-        for column, column_type in zip(self.columns, self._types, strict=True):
-            value = _decode_value(f"encoded.{quote_identifier(column.name)}", column_type)
-            projections.append(f"CAST({value} AS {column.type}) AS {quote_identifier(column.name)}")
-        return f"SELECT {', '.join(projections)} FROM {quote_identifier(relation)} AS encoded"
+        """Returns a SELECT that restores the rows of an imported relation, whose columns are named c0, c1 and so on."""
+        projections = [
+            f"CAST({_decode_value(f'encoded.c{index}', data_type)} AS {column.type}) AS {quote_identifier(column.name)}"
+            for index, (column, data_type) in enumerate(zip(self.columns, self._types, strict=True))
+        ]
+        return f"SELECT {', '.join(projections)} FROM {relation} AS encoded"
 
 
 def _get_children(data_type: DuckDBPyType) -> list[tuple[str, DuckDBPyType]]:
@@ -73,10 +86,14 @@ def _get_children(data_type: DuckDBPyType) -> list[tuple[str, DuckDBPyType]]:
     return children[1:] if data_type.id == "union" else children  # A union's first child is its tag.
 
 
+def _is_lossless(data_type: DuckDBPyType) -> bool:
+    return data_type.id not in _LOSSY_TYPE_IDS and all(_is_lossless(child) for _, child in _get_children(data_type))
+
+
 def _needs_encoding(data_type: DuckDBPyType) -> bool:
-    if data_type.id in ("variant", "type", "aggregate_state"):
+    if data_type.id in _LOSSY_TYPE_IDS:
         raise PermanentTaskError(f"values of type {data_type} cannot be passed between stages")
-    child_results = [_needs_encoding(child) for _, child in _get_children(data_type)]
+    child_results = [_needs_encoding(child) or "\0" in name for name, child in _get_children(data_type)]
     return data_type.id in _ENCODED_TYPE_IDS or any(child_results)
 
 

@@ -1,6 +1,5 @@
 """Reads the footer of a Parquet file through an open descriptor."""
 
-from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Self
 
@@ -9,9 +8,10 @@ import pyarrow.parquet as pq
 import xxhash
 
 from partita.execution.direct_io import read_pages
+from partita.execution.parquet.schema import ParquetSchema, parse_schema, remove_annotations
 
 MAGIC = b"PAR1"
-_TRAILER_BYTES = 8  # The metadata length as a little-endian uint32, then the magic number.
+TRAILER_BYTES = 8  # The metadata length as a little-endian uint32, then the magic number.
 _FIRST_READ_BYTES = 64 << 10
 
 
@@ -22,50 +22,43 @@ class ParquetFooter:
 
     @classmethod
     def from_serialized_metadata(cls, metadata: bytes) -> Self:
-        return cls(metadata + len(metadata).to_bytes(_TRAILER_BYTES - len(MAGIC), "little") + MAGIC)
+        return cls(metadata + len(metadata).to_bytes(TRAILER_BYTES - len(MAGIC), "little") + MAGIC)
 
     @property
     def serialized_metadata(self) -> bytes:
-        return self.content[:-_TRAILER_BYTES]
+        return self.content[:-TRAILER_BYTES]
 
     def compute_hash(self) -> str:
         return xxhash.xxh3_64_hexdigest(self.content)
 
-    def parse_metadata(self) -> pq.FileMetaData:
+    def parse_schema(self) -> ParquetSchema:
         """Raises ValueError if the metadata is corrupt."""
+        return parse_schema(self.content)
+
+    def parse_metadata(self, typed_names: frozenset[str] = frozenset()) -> pq.FileMetaData:
+        """Raises ValueError if the metadata is corrupt.
+
+        PyArrow rejects a whole footer for one type that it does not know, and lets a stored Arrow schema override the
+        Parquet types. So it sees no stored schema, and the type annotations of typed_names only.
+        """
+        schema = self.parse_schema()
+        remainder = self.serialized_metadata[len(schema.content) :].replace(b"\x0cARROW:schema", b"\x0cARROW:hidden")
+        footer = self.from_serialized_metadata(remove_annotations(schema, typed_names) + remainder)
         try:
-            return pq.read_metadata(pa.BufferReader(MAGIC + self.content))
-        except OSError as error:  # PyArrow reports Thrift errors as OSError.
+            return pq.read_metadata(pa.BufferReader(MAGIC + footer.content))
+        except (OSError, pa.ArrowException) as error:  # PyArrow reports Thrift errors as OSError.
             raise ValueError(str(error).strip()) from error
 
 
 def read_footer(descriptor: int, size_bytes: int) -> ParquetFooter:
     """Raises ValueError if the file does not end in a Parquet footer."""
     tail = _read_tail(descriptor, size_bytes, min(size_bytes, _FIRST_READ_BYTES))
-    footer_bytes = int.from_bytes(tail[-_TRAILER_BYTES : -len(MAGIC)], "little") + _TRAILER_BYTES
+    footer_bytes = int.from_bytes(tail[-TRAILER_BYTES : -len(MAGIC)], "little") + TRAILER_BYTES
     if not tail.endswith(MAGIC) or footer_bytes > size_bytes - len(MAGIC):
         raise ValueError("it has no Parquet footer, so it is truncated or not a Parquet file")
     if footer_bytes > len(tail):
         tail = _read_tail(descriptor, size_bytes, footer_bytes)
     return ParquetFooter(tail[-footer_bytes:])
-
-
-def list_leaf_indexes(metadata: pq.FileMetaData, column_names: Iterable[str]) -> list[int]:
-    prefixes = tuple(f"{name.lower()}." for name in column_names)
-    paths = (f"{metadata.schema.column(index).path.lower()}." for index in range(metadata.num_columns))
-    return [index for index, path in enumerate(paths) if path.startswith(prefixes)]
-
-
-def list_column_ranges(
-    metadata: pq.FileMetaData, row_group_indexes: Iterable[int], leaf_indexes: Sequence[int]
-) -> list[range]:
-    """Returns the byte range of each chunk of the leaf columns in the row groups."""
-    ranges = []
-    for row_group in map(metadata.row_group, row_group_indexes):
-        for chunk in map(row_group.column, leaf_indexes):
-            start = chunk.dictionary_page_offset or chunk.data_page_offset
-            ranges.append(range(start, start + chunk.total_compressed_size))
-    return ranges
 
 
 def _read_tail(descriptor: int, size_bytes: int, byte_count: int) -> bytes:

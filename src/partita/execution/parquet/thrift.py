@@ -22,7 +22,7 @@ Fields = dict[int, Field]
 
 
 def decode_struct(content: bytes) -> Fields:
-    return _read_fields(content, 0)[0]
+    return read_struct(content, 0)[0]
 
 
 def encode_struct(fields: Fields) -> bytes:
@@ -42,7 +42,7 @@ def decode_struct_list(field: Field) -> list[Fields]:
     _, count, offset = _read_list_header(field.content, 0)
     structs = []
     for _ in range(count):
-        fields, offset = _read_fields(field.content, offset)
+        fields, offset = read_struct(field.content, offset)
         structs.append(fields)
     return structs
 
@@ -54,7 +54,7 @@ def encode_struct_list(structs: Sequence[Fields]) -> Field:
     return Field(_LIST, header + b"".join(map(encode_struct, structs)))
 
 
-def decode_int64(field: Field) -> int:
+def decode_integer(field: Field) -> int:
     zigzag_value, _ = _read_varint(field.content, 0)
     return zigzag_value >> 1 ^ -(zigzag_value & 1)
 
@@ -63,7 +63,16 @@ def encode_int64(value: int) -> Field:
     return Field(_I64, _encode_varint(value << 1 ^ value >> 63))
 
 
-def _read_fields(content: bytes, offset: int) -> tuple[Fields, int]:
+def decode_binary(field: Field) -> bytes:
+    return field.content[_read_varint(field.content, 0)[1] :]
+
+
+def encode_binary(value: bytes) -> Field:
+    return Field(_BINARY, _encode_varint(len(value)) + value)
+
+
+def read_struct(content: bytes, offset: int, last_field_id: int | None = None) -> tuple[Fields, int]:
+    """Returns the fields and the offset after them. Raises LookupError if content is truncated or is not Thrift."""
     fields = {}
     field_id = 0
     while header := content[offset]:
@@ -76,16 +85,24 @@ def _read_fields(content: bytes, offset: int) -> tuple[Fields, int]:
         # The type of a boolean field is its value.
         offset = start if type_id in (_TRUE, _FALSE) else _skip_value(content, start, type_id)
         fields[field_id] = Field(type_id, content[start:offset])
+        if field_id == last_field_id:
+            return fields, offset
     return fields, offset + 1
 
 
 def _skip_value(content: bytes, offset: int, type_id: int) -> int:
-    if type_id in (_I16, _I32, _I64):
-        return _read_varint(content, offset)[1]
+    if _I16 <= type_id <= _I64:
+        while content[offset] & 0x80:
+            offset += 1
+        return offset + 1
     if type_id == _BINARY:
         return sum(_read_varint(content, offset))
     if type_id == _STRUCT:
-        return _read_fields(content, offset)[1]
+        while header := content[offset]:
+            offset = offset + 1 if header >> 4 else _skip_value(content, offset + 1, _I16)
+            if header & _MAX_NIBBLE > _FALSE:
+                offset = _skip_value(content, offset, header & _MAX_NIBBLE)
+        return offset + 1
     if type_id == _LIST:
         element_type_id, count, offset = _read_list_header(content, offset)
         for _ in range(count):

@@ -1,65 +1,136 @@
-"""The column types that PyArrow reads from and writes to Parquet exactly as DuckDB does."""
+"""The types that PyArrow reads from and writes to Parquet exactly as DuckDB does. DuckDB handles all others."""
 
-import duckdb
 import pyarrow as pa
-from duckdb.sqltypes import DuckDBPyType
 
-from partita.model.plan import Column
+from partita.execution.parquet import schema
+from partita.execution.parquet.schema import SchemaNode
 
-_PRIMITIVE_TYPES = frozenset(
-    {"TINYINT", "SMALLINT", "INTEGER", "BIGINT", "UTINYINT", "USMALLINT", "UINTEGER", "UBIGINT", "FLOAT", "DOUBLE"}
-    | {"VARCHAR", "BLOB", "DATE", "TIMESTAMP", "TIMESTAMP WITH TIME ZONE"}
-)
+_BOOLEAN, _INT32, _INT64, _, _FLOAT, _DOUBLE, _BYTE_ARRAY, _FIXED_LENGTH_BYTE_ARRAY = range(8)
 
-
-def is_pyarrow_compatible(column: Column, connection: duckdb.DuckDBPyConnection) -> bool:
-    # BOOLEAN travels as an extension type, which PyArrow cannot convert inside a list or struct.
-    if column.type in _PRIMITIVE_TYPES or column.type == "BOOLEAN":
-        return True
-    return _is_compatible_type(connection.sqltype(column.type))
+_Annotation = tuple[int | None, bytes | None]
+"""A ConvertedType and a serialized LogicalType. None stands for an absent one."""
+_NO_ANNOTATION: set[_Annotation] = {(None, None)}
 
 
-def has_same_values(file_type: pa.DataType, transport_type: pa.DataType) -> bool:
-    """Returns whether the types differ only in representation, so that convert_array changes no value."""
-    if pa.types.is_dictionary(file_type):
-        # The stored index type fits each chunk that was written, but may overflow on a row group that combines them.
-        return file_type.index_type.bit_width >= 32 and has_same_values(file_type.value_type, transport_type)
-    if _is_list(file_type) and _is_list(transport_type):
-        return has_same_values(file_type.value_type, transport_type.value_type)
-    if pa.types.is_struct(file_type) and pa.types.is_struct(transport_type):
-        return file_type.names == transport_type.names and all(
-            has_same_values(left.type, right.type) for left, right in zip(file_type, transport_type, strict=True)
+def _list_annotations(converted_type: int, logical_type: bytes) -> set[_Annotation]:
+    return {(converted_type, logical_type), (converted_type, None), (None, logical_type)}
+
+
+def _list_integer_annotations(bit_width: int, is_signed: bool) -> set[_Annotation]:
+    converted_type = (11, 15)[is_signed] + (8, 16, 32, 64).index(bit_width)
+    annotations = _list_annotations(converted_type, b"\xac\x13%c%c\0\0" % (bit_width, 0x12 - is_signed))
+    return annotations | _NO_ANNOTATION if is_signed and bit_width >= 32 else annotations
+
+
+def _list_timestamp_annotations(unit: str, is_utc: bool) -> set[_Annotation]:
+    """Without a LogicalType, PyArrow assumes UTC and DuckDB does not."""
+    logical_type = b"\x8c%c\x1c%c\0\0\0\0" % (0x12 - is_utc, {"us": 0x2C, "ns": 0x3C}[unit])
+    return {(None, logical_type), (10 if unit == "us" else None, logical_type)}
+
+
+_LIST_ANNOTATIONS = _list_annotations(3, b"\x3c\0\0")
+_MAP_ANNOTATIONS = _list_annotations(1, b"\x2c\0\0")
+_LEAF_TYPES: dict[pa.DataType, tuple[int, set[_Annotation]]] = {
+    pa.bool_(): (_BOOLEAN, _NO_ANNOTATION),
+    pa.float32(): (_FLOAT, _NO_ANNOTATION),
+    pa.float64(): (_DOUBLE, _NO_ANNOTATION),
+    pa.large_binary(): (_BYTE_ARRAY, _NO_ANNOTATION),
+    pa.large_string(): (_BYTE_ARRAY, _list_annotations(0, b"\x1c\0\0")),
+    pa.date32(): (_INT32, _list_annotations(6, b"\x6c\0\0")),
+    pa.timestamp("us"): (_INT64, _list_timestamp_annotations("us", is_utc=False)),
+    pa.timestamp("ns"): (_INT64, _list_timestamp_annotations("ns", is_utc=False)),
+    pa.timestamp("us", "UTC"): (_INT64, _list_timestamp_annotations("us", is_utc=True)),
+    **{
+        pa.type_for_alias(f"{prefix}int{bit_width}"): (
+            _INT64 if bit_width == 64 else _INT32,
+            _list_integer_annotations(bit_width, is_signed=not prefix),
         )
-    return bool(_normalize_type(file_type) == _normalize_type(transport_type))
+        for prefix in ("", "u")
+        for bit_width in (8, 16, 32, 64)
+    },
+}
+"""For each Arrow type, the physical type and the annotations with which a file stores exactly its values."""
 
 
-def convert_array(array: pa.Array, target_type: pa.DataType) -> pa.Array:
-    if array.type == target_type:
-        return array
-    if target_type == pa.bool8():
-        return pa.ExtensionArray.from_storage(target_type, array.cast(pa.int8()))
-    return array.cast(target_type)
+def can_pyarrow_read(node: SchemaNode, field: pa.Field) -> bool:
+    """Whether a file stores exactly the type of a field in transport encoding, and in the standard layout."""
+    if field.metadata or node.get_integer(schema.REPETITION) == schema.REPEATED:  # Metadata marks an extension type.
+        return False
+    logical_type = node.element[schema.LOGICAL_TYPE].content if schema.LOGICAL_TYPE in node.element else None
+    annotation = node.get_integer(schema.CONVERTED_TYPE), logical_type
+    data_type, members = field.type, _list_members(field.type)
+    if not members:
+        return not node.children and _is_stored_type(node, annotation, get_parquet_type(data_type))
+    if pa.types.is_struct(data_type):
+        is_standard = annotation in _NO_ANNOTATION and [child.name for child in node.children] == data_type.names
+        return is_standard and all(map(can_pyarrow_read, node.children, members))
+    if len(node.children) != 1:
+        return False
+    (entries,) = node.children
+    if pa.types.is_map(data_type):
+        has_required_key = [key.get_integer(schema.REPETITION) for key in entries.children[:1]] == [schema.REQUIRED]
+        is_standard = annotation in _MAP_ANNOTATIONS and has_required_key
+    else:
+        is_standard = annotation in _LIST_ANNOTATIONS and entries.name == "list" and pa.types.is_large_list(data_type)
+    return (
+        is_standard
+        and entries.get_integer(schema.REPETITION) == schema.REPEATED
+        and len(entries.children) == len(members)
+        and all(map(can_pyarrow_read, entries.children, members))
+    )
 
 
-def get_parquet_type(transport_type: pa.DataType) -> pa.DataType:
-    return pa.bool_() if transport_type == pa.bool8() else transport_type
+def can_pyarrow_write(field: pa.Field) -> bool:
+    """Whether DuckDB reads a field in transport encoding from PyArrow's file as it does from its own."""
+    if field.metadata:
+        return False
+    if members := _list_members(field.type):
+        return all(map(can_pyarrow_write, members))
+    data_type = get_parquet_type(field.type)
+    return pa.types.is_decimal128(data_type) or _is_leaf_type(data_type)
 
 
-def _is_compatible_type(data_type: DuckDBPyType) -> bool:
-    if data_type.id in ("list", "struct"):
-        return all(isinstance(child, DuckDBPyType) and _is_compatible_type(child) for _, child in data_type.children)
-    return data_type.id == "decimal" or str(data_type) in _PRIMITIVE_TYPES
-
-
-def _is_list(data_type: pa.DataType) -> bool:
-    return bool(pa.types.is_list(data_type) or pa.types.is_large_list(data_type))
-
-
-def _normalize_type(data_type: pa.DataType) -> pa.DataType:
-    if pa.types.is_string(data_type):
-        return pa.large_string()
-    if pa.types.is_binary(data_type):
-        return pa.large_binary()
+def get_parquet_type(data_type: pa.DataType) -> pa.DataType:
+    """Returns the type in which PyArrow's reader and writer represent a type in transport encoding."""
+    members = [get_parquet_type(member.type) for member in _list_members(data_type)]
+    if pa.types.is_struct(data_type):
+        return pa.struct(zip(data_type.names, members, strict=True))
+    if members:
+        return pa.map_(*members) if pa.types.is_map(data_type) else pa.large_list(*members)
     if pa.types.is_timestamp(data_type) and data_type.tz:
         return pa.timestamp(data_type.unit, "UTC")
-    return get_parquet_type(data_type)
+    return pa.bool_() if isinstance(data_type, pa.Bool8Type) else data_type
+
+
+def count_leaves(data_type: pa.DataType) -> int:
+    return sum(count_leaves(member.type) for member in _list_members(data_type)) or 1
+
+
+def convert_array(array: pa.Array, data_type: pa.DataType) -> pa.Array:
+    """Converts between a type in transport encoding and its get_parquet_type, which changes no value."""
+    return array if array.type == data_type else array.cast(data_type)
+
+
+def _is_stored_type(node: SchemaNode, annotation: _Annotation, data_type: pa.DataType) -> bool:
+    physical_type = node.get_integer(schema.PHYSICAL_TYPE)
+    if pa.types.is_decimal128(data_type):
+        scale, precision = data_type.scale, data_type.precision
+        return (
+            physical_type in (_INT32, _INT64, _FIXED_LENGTH_BYTE_ARRAY)
+            and (node.get_integer(schema.SCALE), node.get_integer(schema.PRECISION)) == (scale, precision)
+            and annotation in _list_annotations(5, b"\x5c\x15%c\x15%c\0\0" % (2 * scale, 2 * precision))
+        )
+    if not _is_leaf_type(data_type):
+        return False
+    expected_physical_type, annotations = _LEAF_TYPES[data_type]
+    return physical_type == expected_physical_type and annotation in annotations
+
+
+def _is_leaf_type(data_type: pa.DataType) -> bool:
+    return not isinstance(data_type, pa.BaseExtensionType) and data_type in _LEAF_TYPES
+
+
+def _list_members(data_type: pa.DataType) -> list[pa.Field]:
+    if pa.types.is_map(data_type):
+        return [data_type.key_field, data_type.item_field]
+    return [data_type.field(index) for index in range(data_type.num_fields)]

@@ -2,7 +2,9 @@
 
 import itertools
 from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, closing
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 
@@ -10,24 +12,27 @@ from partita.execution.arrow.cursor import Cursor
 from partita.execution.context import TaskContext
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.exchange.sorting import merge_files
+from partita.execution.scan.decoder import Decoder, RowGroup
 from partita.execution.scan.fetch import fetch_rows
-from partita.execution.scan.scan import ROW_INDEX_BITS, build_scan_sql, list_partial_file_boundaries
+from partita.execution.scan.parquet_input import ParquetInput
+from partita.execution.scan.read_ahead import ReadAhead
+from partita.execution.scan.scan_sql import ROW_INDEX_BITS, build_scan_sql, list_partial_file_boundaries
+from partita.execution.scan.snapshot import map_concurrently, verify_unchanged
 from partita.execution.session import Session
 from partita.model.memory import divide_memory
 from partita.model.plan import POSITION_COLUMN, BucketedInput, Column, FetchInput, KeyRange, Plan, ScanInput, Stage
 from partita.model.task import FileSplit
-from partita.storage.file_systems import is_on_network_mount
 
 _WIDE_ROW_BYTES = 1024
 """If the unchanged columns are this wide, passing them around DuckDB saves more than PyArrow's reader costs."""
 _MIN_STREAMED_BYTES = 2 << 20
 """Streaming costs a task two more queries."""
+_MIN_VIEW_WIDTH = 256
 _GROUP_BYTES = 64
 """What an aggregate holds for each group, beside its values."""
 _SCAN_BYTES_PER_BROADCAST_BYTE = 32
 """Each query reads the broadcast inputs again."""
-_MIN_ROW_GROUPS_IN_MEMORY = 8
-"""DuckDB limits its read-ahead to a quarter of its memory, but always holds the current row group and the next."""
+_MAX_OPEN_FILE_COUNT = 256
 _POSITION = Column(POSITION_COLUMN, "UBIGINT")
 
 
@@ -38,50 +43,49 @@ class SourceRelation:
         plan: Plan,
         splits: Sequence[FileSplit],
         positions: ExchangeReader | None,
+        session: Session,
         context: TaskContext,
+        stack: ExitStack,
     ) -> None:
-        """positions is the exchange of a FetchInput."""
+        """Checks that the files are unchanged, and opens them in stack. positions is the exchange of a FetchInput."""
         self.name = stage_input.relation
         self._input = stage_input
         self._source = plan.sources[stage_input.source_index]
-        self._splits = splits
         self._positions = positions
         self._position_count: int | None = None
+        self._session = session
         self._context = context
         self._budget = divide_memory(context.memory_limit_bytes)
-        self._stored_names = [name for name in stage_input.column_names if name != POSITION_COLUMN]
         source_columns = {column.name: column for column in self._source.columns}
+        self._stored_columns = tuple(source_columns[n] for n in stage_input.column_names if n != POSITION_COLUMN)
         leading_columns: tuple[Column, ...] = (_POSITION,)
         if isinstance(stage_input, FetchInput):
             leading_columns = plan.exchanges[stage_input.exchange_index].columns
-        self.columns = (*leading_columns, *(source_columns[name] for name in self._stored_names))
+        self.columns = (*leading_columns, *self._stored_columns)
         """The columns of read_batches."""
-        self.row_bytes = self._source.estimate_row_width(stage_input.column_names)
-        self.split_row_count = sum(
-            sum(split.file.row_group_row_counts[split.row_group_start : split.row_group_end]) for split in splits
+        self._read_ahead = ReadAhead(context)
+        self._row_groups: list[RowGroup] = []
+        self._splits = (
+            self._open_parquet(splits, stack) if self._source.format == "parquet" else self._open_text(splits)
         )
+        self.split_row_count = sum(row_group.row_count for row_group in self._row_groups)
+        self.row_bytes = self._source.estimate_row_width(stage_input.column_names)
+        self.max_row_bytes = max([self.row_bytes, *(item.estimate_row_bytes(context) for item in self._row_groups)])
+        """The mean size of a row in the row group with the widest rows."""
 
     def is_streamed(self, stage: Stage) -> bool:
         """Whether to use read_batches instead of DuckDB's reader."""
-        if not isinstance(self._input, ScanInput) or self._source.format != "parquet":
+        if not isinstance(self._input, ScanInput) or not self._row_groups:
             return isinstance(self._input, FetchInput)
-        if not self._budget.can_hold_vector(self.row_bytes):
+        if not self._session.get_cursor("stage").get_transport(self.columns).is_lossless:
+            return False
+        if not self._budget.can_hold_vector(self.max_row_bytes):
             return True  # DuckDB decodes a whole vector at a time, whatever its size.
-        if self._input.is_filtered or not self._splits:
+        if self._input.is_filtered:
             return False  # Only DuckDB's reader skips the row groups that a filter excludes.
-        if is_on_network_mount(self._splits[0].file.path):
-            return True  # DuckDB waits for each of about 60 round trips per file.
         is_large = self.row_bytes * self.split_row_count >= _MIN_STREAMED_BYTES
         unchanged_bytes = self._source.estimate_row_width(stage.passthrough_columns.values())
         return is_large and unchanged_bytes >= _WIDE_ROW_BYTES and stage.selection_sql is not None
-
-    def can_read_ahead(self, stage: Stage) -> bool:
-        """Whether DuckDB scans a network mount, and has memory for several whole row groups."""
-        if self._source.format != "parquet" or not self._splits or self.is_streamed(stage):
-            return False
-        max_bytes = self._budget.duckdb_bytes // _MIN_ROW_GROUPS_IN_MEMORY
-        sizes = (size for split in self._splits for size in split.file.row_group_sizes)
-        return is_on_network_mount(self._splits[0].file.path) and all(size <= max_bytes for size in sizes)
 
     def divide_scan(self, stage: Stage, key_range: KeyRange, broadcast_bytes: int) -> list[KeyRange]:
         """Gives each branch of a large scan its own query, because DuckDB cannot spill an aggregate over UNION ALL."""
@@ -99,25 +103,35 @@ class SourceRelation:
 
     def define_scan_view(self, cursor: Cursor, key_range: KeyRange) -> None:
         """key_range is the task's, or one of divide_scan."""
-        splits = self._splits
-        if isinstance(self._input, ScanInput):
-            keys = range(key_range.start, key_range.end)
-            splits = [split for split in splits if split.first_routing_key + split.row_group_start in keys]
-        query = build_scan_sql(self._source, self._input.column_names, splits, self._context)
+        keys = range(key_range.start, key_range.end) if isinstance(self._input, ScanInput) else range(1 << 63)
+        splits = [split for split in self._splits if split.first_routing_key + split.row_group_start in keys]
+        struct_names = [column.name for column in self._stored_columns if column.type.startswith("STRUCT")]
+        for row_group in self._row_groups:
+            if row_group.routing_key in keys:
+                row_group.file.schedule_row_group(row_group.index, struct_names)
+        query = build_scan_sql(self._source, self._input.column_names, splits)
         if isinstance(self._input, BucketedInput):
             bounds = f"{key_range.start} AND {key_range.end - 1}"
             query = f"SELECT * FROM ({query}) WHERE ({self._input.routing_key}) BETWEEN {bounds}"
         cursor.define_view(self.name, query)
 
-    def read_batches(self, session: Session, use_views: bool = False) -> Iterator[pa.RecordBatch]:
+    def read_batches(self, use_views: bool = False) -> Iterator[pa.RecordBatch]:
+        """Yields rows in transport encoding and source order. With use_views, wide text columns are string views."""
         if isinstance(self._input, FetchInput):
-            positions, position_column = self._read_positions(), self._input.position_column
-        else:
-            positions, position_column = self._list_all_positions(), POSITION_COLUMN
-        cursor = session.get_cursor("scan")
-        return fetch_rows(
-            cursor, self._source, self._stored_names, positions, self._splits, self._context, position_column, use_views
-        )
+            return self.fetch_rows(self._read_positions(), self._input.position_column, use_views)
+        return self.fetch_rows(self._list_all_positions(), POSITION_COLUMN, use_views)
+
+    def fetch_rows(
+        self, positions: Iterator[pa.RecordBatch], position_column: str, use_views: bool
+    ) -> Iterator[pa.RecordBatch]:
+        if not self._stored_columns:
+            return positions
+        widths = self._source.estimated_column_widths
+        view_names = {name for name, width in widths.items() if use_views and width >= _MIN_VIEW_WIDTH}
+        cursor = self._session.get_cursor("scan")
+        decoder = Decoder(cursor, self._source, self._stored_columns, view_names, self._context)
+        row_groups = {row_group.routing_key: row_group for row_group in self._row_groups}
+        return fetch_rows(positions, position_column, row_groups, decoder, self._read_ahead)
 
     def count_rows(self) -> int | None:
         """Returns the input's entry in the row ledger, which a bucketed input does not have."""
@@ -126,6 +140,30 @@ class SourceRelation:
         if self._position_count is None:  # DuckDB stopped the scan early.
             return self._positions.count_rows(self._positions.key_range)
         return self._position_count
+
+    def _open_text(self, splits: Sequence[FileSplit]) -> Sequence[FileSplit]:
+        verify_unchanged([(split.file.path, split.file.version) for split in splits], self._context)
+        self._context.counters.input_bytes += sum(split.file.size_bytes for split in splits)
+        self._context.counters.files_opened += len(splits)
+        return splits
+
+    def _open_parquet(self, splits: Sequence[FileSplit], stack: ExitStack) -> Sequence[FileSplit]:
+        """Returns the splits with the paths that DuckDB reads."""
+        names = [column.name for column in self._stored_columns]
+
+        def open_file(index: int) -> ParquetInput:
+            file_stack = stack if index < _MAX_OPEN_FILE_COUNT else None
+            return ParquetInput(splits[index], names, self._read_ahead, self._context, file_stack)
+
+        files = map_concurrently(open_file, range(len(splits)), lambda index: splits[index].file.path)
+        stack.enter_context(closing(self._read_ahead))
+        virtual_splits = []
+        for file, split in zip(files, splits, strict=True):
+            path = self._session.file_system.add_file(split.file.path, file.read_range, split.file.size_bytes)
+            virtual_splits.append(msgspec.structs.replace(split, file=msgspec.structs.replace(split.file, path=path)))
+            indexes = range(split.row_group_start, split.row_group_end)
+            self._row_groups += [RowGroup(file, index, virtual_splits[-1]) for index in indexes]
+        return virtual_splits
 
     def _read_positions(self) -> Iterator[pa.RecordBatch]:
         assert self._positions is not None
@@ -136,8 +174,6 @@ class SourceRelation:
         self._position_count = row_count
 
     def _list_all_positions(self) -> Iterator[pa.RecordBatch]:
-        for split in self._splits:
-            for index in range(split.row_group_start, split.row_group_end):
-                first_position = np.uint64((split.first_routing_key + index) << ROW_INDEX_BITS)
-                positions = np.arange(split.file.row_group_row_counts[index], dtype=np.uint64) + first_position
-                yield pa.record_batch([positions], [POSITION_COLUMN])
+        for row_group in self._row_groups:
+            first_position = np.uint64(row_group.routing_key << ROW_INDEX_BITS)
+            yield pa.record_batch([np.arange(row_group.row_count, dtype=np.uint64) + first_position], [POSITION_COLUMN])

@@ -11,12 +11,10 @@ import xxhash
 
 from partita.execution.context import TaskContext
 from partita.execution.exchange.format import CorruptDataError
-from partita.execution.file_writer import DurableFileWriter
-from partita.execution.parquet import thrift
-from partita.execution.parquet.concatenation import concatenate_metadata, get_shared_metadata
+from partita.execution.parquet.assembly import FileAssembler
 from partita.execution.parquet.footer import MAGIC, ParquetFooter, read_footer
 from partita.execution.read_errors import translate_read_errors
-from partita.execution.sink.sink import create_output_file
+from partita.execution.sink.sink import FileRequest, create_output_files
 from partita.model.plan import KeyRange
 from partita.model.task import OutputFile
 
@@ -28,22 +26,23 @@ class _OpenFile(NamedTuple):
     file: OutputFile
     stream: BinaryIO
     footer: ParquetFooter
-    metadata: thrift.Fields
 
 
-def compact_files(files: Sequence[OutputFile], context: TaskContext) -> Iterator[OutputFile]:
-    """Writes one file for each run of files with the same partition directory, schema and key-value metadata."""
+def compact_files(files: Sequence[OutputFile], context: TaskContext) -> tuple[OutputFile, ...]:
+    """Writes one file for each run of files with the same partition directory and schema."""
     context.counters.expected_progress_bytes = sum(file.size_bytes for file in files)
     context.counters.files_opened += len(files)
+    requests = []
     with ExitStack() as stack, ThreadPoolExecutor(_OPEN_THREAD_COUNT) as pool:
         open_files = pool.map(partial(_open_file, context=context, stack=stack), files)
         for (directory, _), items in itertools.groupby(
-            open_files, lambda item: (item.file.partition_directory, get_shared_metadata(item.metadata))
+            open_files, lambda item: (item.file.partition_directory, item.file.schema_hash)
         ):
             group = list(items)
             key_ranges = [item.file.key_range for item in group]
             key_range = KeyRange(min(key_ranges).start, max(key_range.end for key_range in key_ranges))
-            yield create_output_file(partial(_concatenate_files, group, context), key_range, directory, context)
+            requests.append(FileRequest(partial(_concatenate_files, group, context), key_range, directory))
+        return create_output_files(requests, context)
 
 
 def _open_file(file: OutputFile, context: TaskContext, stack: ExitStack) -> _OpenFile:
@@ -55,19 +54,13 @@ def _open_file(file: OutputFile, context: TaskContext, stack: ExitStack) -> _Ope
             raise CorruptDataError(str(error)) from error
         if footer.compute_hash() != file.footer_hash:
             raise CorruptDataError("the hash of its footer does not match")
-    return _OpenFile(file, stream, footer, thrift.decode_struct(footer.serialized_metadata))
+    return _OpenFile(file, stream, footer)
 
 
-def _concatenate_files(sources: Sequence[_OpenFile], context: TaskContext, target: DurableFileWriter) -> None:
-    target.write(MAGIC)
-    shifts = []
+def _concatenate_files(sources: Sequence[_OpenFile], context: TaskContext, assembler: FileAssembler) -> None:
     for source in sources:
-        shifts.append(target.size_bytes - len(MAGIC))
-        for data in _read_pages(source, context):
-            target.write(data)
-            context.counters.progress_bytes += len(data)
-    metadata = concatenate_metadata([source.metadata for source in sources], shifts)
-    target.write(ParquetFooter.from_serialized_metadata(metadata).content)
+        assembler.append_file(source.footer, _read_pages(source, context))
+        assembler.add_geometry_columns(source.file.geometry_columns)
 
 
 def _read_pages(source: _OpenFile, context: TaskContext) -> Iterator[bytes]:
@@ -78,6 +71,7 @@ def _read_pages(source: _OpenFile, context: TaskContext) -> Iterator[bytes]:
         for offset in range(len(MAGIC), footer_offset, _READ_BYTES):
             data = source.stream.read(min(footer_offset - offset, _READ_BYTES))
             checksum.update(data)
+            context.counters.progress_bytes += len(data)
             yield data
         checksum.update(source.footer.content)
         if checksum.hexdigest() != source.file.checksum:

@@ -8,6 +8,7 @@ from fractions import Fraction
 from partita.model.errors import PartitaError
 from partita.model.plan import ROUTING_KEY_COUNT, BucketedInput, Plan, ScanInput
 from partita.model.status import LedgerEntry
+from partita.model.task import OutputFile
 from partita.scheduler.graph.layout import TaskSpec
 from partita.scheduler.graph.task_set import SetInput, TaskSet, TaskState, compute_digest
 from partita.scheduler.sizing.input_sizes import list_divisible_inputs, requires_single_task
@@ -33,6 +34,12 @@ def verify_task_set(task_set: TaskSet, plan: Plan) -> tuple[LedgerEntry, ...]:
         return ()
     entries = [_reconcile_input(task_set, index, plan) for index in range(len(task_set.inputs))]
     return tuple(entry for entry in entries if entry is not None)
+
+
+def check_output_schema(files: Sequence[OutputFile]) -> None:
+    for file in files:
+        if file.schema_hash != files[0].schema_hash:
+            raise IntegrityError(f"the output files {files[0].path} and {file.path} have different schemas")
 
 
 def check_coverage(set_name: str, specs: Sequence[TaskSpec]) -> None:

@@ -15,7 +15,7 @@ from partita.model.assignment import Attempt
 from partita.model.job import TaskManifest
 from partita.model.plan import ALL_KEYS, ExchangeInput, KeyRange, StageInput
 from partita.model.status import BucketSummary, LedgerEntry
-from partita.model.task import OutputFile, TaskMetrics
+from partita.model.task import OutputFile, TaskMetrics, merge_geometry_columns
 from partita.scheduler.graph.indexes import ExchangeIndex, SourceIndex
 from partita.scheduler.graph.layout import TaskSpec, format_task_id
 from partita.scheduler.sizing.profile import BucketHistogram
@@ -272,6 +272,12 @@ def list_sink_files(sink_sets: Iterable[TaskSet]) -> tuple[OutputFile, ...]:
     """The files that belong in the output, by partition directory and then in row order."""
     manifests = [manifest for task_set in sink_sets for manifest in task_set.list_manifests()]
     files = select_output_files([file for manifest in manifests for file in manifest.result.output_files])
+    if geometry_columns := merge_geometry_columns(file.geometry_columns for file in files):
+        for index, file in enumerate(files):
+            if any(file.geometry_columns.get(name, "") != entry for name, entry in geometry_columns.items()):
+                files[index] = msgspec.structs.replace(
+                    file, geometry_columns=geometry_columns, has_outdated_footer=True
+                )
     return tuple(sorted(files, key=lambda file: file.partition_directory))
 
 

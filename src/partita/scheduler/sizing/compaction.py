@@ -15,6 +15,14 @@ from partita.scheduler.graph.task_set import TaskSet, list_sink_files
 
 
 def plan_compaction_tasks(files: Sequence[OutputFile], sink: Sink, config: SchedulerConfig) -> list[TaskSpec]:
+    """A file with an outdated footer gets a task even if it is not concatenated with another."""
+    specs = _plan_concatenations(files, sink, config)
+    outdated_indexes = {index for index, file in enumerate(files) if file.has_outdated_footer}
+    outdated_indexes.difference_update(*(range(spec.key_range.start, spec.key_range.end) for spec in specs))
+    return specs + [TaskSpec(KeyRange(index, index + 1), files[index].size_bytes) for index in sorted(outdated_indexes)]
+
+
+def _plan_concatenations(files: Sequence[OutputFile], sink: Sink, config: SchedulerConfig) -> list[TaskSpec]:
     """Only adjacent files are concatenated, which keeps the order of the rows and narrow key ranges."""
     if sink.options.file_size_bytes is None and len(files) <= config.max_uncompacted_file_count:
         return []

@@ -3,9 +3,7 @@
 import itertools
 from collections.abc import Sequence
 
-from partita.execution.context import TaskContext
-from partita.execution.parquet.footer import list_column_ranges, list_leaf_indexes
-from partita.execution.scan.snapshot import map_concurrently, open_unchanged
+from partita.duckdb_adapter.file_system import PATH_PREFIX_LENGTH
 from partita.ir.quoting import quote_identifier
 from partita.model.plan import POSITION_COLUMN, Source
 from partita.model.task import FileSplit
@@ -17,21 +15,13 @@ _FILE_INDEX = "__partita_file_index"
 _ROW_NUMBER = "__partita_row_number"
 
 
-def build_scan_sql(
-    source: Source, column_names: Sequence[str], splits: Sequence[FileSplit], context: TaskContext
-) -> str:
-    """Checks that the files are unchanged, and returns a SELECT of column_names over the splits."""
+def build_scan_sql(source: Source, column_names: Sequence[str], splits: Sequence[FileSplit]) -> str:
+    """The splits of a Parquet source have paths in the session's VirtualFileSystem."""
     splits = [split for split in splits if split.row_group_start < split.row_group_end]
     if not splits:
         types = {column.name: column.type for column in source.columns} | {POSITION_COLUMN: "UBIGINT"}
         nulls = ", ".join(f"CAST(NULL AS {types[name]}) AS {quote_identifier(name)}" for name in column_names)
         return f"SELECT {nulls} WHERE false"
-    context.counters.input_bytes += sum(
-        map_concurrently(
-            lambda split: _check_split(split, column_names, context), splits, lambda split: split.file.path
-        )
-    )
-    context.counters.files_opened += 2 * len(splits)
     # A text file is one row group of unknown length, which its snapshot records as 0.
     full_row_count = max(count for split in splits for count in split.file.row_group_row_counts) or 1 << ROW_INDEX_BITS
     groups = _group_splits(source, splits, POSITION_COLUMN in column_names, full_row_count)
@@ -42,16 +32,6 @@ def list_partial_file_boundaries(splits: Sequence[FileSplit]) -> list[int]:
     """Returns the routing keys that separate each partly read file from its neighbours."""
     pairs = itertools.pairwise(splits)
     return [right.first_routing_key for left, right in pairs if not (_is_whole_file(left) and _is_whole_file(right))]
-
-
-def _check_split(split: FileSplit, column_names: Sequence[str], context: TaskContext) -> int:
-    """Returns the number of bytes that the scan will read."""
-    with open_unchanged(split.file, context) as (_, footer):
-        if footer is None:
-            return split.file.size_bytes
-        row_group_indexes = range(split.row_group_start, split.row_group_end)
-        metadata = footer.parse_metadata()
-        return sum(map(len, list_column_ranges(metadata, row_group_indexes, list_leaf_indexes(metadata, column_names))))
 
 
 def _get_irregular_row_counts(split: FileSplit, full_row_count: int) -> tuple[int, ...]:
@@ -96,6 +76,9 @@ def _build_group_sql(
         else:
             # The group is one file and the connection has one thread, so the window counts rows in file order.
             rows_sql = f"(SELECT *, row_number() OVER () - 1 AS {_ROW_NUMBER} FROM {rows_sql})"
+    if source.format == "parquet" and "filename" in source.options:
+        name = quote_identifier(source.options["filename"][1:-1].replace("''", "'"))
+        rows_sql = f"(SELECT * REPLACE (substr({name}, {PATH_PREFIX_LENGTH + 1}) AS {name}) FROM {rows_sql})"
     select_list = ", ".join(
         f"{expressions.get(name, quote_identifier(name))} AS {quote_identifier(name)}" for name in column_names
     )

@@ -1,0 +1,168 @@
+"""Decodes row groups into Arrow batches, and chooses PyArrow or DuckDB for each column of each file.
+
+DuckDB defines the values. PyArrow is faster and can decode few rows at a time, so it takes a column if the file's
+Parquet types and the reader options prove that it returns the same values. A column that it rejects goes to DuckDB.
+"""
+
+import itertools
+from collections.abc import Iterator, Sequence
+from operator import attrgetter
+from typing import NamedTuple
+
+import msgspec
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from partita.duckdb_adapter.file_system import VirtualFile
+from partita.execution.arrow.batches import concatenate_batches, group_batches, zip_batches
+from partita.execution.arrow.cursor import Cursor
+from partita.execution.arrow.string_views import VIEW_TYPES
+from partita.execution.context import TaskContext
+from partita.execution.parquet.schema import ParquetSchema
+from partita.execution.parquet.types import can_pyarrow_read, convert_array
+from partita.execution.scan.parquet_input import ParquetInput
+from partita.execution.scan.scan_sql import build_scan_sql
+from partita.model.memory import divide_memory
+from partita.model.plan import Column, Source
+from partita.model.task import FileSplit
+
+PYARROW_ERRORS = (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowCapacityError, OSError)
+_PYARROW_OPTIONS = frozenset(
+    # They change only which columns exist and their planned types, with which each file is compared.
+    {"bound_schema", "schema", "binary_as_string", "int96_as", "filename", "file_row_number"}
+    | {"hive_partitioning", "hive_types", "hive_types_autocast"}
+    # They change no value.
+    | {"allow_empty", "can_have_nan", "explicit_cardinality", "maximum_files_for_stats", "prefetch_strategy"}
+    # It changes only the values that PyArrow rejects.
+    | {"utf8_validation"}
+)
+"""The options of read_parquet that PyArrow honours. With any other, DuckDB decodes all columns."""
+_BATCH_BYTES = 3 << 20
+_MAX_BATCH_ROW_COUNT = 65_536
+_RETRY_WIDTH_FACTOR = 16
+
+
+class RowGroup(NamedTuple):
+    file: ParquetInput
+    index: int  # type: ignore[assignment]
+    virtual_split: FileSplit
+    """The file's split with the path that DuckDB reads."""
+
+    @property
+    def row_count(self) -> int:
+        return self.file.split.file.row_group_row_counts[self.index]
+
+    @property
+    def routing_key(self) -> int:
+        return self.file.split.first_routing_key + self.index
+
+    def estimate_row_bytes(self, context: TaskContext) -> float:
+        """Large rows may be adjacent, which no metadata shows, so each memory failure raises the estimate."""
+        mean_bytes = max(self.file.estimate_decoded_bytes(self.index) / max(self.row_count, 1), 1)
+        return float(mean_bytes * _RETRY_WIDTH_FACTOR**context.memory_failure_count)
+
+
+class Decoder:
+    def __init__(
+        self, cursor: Cursor, source: Source, columns: tuple[Column, ...], view_names: set[str], context: TaskContext
+    ) -> None:
+        """The text columns among view_names become string views. Nothing else may use the cursor."""
+        self._cursor = cursor
+        self._source = source
+        self._columns = columns
+        self._context = context
+        transport = cursor.get_transport(columns)
+        self._types = {
+            column.name: VIEW_TYPES[field.type] if column.name in view_names and _is_text(field) else field.type
+            for column, field in zip(columns, transport.schema, strict=True)
+        }
+        # Small batches decode fastest, and large ones make all later steps cheap. Views join without a copy.
+        has_views = list(self._types.values()) != transport.schema.types
+        self.batch_bytes = divide_memory(context.memory_limit_bytes).prefetch_bytes // 2 if has_views else _BATCH_BYTES
+        has_honoured_options = source.options.keys() <= _PYARROW_OPTIONS
+        self._pyarrow_fields = {
+            name: field
+            for name, field in transport.plain_fields.items()
+            if has_honoured_options and name not in source.generated_column_names and "\0" not in name
+        }
+        self._pyarrow_names: dict[ParquetSchema, frozenset[str]] = {}
+
+    def choose_pyarrow_columns(self, file: ParquetInput) -> frozenset[str]:
+        if file.schema not in self._pyarrow_names:
+            nodes = file.schema.root.children
+            has_unique_names = len({node.name.lower() for node in nodes}) == len(nodes)  # DuckDB renames the others.
+            fields = self._pyarrow_fields if has_unique_names else {}
+            self._pyarrow_names[file.schema] = frozenset(
+                node.name for node in nodes if node.name in fields and can_pyarrow_read(node, fields[node.name])
+            )
+        return self._pyarrow_names[file.schema]
+
+    def decode_row_groups(
+        self, row_groups: Sequence[RowGroup], pyarrow_names: frozenset[str]
+    ) -> Iterator[pa.RecordBatch]:
+        """Yields all rows in transport encoding. The caller validates the values of pyarrow_names that it keeps."""
+        duckdb_columns = tuple(column for column in self._columns if column.name not in pyarrow_names)
+        streams: list[Iterator[pa.RecordBatch]] = []
+        if pyarrow_names:
+            groups = group_batches(self._decode_with_pyarrow(row_groups, pyarrow_names), self.batch_bytes * 2 // 3)
+            streams.append(map(concatenate_batches, groups))
+        if duckdb_columns:
+            streams.append(self._decode_with_duckdb(row_groups, duckdb_columns))
+        for batch in zip_batches(*streams) if len(streams) > 1 else streams[0]:
+            self._context.counters.progress_bytes += batch.get_total_buffer_size()
+            yield batch.select(list(self._types))
+
+    def reject_failing_column(self, row_groups: Sequence[RowGroup], pyarrow_names: frozenset[str]) -> bool:
+        """Leaves the first column that PyArrow cannot decode to DuckDB. Returns False if there is none."""
+        first = row_groups[0]
+        for name in sorted(pyarrow_names, key=lambda name: first.file.estimate_decoded_bytes(first.index, name)):
+            try:
+                for batch in self._decode_with_pyarrow(row_groups, frozenset([name])):
+                    batch.validate(full=True)
+            except PYARROW_ERRORS:
+                del self._pyarrow_fields[name]
+                self._pyarrow_names.clear()
+                return True
+        return False
+
+    def _decode_with_pyarrow(self, row_groups: Sequence[RowGroup], names: frozenset[str]) -> Iterator[pa.RecordBatch]:
+        for file, items in itertools.groupby(row_groups, attrgetter("file")):
+            group = list(items)
+            reader = pq.ParquetReader()
+            reader.open(
+                pa.PythonFile(VirtualFile(file.read_range, file.split.file.size_bytes), "r"),
+                metadata=file.footer.parse_metadata(names),
+                buffer_size=64 << 10,
+                binary_type=pa.large_binary(),
+                list_type=pa.LargeListType,
+            )
+            leaf_indexes = [i for node in file.schema.root.children if node.name in names for i in node.leaf_indexes]
+            row_count = self._choose_row_count(group, _BATCH_BYTES)
+            batches = reader.iter_batches(row_count, [item.index for item in group], leaf_indexes, use_threads=False)
+            yield from map(self._convert_batch, batches)
+
+    def _decode_with_duckdb(
+        self, row_groups: Sequence[RowGroup], columns: tuple[Column, ...]
+    ) -> Iterator[pa.RecordBatch]:
+        splits: list[FileSplit] = []
+        for _, index, split in row_groups:
+            is_adjacent = splits and splits[-1].file is split.file and splits[-1].row_group_end == index
+            start_index = splits.pop().row_group_start if is_adjacent else index
+            splits.append(msgspec.structs.replace(split, row_group_start=start_index, row_group_end=index + 1))
+        sql = build_scan_sql(self._source, [column.name for column in columns], splits)
+        # The connection has one thread and preserves the insertion order, so the rows arrive in the order of splits.
+        query = self._cursor.get_transport(columns).build_encode_query(sql)
+        for batch in self._cursor.read_batches(query, self._choose_row_count(row_groups, self.batch_bytes)):
+            yield self._convert_batch(batch.rename_columns([column.name for column in columns]))
+
+    def _choose_row_count(self, row_groups: Sequence[RowGroup], batch_bytes: int) -> int:
+        row_bytes = max(row_group.estimate_row_bytes(self._context) for row_group in row_groups)
+        return max(1, min(_MAX_BATCH_ROW_COUNT, int(batch_bytes / row_bytes)))
+
+    def _convert_batch(self, batch: pa.RecordBatch) -> pa.RecordBatch:
+        names = batch.schema.names
+        return pa.record_batch(list(map(convert_array, batch.columns, map(self._types.get, names))), names)
+
+
+def _is_text(field: pa.Field) -> bool:
+    return not field.metadata and field.type in list(VIEW_TYPES)

@@ -1,0 +1,149 @@
+"""Serves a task's reads of Parquet input, and reads the following ranges on threads while the task computes."""
+
+import bisect
+import itertools
+from collections import OrderedDict, defaultdict
+from collections.abc import Callable, Hashable, Iterable
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from dataclasses import dataclass
+from operator import attrgetter
+
+import pyarrow as pa
+
+from partita.execution.context import TaskContext
+from partita.execution.direct_io import allocate_pages
+from partita.model.memory import divide_memory
+
+FileReader = Callable[[int, int, pa.Buffer], pa.Buffer]
+"""Reads a byte range of one file into the result of allocate_pages, on any thread."""
+
+_BLOCK_BYTES = 4 << 20
+_MAX_GAP_BYTES = 16 << 10
+_MIN_BLOCK_WEIGHT = 256 << 10
+"""A smaller block counts as this many bytes, which limits the number of requests."""
+_read_pool = ThreadPoolExecutor(8, "input-read")  # Starts its threads on first use, after the fork.
+
+
+@dataclass(slots=True, eq=False)
+class _Block:
+    """Adjacent byte ranges that one request reads."""
+
+    read_file: FileReader
+    start: int
+    end: int
+    progress: float
+    """The share of its row group that is decoded when the block is first needed."""
+    tag: Hashable
+    index: int = 0
+    is_requested: bool = False
+
+    @property
+    def weight(self) -> int:
+        return max(self.end - self.start, _MIN_BLOCK_WEIGHT)
+
+
+class ReadAhead:
+    """The schedule only predicts reads. Any range can be read at any time, and no block is requested twice."""
+
+    def __init__(self, context: TaskContext) -> None:
+        self._context = context
+        self._capacity_bytes = divide_memory(context.memory_limit_bytes).prefetch_bytes
+        self._schedule: list[_Block] = []
+        self._blocks_by_file: dict[FileReader, list[_Block]] = defaultdict(list)
+        self._requests: dict[_Block, Future[pa.Buffer]] = {}
+        """The blocks that are requested and not yet used. Their weight is what the context limits."""
+        self._used_blocks: OrderedDict[_Block, pa.Buffer] = OrderedDict()
+        self._used_bytes = 0
+        self._used_tags: set[Hashable] = {None}
+
+    @property
+    def limit_bytes(self) -> int:
+        return min(self._context.read_ahead_bytes, self._capacity_bytes)
+
+    def schedule_ranges(self, read_file: FileReader, ranges: Iterable[range], tag: Hashable = None) -> None:
+        """Appends ranges that will be read side by side. Those with a tag wait until a range with that tag is read."""
+        for block in sorted(_build_blocks(read_file, ranges, tag), key=attrgetter("progress")):
+            block.index = len(self._schedule)
+            self._schedule.append(block)
+            bisect.insort(self._blocks_by_file[read_file], block, key=attrgetter("start"))
+
+    def read_range(self, read_file: FileReader, start: int, end: int) -> pa.Buffer:
+        blocks = self._blocks_by_file[read_file]
+        pieces = []
+        while start < end:
+            index = bisect.bisect_right(blocks, start, key=attrgetter("start")) - 1
+            if index >= 0 and start < (block := blocks[index]).end and (content := self._get_content(block)):
+                pieces.append(content[start - block.start : end - block.start])
+                start = block.end
+            else:
+                pieces.append(read_file(start, end, allocate_pages(start, end)))
+                start = end
+        return pieces[0] if len(pieces) == 1 else _join_buffers(pieces)
+
+    def close(self) -> None:
+        """No read may outlive its descriptor."""
+        self._discard_requests(list(self._requests))
+        self._used_blocks.clear()
+        self._schedule.clear()
+        self._blocks_by_file.clear()
+
+    def _get_content(self, block: _Block) -> pa.Buffer | None:
+        """Returns None for a block that has been discarded."""
+        if block in self._used_blocks:
+            self._used_blocks.move_to_end(block)
+            return self._used_blocks[block]
+        if not block.is_requested:
+            self._request_block(block)
+        if block not in self._requests:
+            return None
+        self._used_tags.add(block.tag)
+        self._request_following_blocks(block)
+        content = self._used_blocks[block] = self._requests.pop(block).result()
+        self._used_bytes += len(content)
+        while self._used_bytes > self._capacity_bytes // 2 + len(content):
+            self._used_bytes -= len(self._used_blocks.popitem(last=False)[1])
+        self._request_following_blocks(block)
+        return content
+
+    def _request_following_blocks(self, current: _Block) -> None:
+        skipped = [block for block, request in self._requests.items() if block.index < current.index and request.done()]
+        skipped_bytes = sum(block.weight for block in skipped)
+        requested_bytes = sum(block.weight for block in self._requests) - skipped_bytes
+        if skipped_bytes > self._capacity_bytes:
+            self._discard_requests(skipped)
+        first_index = max([current.index, *(block.index for block in self._requests)]) + 1
+        for index in range(first_index, len(self._schedule)):
+            if requested_bytes >= self.limit_bytes:
+                break
+            block = self._schedule[index]
+            if not block.is_requested and block.tag in self._used_tags:
+                self._request_block(block)
+                requested_bytes += block.weight
+
+    def _request_block(self, block: _Block) -> None:
+        block.is_requested = True
+        self._context.counters.input_bytes += block.end - block.start
+        pages = allocate_pages(block.start, block.end)  # The allocator reuses memory only within a thread.
+        self._requests[block] = _read_pool.submit(block.read_file, block.start, block.end, pages)
+
+    def _discard_requests(self, blocks: list[_Block]) -> None:
+        wait([request for request in map(self._requests.pop, blocks) if not request.cancel()])
+
+
+def _build_blocks(read_file: FileReader, ranges: Iterable[range], tag: Hashable) -> list[_Block]:
+    """Cuts the ranges at multiples of _BLOCK_BYTES, and merges neighbours between those."""
+    blocks: list[_Block] = []
+    for byte_range in sorted(filter(None, ranges), key=attrgetter("start")):
+        cuts = range((byte_range.start // _BLOCK_BYTES + 1) * _BLOCK_BYTES, byte_range.stop, _BLOCK_BYTES)
+        for start, end in itertools.pairwise([byte_range.start, *cuts, byte_range.stop]):
+            if blocks and start - blocks[-1].end <= _MAX_GAP_BYTES and start % _BLOCK_BYTES:
+                blocks[-1].end = max(blocks[-1].end, end)
+            else:
+                blocks.append(_Block(read_file, start, end, (start - byte_range.start) / len(byte_range), tag))
+    return blocks
+
+
+def _join_buffers(buffers: list[pa.Buffer]) -> pa.Buffer:
+    result = pa.allocate_buffer(sum(map(len, buffers)))
+    pa.FixedSizeBufferWriter(result).writelines(buffers)
+    return result

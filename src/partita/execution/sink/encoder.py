@@ -1,0 +1,148 @@
+"""Encodes row groups, and chooses PyArrow or DuckDB for each column.
+
+DuckDB defines the Parquet type of a column. PyArrow is faster, so it takes the types that it stores in the same way.
+"""
+
+import json
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+
+from partita.execution.arrow.cursor import Cursor
+from partita.execution.arrow.row_sizes import compute_row_sizes
+from partita.execution.context import TaskContext
+from partita.execution.parquet.assembly import EncodedColumn, EncodedColumns, FileAssembler
+from partita.execution.parquet.types import can_pyarrow_write, convert_array, count_leaves, get_parquet_type
+from partita.ir.quoting import quote_string
+from partita.model.memory import divide_memory
+from partita.model.plan import Column, ParquetOptions
+
+_PYARROW_CODECS = {"zstd": "zstd", "snappy": "snappy", "uncompressed": "none"}
+"""PyArrow's name of each DuckDB codec that both write in the same format."""
+_DUCKDB_ZSTD_LEVEL = 3
+_DUCKDB_ROW_GROUP_SIZE = 122_880
+_ROW_GROUP_BYTES = 32 << 20
+_PAGE_BYTES = 1 << 20
+_SAMPLE_ROW_COUNT = 1024
+_MAX_STATISTICS_WIDTH = 256
+_MAX_LEAF_OVERHEAD_BYTES = 64 << 10
+_RELATION = "__partita_output"
+
+
+class Encoder:
+    def __init__(self, cursor: Cursor, columns: tuple[Column, ...], options: ParquetOptions, context: TaskContext):
+        self._cursor = cursor
+        self._columns = columns
+        self._options = options
+        self._context = context
+        fields = cursor.get_transport(columns).plain_fields if options.compression in _PYARROW_CODECS else {}
+        self._pyarrow_names = [name for name, field in fields.items() if can_pyarrow_write(field)]
+        self._duckdb_columns = tuple(column for column in columns if column.name not in self._pyarrow_names)
+        max_bytes = context.memory_limit_bytes // 6
+        if self._duckdb_columns:  # DuckDB holds a row group as rows, as pages and compressed, beside the stage's query.
+            max_bytes = divide_memory(context.memory_limit_bytes).duckdb_bytes // 8
+        requested_bytes = options.row_group_size_bytes or (max_bytes if options.row_group_size else _ROW_GROUP_BYTES)
+        self._row_group_bytes = min(requested_bytes, max_bytes)
+
+    def cut_row_groups(self, batches: Iterator[pa.RecordBatch]) -> Iterator[list[pa.RecordBatch]]:
+        """A row group ends at its row limit, or with the row that reaches its limit of decoded bytes."""
+        row_limit = self._options.row_group_size or _DUCKDB_ROW_GROUP_SIZE
+        pending: list[pa.RecordBatch] = []
+        row_count = byte_count = 0
+        for batch in batches:
+            offsets = np.concatenate([[0], np.cumsum(compute_row_sizes(batch))])
+            start = 0
+            while start < len(batch):
+                end = int(offsets.searchsorted(offsets[start] + self._row_group_bytes - byte_count))
+                end = min(end, start + row_limit - row_count, len(batch))
+                pending.append(batch[start:end])
+                row_count += end - start
+                byte_count += offsets[end] - offsets[start]
+                start = end
+                if row_count >= row_limit or byte_count >= self._row_group_bytes:
+                    yield pending
+                    pending, row_count, byte_count = [], 0, 0
+        if pending:
+            yield pending
+
+    def write_row_group(self, batches: list[pa.RecordBatch], assembler: FileAssembler) -> None:
+        """Empties batches, which are in transport encoding."""
+        table = pa.Table.from_batches(batches).rename_columns([column.name for column in self._columns])
+        batches.clear()
+        parts = []
+        if self._pyarrow_names:
+            parts.append(self._encode_with_pyarrow(table.select(self._pyarrow_names)))
+        if self._duckdb_columns:
+            parts.append(self._encode_with_duckdb(table))
+            assembler.add_geometry_columns(self._describe_geometry_columns(table, parts[-1]))
+        columns: dict[str, EncodedColumn] = {node.name: (part, node) for part in parts for node in part.root.children}
+        assembler.append_row_group([columns[column.name] for column in self._columns], len(table))
+
+    def _encode_with_pyarrow(self, table: pa.Table) -> EncodedColumns:
+        sizes = {
+            name: sum(int(compute_row_sizes(batch).sum()) for batch in table.select([name]).to_batches())
+            for name in table.column_names
+        }
+        table = pa.table([convert_array(array, get_parquet_type(array.type)) for array in table.columns], list(sizes))
+        narrow_names = [
+            field.name
+            for field in table.schema
+            if not pa.types.is_nested(field.type) and sizes[field.name] <= _MAX_STATISTICS_WIDTH * len(table)
+        ]
+        leaf_count = sum(map(count_leaves, table.schema.types))
+        # A growing buffer would be copied. The pages that the writer does not touch take no memory.
+        content = pa.allocate_buffer(2 * sum(sizes.values()) + leaf_count * _MAX_LEAF_OVERHEAD_BYTES)
+        stream = pa.FixedSizeBufferWriter(content)
+        level = _DUCKDB_ZSTD_LEVEL if self._options.compression_level is None else self._options.compression_level
+        pq.write_table(
+            table,
+            stream,
+            row_group_size=max(len(table), 1),
+            compression=_PYARROW_CODECS[self._options.compression],
+            compression_level=level if self._options.compression == "zstd" else None,
+            use_dictionary=[name for name in narrow_names if _has_repeated_values(table[name][:_SAMPLE_ROW_COUNT])],
+            # PyArrow's bounds ignore NaN, which DuckDB orders above all numbers, so a reader could skip matching rows.
+            write_statistics=[name for name in narrow_names if not pa.types.is_floating(table[name].type)],
+            # The page size is checked once per write batch.
+            write_batch_size=max(1, min(1024, _PAGE_BYTES * len(table) // max(1, *sizes.values()))),
+            data_page_size=_PAGE_BYTES,
+            store_schema=False,
+        )
+        return EncodedColumns(content[: stream.tell()])
+
+    def _encode_with_duckdb(self, table: pa.Table) -> EncodedColumns:
+        options = f"FORMAT parquet, COMPRESSION {quote_string(self._options.compression)}, WRITE_BLOOM_FILTER false"
+        options += f", ROW_GROUP_SIZE {max(len(table), _DUCKDB_ROW_GROUP_SIZE)}, USE_TMP_FILE false"
+        if self._options.compression_level is not None:
+            options += f", COMPRESSION_LEVEL {self._options.compression_level}"
+        self._cursor.define_stream_view(_RELATION, self._duckdb_columns, table.to_batches)
+        with tempfile.NamedTemporaryFile(dir=self._context.spill_directory) as file:
+            self._cursor.connection.execute(f"COPY {_RELATION} TO {quote_string(file.name)} ({options})")
+            self._cursor.release_streams()
+            return EncodedColumns(pa.py_buffer(Path(file.name).read_bytes()))
+
+    def _describe_geometry_columns(self, table: pa.Table, part: EncodedColumns) -> dict[str, str]:
+        """Returns OutputFile.geometry_columns, without the parts of an entry that depend on the rows."""
+        fields = self._cursor.get_transport(self._duckdb_columns).plain_fields
+        names = [name for name, field in fields.items() if b"geoarrow.wkb" in (field.metadata or {}).values()]
+        if not names:
+            return {}
+        key_values = pq.read_metadata(pa.BufferReader(part.content)).metadata or {}
+        entries = json.loads(key_values.get(b"geo", "{}")).get("columns", {})
+        for entry in entries.values():
+            entry.pop("bbox", None)
+            entry["geometry_types"] = []
+        return {
+            name: json.dumps(entries[name]) if name in entries else ""
+            for name in names
+            if table[name].null_count < len(table)
+        }
+
+
+def _has_repeated_values(array: pa.ChunkedArray) -> bool:
+    return bool(2 * len(pc.unique(array)) <= len(array))
