@@ -9,7 +9,7 @@ import pytest
 from partita.duckdb_adapter.script import parse_script
 from partita.ir.operators import Aggregate, Operator, Shuffle, transform_bottom_up
 from partita.model.settings import JobSettings
-from partita.optimizer.checker import InvalidPlanError
+from partita.optimizer.validation.structure import InvalidPlanError
 from partita.planner import planner
 from tests.plan.tables import build_script
 

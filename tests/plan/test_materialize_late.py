@@ -22,7 +22,8 @@ from partita.ir.expressions import (
 from partita.ir.types import INTEGER, UBIGINT, DataType
 from partita.model.plan import POSITION_COLUMN, FetchInput, Plan, ScanInput, Source
 from partita.model.settings import JobSettings
-from partita.optimizer.checker import InvalidPlanError, check_operators
+from partita.optimizer.validation.routing import check_operators
+from partita.optimizer.validation.structure import InvalidPlanError
 from partita.planner.explain import format_plan
 from tests.support.inline import run_script
 from tests.support.oracle import assert_matches_duckdb

@@ -22,7 +22,6 @@ from partita.ir.sharing import list_shared_ids
 from partita.model.errors import PlanningError
 from partita.model.plan import Bucketing, Plan, PlannedJob, Sink
 from partita.model.settings import JobSettings
-from partita.optimizer.checker import check_operators, check_stages
 from partita.optimizer.distribution.bucket_output import bucket_output
 from partita.optimizer.distribution.exchanges import insert_exchanges, insert_shared_exchanges
 from partita.optimizer.distribution.partition_global_windows import partition_global_windows
@@ -49,6 +48,9 @@ from partita.optimizer.logical.push_filters import push_filters
 from partita.optimizer.logical.remove_empty_inputs import remove_empty_inputs
 from partita.optimizer.logical.split_distinct_aggregates import split_distinct_aggregates
 from partita.optimizer.pruning import prune_plan
+from partita.optimizer.validation.routing import check_operators
+from partita.optimizer.validation.stages import check_stages
+from partita.optimizer.validation.structure import check_structure
 from partita.physical.builder import StageBuilder
 from partita.physical.compression import choose_compression
 from partita.planner.front_end import BoundScript, SourceResolver, bind_script
@@ -91,6 +93,9 @@ RULES: tuple[Rule, ...] = (
 """Choices that depend on sizes. The plan is pruned before each one."""
 PHYSICAL_RULES: tuple[Rule, ...] = (reduce_hot_keys, reduce_join_inputs)
 """Applied once the Shuffles are in place."""
+CHECKS_EVERY_RULE = False
+"""The tests turn it on, to find the rule that breaks a plan. A job needs only the check of the finished plan, which
+costs a thirtieth as much (journal/duckdb-boundary.md)."""
 
 
 def plan_job(script: Script, settings: JobSettings, resolve: SourceResolver = resolve_source) -> PlannedJob:
@@ -146,6 +151,8 @@ def _apply_rules(rules: Iterable[Rule], root: Operator, context: PlanContext) ->
         for shared_id in list_shared_ids(root, context):
             context.shared[shared_id] = rule(context.shared[shared_id], context)
         root = rule(root, context)
+        if CHECKS_EVERY_RULE:
+            check_structure(root, context.shared)
     return root
 
 

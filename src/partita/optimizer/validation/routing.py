@@ -1,87 +1,25 @@
-"""Validates a finished plan, without the code that placed its Shuffles. A failure here is a planner bug.
+"""Checks that the Shuffles of a finished plan bring together the rows that each operator needs.
 
 Rows are described by a routing: "whole" if every task sees all of them, "any" if they are divided arbitrarily, or the
 set of all attribute tuples whose hash is the routing key.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from itertools import product
 from typing import Literal
 
 from partita.ir import operators as op
-from partita.ir.engine import Engine
-from partita.ir.expressions import Attribute, Expression, find_attributes
-from partita.ir.quoting import format_empty_relation
-from partita.model.errors import PlanningError
-from partita.model.plan import POSITION_COLUMN, BucketedInput, Column, ExchangeInput, FetchInput, Plan, ScanInput, Stage
-from partita.optimizer.position_sources import find_position_sources
+from partita.ir.expressions import Attribute, Expression
+from partita.optimizer.validation.position_sources import find_position_sources
+from partita.optimizer.validation.structure import check_structure, require_condition
 
 Routing = Literal["whole", "any"] | frozenset[tuple[Attribute, ...]]
 
 
-class InvalidPlanError(PlanningError):
-    def __init__(self, problem: str) -> None:
-        super().__init__(f"the plan failed its check, so the job did not run: {problem}. Please report this query.")
-
-
 def check_operators(root: op.Operator, shared: Mapping[int, op.Operator]) -> None:
     """Checks that every operator can see its operands, and every row that it needs, in each task."""
+    check_structure(root, shared)
     _Checker(shared).check(root)
-
-
-def check_stages(plan: Plan, engine: Engine) -> None:
-    """Checks the stage graph, and that each stage's SQL binds and returns the planned types."""
-    for index, stage in enumerate(plan.stages):
-        _check_inputs(plan, index)
-        relations = ", ".join(
-            f"{item.relation} AS {format_empty_relation((c.name, c.type) for c in _list_input_columns(plan, item))}"
-            for item in stage.inputs
-        )
-        try:
-            actual = engine.describe_query(f"WITH {relations} {stage.sql}" if relations else stage.sql)
-        except PlanningError as error:
-            raise InvalidPlanError(f"stage {index} does not bind: {str(error).splitlines()[0]}") from error
-        expected = [(column.name, column.type) for column in _get_output_columns(plan, stage)]
-        _require(actual == expected, f"stage {index} returns {actual} instead of {expected}")
-
-
-def _require(condition: object, problem: str) -> None:
-    if not condition:
-        raise InvalidPlanError(problem)
-
-
-def _get_output_columns(plan: Plan, stage: Stage) -> Sequence[Column]:
-    return (
-        plan.sink.columns
-        if stage.output_exchange_index is None
-        else plan.exchanges[stage.output_exchange_index].columns
-    )
-
-
-def _list_input_columns(plan: Plan, item: ScanInput | BucketedInput | ExchangeInput | FetchInput) -> list[Column]:
-    columns = list(plan.exchanges[item.exchange_index].columns) if isinstance(item, ExchangeInput | FetchInput) else []
-    if isinstance(item, ExchangeInput):
-        columns += item.window_columns
-    else:
-        available = {c.name: c for c in (Column(POSITION_COLUMN, "UBIGINT"), *plan.sources[item.source_index].columns)}
-        columns += [available[name] for name in item.column_names]
-    return columns
-
-
-def _check_inputs(plan: Plan, index: int) -> None:
-    inputs = plan.stages[index].inputs
-    for exchange_index in (item.exchange_index for item in inputs if isinstance(item, ExchangeInput | FetchInput)):
-        producers = [i for i, stage in enumerate(plan.stages) if stage.output_exchange_index == exchange_index]
-        _require(
-            producers and max(producers) < index, f"stage {index} runs before exchange {exchange_index} is written"
-        )
-    divided = [item for item in inputs if not (isinstance(item, ExchangeInput) and item.is_broadcast)]
-    are_hashed = (
-        isinstance(item, BucketedInput)
-        or (isinstance(item, ExchangeInput) and plan.exchanges[item.exchange_index].kind == "hash")
-        for item in divided
-    )
-    _require(len(divided) <= 1 or all(are_hashed), f"the inputs of stage {index} are not divided alike")
 
 
 class _Checker:
@@ -92,9 +30,6 @@ class _Checker:
     def check(self, operator: op.Operator) -> Routing:
         name = type(operator).__name__
         routings = [self.check(child) for child in operator.children]
-        available = {attribute for child in operator.children for attribute in child.attributes}
-        _require(find_attributes(*operator.operands) <= available, f"{name} reads an attribute that no child has")
-        _require(len(set(operator.attributes)) == len(operator.attributes), f"{name} returns an attribute twice")
         match operator:
             case op.Constant() | op.Shuffle(kind="broadcast"):
                 return "whole"
@@ -107,8 +42,6 @@ class _Checker:
                     self._check_shared(operator), dict(zip(operator.outputs, operator.origins, strict=True))
                 )
             case op.UnionAll():
-                types = [[attribute.type for attribute in row] for row in (operator.outputs, *operator.origins)]
-                _require(all(row == types[0] for row in types), "the branches of a union differ in type")
                 return "whole" if all(routing == "whole" for routing in routings) else "any"
             case op.Join():
                 return _check_join(operator, *routings)
@@ -119,21 +52,22 @@ class _Checker:
                     set(keys) <= set(operator.keys) for keys in routings[0]
                 )
                 is_grouped |= any(_is_range_key(operator.child, key) for key in operator.keys)
-                _require(routings[0] == "whole" or is_grouped, f"the rows of one {name} group can be in several tasks")
+                require_condition(
+                    routings[0] == "whole" or is_grouped, f"the rows of one {name} group can be in several tasks"
+                )
             case op.Fetch():
                 _check_fetch(operator, self._shared)
             case op.Output():
                 _check_output(operator, routings[0])
             case _:
-                _require(
+                require_condition(
                     isinstance(operator, op.Filter | op.Unnest | op.Aggregate | op.TopK), f"{name} is not executable"
                 )
         return _map_routing(routings[0], {attribute: attribute for attribute in operator.attributes})
 
     def _check_shared(self, scan: op.SharedScan) -> Routing:
         definition = self._shared[scan.shared_id]
-        _require(isinstance(definition, op.Shuffle), "a shared subplan is not written to an exchange")
-        _require(set(scan.origins) <= set(definition.attributes), "a shared subplan lacks an attribute that is read")
+        require_condition(isinstance(definition, op.Shuffle), "a shared subplan is not written to an exchange")
         if scan.shared_id not in self._shared_routings:
             self._shared_routings[scan.shared_id] = self.check(definition)
         return self._shared_routings[scan.shared_id]
@@ -147,20 +81,20 @@ def _map_routing(routing: Routing, values: Mapping[Attribute, Expression]) -> Ro
 
 
 def _check_join(join: op.Join, left: Routing, right: Routing) -> Routing:
-    _require(not join.domain and not join.in_comparisons, "a subquery was not turned into joins")
-    _require(not set(join.left.attributes) & set(join.right.attributes), "both sides of a join have one attribute")
-    _require(all(key.left.type == key.right.type for key in join.keys), "the two sides of a join key differ in type")
+    require_condition(not join.domain and not join.in_comparisons, "a subquery was not turned into joins")
     pairs = {(key.left, key.right) for key in join.keys}
     if right == "whole":
-        _require(
+        require_condition(
             left == "whole" or join.kind != "full", "every task of a full join would return the unmatched right rows"
         )
         # Tasks that computed the right side separately could each choose other rows for it.
-        _require(left == "whole" or isinstance(join.right, op.Shuffle), "a broadcast side is not read from an exchange")
+        require_condition(
+            left == "whole" or isinstance(join.right, op.Shuffle), "a broadcast side is not read from an exchange"
+        )
     else:
         candidates = () if isinstance(left, str) or isinstance(right, str) else product(left, right)
         is_aligned = any(len(a) == len(b) and set(zip(a, b, strict=True)) <= pairs for a, b in candidates)
-        _require(is_aligned, f"matching rows of the {join.kind} join can be in different tasks")
+        require_condition(is_aligned, f"matching rows of the {join.kind} join can be in different tasks")
     if join.kind == "full":
         return "whole" if left == "whole" else "any"
     if join.kind != "inner" or isinstance(left, str):
@@ -173,12 +107,12 @@ def _check_join(join: op.Join, left: Routing, right: Routing) -> Routing:
 
 def _check_output(output: op.Output, routing: Routing) -> None:
     if output.bucket_keys:
-        _require(
+        require_condition(
             not isinstance(routing, str) and output.bucket_keys in routing, "the output is not divided by its buckets"
         )
     if output.orders:
         is_ranged = output.range_key is not None and _is_range_key(output.child, output.range_key)
-        _require(routing == "whole" or is_ranged, "ordered output is not divided into ranges")
+        require_condition(routing == "whole" or is_ranged, "ordered output is not divided into ranges")
 
 
 def _is_range_key(operator: op.Operator, attribute: Attribute) -> bool:
@@ -195,6 +129,8 @@ def _check_fetch(fetch: op.Fetch, shared: Mapping[int, op.Operator]) -> None:
     """A fetch is a join on the position. So a position may repeat, but each must name a row of the fetched source."""
     shuffle = fetch.child
     is_routed = isinstance(shuffle, op.Shuffle) and (shuffle.kind, shuffle.keys) == ("position", (fetch.position,))
-    _require(is_routed, "the rows of a fetch are not routed by position")
+    require_condition(is_routed, "the rows of a fetch are not routed by position")
     source_indexes = find_position_sources(shuffle, fetch.position, shared, {})
-    _require(source_indexes <= {fetch.source_index}, "a fetch position can be NULL or belong to another source")
+    require_condition(
+        source_indexes <= {fetch.source_index}, "a fetch position can be NULL or belong to another source"
+    )

@@ -1,0 +1,1 @@
+"""Checks plans without the code that built them. A failure here is a planner bug."""

@@ -1,0 +1,114 @@
+"""Checks the stage graph, and that every SQL text that a task can run binds with the planned types."""
+
+from collections.abc import Iterator, Mapping, Sequence
+
+from partita.ir.engine import Engine
+from partita.ir.quoting import format_empty_relation
+from partita.model.errors import PlanningError
+from partita.model.plan import (
+    HOT_KEY_RELATION,
+    POSITION_COLUMN,
+    ROW_INDEX_COLUMN,
+    BucketedInput,
+    Column,
+    Exchange,
+    ExchangeInput,
+    FetchInput,
+    Plan,
+    Stage,
+    StageInput,
+)
+from partita.optimizer.validation.structure import InvalidPlanError, require_condition
+
+_ROW_INDEX = Column(ROW_INDEX_COLUMN, "BIGINT")
+_ROUTING_KEY = Column("", "UINTEGER")
+_Query = tuple[str, Mapping[str, Sequence[Column]], Sequence[Column]]
+"""SQL, the relations that it reads, and the columns that it must return. An empty column name admits any."""
+
+
+def check_stages(plan: Plan, engine: Engine) -> None:
+    for index, stage in enumerate(plan.stages):
+        _check_inputs(plan, index)
+        for query in _list_stage_queries(plan, stage):
+            _check_query(f"stage {index}", query, engine)
+    for index, exchange in enumerate(plan.exchanges):
+        for query in _list_exchange_queries(exchange):
+            _check_query(f"exchange {index}", query, engine)
+
+
+def _list_stage_queries(plan: Plan, stage: Stage) -> Iterator[_Query]:
+    inputs = {item.relation: _list_input_columns(plan, item) for item in stage.inputs}
+    outputs = _get_output_columns(plan, stage)
+    yield stage.sql, inputs, outputs
+    if stage.unsorted_sql:
+        yield stage.unsorted_sql, inputs, [Column("", "BLOB"), *(Column("", column.type) for column in outputs)]
+    if stage.selection_sql:
+        ((relation, columns),) = inputs.items()
+        computed = [column for index, column in enumerate(outputs) if index not in stage.passthrough_columns]
+        yield stage.selection_sql, {relation: [*columns, _ROW_INDEX]}, [_ROW_INDEX, *computed]
+        for index, name in stage.passthrough_columns.items():
+            require_condition(Column(name, outputs[index].type) in columns, f"the input has no column {name} to repeat")
+    for item in stage.inputs:
+        if isinstance(item, BucketedInput):
+            yield f"SELECT {item.routing_key} FROM t", {"t": plan.sources[item.source_index].columns}, [_ROUTING_KEY]
+        if isinstance(item, ExchangeInput):
+            indexed = {item.relation: [*plan.exchanges[item.exchange_index].columns, _ROW_INDEX]}
+            if item.selection_sql:
+                yield item.selection_sql, indexed, [Column("", _ROW_INDEX.type)]
+            if item.window_sql:
+                yield item.window_sql, indexed, item.window_columns
+
+
+def _list_exchange_queries(exchange: Exchange) -> Iterator[_Query]:
+    yield f"SELECT {exchange.routing_key} FROM t", {"t": exchange.columns}, [_ROUTING_KEY]
+    if hot_key_filter := exchange.hot_key_filter:
+        columns = [column for column in exchange.columns if column.name in hot_key_filter.column_names]
+        yield hot_key_filter.sql, {HOT_KEY_RELATION: [*columns, _ROW_INDEX]}, [_ROW_INDEX]
+
+
+def _check_query(owner: str, query: _Query, engine: Engine) -> None:
+    sql, relations, columns = query
+    definitions = ", ".join(
+        f"{name} AS {format_empty_relation((c.name, c.type) for c in members)}" for name, members in relations.items()
+    )
+    try:
+        actual = engine.describe_query(f"WITH {definitions} {sql}" if definitions else sql)
+    except PlanningError as error:
+        raise InvalidPlanError(f"a query of {owner} does not bind: {str(error).splitlines()[0]}") from error
+    expected = [(column.name or name, column.type) for column, (name, _) in zip(columns, actual, strict=False)]
+    is_expected = len(actual) == len(columns) and actual == expected
+    require_condition(is_expected, f"a query of {owner} returns {actual} instead of {columns}")
+
+
+def _get_output_columns(plan: Plan, stage: Stage) -> Sequence[Column]:
+    return (
+        plan.sink.columns
+        if stage.output_exchange_index is None
+        else plan.exchanges[stage.output_exchange_index].columns
+    )
+
+
+def _list_input_columns(plan: Plan, item: StageInput) -> list[Column]:
+    columns = list(plan.exchanges[item.exchange_index].columns) if isinstance(item, ExchangeInput | FetchInput) else []
+    if isinstance(item, ExchangeInput):
+        columns += item.window_columns
+    else:
+        available = {c.name: c for c in (Column(POSITION_COLUMN, "UBIGINT"), *plan.sources[item.source_index].columns)}
+        columns += [available[name] for name in item.column_names]
+    return columns
+
+
+def _check_inputs(plan: Plan, index: int) -> None:
+    inputs = plan.stages[index].inputs
+    for exchange_index in (item.exchange_index for item in inputs if isinstance(item, ExchangeInput | FetchInput)):
+        producers = [i for i, stage in enumerate(plan.stages) if stage.output_exchange_index == exchange_index]
+        require_condition(
+            producers and max(producers) < index, f"stage {index} runs before exchange {exchange_index} is written"
+        )
+    divided = [item for item in inputs if not (isinstance(item, ExchangeInput) and item.is_broadcast)]
+    are_hashed = (
+        isinstance(item, BucketedInput)
+        or (isinstance(item, ExchangeInput) and plan.exchanges[item.exchange_index].kind == "hash")
+        for item in divided
+    )
+    require_condition(len(divided) <= 1 or all(are_hashed), f"the inputs of stage {index} are not divided alike")
