@@ -107,9 +107,9 @@ class ExpressionReader:
 
     def read_window(self, node: bound.WindowFunction, columns: Columns, define: Define) -> WindowCall:
         name = _WINDOW_FUNCTION_NAMES.get(node.type, node.type.removeprefix("WINDOW_").lower())
-        function = self._read_aggregate_function(
-            node.qname.path[-1] if node.qname else name, node, node.arg_orders, node.distinct, columns, define
-        )
+        if node.qname and (name == "aggregate" or get_properties(name).window):
+            name = node.qname.path[-1]
+        function = self._read_aggregate_function(name, node, node.arg_orders, node.distinct, columns, define)
         function = replace(function, suffix=" IGNORE NULLS" if node.ignore_nulls else "")
         orders = self.read_orders(node.orders, columns, define)
         self.windows.append(WindowCall(function, orders, self._read_frame(node, columns)))

@@ -269,22 +269,22 @@ class AggregateFunction(ExpressionNode, tag="BOUND_AGGREGATE"):
 
 
 class RangeCast(Node):
-    source_type: Type
-    target_type: Type
-    try_cast: bool
-    default_cast: bool
+    source_type: Redundant[Type]
+    target_type: Redundant[Type]
+    try_cast: Redundant[bool]
+    default_cast: Redundant[bool]
 
 
 class RangeBoundary(Node):
-    function_name: QualifiedName
-    arguments: list[Type]
-    return_type: Type
-    order_type: Type
-    offset_type: Type
-    order_casts: list[RangeCast]
-    result_casts: list[RangeCast]
-    boundary: str
-    direction: str
+    function_name: Redundant[QualifiedName]
+    arguments: Redundant[list[Type]]
+    return_type: Redundant[Type]
+    order_type: Redundant[Type]
+    offset_type: Redundant[Type]
+    order_casts: Redundant[list[RangeCast]]
+    result_casts: Redundant[list[RangeCast]]
+    boundary: Redundant[str]
+    direction: Redundant[str]
 
 
 class WindowFunction(ExpressionNode, tag="BOUND_WINDOW", rename={"filter": "filters"}):

@@ -86,7 +86,7 @@ _GROUPS = (
     (replace(_SCALAR, failure="conversion", is_strict=True), "CAST"),
     (replace(_SCALAR, failure="overflow", is_strict=True), "+ - *"),
     (replace(_SCALAR, is_strict=True), "/ // % abs"),
-    (replace(_SCALAR, failure="options"), "array_slice regexp_extract regexp_replace"),
+    (replace(_SCALAR, failure="options"), "array_extract array_slice list_extract regexp_extract regexp_replace"),
     (
         replace(_SCALAR, failure="options", is_strict=True),
         "left regexp_full_match regexp_matches right substr substring",
@@ -98,8 +98,8 @@ _GROUPS = (
     ),
     (
         _TOTAL,
-        """AND BETWEEN CASE COALESCE IN IS_DISTINCT_FROM IS_NOT_DISTINCT_FROM IS_NOT_NULL IS_NULL OR || array_extract
-        concat day hash instr isfinite isnan lcase list_contains list_extract list_value md5 md5_number month
+        """AND BETWEEN CASE COALESCE IN IS_DISTINCT_FROM IS_NOT_DISTINCT_FROM IS_NOT_NULL IS_NULL OR ||
+        concat day hash instr isfinite isnan lcase list_contains list_value md5 md5_number month
         octet_length prefix replace reverse sha1 sha256 string_split strpos struct_pack suffix ucase""",
     ),
     (replace(_TOTAL, reads_collation=True), "greatest least"),

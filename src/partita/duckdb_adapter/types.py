@@ -35,6 +35,8 @@ def read_type(node: bound.Type) -> DataType:
             return ScalarType.JSON
         case "VARCHAR", bound.StringInfo():
             return VARCHAR
+        case "VARIANT", bound.StructInfo():  # The members are its storage layout.
+            return ScalarType.VARIANT
         case "DECIMAL", bound.DecimalInfo(width=precision, scale=scale):
             return DecimalType(precision, scale)
         case "ENUM", bound.EnumInfo(values=values):

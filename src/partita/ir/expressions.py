@@ -4,6 +4,7 @@ import re
 import typing
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from functools import cached_property
 
 from partita.ir.quoting import quote_identifier, quote_string
 from partita.ir.types import BLOB, BOOLEAN, INTEGER, INTEGER_TYPES, VARCHAR, DataType, ScalarType
@@ -23,7 +24,7 @@ class Attribute:
     member_widths: Mapping[str, float] = field(default_factory=dict, compare=False)
     """The widths of a stored struct's members, by lower-case name."""
 
-    @property
+    @cached_property
     def sql(self) -> str:
         """The column's name in stage SQL and in exchanges. It needs no quotes and is never a keyword."""
         return f"{re.sub('[^a-z0-9_]+', '_', self.name.lower())[:24].strip('_').lstrip('0123456789')}_{self.id}"
@@ -48,6 +49,10 @@ class Call:
     bind_data: str = field(default="", compare=False)
     """What DuckDB's binder derived from the arguments, for the round-trip check."""
     is_python: bool = False
+
+    @cached_property
+    def attributes(self) -> frozenset[Attribute]:
+        return frozenset(find_attributes(*self.arguments))
 
     @property
     def sql(self) -> str:
@@ -175,7 +180,13 @@ def walk_expression(expression: Expression) -> Iterator[Expression]:
 
 
 def find_attributes(*expressions: Expression) -> set[Attribute]:
-    return {node for root in expressions for node in walk_expression(root) if isinstance(node, Attribute)}
+    attributes = set[Attribute]()
+    for expression in expressions:
+        if isinstance(expression, Call):
+            attributes |= expression.attributes
+        elif isinstance(expression, Attribute):
+            attributes.add(expression)
+    return attributes
 
 
 def substitute_attributes(expression: Expression, mapping: Mapping[Attribute, Expression]) -> Expression:

@@ -1,9 +1,7 @@
 """Checks the printing of bound expressions against DuckDB's own catalog of functions."""
 
-from collections.abc import Iterator
 from dataclasses import replace
 
-import duckdb
 import pytest
 
 from partita.duckdb_adapter import bound_plan as bound
@@ -14,12 +12,6 @@ from partita.duckdb_adapter.round_trip import check_round_trip
 from partita.ir.expressions import Attribute, Call
 from partita.ir.types import VARCHAR
 from partita.model.errors import PlanningError, UnsupportedQueryError
-
-
-@pytest.fixture
-def binder() -> Iterator[Binder]:
-    with duckdb.connect(config={"threads": 1, "autoinstall_known_extensions": False}) as connection:
-        yield Binder(connection)
 
 
 def test_documented_examples_keep_their_values(binder: Binder) -> None:
