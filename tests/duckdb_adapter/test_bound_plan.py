@@ -29,6 +29,7 @@ QUERIES = [
     "SELECT a FROM t WHERE EXISTS (FROM t u WHERE EXISTS (FROM t v WHERE v.a = t.a AND v.b = u.b))",
     "WITH c AS MATERIALIZED (SELECT a FROM t) FROM c UNION ALL FROM c INTERSECT (VALUES (1), (2)) EXCEPT SELECT 1",
     "SELECT a FROM t WHERE false",
+    "SELECT TRY(a + b), random() BETWEEN a AND b FROM t",
 ]
 SYNTAX_FIELDS = ("sql_range_start", "sql_range_end")
 """They hold the parser's nodes, which are no part of the bound plan."""
@@ -107,6 +108,8 @@ def test_every_field_is_read_or_constant_or_redundant(binder, lower_document, mo
     assert len(unread) > 100
     for query in QUERIES:
         lower_document(binder.serialize_plan(query))
+    with pytest.raises(UnsupportedQueryError, match="collated"):
+        lower_document(binder.serialize_plan("SELECT [s COLLATE nocase] FROM t"))
     assert not unread
 
 
