@@ -14,6 +14,7 @@ if TYPE_CHECKING:
     from partita.api.job import Job, JobCancelledError, JobFailedError
     from partita.api.session import Session
     from partita.client.errors import OutcomeUnknownError
+    from partita.duckdb_adapter.functions import get_file_path
     from partita.model.errors import PartitaError, PlanningError, UsageError
     from partita.model.status import JobStatus
 
@@ -29,6 +30,7 @@ __all__ = [
     "Session",
     "UsageError",
     "connect",
+    "get_file_path",
 ]
 
 _NAMES_BY_MODULE = {
@@ -37,6 +39,7 @@ _NAMES_BY_MODULE = {
     "partita.api.job": ("Job", "JobCancelledError", "JobFailedError"),
     "partita.api.session": ("Session",),
     "partita.client.errors": ("OutcomeUnknownError",),
+    "partita.duckdb_adapter.functions": ("get_file_path",),
     "partita.model.errors": ("PartitaError", "PlanningError", "UsageError"),
     "partita.model.status": ("JobStatus",),
 }

@@ -1,6 +1,6 @@
 """A session's statements and functions, and a DuckDB connection that binds each new dataset against them."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 
 import duckdb
@@ -24,7 +24,7 @@ class Catalog:
         )
         self.statements: list[str] = []
         self._binder = Binder(self.connection)
-        self._functions: dict[str, PythonFunction] = {}
+        self._functions: dict[str, Callable[[], PythonFunction]] = {}
         self._defined_names: set[tuple[bool, str]] = set()
 
     def add_statements(self, text: str) -> None:
@@ -39,17 +39,24 @@ class Catalog:
             if statement.kind in ("macro", "view"):
                 self._defined_names.add(key)
 
-    def add_function(self, function: PythonFunction) -> None:
-        if self._functions.get(function.name.lower()) != function:
+    def add_function(self, capture_function: Callable[[], PythonFunction]) -> None:
+        """capture_function serializes the function with the current values of its variables and files."""
+        function = capture_function()
+        key = function.name.lower()
+        if key not in self._functions or self._functions[key]() != function:
             with translate_duckdb_errors():
                 register_functions(self.connection, [function], is_planning=True)
-            self._functions[function.name.lower()] = function
-            self._defined_names.add((False, function.name.lower()))
+            self._defined_names.add((False, key))
+        self._functions[key] = capture_function
 
-    def find_functions(self, script: str) -> tuple[PythonFunction, ...]:
+    def generate_function_name(self, prefix: str) -> str:
+        """A repeated program gets the same names."""
+        return f"{prefix}_{len(self._functions)}"
+
+    def capture_functions(self, script: str) -> tuple[PythonFunction, ...]:
         """Only the functions that a script names are stored with its job."""
         names = {token.name.lower() for token in tokenize(script) if token.is_name}
-        return tuple(function for name, function in sorted(self._functions.items()) if name in names)
+        return tuple(self._functions[name]() for name in sorted(names & self._functions.keys()))
 
     def define_query(self, query: str, inputs: Sequence[Definition]) -> Definition:
         """Binds over empty views of the inputs, so that each reader lists its files only once."""

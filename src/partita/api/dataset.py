@@ -3,6 +3,7 @@
 import os
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -10,7 +11,7 @@ import msgspec
 from partita.api.catalog import Catalog, translate_duckdb_errors
 from partita.api.definition import Definition, SqlValue, format_column_list, format_script
 from partita.api.job import Job, JobLauncher
-from partita.api.python_functions import build_batch_function
+from partita.api.python_functions import build_batch_function, resolve_file_paths
 from partita.api.result_types import choose_stored_type
 from partita.client.request import JobRequest
 from partita.client.submission import parse_request
@@ -69,16 +70,20 @@ class Dataset:
         definition = self._define(f"SELECT * FROM {self.definition.view_name} AS {quote_identifier(str(columns))}")
         return Dataset(self.context, definition, columns, bucket_count or self.bucket_count, is_repartitioned=True)
 
-    def map_batches(self, function: Callable[[Any], Any], schema: Any = None) -> "Dataset":
+    def map_batches(
+        self, function: Callable[[Any], Any], schema: Any = None, *, files: Sequence[str | os.PathLike[str]] = ()
+    ) -> "Dataset":
         """Replaces each pyarrow.RecordBatch by the RecordBatch, Table or dictionary of columns that function returns.
 
         schema is the pyarrow.Schema of the result, by default that of the input. function may add and drop rows, but
         what it makes of a row must not depend on the other rows of the batch. Ends a declared partitioning.
         """
         catalog = self.context.catalog
-        batch_function = build_batch_function(catalog.connection, function, self.definition.columns, schema)
-        catalog.add_function(batch_function)
-        call = f"{batch_function.name}(struct_pack({format_column_list(list(self.schema))}))"
+        name, paths = catalog.generate_function_name("map_batches"), resolve_file_paths(files)
+        catalog.add_function(
+            partial(build_batch_function, catalog.connection, name, function, self.definition.columns, schema, paths)
+        )
+        call = f"{name}(struct_pack({format_column_list(list(self.schema))}))"
         return self._derive(f"SELECT result.* FROM (SELECT unnest({call}) AS result FROM {self.definition.view_name})")
 
     def write_parquet(
@@ -89,16 +94,18 @@ class Dataset:
         job_id: str | None = None,
         overwrite: bool = False,
         priority: int = 0,
+        resume: bool = False,
         **options: SqlValue,
     ) -> Job:
         """Commits the rows as the directory path. options are those of COPY, such as compression="zstd".
 
         The result of repartition is written hash-bucketed, as with --bucket-output-by.
+        An unfinished job that calls Python functions is continued only with resume=True.
         """
         bucket_columns = self.partition_columns if self.is_repartitioned else ()
         request = self._build_request(os.fspath(path), options, bucket_columns)
         job = self.context.launcher.submit(
-            msgspec.structs.replace(request, job_id=job_id, overwrite=overwrite, priority=priority)
+            msgspec.structs.replace(request, job_id=job_id, overwrite=overwrite, priority=priority, resume=resume)
         )
         if wait:
             try:
@@ -152,7 +159,10 @@ class Dataset:
         settings = msgspec.structs.replace(
             self.context.settings, bucket_count=bucket_count, bucket_output_by=bucket_columns
         )
-        return JobRequest(script, settings, functions=catalog.find_functions(script))
+        functions = catalog.capture_functions(script)
+        if any(function.kind == "batch" for function in functions):  # It receives only the columns that it knows.
+            catalog.check_columns(self.definition)
+        return JobRequest(script, settings, functions=functions)
 
     def _fetch_result(self, fetch: Callable[[Any], Any]) -> Any:
         with self.context.launcher.create_result_directory() as directory:

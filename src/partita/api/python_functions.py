@@ -7,21 +7,29 @@ import sysconfig
 import types
 import typing
 from collections.abc import Callable, Sequence
+from pathlib import Path
 from typing import Any, Literal
 
 import duckdb
-import xxhash
 from duckdb.sqltypes import DuckDBPyType
 
 from partita.api.catalog import translate_duckdb_errors
 from partita.duckdb_adapter.functions import PYTHON_VERSION
 from partita.ir.quoting import quote_identifier
-from partita.model.errors import UsageError
+from partita.model.errors import PlanningError, UsageError
 from partita.model.functions import PythonFunction
 from partita.model.plan import Column
+from partita.storage.function_files import describe_function_file
 
 _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep
 _PACKAGE_DIRECTORY_NAMES = {"site-packages", "dist-packages"}
+
+
+def resolve_file_paths(files: Sequence[str | os.PathLike[str]]) -> list[Path]:
+    paths = [Path(file).absolute() for file in ([files] if isinstance(files, str | os.PathLike) else files)]
+    if len({path.name for path in paths}) < len(paths):
+        raise UsageError(f"files is {files!r}: each file needs a different base name")
+    return paths
 
 
 def build_sql_function(
@@ -30,6 +38,7 @@ def build_sql_function(
     kind: Literal["scalar", "arrow"],
     parameter_types: Sequence[str] | None,
     return_type: str | None,
+    file_paths: Sequence[Path],
 ) -> PythonFunction:
     if kind not in ("scalar", "arrow"):
         raise UsageError(f"kind is {kind!r}: use 'scalar' or 'arrow'")
@@ -38,22 +47,39 @@ def build_sql_function(
     if isinstance(parameter_types, str) or not parameter_types:
         raise UsageError(f"function {name} needs a list of at least one parameter type, such as ['VARCHAR']")
     return_type = return_type or _get_annotated_type(function, "return")
-    return PythonFunction(name, kind, tuple(parameter_types), return_type, _serialize_code(function), PYTHON_VERSION)
+    code, files = _serialize_code(function), tuple(map(describe_function_file, file_paths))
+    return PythonFunction(name, kind, tuple(parameter_types), return_type, code, PYTHON_VERSION, files)
 
 
 def build_batch_function(
-    connection: duckdb.DuckDBPyConnection, function: Callable[[Any], Any], columns: Sequence[Column], schema: Any
+    connection: duckdb.DuckDBPyConnection,
+    name: str,
+    function: Callable[[Any], Any],
+    columns: Sequence[Column],
+    schema: Any,
+    file_paths: Sequence[Path],
 ) -> PythonFunction:
     """schema is a pyarrow.Schema, or None if the function returns the columns that it receives."""
+    for column in columns:
+        if _is_changed_by_arrow(connection.sqltype(column.type)):
+            raise PlanningError(
+                f"map_batches cannot receive the column {column.name}, because Arrow has no equivalent of "
+                f"{column.type}. Cast it to VARCHAR first."
+            )
     output_columns = columns
     if schema is not None:
         with translate_duckdb_errors():
             relation = connection.from_arrow(schema.empty_table())
         output_columns = list(map(Column, relation.columns, map(str, relation.types)))
     parameter_type, return_type = _format_row_type(columns), f"{_format_row_type(output_columns)}[]"
-    code = _serialize_code((function, schema))
-    name = f"map_batches_{xxhash.xxh3_64_hexdigest(code + parameter_type.encode())}"
-    return PythonFunction(name, "batch", (parameter_type,), return_type, code, PYTHON_VERSION)
+    code, files = _serialize_code((function, schema)), tuple(map(describe_function_file, file_paths))
+    return PythonFunction(name, "batch", (parameter_type,), return_type, code, PYTHON_VERSION, files)
+
+
+def _is_changed_by_arrow(data_type: DuckDBPyType) -> bool:
+    if data_type.id in ("array", "list", "map", "struct", "tuple", "union"):
+        return any(isinstance(child, DuckDBPyType) and _is_changed_by_arrow(child) for _, child in data_type.children)
+    return data_type.id in ("bit", "time with time zone")
 
 
 def _format_row_type(columns: Sequence[Column]) -> str:

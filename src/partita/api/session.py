@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from typing import Any, Literal, Self
 
 from partita.api.catalog import Catalog
@@ -9,7 +10,7 @@ from partita.api.dataset import Dataset, DatasetContext
 from partita.api.definition import SqlValue, extract_query, format_reader_query, substitute_datasets
 from partita.api.job import Job, JobLauncher
 from partita.api.partition_check import check_partial_query
-from partita.api.python_functions import build_sql_function
+from partita.api.python_functions import build_sql_function, resolve_file_paths
 from partita.client.request import JobRequest
 from partita.duckdb_adapter.variables import substitute_variables
 from partita.model.errors import UsageError
@@ -61,7 +62,7 @@ class Session:
         catalog = self._context.catalog
         definition = catalog.define_query(query, [dataset.definition for dataset in inputs])
         input_keys = {dataset.definition: dataset.partition_columns for dataset in inputs}
-        functions = catalog.find_functions(";\n".join([*catalog.statements, query]))
+        functions = catalog.capture_functions(";\n".join([*catalog.statements, query]))
         partition_columns = check_partial_query(query, input_keys, catalog.statements, functions)
         return Dataset(self._context, definition, partition_columns, _get_bucket_count(inputs))
 
@@ -77,12 +78,16 @@ class Session:
         return_type: str | None = None,
         *,
         kind: Literal["scalar", "arrow"] = "scalar",
+        files: Sequence[str | os.PathLike[str]] = (),
     ) -> None:
         """Makes a deterministic Python function callable from SQL. The types default to its annotations.
 
         A scalar function is not called if an argument is NULL. An Arrow function receives and returns whole arrays.
+        Each submission stores the function, its variables and files; partita.get_file_path locates the copies.
         """
-        self._context.catalog.add_function(build_sql_function(name, function, kind, parameter_types, return_type))
+        self._context.catalog.add_function(
+            partial(build_sql_function, name, function, kind, parameter_types, return_type, resolve_file_paths(files))
+        )
 
     def submit(
         self,
@@ -92,12 +97,15 @@ class Session:
         job_id: str | None = None,
         overwrite: bool = False,
         priority: int = 0,
+        resume: bool = False,
     ) -> Job:
         """Submits a script that ends with COPY, as `partita run` does, and returns without waiting."""
         catalog = self._context.catalog
         script = ";\n".join([*catalog.statements, _substitute_values(script, variables or {})])
-        functions = catalog.find_functions(script)
-        request = JobRequest(script, self._context.settings, job_id, overwrite, priority, functions=functions)
+        functions = catalog.capture_functions(script)
+        request = JobRequest(
+            script, self._context.settings, job_id, overwrite, priority, functions=functions, resume=resume
+        )
         return self._context.launcher.submit(request)
 
     def get_job(self, job_id: str) -> Job:

@@ -21,6 +21,8 @@ class JobRequest(Record, frozen=True):
     functions: tuple[PythonFunction, ...] = ()
     force: bool = False
     """Allows the job to replace another user's output, or to resume another user's job."""
+    resume: bool = False
+    """The user states that whatever the functions read, apart from their stored files, is unchanged."""
 
     def __post_init__(self) -> None:
         if self.job_id is not None:
@@ -35,6 +37,18 @@ class JobRequest(Record, frozen=True):
         if self.settings.shuffle_compression not in ("auto", "none", "fast", "zstd"):
             raise UsageError(
                 f"shuffle compression is {self.settings.shuffle_compression!r}: use auto, none, fast or zstd"
+            )
+
+    @property
+    def may_reuse_saved_work(self) -> bool:
+        return self.resume or not self.functions
+
+    def check_named_job_may_resume(self) -> None:
+        if not self.may_reuse_saved_work:
+            raise UsageError(
+                f"job id {self.job_id} belongs to an unfinished job with Python functions, whose saved rows may come "
+                "from an older model. Pass resume=True if nothing that the functions read has changed, or choose "
+                "another job_id."
             )
 
 

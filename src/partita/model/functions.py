@@ -1,8 +1,24 @@
 """Python functions that a job's SQL calls. They are stored in the plan, so they are part of the job's identity."""
 
+import os
 from typing import Literal
 
+import xxhash
+
 from partita.model.record import Record
+
+SINGLE_ROW_SUFFIX = "_single_row"
+"""Names the variant of a batch function that receives one row at a time, so that its results have a known order."""
+
+
+class FunctionFile(Record, frozen=True):
+    path: str
+    """Absolute, on the submitting machine."""
+    content_hash: str
+
+    @property
+    def name(self) -> str:
+        return os.path.basename(self.path)
 
 
 class PythonFunction(Record, frozen=True):
@@ -17,3 +33,9 @@ class PythonFunction(Record, frozen=True):
     """The function as serialized by cloudpickle."""
     python_version: str
     """Major and minor version of the interpreter that can load code."""
+    files: tuple[FunctionFile, ...] = ()
+
+    @property
+    def file_directory(self) -> str:
+        """Holds the copies of files, relative to the job directory. Other contents have another directory."""
+        return f"function-files-{xxhash.xxh3_128_hexdigest(ascii(self.files).encode())}"

@@ -48,6 +48,7 @@ from partita.ir.positions import add_row_id
 from partita.ir.sharing import copy_operator, has_free_domain, is_cheap, share_operator
 from partita.ir.types import BIGINT, DOUBLE, ArrayType, DataType, ListType, get_fixed_width
 from partita.model.errors import UnsupportedQueryError
+from partita.model.functions import SINGLE_ROW_SUFFIX
 
 UNLIMITED_COUNT = 1 << 61
 _SERIES_FUNCTIONS = ("range", "generate_series")
@@ -113,10 +114,9 @@ class _Lowering:
             case bound.Unnest():
                 (child,) = children
                 lists = [self._reader.read_scalar(item.child, child.columns) for item in node.expressions]
+                lists = list(map(self._call_on_single_rows, lists)) if child.orders else lists
                 unnest = self._build_unnest(child, lists, [read_type(i.return_type) for i in node.expressions])
-                # A batch function returns all its rows with the first row of the batch, whose sort keys are not theirs.
-                is_batch = any(isinstance(v, Call) and v.name in self._context.batch_function_names for v in lists)
-                return Relation(unnest, (*child.columns, *unnest.lists), () if is_batch else child.orders)
+                return Relation(unnest, (*child.columns, *unnest.lists), child.orders)
             case bound.OrderBy():
                 (child,) = children
                 definitions = Definitions(self._context)
@@ -141,6 +141,12 @@ class _Lowering:
             case bound.Union() | bound.Intersect() | bound.Except():
                 return lower_set_operation(node, children, self._context)
         raise refuse_construct(f"The operator {type(node).__name__}")
+
+    def _call_on_single_rows(self, value: Expression) -> Expression:
+        """A batch function returns all its rows with the first row of the batch, whose sort keys must be theirs."""
+        if isinstance(value, Call) and value.name in self._context.batch_function_names:
+            return replace(build_call(value.name + SINGLE_ROW_SUFFIX, value.arguments, value.type), is_python=True)
+        return value
 
     def _define_cte(self, node: bound.MaterializedCte) -> None:
         definition = self.lower(node.children[0])

@@ -1,0 +1,35 @@
+"""Converts the Arrow arrays of an executor's connection to the types that DuckDB exports by default.
+
+An executor exports lossless extension types and 64-bit offsets, which many of PyArrow's kernels reject.
+"""
+
+import pyarrow as pa
+
+from partita.duckdb_adapter.databases import borrow_database
+
+
+def convert_to_default_type(array: pa.Array) -> pa.Array:
+    """array must not be a slice."""
+    null_mask = array.is_null() if array.null_count else None  # PyArrow cannot flatten a union under a bitmap.
+    match array.type:
+        case pa.StructType():
+            members = [convert_to_default_type(array.field(index)) for index in range(array.type.num_fields)]
+            return pa.StructArray.from_arrays(members, array.type.names, mask=null_mask)
+        case pa.SparseUnionType():
+            members = [convert_to_default_type(array.field(index)) for index in range(array.type.num_fields)]
+            return pa.UnionArray.from_sparse(array.type_codes, members, [field.name for field in array.type])
+        case pa.MapType():
+            keys, items = convert_to_default_type(array.keys), convert_to_default_type(array.items)
+            return pa.MapArray.from_arrays(array.offsets, keys, items, mask=null_mask)
+        case pa.LargeListType():
+            offsets = array.offsets.cast(pa.int32())
+            return pa.ListArray.from_arrays(offsets, convert_to_default_type(array.values), mask=null_mask)
+        case pa.FixedSizeListType():
+            values = convert_to_default_type(array.values)
+            return pa.FixedSizeListArray.from_arrays(values, array.type.list_size, mask=null_mask)
+        case pa.Bool8Type():
+            return array.cast(pa.bool_())
+        case pa.BaseExtensionType():
+            with borrow_database() as connection:
+                return connection.from_arrow(pa.table({"value": array})).to_arrow_table()[0].combine_chunks()
+    return array.cast({pa.large_string(): pa.string(), pa.large_binary(): pa.binary()}.get(array.type, array.type))
