@@ -21,17 +21,18 @@ PEER_REQUIREMENTS = {
     "smallpond": ["smallpond==0.15.0", "duckdb==1.2.2", "numpy<2", "pandas<3", "setuptools<80"],
     "daft": ["daft[ray]==0.7.26"],
 }
+SMALL_ROW_GROUPS = ["--row-group-size", "10240"]
 SYSTEMS = {
-    "partita": ("partita", []),
-    "partita-payload": ("partita", ["--late-materialization", "off"]),
-    "duckdb": ("duckdb", ["--row-group-size", "10240"]),
-    "duckdb-two-pass": ("duckdb", ["--row-group-size", "10240", "--two-pass"]),
-    "polars": ("polars", []),
-    "spark": ("spark", ["--tuned"]),
-    "smallpond": ("smallpond", ["--shuffle-codec", "UNCOMPRESSED", "--producers", "16", "--partitions", "32"]),
-    "daft": ("daft", []),
+    "partita": ("partita", [[]]),
+    "partita-payload": ("partita", [["--late-materialization", "off"]]),
+    "duckdb": ("duckdb", [[], SMALL_ROW_GROUPS]),
+    "duckdb-two-pass": ("duckdb", [["--two-pass"], ["--two-pass", *SMALL_ROW_GROUPS]]),
+    "polars": ("polars", [[], SMALL_ROW_GROUPS]),
+    "spark": ("spark", [[], ["--tuned"]]),
+    "smallpond": ("smallpond", [[], ["--shuffle-codec", "UNCOMPRESSED", "--producers", "16", "--partitions", "32"]]),
+    "daft": ("daft", [[], ["--shuffle-algorithm", "flight_shuffle"]]),
 }
-"""Each system's engine and tuned arguments."""
+"""Each system's engine, and its default and tuned arguments. The first round tries all, and the fastest counts."""
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -55,8 +56,9 @@ def install_peer(engine: str, peer_directory: Path) -> Path:
     return python
 
 
-def build_command(system: str, script: Path, output: Path, args: argparse.Namespace) -> list[object]:
-    engine, options = SYSTEMS[system]
+def build_command(
+    engine: str, options: list[str], script: Path, output: Path, args: argparse.Namespace
+) -> list[object]:
     if engine == "partita":
         variables = ["--var", f"data={args.data_directory}", "--var", f"output={output}"]
         return [sys.executable, "-m", "partita", "run", script, *variables, *options]
@@ -76,20 +78,29 @@ def main() -> None:
     text = build_script(args)
     expected = fingerprint_script(text, args.data_directory)
     measurements: dict[str, list[Measurement]] = defaultdict(list)
+    candidates = {system: option_lists for system, (_, option_lists) in SYSTEMS.items()}
     floors = []
     with tempfile.TemporaryDirectory() as directory:
         script, output = Path(directory, "clean.sql"), Path(directory, "output")
         script.write_text(text)
-        for _ in range(args.repeats):
-            for system in args.systems:
-                measurements[system].append(measure_command(build_command(system, script, output, args), cores))
-                actual = fingerprint_output(output, cast_to=None if SYSTEMS[system][0] == "partita" else expected)
-                if actual != expected:
-                    sys.exit(f"{system} returned {actual}, expected {expected}")
-                if system == "partita":
-                    floors.append(measure_codec_floor(args.data_directory, output, args.codec, args.zstd_level, cores))
-                shutil.rmtree(output)
-                print(system, measurements[system][-1], file=sys.stderr, flush=True)
+
+        def measure_system(system: str, options: list[str]) -> Measurement:
+            engine = SYSTEMS[system][0]
+            measurement = measure_command(build_command(engine, options, script, output, args), cores)
+            actual = fingerprint_output(output, cast_to=None if engine == "partita" else expected)
+            if actual != expected:
+                sys.exit(f"{system} returned {actual}, expected {expected}")
+            if system == "partita":
+                floors.append(measure_codec_floor(args.data_directory, output, args.codec, args.zstd_level, cores))
+            shutil.rmtree(output)
+            print(system, *options, measurement, file=sys.stderr, flush=True)
+            return measurement
+
+        for system in args.systems * args.repeats:
+            trials = [(measure_system(system, options), options) for options in candidates[system]]
+            measurement, best_options = min(trials, key=lambda trial: trial[0].wall_seconds)
+            measurements[system].append(measurement)
+            candidates[system] = [best_options]
     print(f"{expected.row_count:,} rows, equal in every run. Codec floor, CPU seconds: {format_seconds(floors)}")
     print("| System | Wall seconds | Median | Relative | CPU seconds |\n|---|---|---|---|---|")
     medians = {system: statistics.median(run.wall_seconds for run in runs) for system, runs in measurements.items()}

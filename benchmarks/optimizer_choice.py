@@ -8,9 +8,8 @@ from pathlib import Path
 
 import duckdb
 
-from benchmarks.measurement import format_seconds, measure_command, select_cores
-from benchmarks.training_jobs import build_command
-from examples.compare import fingerprint_output
+from benchmarks.comparison import run_partita
+from benchmarks.measurement import format_seconds
 from partita.duckdb_adapter.script import parse_script
 from partita.model.settings import JobSettings
 from partita.planner.planner import plan_job
@@ -28,20 +27,14 @@ def truncate_text(data: Path, width: int, destination: Path) -> None:
         pages.write_parquet(str(destination / "pages" / path.name), compression="zstd")
 
 
-def compare_paths(name: str, condition: str, data: Path, directory: Path, repeat_count: int, core_count: int) -> None:
-    script, output = directory / "job.sql", directory / "output"
-    script.write_text(SCRIPT.format(condition=condition))
-    plan = plan_job(parse_script(script.read_text(), {"data": str(data), "output": str(output)}), JobSettings()).plan
+def compare_paths(name: str, condition: str, data: Path, repeat_count: int, core_count: int) -> None:
+    script = SCRIPT.format(condition=condition)
+    plan = plan_job(parse_script(script, {"data": str(data), "output": "unused"}), JobSettings()).plan
     choice = "on" if any(exchange.kind == "position" for exchange in plan.exchanges) else "off"
-    seconds: dict[str, list[float]] = {"on": [], "off": []}
-    fingerprints = []
-    for variant in list(seconds) * repeat_count:
-        command = build_command(variant, script, data, output, core_count)
-        seconds[variant].append(measure_command(command, select_cores(core_count)).wall_seconds)
-        fingerprints.append(fingerprint_output(output))
-        shutil.rmtree(output)
-    if any(fingerprint != fingerprints[0] for fingerprint in fingerprints):
+    runs = [(mode, run_partita(script, data, mode, core_count)) for mode in ["on", "off"] * repeat_count]
+    if len({run.fingerprint for _, run in runs}) > 1:
         raise SystemExit(f"{name}: the runs returned different rows")
+    seconds = {variant: [run.seconds for mode, run in runs if mode == variant] for variant in ("on", "off")}
     medians = {variant: statistics.median(values) for variant, values in seconds.items()}
     cells = " | ".join(f"{medians[variant]:.2f} ({format_seconds(values)})" for variant, values in seconds.items())
     print(f"| {name} | {cells} | {choice} | {medians[choice] / min(medians.values()):.2f} |", flush=True)
@@ -60,11 +53,11 @@ def main() -> None:
         directory = Path(temporary_path)
         for width in args.widths:
             truncate_text(args.data_directory, width, directory / "data")
-            compare_paths(f"{width} bytes of text", "true", directory / "data", directory, args.repeats, args.cores)
+            compare_paths(f"{width} bytes of text", "true", directory / "data", args.repeats, args.cores)
             shutil.rmtree(directory / "data")
         for percentage in args.percentages:
             name, condition = f"a filter on the text keeps {percentage}%", f"strlen(text) % 100 < {percentage}"
-            compare_paths(name, condition, args.data_directory, directory, args.repeats, args.cores)
+            compare_paths(name, condition, args.data_directory, args.repeats, args.cores)
 
 
 if __name__ == "__main__":

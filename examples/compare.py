@@ -27,7 +27,8 @@ def fingerprint_script(text: str, data_directory: Path) -> Fingerprint:
 def fingerprint_output(directory: Path, cast_to: Fingerprint | None = None) -> Fingerprint:
     """cast_to selects and casts the columns, for an engine whose Parquet types differ from DuckDB's."""
     with duckdb.connect() as connection:
-        relation = connection.read_parquet(f"{directory}/*.parquet")
+        connection.execute("SET enable_progress_bar = false")
+        relation = connection.read_parquet(f"{directory}/**/*.parquet")
         if cast_to:
             relation = relation.select(", ".join(f'"{name}"::{type} AS "{name}"' for name, type in cast_to.columns))
         row_count, hash_sum = relation.aggregate("count(*), sum(hash(*COLUMNS(*)))").fetchall()[0]

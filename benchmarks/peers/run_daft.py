@@ -12,7 +12,7 @@ from arguments import create_parser
 def parse_arguments() -> argparse.Namespace:
     parser = create_parser(__doc__)
     parser.add_argument("--partitions", type=int, default=64)
-    parser.add_argument("--shuffle-algorithm", default="flight_shuffle")
+    parser.add_argument("--shuffle-algorithm", default="auto")
     parser.add_argument("--shuffle-codec", choices=["lz4", "zstd", "none"], default="lz4", help="for flight_shuffle")
     parser.add_argument("--object-store-gb", type=int, default=2)
     parser.add_argument("--morsel-size", type=int, default=131_072, help="rows per batch")

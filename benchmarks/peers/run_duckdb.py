@@ -30,7 +30,6 @@ COPY (
 
 def parse_arguments() -> argparse.Namespace:
     parser = create_parser(__doc__)
-    parser.add_argument("--memory-gb", type=int, default=26, help="DuckDB memory_limit")
     parser.add_argument("--row-group-size", type=int, default=122_880, help="rows per output row group")
     parser.add_argument("--two-pass", action="store_true", help="run TWO_PASS_COPY instead of the COPY in clean.sql")
     return parser.parse_args()
@@ -56,7 +55,6 @@ def main() -> None:
         connection = duckdb.connect(
             config={
                 "threads": args.cores,
-                "memory_limit": f"{args.memory_gb}GB",
                 "temp_directory": spill_directory,
                 "preserve_insertion_order": False,
             }

@@ -8,7 +8,7 @@ from arguments import create_parser
 
 def parse_arguments() -> argparse.Namespace:
     parser = create_parser(__doc__)
-    parser.add_argument("--row-group-size", type=int, default=10_240, help="rows per output row group")
+    parser.add_argument("--row-group-size", type=int, help="rows per output row group")
     return parser.parse_args()
 
 
