@@ -146,13 +146,10 @@ def test_output_is_no_wider_than_the_umask_of_its_submitter(shared_directory, sh
     shared_cluster.start_worker()
     arguments = [*build_copy_arguments(shared_cluster, "SELECT 1 AS id"), "--overwrite"]
     output_directory = shared_directory / "output"
-    for umask in (0o027, 0o002):
+    for umask in (0o077, 0o027, 0o002):
         assert run_as_user(FIRST_USER_ID, *arguments, umask=umask).returncode == 0
         assert output_directory.stat().st_mode & 0o777 == 0o777 & ~umask
         assert {path.stat().st_mode & 0o777 for path in output_directory.iterdir()} == {0o666 & ~umask}
-
-    result = run_as_user(FIRST_USER_ID, *arguments, umask=0o077)
-    assert result.returncode == 3 and "umask 077" in result.stderr
 
 
 def test_job_or_output_of_another_user_needs_force(shared_cluster):

@@ -9,8 +9,6 @@ from partita.storage.commit_directory import read_commit_directory
 from partita.storage.interface import translate_storage_errors
 from partita.storage.posix import PosixStorage
 
-_GROUP_READ_BITS = 0o050
-
 
 def read_output_umask(storage: PosixStorage, output_path: str) -> int:
     """Returns the group and other bits of this process's umask, or 0 for a temporary result of the Python API."""
@@ -22,18 +20,9 @@ def read_output_umask(storage: PosixStorage, output_path: str) -> int:
 
 @translate_storage_errors()
 def check_permissions(storage: PosixStorage, planned_job: PlannedJob) -> None:
-    """Raises PlanningError unless this user may read every input file, and will be able to read the output."""
+    """Raises PlanningError unless this user may read every input file."""
     if read_commit_directory(storage) is not None:  # A local cluster runs as this user.
         return
-    umask = planned_job.plan.sink.umask
-    if umask & _GROUP_READ_BITS and os.geteuid() not in (
-        0,
-        os.stat(storage.resolve_path(layout.JOBS_DIRECTORY)).st_uid,
-    ):
-        raise PlanningError(
-            f"with umask {umask:03o} you could not read the output, because the cluster's user owns it. "
-            "Run `umask 027` to allow the cluster's group to read it, or run the job without --storage."
-        )
     paths = dict.fromkeys(file.path for listing in planned_job.listings for file in listing)
     storage.run_parallel(_check_readable, list(paths))
 
