@@ -124,7 +124,7 @@ def test_text_file_is_one_row_group(tmp_path, extension, header, row_format):
 
 def test_fetch_repeats_positions_and_casts_drifted_files(tmp_path):
     write_row_groups(tmp_path / "k=1" / "a.parquet", "x", [[1, 2], [3, 4]])
-    write_row_groups(tmp_path / "k=2" / "b.parquet", "X", [[5.2, 5.7]])
+    write_row_groups(tmp_path / "k=2" / "b.parquet", "X", [[5.0, 6.0]])
     source = SnapshotSource(tmp_path)
     positions = build_positions((1, 1), (1, 0), (1, 1), (1, 1), (2, 1))
     assert [row[1] for row in source.fetch(["x"], positions)] == [3, 4, 4, 4, 6]

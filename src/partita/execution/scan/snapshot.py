@@ -114,7 +114,7 @@ def _snapshot_file(file: InputFile, is_parquet: bool, context: TaskContext) -> t
         row_group_row_counts=tuple(row_group.num_rows for row_group in row_groups),
         row_group_sizes=tuple(map(_sum_compressed_bytes, row_groups)),
         key_range=file.key_range,
-    ), str(metadata.schema).partition("\n")[2]
+    ), footer.parse_schema().content.hex()
 
 
 def _sum_compressed_bytes(row_group: pq.RowGroupMetaData) -> int:
