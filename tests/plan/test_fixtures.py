@@ -75,7 +75,8 @@ def test_case(case: Case, table_directory: Path, tmp_path: Path, monkeypatch: py
     settings_by_name = {"forced": FORCED_EXCHANGES}
     plan = plan_job(parse_script(script, variables), DEFAULTS).plan
     descriptions = " | ".join(stage.description.replace("/*.parquet", "") for stage in plan.stages)
-    assert descriptions == case.directives.get("stages", descriptions)
+    if "stages" in case.directives:
+        assert descriptions == case.directives["stages"]
     if "join" in descriptions:  # The defaults differ mainly in that they broadcast.
         settings_by_name["defaults"] = DEFAULTS
     for name, settings in settings_by_name.items():
