@@ -4,7 +4,6 @@ import random
 import re
 import shutil
 import traceback
-from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Literal
@@ -13,28 +12,35 @@ import duckdb
 
 from partita.client.request import JobRequest
 from partita.client.submission import submit_to_cluster
-from partita.ir.quoting import quote_string, quote_string_list
+from partita.ir.quoting import quote_string
 from partita.model.errors import PermanentTaskError, UnsupportedQueryError
 from partita.model.plan import BucketedInput, ExchangeInput, FetchInput, Plan
 from partita.model.settings import JobSettings
-from tests.fuzz.datasets import Relation, create_tables
+from tests.fuzz.case import Query
+from tests.fuzz.comparison import describe_difference, read_rows
 from tests.fuzz.expressions import UNGUARDED
-from tests.fuzz.queries import SETTINGS, Query, QueryGenerator, format_names
+from tests.fuzz.generators import create_query_source
+from tests.fuzz.queries import SETTINGS
 from tests.fuzz.scaling import scale_estimates, shrink_buffers
 from tests.support.inline import run_script
-from tests.support.outputs import write_output_with_manifest
 
-SEEDS_PER_DATASET = 25
+SCRIPT_NAME = "job.sql"
+"""Exists in the data set's directory from the time that DuckDB has computed a seed's expected result."""
 _JOB_TIMEOUT_SECONDS = 120
+_MAX_ATTEMPT_COUNT = 200
 _EMPTY_RESULT_ACCEPTANCE = 0.15
 _DATA_ERROR = re.compile("Conversion Error|Out of Range Error")
-_ORACLE_SETTINGS = {"threads": 1, "disabled_optimizers": "top_n_window_elimination"}  # duckdb#23677
+_ORACLE_SETTINGS = {
+    "threads": 1,
+    "autoinstall_known_extensions": False,
+    "enable_external_file_cache": False,  # Seeds reuse file names.
+    "disabled_optimizers": "top_n_window_elimination",  # duckdb#23677
+}
+_WITHOUT_OPTIMIZER = "PRAGMA disable_optimizer;"
+_SIMPLER_PLANS = (_WITHOUT_OPTIMIZER, "SET merge_join_threshold = 1000000;")
+"""Each makes DuckDB avoid code that has returned wrong rows: its optimizer, and IEJoin."""
 
 Status = Literal["matched", "refused", "refused_if_large", "data_error", "skipped_row_error", "oracle_fault", "failed"]
-
-
-class _OracleCrashError(Exception):
-    """An internal error has invalidated the database that computes the expected results."""
 
 
 @dataclass(frozen=True)
@@ -44,51 +50,36 @@ class Outcome:
     """refused_if_large: refused with the tables estimated at a billion times their size.
     data_error: an unguarded cast failed the job, as it does in DuckDB without its optimizer.
     skipped_row_error: an unguarded cast failed on a row that DuckDB skips, as when the other side of a join is empty.
-    oracle_fault: DuckDB crashed, or the output differs from DuckDB's and equals DuckDB's without its optimizer."""
+    oracle_fault: DuckDB crashed, or the output differs from DuckDB's and equals DuckDB's with a simpler plan."""
     detail: str = ""
     reproduction: str = ""
     features: tuple[str, ...] = ()
     """The physical mechanisms that the job used."""
+    subjects: tuple[str, ...] = ()
 
 
-def check_seeds(seeds: Sequence[int], directory: Path, storage_directory: str | None = None) -> Iterator[Outcome]:
-    """The seeds must share a data set. Each query and its settings depend on its seed alone.
+class DifferentialCheck:
+    """Checks the seeds of one data set. Each query and its settings depend on the generator and the seed alone.
 
     The jobs run on the cluster that serves storage_directory, or without one in this process.
     """
-    (dataset_index,) = {seed // SEEDS_PER_DATASET for seed in seeds}
-    generator = random.Random(f"dataset {dataset_index}")
-    tables = create_tables(directory, generator)
-    tables.append(_create_bucketed_table(directory / "bucketed", generator.choice(tables), generator))
-    database = duckdb.connect(config=_ORACLE_SETTINGS)
-    for seed in seeds:
-        try:
-            yield _check_seed(seed, tables, database, directory, storage_directory)
-        except (_OracleCrashError, TimeoutError) as error:
-            yield Outcome(seed, "oracle_fault", str(error))
-            database = duckdb.connect(config=_ORACLE_SETTINGS)
 
+    def __init__(
+        self, generator_name: str, dataset_index: int, directory: Path, storage_directory: str | None = None
+    ) -> None:
+        self._database = duckdb.connect(config=_ORACLE_SETTINGS)
+        self._generate_query = create_query_source(generator_name, dataset_index, self._database, directory)
+        self._storage_directory = storage_directory
+        self._script_path = directory / SCRIPT_NAME
+        self._expected_path = directory / "expected.parquet"
+        self._alternative_path = directory / "alternative.parquet"
+        self._output_directory = directory / "actual"
 
-def _create_bucketed_table(directory: Path, table: Relation, generator: random.Random) -> Relation:
-    fields = table.fields[:4]
-    key_names = tuple(field.name for field in generator.sample(fields[:3], generator.choice([1, 1, 1, 2])))
-    settings = JobSettings(bucket_count=generator.choice([1, 3, 8]), bucket_output_by=key_names)
-    write_output_with_manifest(f"SELECT {format_names(fields)} FROM {table.sql}", directory, settings)
-    return Relation(f"read_parquet({quote_string(f'{directory}/*.parquet')})", fields, table.max_row_count)
-
-
-def _check_seed(
-    seed: int,
-    tables: Sequence[Relation],
-    database: duckdb.DuckDBPyConnection,
-    directory: Path,
-    storage_directory: str | None,
-) -> Outcome:
-    generator = random.Random(seed)
-    expected_path, actual_path = directory / "expected.parquet", directory / "actual"
-    shutil.rmtree(actual_path, ignore_errors=True)
-    with database.cursor() as connection:
-        query = _generate_valid_query(connection, generator, tables, expected_path)
+    def check_seed(self, seed: int) -> Outcome:
+        generator = random.Random(seed)
+        self._script_path.unlink(missing_ok=True)
+        shutil.rmtree(self._output_directory, ignore_errors=True)
+        query = self._generate_valid_query(generator)
         settings = JobSettings(
             bucket_count=generator.choice([None, 1, 2, 3, 5, 12]),
             task_size_bytes=generator.choice([None, 1, 3000]),
@@ -96,29 +87,66 @@ def _check_seed(
             late_materialization=generator.choice(["auto", "on", "on", "off"]),
             bucket_output_by=query.bucket_columns if generator.random() < 0.15 else (),
         )
-        script = f"{query.setup}\n{_format_copy(query, actual_path)}"
+        script = f"{query.setup}\n{_format_copy(query, self._output_directory)}"
         size_factor = generator.choice([1, 1, 1, 1, 1, 100, 10**9])
         buffer_divisor = generator.choice([1, 1, 8192])
-        reproduction = f"{settings}, {size_factor=}, {buffer_divisor=}\n{script}"
+        reproduction = f"-- {settings}, {size_factor=}, {buffer_divisor=}\n{script}"
+        self._script_path.write_text(reproduction)
         try:
             with scale_estimates(size_factor, generator), shrink_buffers(buffer_divisor):
-                plan = _run_job(script, settings, seed, storage_directory)
+                plan = _run_job(script, settings, seed, self._storage_directory)
         except UnsupportedQueryError as error:
             return Outcome(seed, "refused" if size_factor < 10**9 else "refused_if_large", str(error), reproduction)
         except Exception as error:
             status: Status = "failed"
             if isinstance(error, PermanentTaskError) and _DATA_ERROR.search(str(error)) and UNGUARDED in script:
-                status = "skipped_row_error" if _run_unoptimized(query, expected_path) else "data_error"
-            return Outcome(seed, status, traceback.format_exc(-4), reproduction)
-        difference = _describe_difference(connection, expected_path, actual_path, query.is_ordered)
+                status = "skipped_row_error" if self._run_alternative(query, _WITHOUT_OPTIMIZER) else "data_error"
+            return Outcome(
+                seed, status, "".join(traceback.format_exception(error, limit=-3, chain=False)), reproduction
+            )
+        difference = describe_difference(self._database, query, self._expected_path, self._output_directory)
         if difference is None:
-            return Outcome(seed, "matched", "", reproduction, tuple(sorted(_find_features(plan))))
+            return Outcome(seed, "matched", "", reproduction, tuple(sorted(_find_features(plan))), query.subjects)
+        return Outcome(
+            seed, "oracle_fault" if self._matches_simpler_plan(query) else "failed", difference, reproduction
+        )
+
+    def _generate_valid_query(self, generator: random.Random) -> Query:
+        """Returns a query whose output DuckDB wrote and read back. Few of those with an empty result are accepted."""
+        last_error = None
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            try:
+                with self._database.cursor() as cursor:
+                    cursor.execute("".join(f"RESET {name};" for name in SETTINGS))
+                    query = self._generate_query(cursor, generator)
+                    cursor.execute(f"{query.setup} {_format_copy(query, self._expected_path)}")
+                rows = read_rows(self._database, [self._expected_path])
+            except (duckdb.InternalException, duckdb.FatalException):
+                self._database = duckdb.connect(config=_ORACLE_SETTINGS)
+            except (duckdb.Error, UnicodeError) as error:
+                last_error = error
+            else:
+                if rows or generator.random() < _EMPTY_RESULT_ACCEPTANCE:
+                    return query
+        raise RuntimeError(f"DuckDB rejected {_MAX_ATTEMPT_COUNT} queries in a row") from last_error
+
+    def _matches_simpler_plan(self, query: Query) -> bool:
         # Without its optimizer, DuckDB would also evaluate the casts of unused columns.
         query = replace(query, setup=query.setup.replace(UNGUARDED, "TRY"), sql=query.sql.replace(UNGUARDED, "TRY"))
-        is_oracle_fault = _run_unoptimized(query, expected_path) and not _describe_difference(
-            connection, expected_path, actual_path, query.is_ordered
+        return any(
+            self._run_alternative(query, statements)
+            and not describe_difference(self._database, query, self._alternative_path, self._output_directory)
+            for statements in _SIMPLER_PLANS
         )
-        return Outcome(seed, "oracle_fault" if is_oracle_fault else "failed", difference, reproduction)
+
+    def _run_alternative(self, query: Query, statements: str) -> bool:
+        """Runs the query in a new database after statements. Returns False if it raises an error."""
+        try:
+            with duckdb.connect(config=_ORACLE_SETTINGS) as connection:
+                connection.execute(f"{query.setup} {statements} {_format_copy(query, self._alternative_path)}")
+        except duckdb.Error:
+            return False
+        return True
 
 
 def _run_job(script: str, settings: JobSettings, seed: int, storage_directory: str | None) -> Plan:
@@ -131,59 +159,8 @@ def _run_job(script: str, settings: JobSettings, seed: int, storage_directory: s
     return plan
 
 
-def _run_unoptimized(query: Query, output_path: Path) -> bool:
-    """Returns False if the query raises an error."""
-    try:
-        with duckdb.connect(config=_ORACLE_SETTINGS) as connection:
-            connection.execute(f"{query.setup} PRAGMA disable_optimizer; {_format_copy(query, output_path)}")
-    except duckdb.Error:
-        return False
-    return True
-
-
 def _format_copy(query: Query, path: Path) -> str:
-    return f"COPY ({query.sql}) TO {quote_string(str(path))} (FORMAT parquet)"
-
-
-def _generate_valid_query(
-    connection: duckdb.DuckDBPyConnection, generator: random.Random, tables: Sequence[Relation], output_path: Path
-) -> Query:
-    """Returns a query that DuckDB ran without an error. Few of those with an empty result are accepted."""
-    while True:
-        query = QueryGenerator(generator, tables).generate_query()
-        with connection.cursor() as cursor:
-            try:
-                cursor.execute("".join(f"RESET {name};" for name in SETTINGS))
-                cursor.execute(query.setup)
-                ((row_count,),) = cursor.execute(_format_copy(query, output_path)).fetchall()
-            except (duckdb.InternalException, duckdb.FatalException) as error:
-                raise _OracleCrashError(str(error).partition("\n")[0]) from error
-            except duckdb.Error:
-                continue
-        if row_count or generator.random() < _EMPTY_RESULT_ACCEPTANCE:
-            connection.execute(query.setup)
-            return query
-
-
-def _describe_difference(
-    connection: duckdb.DuckDBPyConnection, expected_path: Path, actual_path: Path, is_ordered: bool
-) -> str | None:
-    """Compares with SQL equality, because a query may return either of 0.0 and -0.0, or of 1 month and 30 days."""
-    actual_paths = quote_string_list(sorted(map(str, actual_path.glob("*.parquet"))))
-    sources = [f"read_parquet({paths})" for paths in (quote_string(str(expected_path)), actual_paths)]
-    expected_columns, actual_columns = (
-        [row[:2] for row in connection.execute(f"DESCRIBE FROM {source}").fetchall()] for source in sources
-    )
-    if actual_columns != expected_columns:
-        return f"columns are {actual_columns}, expected {expected_columns}"
-    queries = [f"SELECT *, {'row_number() OVER ()' if is_ordered else '0'} FROM {source}" for source in sources]
-    missing_rows, extra_rows = (
-        connection.execute(f"SELECT left(COLUMNS(*)::VARCHAR, 30) FROM ({first} EXCEPT ALL {second})").fetchall()
-        for first, second in (queries, queries[::-1])
-    )
-    if missing_rows or extra_rows:
-        return f"{len(missing_rows)} missing rows {missing_rows[:3]}, {len(extra_rows)} extra rows {extra_rows[:3]}"
-    return None
+    return f"COPY ({query.sql}) TO {quote_string(str(path))} (FORMAT parquet, {query.copy_options})"
 
 
 def _find_features(plan: Plan) -> set[str]:

@@ -4,8 +4,8 @@ import itertools
 import math
 import random
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
 
+from tests.fuzz.case import Query
 from tests.fuzz.datasets import Field, Relation
 from tests.fuzz.expressions import MACROS, NUMERIC_FAMILIES, ExpressionGenerator
 
@@ -29,15 +29,6 @@ _FRAMES = (
     "ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING",
     "ROWS BETWEEN CURRENT ROW AND 2 FOLLOWING EXCLUDE CURRENT ROW",
 )
-
-
-@dataclass(frozen=True)
-class Query:
-    setup: str
-    sql: str
-    is_ordered: bool
-    bucket_columns: tuple[str, ...]
-    """Output columns by which it may be bucketed."""
 
 
 def format_names(fields: Iterable[Field]) -> str:

@@ -1,10 +1,13 @@
 """Makes small tables take the code paths of large ones. Neither an estimate nor a threshold may change a result."""
 
+import importlib
+import pkgutil
 import random
-import sys
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
+from functools import cache
+from types import ModuleType
 from typing import Any
 from unittest import mock
 
@@ -13,6 +16,7 @@ from partita.model.memory import MemoryBudget
 from partita.optimizer.distribution import ranges
 from partita.sources.estimates import SourceEstimate, estimate_source
 
+_PACKAGE_NAMES = ("partita.execution", "partita.optimizer", "partita.physical")
 _THRESHOLD_NAMES = (
     "NARROW_ROW_BYTES",
     "_BATCH_BYTES",
@@ -21,7 +25,6 @@ _THRESHOLD_NAMES = (
     "_MIN_BLOCK_BYTES",
     "_MIN_KEY_WIDTH",
     "_MIN_OPAQUE_WIDTH",
-    "_MIN_PREFETCH_BYTES",
     "_MIN_SAVED_BYTES",
     "_MIN_SELECTED_WIDTH",
     "_MIN_SLICE_BYTES",
@@ -62,14 +65,26 @@ def shrink_buffers(divisor: int) -> Iterator[None]:
     def create_budget(duckdb_bytes: int, **sizes: int) -> MemoryBudget:
         return MemoryBudget(duckdb_bytes, **{name: size // divisor + 4096 for name, size in sizes.items()})
 
-    modules = [module for name, module in sys.modules.items() if name.startswith(("partita.execution", "partita.plan"))]
     with ExitStack() as stack:
         stack.enter_context(mock.patch("partita.model.memory.MemoryBudget", create_budget))
         stack.enter_context(
             mock.patch.object(memory, "_DUCKDB_SORT_ROW_COUNT", memory._DUCKDB_SORT_ROW_COUNT * divisor)
         )
         stack.enter_context(mock.patch("partita.optimizer.distribution.reduce_join_inputs._MAX_TRIAL_KEY_COUNT", 3))
-        for module in modules:
-            for name in vars(module).keys() & _THRESHOLD_NAMES:
-                stack.enter_context(mock.patch.object(module, name, getattr(module, name) // divisor + 64))
+        for module, name in find_constants(_THRESHOLD_NAMES):
+            stack.enter_context(mock.patch.object(module, name, getattr(module, name) // divisor + 64))
         yield
+
+
+@cache
+def find_constants(names: tuple[str, ...]) -> list[tuple[ModuleType, str]]:
+    """Returns each name with every module that defines or imports it. Raises LookupError if no module has one."""
+    modules = [
+        importlib.import_module(module.name)
+        for package in _PACKAGE_NAMES
+        for module in pkgutil.walk_packages(importlib.import_module(package).__path__, f"{package}.")
+    ]
+    constants = [(module, name) for module in modules for name in names if name in vars(module)]
+    if missing_names := set(names) - {name for _, name in constants}:
+        raise LookupError(f"no module of {_PACKAGE_NAMES} defines {sorted(missing_names)}")
+    return constants

@@ -1,18 +1,14 @@
-from collections import Counter
 from pathlib import Path
 
 import pytest
 
-from tests.fuzz.differential import SEEDS_PER_DATASET, Outcome, check_seeds
+from tests.fuzz.differential import DifferentialCheck
+from tests.fuzz.generators import SEEDS_PER_DATASET
 
 
-def check_dataset(dataset_index: int, directory: Path) -> list[Outcome]:
-    first_seed = dataset_index * SEEDS_PER_DATASET
-    return list(check_seeds(range(first_seed, first_seed + SEEDS_PER_DATASET), directory))
-
-
-@pytest.mark.parametrize("dataset_index", range(4))
+@pytest.mark.parametrize("dataset_index", range(2))
 def test_random_queries_match_duckdb(tmp_path: Path, dataset_index: int) -> None:
-    outcomes = check_dataset(dataset_index, tmp_path)
-    assert [outcome for outcome in outcomes if outcome.status == "failed"] == []
-    assert Counter(outcome.status for outcome in outcomes)["matched"] >= 0.7 * len(outcomes)
+    check = DifferentialCheck("nesting", dataset_index, tmp_path)
+    first_seed = dataset_index * SEEDS_PER_DATASET
+    outcomes = [check.check_seed(seed) for seed in range(first_seed, first_seed + SEEDS_PER_DATASET)]
+    assert [outcome for outcome in outcomes if outcome.status not in ("matched", "refused_if_large")] == []

@@ -1,0 +1,17 @@
+"""What a generator hands to the differential check."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Query:
+    setup: str
+    sql: str
+    is_ordered: bool = False
+    bucket_columns: tuple[str, ...] = ()
+    """Output columns by which it may be bucketed."""
+    is_exact: bool = False
+    """Whether no operator chooses between equal values, such as 0.0 and -0.0, so that the outputs' text must agree."""
+    copy_options: str = ""
+    subjects: tuple[str, ...] = ()
+    """The catalog entries that it exercises, such as "function abs"."""

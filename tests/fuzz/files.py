@@ -1,0 +1,122 @@
+"""Queries over files from several writers, read with the options that DuckDB's catalog lists for each reader."""
+
+import random
+import shutil
+from functools import cache
+from pathlib import Path
+
+import duckdb
+import pyarrow as pa
+
+from partita.ir.quoting import quote_string
+from tests.fuzz.case import Query
+from tests.fuzz.positions import generate_position_query
+from tests.fuzz.values import ROW_COUNT, TableBuilder
+from tests.fuzz.writers import ARROW_SAMPLES, remove_annotations, write_parquet
+
+_DATE_FORMATS = ("'%Y-%d-%m'", "'%Y-%m-%d %H:%M:%S'")
+_VALUES_BY_TYPE = {"BOOLEAN": ("true", "true", "false"), "BIGINT": ("1", "2", "-1", "100000"), "UBIGINT": ("0", "5")}
+_VALUES_BY_NAMES = {
+    "filename": ("true", "'origin'"),
+    "hive_types": ("{part: VARCHAR}", "{part: DOUBLE}"),
+    "compression": ("'auto'", "'gzip'"),
+    "parquet_version": ("'V2'",),
+    "prefetch_strategy": ("'whole_group'",),
+    "utf8_validation": ("'strict'", "'replace'", "'ignore'"),
+    "int96_as": ("'timestamp'", "'timestamp_ns'", "'struct'"),
+    "sep delim separator delimiter": ("','", "'|'"),
+    "null nullstr": ("'a'", "['', '1']"),
+    "dateformat date_format timestampformat timestamp_format": _DATE_FORMATS,
+    "quote escape": ("'\"'", "''"),
+    "new_line": (r"'\n'", r"'\r\n'"),
+    "columns": ("{id: 'DOUBLE', k: 'VARCHAR', x: 'VARCHAR'}",),
+    "column_types dtypes types": ("{k: 'VARCHAR'}", "['DECIMAL(9, 1)']"),
+    "auto_type_candidates": ("['SMALLINT', 'DATE']",),
+    "force_not_null names column_names": ("['x']",),
+    "decimal_separator thousands": ("','", "'.'"),
+    "comment": ("'1'", "'#'"),
+    "encoding": ("'latin-1'", "'utf-8'"),
+    "format": ("'auto'", "'newline_delimited'", "'unstructured'", "'array'"),
+    "records": ("true", "false"),
+    "maximum_object_size": ("100000",),
+    "field_appearance_threshold": ("0.9",),
+    # Partita refuses these.
+    "schema bound_schema column_statistics encryption_config": (),
+    "store_rejects rejects_table rejects_scan rejects_limit rejects_line_size_limit": (),
+}
+_TEXT_QUERIES = ("FROM {}", "FROM {}", "FROM {} ORDER BY ALL", "SELECT t::VARCHAR, count(*) FROM {} t GROUP BY ALL")
+
+
+@cache
+def load_reader_options(reader: str) -> list[list[str]]:
+    """Returns the assignments of each option. Raises KeyError for an option without known values."""
+    values_by_name = {name: values for names, values in _VALUES_BY_NAMES.items() for name in names.split()}
+    with duckdb.connect(config={"threads": 1}) as connection:
+        options = connection.execute(
+            "SELECT DISTINCT unnest(parameters[2:]), unnest(parameter_types[2:]) FROM duckdb_functions() "
+            "WHERE function_name = $1 ORDER BY ALL",
+            [reader],
+        ).fetchall()
+    values = {name: values_by_name[name] if name in values_by_name else _VALUES_BY_TYPE[kind] for name, kind in options}
+    return [[f'"{name}" = {value}' for value in values[name]] for name in values if values[name]]
+
+
+class FileGenerator:
+    def __init__(self, connection: duckdb.DuckDBPyConnection, directory: Path, generator: random.Random) -> None:
+        self._connection = connection
+        self._directory = directory / "files"
+        self._random = generator
+        self._table = TableBuilder(generator, has_extremes=generator.random() < 0.5)
+
+    def generate_parquet_query(self) -> Query:
+        """The two files may differ in their writer, their annotations and the type of a column."""
+        type_name = self._table.choose_type()
+        values = [self._table.add_nested_value(type_name)] * 2
+        if self._random.random() < 0.15:
+            values[1] = self._table.add_column(self._table.choose_type())
+        arrow_samples = self._random.sample(ARROW_SAMPLES, self._random.choice([0, 0, 1, 3]))
+        writer_seeds = [self._random.random() for _ in range(2)]
+        subjects = [f"stored_type {type_name}"]
+        for half, path in enumerate(self._create_paths("parquet")):
+            rows = self._select_half(f"id, k, body, {values[half]} AS value", half)
+            if arrow_samples:
+                rows = self._connection.sql(rows).to_arrow_table()
+            for index, sample in enumerate(arrow_samples):
+                indexes = self._random.choices(range(len(sample)), k=len(rows))
+                rows = rows.append_column(f"arrow{index}", pa.concat_arrays([sample[i : i + 1] for i in indexes]))
+            subjects.append(f"writer {write_parquet(self._connection, rows, path, self._random.choice(writer_seeds))}")
+            if self._random.random() < 0.3:
+                remove_annotations(path, self._random)
+        reader, options = self._generate_reader("read_parquet", self._random.choice([0, 1, 1, 2, 3]))
+        value = self._random.choice(["value", *(f"arrow{index}" for index in range(len(arrow_samples)))])
+        return generate_position_query(
+            self._random, f"FROM {reader}", value, (*subjects, *options), f"* EXCLUDE ({value})"
+        )
+
+    def generate_text_query(self) -> Query:
+        file_format = self._random.choice(["csv", "json"])
+        dialects = {"csv": ["HEADER false", "DELIMITER '|'", r"NEW_LINE '\r\n'", "FORCE_QUOTE *"], "json": ["ARRAY"]}
+        dialect = self._random.choice(["", "", *dialects[file_format]])
+        value = self._table.add_nested_value(self._table.choose_type())
+        for half, path in enumerate(self._create_paths(file_format + self._random.choice(["", "", ".gz", ".zst"]))):
+            rows = self._select_half(f"id, k, {value} AS x", half)
+            self._connection.execute(f"COPY ({rows}) TO {quote_string(str(path))} (FORMAT {file_format}, {dialect})")
+        reader, options = self._generate_reader(f"read_{file_format}", self._random.choice([1, 2, 3]))
+        return Query("", self._random.choice(_TEXT_QUERIES).format(reader), is_exact=True, subjects=options)
+
+    def _create_paths(self, extension: str) -> list[Path]:
+        shutil.rmtree(self._directory, ignore_errors=True)
+        names = self._random.choice([("a", "b"), ("a", "b"), ("part=1", "part=02"), ("part=NULL", "part=a%20b")])
+        for name in names:
+            (self._directory / name).mkdir(parents=True)
+        return [self._directory / name / f"input.{extension}" for name in names]
+
+    def _select_half(self, select_list: str, half: int) -> str:
+        return f"SELECT {select_list} FROM ({self._table.format_rows()}) WHERE id // {ROW_COUNT // 2} = {half}"
+
+    def _generate_reader(self, reader: str, option_count: int) -> tuple[str, tuple[str, ...]]:
+        """Returns a call that reads every value without an error, and a subject for each of its options."""
+        options = [self._random.choice(item) for item in self._random.sample(load_reader_options(reader), option_count)]
+        call = f"{reader}({', '.join([quote_string(f'{self._directory}/*/*'), *options])})"
+        self._connection.execute(f"SELECT COLUMNS(*)::VARCHAR FROM {call}").fetchall()
+        return call, tuple(f"option {reader} {option.partition(' ')[0]}" for option in options)
