@@ -44,7 +44,7 @@ def test_a_function_that_is_not_listed_is_refused(binder, monkeypatch):
 
 
 def list_calls(binder, name):
-    """Yields each call of the function that binds without a cast, and a FROM clause with extreme arguments."""
+    """Yields each call of the function without casts, its arguments up to a list, and extreme rows for them."""
     for types in (types for count in (1, 2) for types in product(VALUES, repeat=count)):
         rows = ", ".join(f"unnest({VALUES[t]}::{t}[] || [NULL]) t{i}(x{i})" for i, t in enumerate(types))
         arguments = [f"x{index}" for index in range(len(types))]
@@ -54,7 +54,7 @@ def list_calls(binder, name):
         except PlanningError:
             continue
         if all(child["type"] == "BOUND_REF" for child in node["children"]):
-            yield call, arguments, rows
+            yield call, arguments[:1] if types[0] == "BIGINT[]" else arguments, rows
 
 
 def test_total_functions_do_not_fail_and_strict_ones_propagate_null(binder):

@@ -40,8 +40,11 @@ from partita.model.task import (
     Task,
     TaskResult,
 )
+from partita.planner import planner
 from partita.planner.planner import plan_job
 from partita.storage.staging import select_output_files
+
+planner.CHECKS_EVERY_RULE = True
 
 DEFAULT_MEMORY_LIMIT_BYTES = 2 << 30
 _DEFAULT_RANGE_COUNT = 3

@@ -71,7 +71,7 @@ class Binder:
         """Returns DuckDB's name for a column without an alias. It need not be valid SQL."""
         return self._print_unchecked(self._build_select(expression)).removeprefix("SELECT ")
 
-    def bind_query(self, sql: str) -> Any:
+    def bind_query(self, sql: str) -> bound.Operator:
         """Returns the unoptimized logical plan, in which macros, views, casts and collations are explicit."""
         return bound.decode_node(self.serialize_plan(sql), bound.Document).plans[0]
 

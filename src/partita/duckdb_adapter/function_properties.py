@@ -90,7 +90,9 @@ def _propagates_null(expression: Expression, attributes: set[Attribute]) -> bool
     if not isinstance(expression, Call):
         return expression in attributes
     if get_properties(expression).is_strict and not is_nested(expression.type):
-        return any(_propagates_null(argument, attributes) for argument in expression.arguments)
+        # contains(list, NULL) searches for a NULL element.
+        arguments = expression.arguments[:1] if is_nested(expression.arguments[0].type) else expression.arguments
+        return any(_propagates_null(argument, attributes) for argument in arguments)
     if expression.name in ("IN", "BETWEEN"):
         return _propagates_null(expression.arguments[0], attributes)
     return expression.name in ("AND", "OR") and all(_propagates_null(term, attributes) for term in expression.arguments)

@@ -18,7 +18,7 @@ class FunctionProperties:
     failure: Literal["never", "options", "overflow", "conversion", "any"] = "any"
     """What can raise an error. "options" are the arguments after the first."""
     is_strict: bool = False
-    """A NULL argument gives NULL, unless the result is nested."""
+    """A NULL argument gives NULL, unless the result or an earlier argument is nested."""
     reads_collation: bool = True
     """It might read a collation from the type of an argument, which the planner drops."""
     is_order_sensitive: bool = True

@@ -4,7 +4,6 @@ from collections.abc import Sequence
 from typing import Any
 
 from partita.duckdb_adapter import bound_plan as bound
-from partita.ir import types
 from partita.ir.types import (
     VARCHAR,
     ArrayType,
@@ -82,9 +81,3 @@ def has_collation(node: bound.Type | bound.Expression | None) -> bool:
 
 def _read_members(members: Sequence[bound.Member]) -> tuple[tuple[str, ...], tuple[DataType, ...]]:
     return tuple(member.name for member in members), tuple(read_type(member.type) for member in members)
-
-
-def get_fixed_width(sql_type: str) -> int | None:
-    if sql_type.startswith(("DECIMAL", "ENUM")):
-        return None if sql_type.endswith("]") else 8
-    return next((types.get_fixed_width(member) for member in ScalarType if member.value == sql_type), None)

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 import duckdb
 
+from partita.duckdb_adapter import bound_plan
 from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.field_usage import add_field_usage
 from partita.duckdb_adapter.function_registry import list_function_names
@@ -15,7 +16,6 @@ from partita.duckdb_adapter.readers import SOURCE_TABLE_PREFIX, ReaderReplacer
 from partita.duckdb_adapter.script import Script, SetupStatement
 from partita.duckdb_adapter.session_settings import capture_settings, is_semantic_setting
 from partita.duckdb_adapter.tokens import tokenize
-from partita.duckdb_adapter.types import Json
 from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, refuse_virtual_column
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError, UnsupportedQueryError
@@ -40,7 +40,7 @@ _VIRTUAL_COLUMN_ERROR = re.compile(f'(?:Referenced column|column named) "({"|".j
 
 @dataclass(frozen=True)
 class BoundScript:
-    plan: Json
+    plan: bound_plan.Operator
     column_names: tuple[str, ...]
     sources: tuple[Source, ...]
     """Source i is the table SOURCE_TABLE_PREFIX + i in plan."""
@@ -54,7 +54,7 @@ class BoundScript:
 def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: SourceResolver) -> BoundScript:
     """Leaves the script's macros and views in a catalog that other connections do not search."""
     binder = Binder(connection)
-    binder.run_statement("DETACH DATABASE IF EXISTS job; ATTACH ':memory:' AS job; USE job")
+    binder.create_private_catalog()
     tables = _SourceTables(binder, resolve)
     view_names = {statement.name.lower() for statement in script.setup_statements if statement.kind == "view"}
     macro_names = {statement.name.lower() for statement in script.setup_statements if statement.kind == "macro"}

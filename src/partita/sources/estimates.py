@@ -9,7 +9,7 @@ import duckdb
 
 from partita.duckdb_adapter.databases import use_threads
 from partita.duckdb_adapter.reader_sql import format_path_list
-from partita.duckdb_adapter.types import get_fixed_width
+from partita.ir.types import ScalarType, get_fixed_width
 from partita.model.plan import Column
 from partita.sources.errors import is_storage_fault
 
@@ -162,4 +162,5 @@ def _sample_evenly(items: Sequence[_Item], sample_size: int) -> Sequence[_Item]:
 
 
 def _get_default_width(column: Column) -> float:
-    return _DEFAULT_FIXED_WIDTH if get_fixed_width(column.type) else _DEFAULT_VARIABLE_WIDTH
+    is_fixed = any(get_fixed_width(data_type) for data_type in ScalarType if data_type.value == column.type)
+    return _DEFAULT_FIXED_WIDTH if is_fixed else _DEFAULT_VARIABLE_WIDTH
