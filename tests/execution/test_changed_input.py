@@ -22,9 +22,10 @@ def plan_copy(directory: Path, reader: str) -> inline.InlineJob:
     return inline.InlineJob(plan_job(script, settings), settings)
 
 
-@pytest.mark.parametrize(("changed_name", "is_union"), [("a.parquet", False), ("b.parquet", True)])
-def test_file_that_gave_the_schema_changes_before_the_snapshot(tmp_path, changed_name, is_union):
-    """Tasks would round 1.5 to the planned INTEGER."""
+@pytest.mark.parametrize("changed_name", ["a.parquet", "b.parquet"])
+@pytest.mark.parametrize("is_union", [False, True])
+def test_file_changes_between_the_listing_and_the_snapshot(tmp_path, changed_name, is_union):
+    """Some of its rows may have moved to a file that the listing lacks."""
     for name in ("a.parquet", "b.parquet"):
         duckdb.sql("SELECT 1 AS value").write_parquet(str(tmp_path / name))
     job = plan_copy(tmp_path, f"read_parquet('{tmp_path}/*.parquet', union_by_name = {is_union})")

@@ -95,6 +95,12 @@ def test_values_are_checked_in_each_file_of_a_drifted_schema():
     check_query("FROM read_parquet('*.parquet', union_by_name = true)")
 
 
+def test_directory_name_is_no_column_of_a_file():
+    Path("part=02").mkdir()
+    Path("part=02/a.csv").write_text("id\n1\n")
+    check_query("FROM read_csv('*/*.csv', hive_partitioning = false)")
+
+
 JSON_VALUES = [
     (1, 0.625, "v"),
     (None, "text", "v"),

@@ -51,7 +51,7 @@ class DriftFinder:
         self._planned_fields = {column.name: connection.sqltype(column.type) for column in source.columns}
         names = FILE_OPTIONS[source.format] - {"columns"}
         self._options = {name: value for name, value in source.options.items() if name in names}
-        self._options |= _LOSSLESS_OPTIONS[source.format]
+        self._options |= _LOSSLESS_OPTIONS[source.format] | {"hive_partitioning": "false"}
         ignores_case = evaluate_option(connection, source.options, "case_insensitive_keys", "BOOLEAN")
         is_case_sensitive = source.format == "json" and not ignores_case
         self._normalize_name: Callable[[str], str] = str if is_case_sensitive else str.lower
