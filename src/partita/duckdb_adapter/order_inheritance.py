@@ -20,8 +20,10 @@ def inherit_window_orders(call: WindowCall, orders: tuple[SortKey, ...]) -> Wind
     function, frame, properties = call.function, call.frame, get_properties(call.function)
     has_row_frame = frame and frame.unit == "ROWS" and frame.exclusion not in ("GROUP", "TIES")
     ranks_peers = properties.window == "peer" and not function.orders
-    ignores_frame = properties.window == "row" and not function.orders
-    if ignores_frame or (has_row_frame and not ranks_peers):
+    if properties.window == "row" and not function.orders:
+        # The function ignores its frame, and a RANGE frame with an offset permits only one sort key.
+        return replace(call, orders=call.orders + orders, frame=None)
+    if has_row_frame and not ranks_peers:
         return replace(call, orders=call.orders + orders)
     if (
         orders
