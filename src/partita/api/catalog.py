@@ -6,10 +6,11 @@ from contextlib import contextmanager
 import duckdb
 
 from partita.api.definition import Definition
-from partita.duckdb_adapter.binder import Binder, format_empty_relation
+from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.functions import register_functions
 from partita.duckdb_adapter.script import parse_setup_statements
 from partita.duckdb_adapter.tokens import tokenize
+from partita.ir.quoting import format_empty_relation
 from partita.model.errors import PlanningError, UsageError
 from partita.model.functions import PythonFunction
 from partita.model.plan import Column

@@ -13,7 +13,6 @@ from partita.ir.quoting import format_empty_relation, quote_string
 from partita.ir.types import DataType
 from partita.model.errors import PlanningError, UnsupportedQueryError
 
-__all__ = ["Binder", "find_expressions", "format_empty_relation", "refuse_deep_nesting"]
 LOCATION_FIELDS = ("query_location", "query_location_length")
 
 

@@ -5,8 +5,8 @@ from contextlib import ExitStack
 
 import msgspec
 
+from partita.duckdb_adapter.error_texts import REPEATED_MAP_KEY_MESSAGE
 from partita.execution.arrow.allocator import release_freed_memory
-from partita.execution.arrow.cursor import REPEATED_MAP_KEY_MESSAGE
 from partita.execution.context import TaskContext
 from partita.execution.exchange.hot_key_filter import filter_hot_keys
 from partita.execution.exchange.sorting import merge_files

@@ -10,6 +10,7 @@ import msgspec
 from partita.duckdb_adapter.binder import Binder, refuse_deep_nesting
 from partita.duckdb_adapter.bound_expressions import ExpressionReader
 from partita.duckdb_adapter.databases import borrow_database
+from partita.duckdb_adapter.front_end import BoundScript, SourceResolver, bind_script
 from partita.duckdb_adapter.functions import register_functions
 from partita.duckdb_adapter.lowering.query import lower_plan
 from partita.duckdb_adapter.round_trip import check_round_trip
@@ -53,7 +54,6 @@ from partita.optimizer.validation.stages import check_stages
 from partita.optimizer.validation.structure import check_structure
 from partita.physical.builder import StageBuilder
 from partita.physical.compression import choose_compression
-from partita.planner.front_end import BoundScript, SourceResolver, bind_script
 from partita.sources.resolve import resolve_source
 
 Rule = Callable[[Operator, PlanContext], Operator]

@@ -8,10 +8,10 @@ from typing import TypeVar
 import duckdb
 
 from partita.duckdb_adapter.databases import use_threads
+from partita.duckdb_adapter.error_texts import is_storage_fault
 from partita.duckdb_adapter.reader_sql import format_path_list
 from partita.ir.types import ScalarType, get_fixed_width
 from partita.model.plan import Column
-from partita.sources.errors import is_storage_fault
 
 _FOOTER_SAMPLE_SIZE = 3
 _TEXT_COMPRESSION_RATIO = 4

@@ -54,7 +54,9 @@ UNLIMITED_COUNT = 1 << 61
 _SERIES_FUNCTIONS = ("range", "generate_series")
 
 
-def lower_plan(plan: Any, column_names: tuple[str, ...], reader: ExpressionReader, context: PlanContext) -> Output:
+def lower_plan(
+    plan: bound.Operator, column_names: tuple[str, ...], reader: ExpressionReader, context: PlanContext
+) -> Output:
     relation = _Lowering(plan, reader, context).lower(plan)
     return Output(relation.operator, relation.attributes, column_names, relation.orders)
 

@@ -10,8 +10,8 @@ from typing import IO
 import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
-from duckdb._sources import ArrowScanSource
 
+from partita.duckdb_adapter.private_interfaces import ArrowScanSource, fetch_table, open_batch_reader, register_source
 from partita.execution.arrow.string_views import copy_views
 from partita.execution.arrow.transport import Transport
 from partita.execution.parquet.types import get_parquet_type
@@ -19,8 +19,6 @@ from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.plan import Column
 
 BatchOpener = Callable[[], Iterable[pa.RecordBatch]]
-REPEATED_MAP_KEY_MESSAGE = "Arrow map contains duplicate key"
-"""A Parquet map may repeat a key. DuckDB's Parquet reader accepts that, but no import, cast or function does."""
 
 
 class Cursor:
@@ -68,7 +66,7 @@ class Cursor:
         if source is None or (source.columns, source.view_schema) != (columns, view_schema):
             source = _StreamSource(transport, view_schema, self._stream_errors)
             source_name = f"__partita_stream_{name}"
-            self.connection._register_arrow_source(source_name, source)
+            register_source(self.connection, source_name, source)
             self.define_view(name, transport.build_decode_query(quote_identifier(source_name)))
             self._sources[name] = source
         source.open_batches = open_batches
@@ -88,12 +86,11 @@ class Cursor:
         self.connection.execute("PRAGMA disable_verify_parallelism")  # After an error, the session is closed.
 
     def read_batches(self, query: str, batch_row_count: int) -> Iterator[pa.RecordBatch]:
-        # connection.sql would parse and bind the query twice, and connection.execute would not stream it.
-        with self.connection._submit(query, None, "stream", batch_row_count).arrow_reader() as reader:
+        with open_batch_reader(self.connection, query, batch_row_count) as reader:
             yield from reader
 
     def read_table(self, query: str) -> pa.Table:
-        return self.connection._submit(query, None, "arrow").arrow_table()
+        return fetch_table(self.connection, query)
 
     def release_streams(self) -> None:
         for source in self._sources.values():
@@ -115,8 +112,6 @@ def _has_map(data_type: pa.DataType) -> bool:
 
 
 class _StreamSource(ArrowScanSource):
-    """Through its public interfaces, DuckDB estimates a stream at one row, and so builds joins on the wrong side."""
-
     schema_is_stable = True
 
     def __init__(self, transport: Transport, view_schema: pa.Schema | None, errors: list[Exception]) -> None:

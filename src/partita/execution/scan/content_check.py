@@ -8,12 +8,12 @@ from collections.abc import Hashable
 import duckdb
 import pyarrow as pa
 
+from partita.duckdb_adapter.error_texts import is_storage_fault, shorten_message
 from partita.duckdb_adapter.reader_options import evaluate_option, infer_codec
 from partita.duckdb_adapter.schema_drift import DriftFinder
 from partita.execution.context import TaskContext
 from partita.model.errors import LocalDiskError, StorageUnavailableError
 from partita.model.plan import Source
-from partita.sources.errors import is_storage_fault, shorten_message
 
 _CHUNK_BYTES = 1 << 20
 _MAX_COPY_BYTES = 2 << 30

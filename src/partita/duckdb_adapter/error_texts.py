@@ -1,0 +1,57 @@
+"""Reads DuckDB's error messages, which are the only record of an errno or of the component that failed."""
+
+import errno
+import os
+import re
+from typing import Literal
+
+import duckdb
+
+ErrorCause = Literal["memory", "system_call", "decoder", "query"]
+REPEATED_MAP_KEY_MESSAGE = "Arrow map contains duplicate key"
+"""A Parquet map may repeat a key. DuckDB's Parquet reader accepts that, but no import, cast or function does."""
+PATH_ERRNOS = {errno.ENOENT, errno.EACCES, errno.EPERM, errno.ENOTDIR, errno.EISDIR, errno.ELOOP, errno.ENAMETOOLONG}
+"""These mean a wrong path, and all others a storage fault."""
+
+_DECODER_ERROR_PREFIXES = ("IO Error: ", "Invalid Error: ", "TProtocolException")
+_ERROR_PREFIX = re.compile(r"([A-Za-z][A-Za-z ]*) Error: ")
+_QUERY_EXCERPT = re.compile(r"\s*\nLINE \d+: .*", re.DOTALL)
+_SYSTEM_MESSAGES = (*map(os.strerror, errno.errorcode), "No files found that match")
+"""DuckDB also reports corrupt content as an IO Error, but then without one of these."""
+_FAULT_MESSAGES = tuple(os.strerror(number) for number in errno.errorcode.keys() - PATH_ERRNOS)
+
+
+def find_error_cause(error: Exception) -> ErrorCause | None:
+    """Returns None if the error is not DuckDB's."""
+    message = remove_query_excerpt(str(error))
+    # An error in a streamed result reaches Python as an OSError with DuckDB's text and no errno.
+    is_streamed = isinstance(error, OSError) and error.errno is None and _ERROR_PREFIX.match(message) is not None
+    if not isinstance(error, duckdb.Error) and not is_streamed:
+        return None
+    if message.startswith("Out of Memory Error"):
+        return "memory"
+    if message.startswith("IO Error: ") and any(text in message for text in _SYSTEM_MESSAGES):
+        return "system_call"
+    return "decoder" if message.startswith(_DECODER_ERROR_PREFIXES) else "query"
+
+
+def remove_query_excerpt(message: str) -> str:
+    return _QUERY_EXCERPT.sub("", message).strip()
+
+
+def is_storage_fault(error: duckdb.Error) -> bool:
+    """DuckDB gives the errno of a failed call only as text."""
+    message = shorten_message(error)
+    return isinstance(error, duckdb.IOException) and any(f": {text}" in message for text in _FAULT_MESSAGES)
+
+
+def shorten_message(error: duckdb.Error) -> str:
+    """Drops the excerpt of generated SQL, and the CSV sniffer's lists of dialects and options."""
+    message = remove_query_excerpt(str(error)).partition("\n\n  file = ")[0].strip()
+    cause, search_space, _ = message.partition("\nThe search space used was")
+    if not search_space:
+        return message
+    return (
+        f"{cause}. Check for mixed line endings, unbalanced quotes and rows of different lengths, "
+        "or pass options such as delim, skip, encoding or strict_mode = false"
+    )
