@@ -153,9 +153,12 @@ def _add_mark(join: Join, comparisons: Sequence[Call], context: PlanContext) -> 
     """The null-safe comparisons select the subquery's rows for a correlated value; the others come from IN or ANY."""
     in_comparisons = tuple(comparison for comparison in comparisons if comparison.name != NULL_SAFE_EQUAL)
     is_row_inequality = len(in_comparisons) > 1 and any(comparison.name != "=" for comparison in in_comparisons)
-    # For <> ANY, DuckDB compares rows field by field or as whole values, depending on what its optimizer does.
-    is_row_inequality |= any(c.name == "<>" and isinstance(c.arguments[0].type, TupleType) for c in in_comparisons)
-    if is_row_inequality or len(comparisons) != len(join.conditions):
+    # Here DuckDB compares rows field by field or as whole values, depending on what its optimizer does.
+    has_open_null_rule = any(
+        isinstance(comparison.arguments[0].type, TupleType) and (comparison.name == "<>" or len(in_comparisons) > 1)
+        for comparison in in_comparisons
+    )
+    if is_row_inequality or has_open_null_rule or len(comparisons) != len(join.conditions):
         raise UnsupportedQueryError("This ANY or ALL comparison", "its NULL rules are not known", "use EXISTS")
     return replace(
         join,
