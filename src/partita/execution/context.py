@@ -40,6 +40,8 @@ class TaskContext:
     """The number of earlier attempts on these rows that ran out of memory."""
     has_repeated_map_keys: bool = False
     """Set when DuckDB has rejected such a map, before the task starts again on a slower path."""
+    last_read_path: str | None = field(default=None, init=False)
+    """The Parquet file that was decoded last, and so is the first suspect after an error."""
     allocated_paths: list[str] = field(default_factory=list, init=False)
     """Every result of allocate_file_path, so that the files of a failed attempt can be removed."""
     _file_indexes: Iterator[int] = field(default_factory=itertools.count, init=False, repr=False)

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
+import numpy as np
 import pyarrow as pa
 
 from partita.execution.arrow.allocator import release_freed_memory
@@ -62,6 +63,10 @@ class StageQuery:
         row_bytes = self._estimate_row_bytes(item for item in self._readers if item.can_widen_output)
         self._batch_row_count = min(max(int(self._budget.batch_bytes / row_bytes), 1), _MAX_BATCH_ROW_COUNT)
         self._cursor.set_vector_filling(self._budget.can_hold_vector(self._estimate_row_bytes(self._readers)))
+
+    def omit_positions(self, positions: np.ndarray) -> None:
+        """For a stage whose only input is a fetch."""
+        self._sources[0].written_positions = positions
 
     def read_batches(self) -> Iterator[pa.RecordBatch]:
         """Yields the result in transport encoding, after the routing key if the stage writes an exchange."""

@@ -1,5 +1,7 @@
 """Errors, named for what the caller should do next. Messages are shown to users without a traceback."""
 
+from collections.abc import Mapping
+
 
 class PartitaError(Exception):
     """Base class of all expected errors."""
@@ -26,6 +28,15 @@ class PermanentTaskError(PartitaError):
 
 class InputFileError(PermanentTaskError):
     """An input file is missing, changed or corrupt. A faulty mount can give that impression, so retries confirm it."""
+
+
+class BadFileError(InputFileError):
+    """Input files are missing, damaged or do not fit the schema. A job may skip them, up to its max_bad_files."""
+
+    def __init__(self, defects: Mapping[str, str]) -> None:
+        super().__init__("\n".join(f"input file {path} is unusable: {defect}" for path, defect in defects.items()))
+        self.defects = defects
+        """By path."""
 
 
 class TaskMemoryError(PartitaError):

@@ -68,6 +68,37 @@ class FieldUsage(Record, frozen=True):
     """A star would also select a column that the schema lacks."""
 
 
+class RowGroupSample(Record, frozen=True):
+    """Keeps threshold / ROUTING_KEY_COUNT of the row groups."""
+
+    offset: int
+    threshold: int
+
+    def includes(self, routing_key: int) -> bool:
+        """Multiples of the golden ratio spread the sample evenly over the listing."""
+        return (routing_key * 0x9E3779B9 + self.offset) % ROUTING_KEY_COUNT < self.threshold
+
+
+class FileSample(Record, frozen=True):
+    """States that a job reads only some files of its largest input."""
+
+    description: str
+    file_count: int
+    total_file_count: int
+    size_bytes: int
+    total_bytes: int
+
+
+class SourceCall(Record, frozen=True):
+    """The arguments from which a source can be resolved again, in any working directory."""
+
+    function_name: str
+    patterns: tuple[str, ...]
+    options: dict[str, str]
+    path_digest: str
+    """Of the paths that the patterns matched."""
+
+
 class Source(Record, frozen=True):
     """One reader call with its resolved schema. Its listing is stored beside the plan, which stays small."""
 
@@ -102,6 +133,11 @@ class Source(Record, frozen=True):
     has_detected_types: bool = True
     """False if the script states the types, and so asks for the casts."""
     field_usage: FieldUsage = FieldUsage()
+    call: SourceCall | None = None
+    row_groups_per_file: float = 1.0
+    """An estimate."""
+    row_group_sample: RowGroupSample | None = None
+    file_sample: FileSample | None = None
 
     def estimate_row_width(self, column_names: Iterable[str]) -> float:
         """Returns decoded bytes. column_names may include POSITION_COLUMN."""
@@ -211,6 +247,8 @@ class Stage(Record, frozen=True):
     selection_sql: str | None = None
     """With passthrough_columns: sql over an input that also has ROW_INDEX_COLUMN, returning that column and then only
     the computed output columns. The executor takes the passthrough columns from its Arrow input by row index."""
+    row_limit: int | None = None
+    """The scan may end after any of its leading files, once their tasks have written this many rows."""
     unsorted_sql: str | None = None
     """If sql ends in ORDER BY: its rows in any order, after a BLOB column whose byte order is the required order."""
 

@@ -20,4 +20,6 @@ class JobSettings(Record, frozen=True):
 
     Set it for a narrow table that many jobs join on one key (journal/bucketed-outputs.md).
     """
+    sampled_file_share: float | None = None
+    """Reads only this share of the files of the largest input, for a trial."""
     shuffle_compression: Literal["auto", "none", "fast", "zstd"] = "auto"

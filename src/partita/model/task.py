@@ -18,6 +18,8 @@ class FileSnapshot(Record, frozen=True, array_like=True):
     row_group_sizes: tuple[int, ...]
     """Compressed bytes of each row group."""
     key_range: KeyRange | None = None
+    defect: str = ""
+    """Why the job skips the file. It keeps its routing keys, so that the positions of other files stay valid."""
 
     @property
     def version(self) -> FileVersion:
@@ -83,6 +85,15 @@ class SnapshotTask(Record, frozen=True, tag="snapshot"):
 
     source_index: int
     files: tuple[InputFile, ...]
+    defects: dict[str, str] = {}
+    """The files that the job skips, by path."""
+
+
+class SupersededResult(Record, frozen=True):
+    """What an earlier generation of a fetch task wrote to the sink, and the files that held its positions."""
+
+    exchange_files: tuple[ExchangeFile, ...]
+    output_files: tuple[OutputFile, ...]
 
 
 class QueryTask(Record, frozen=True, tag="query"):
@@ -92,6 +103,9 @@ class QueryTask(Record, frozen=True, tag="query"):
     key_range: KeyRange
     file_splits: dict[str, tuple[FileSplit, ...]]
     exchange_files: dict[str, tuple[ExchangeFile, ...]]
+    superseded: SupersededResult | None = None
+    suspect_path: str | None = None
+    """A file that the previous attempt could not decode. It is read first."""
 
 
 class MergeTask(Record, frozen=True, tag="merge"):

@@ -52,6 +52,7 @@ from partita.physical.row_indexes import (
     format_window_query,
     list_window_results,
 )
+from partita.physical.scan_limits import drop_limits_of_shared_sources, plan_scan_limit
 
 _BUCKET_COUNTS = (256, 8192)
 _BYTES_PER_BUCKET = 16 << 20
@@ -73,6 +74,7 @@ class StageBuilder:
         self.stages += [
             self._build_stage(branch, columns, output.orders) for branch in self._split_unions(output.child)
         ]
+        self.stages = drop_limits_of_shared_sources(self.stages)
 
     def describe_attributes(self, attributes: Sequence[Attribute], names: Sequence[str]) -> tuple[Column, ...]:
         """Describes the columns that a stage writes, with the types spelled as DuckDB does."""
@@ -132,6 +134,7 @@ class StageBuilder:
     def _build_stage(
         self, root: Operator, columns: NamedColumns, orders: Sequence[SortKey], routing_keys: Sequence[Attribute] = ()
     ) -> Stage:
+        root, row_limit = plan_scan_limit(root)
         inputs: dict[Operator, tuple[StageInput, Select]] = {}
         for operator, is_divisible in _find_inputs(root, is_divisible=not orders):
             inputs[operator] = self._build_input(operator, f"input_{len(inputs)}", is_divisible)
@@ -161,6 +164,7 @@ class StageBuilder:
             tuple(item for item, _ in inputs.values()),
             select.format_query(columns),
             None,
+            row_limit=row_limit,
             unsorted_sql=unsorted_sql,
         )
         if orders or not _is_row_wise(root, selects):

@@ -16,7 +16,7 @@ from partita.execution.parquet.footer import ParquetFooter
 from partita.execution.parquet.pages import read_page_header
 from partita.execution.scan.read_ahead import ReadAhead
 from partita.execution.scan.snapshot import open_unchanged
-from partita.model.errors import InputFileError, StorageUnavailableError
+from partita.model.errors import BadFileError, StorageUnavailableError
 from partita.model.task import FileSplit
 from partita.storage.file_systems import is_on_network_mount
 
@@ -89,6 +89,7 @@ class ParquetInput:
         """First verifies the CRC of each page that the range overlaps."""
         if start >= self._footer_offset:
             return pa.py_buffer(self.footer.content)[start - self._footer_offset : end - self._footer_offset]
+        self._context.last_read_path = self.split.file.path
         index = max(bisect.bisect_right(self._chunks, start, key=attrgetter("start")) - 1, 0)
         while index < len(self._chunks) and (chunk := self._chunks[index]).start < end:
             while start < chunk.end and chunk.verified_offset < min(end, chunk.end):
@@ -106,8 +107,7 @@ class ParquetInput:
             if zlib.crc32(self._read_unverified_range(header.body.start, header.body.stop)) != header.crc:
                 raise ValueError(f"the CRC of the page at offset {chunk.verified_offset} does not match")
         except ValueError as error:
-            message = f"input file {self.split.file.path} is unreadable in column {chunk.column_name}: {error}"
-            raise InputFileError(message) from error
+            raise BadFileError({self.split.file.path: f'column "{chunk.column_name}": {error}'}) from error
         chunk.verified_offset = header.body.stop
 
     def _read_unverified_range(self, start: int, end: int) -> pa.Buffer:

@@ -9,12 +9,13 @@ from operator import attrgetter, itemgetter
 from typing import TypeVar
 
 import pyarrow.parquet as pq
+from msgspec.structs import replace
 
 from partita.execution.context import TaskContext
 from partita.execution.parquet.footer import ParquetFooter, read_footer
 from partita.execution.scan.content_check import ContentChecker
 from partita.execution.session import open_session
-from partita.model.errors import InputFileError, StorageUnavailableError
+from partita.model.errors import BadFileError, InputFileError, StorageUnavailableError
 from partita.model.plan import FileVersion, InputFile, Plan
 from partita.model.task import FileSnapshot, SnapshotTask
 from partita.sources.versions import read_file_version
@@ -27,20 +28,29 @@ _MAX_CLOCK_SKEW_SECONDS = 10
 
 
 def snapshot_files(task: SnapshotTask, plan: Plan, context: TaskContext) -> tuple[FileSnapshot, ...]:
+    """Reports all bad files in one error."""
     source = plan.sources[task.source_index]
     context.counters.files_opened += len(task.files)
-    results = map_concurrently(
-        lambda file: _snapshot_file(file, source.format == "parquet", context), task.files, attrgetter("path")
-    )
-    snapshots = [snapshot for snapshot, _ in results]
+    defects: dict[str, str] = {}
+
+    def read_file(file: InputFile) -> tuple[FileSnapshot, Hashable]:
+        with _collect_defects(defects):
+            return _snapshot_file(file, source.format == "parquet", context)
+        return FileSnapshot(file.path, 0, 0, "", (), ()), None
+
+    snapshots = []
     with open_session(plan, context) as session:
         checker = ContentChecker(session.get_cursor("scan").connection, source, context)
-        for snapshot, schema in results:
-            with _translate_errors(snapshot.path, context):
-                if schema is None:
-                    checker.check_text_file(snapshot.path, snapshot.size_bytes)
-                else:
-                    checker.check_parquet_file(snapshot.path, schema)
+        for snapshot, schema in map_concurrently(read_file, task.files, attrgetter("path")):
+            snapshots.append(replace(snapshot, defect=task.defects.get(snapshot.path, "")))
+            if snapshot.path not in defects and snapshot.path not in task.defects:
+                with _collect_defects(defects), _translate_errors(snapshot.path, context):
+                    if schema is None:
+                        checker.check_text_file(snapshot.path, snapshot.size_bytes)
+                    else:
+                        checker.check_parquet_file(snapshot.path, schema)
+    if new_defects := {path: defect for path, defect in sorted(defects.items()) if path not in task.defects}:
+        raise BadFileError(new_defects)
     if any(map(_can_change_unnoticed, snapshots)):
         time.sleep(1)  # All tasks read after this, when a write gets a later modification time.
     return tuple(snapshots)
@@ -79,6 +89,14 @@ def map_concurrently(
 
 
 @contextmanager
+def _collect_defects(defects: dict[str, str]) -> Iterator[None]:
+    try:
+        yield
+    except BadFileError as error:
+        defects.update(error.defects)
+
+
+@contextmanager
 def _open_input(path: str, context: TaskContext) -> Iterator[int]:
     """Yields a descriptor, because a file object would add an fstat call, which is a round trip."""
     with _translate_errors(path, context):
@@ -103,7 +121,7 @@ def _snapshot_file(file: InputFile, is_parquet: bool, context: TaskContext) -> t
         metadata = footer.parse_metadata()
     footer_hash = footer.compute_hash()
     if file.size_bytes not in (None, version.size_bytes) or file.footer_hash not in (None, footer_hash):
-        raise InputFileError(f"input file {file.path} differs from the file that its _manifest.json describes")
+        raise BadFileError({file.path: "it differs from the file that its _manifest.json describes"})
     row_groups = [metadata.row_group(index) for index in range(metadata.num_row_groups)]
     context.counters.progress_bytes += version.size_bytes
     return FileSnapshot(
@@ -141,9 +159,11 @@ def _translate_errors(path: str, context: TaskContext) -> Iterator[None]:
     try:
         yield
     except ValueError as error:
-        raise InputFileError(f"input file {path} is unreadable: {error}") from error
+        raise BadFileError({path: str(error)}) from error
     except OSError as error:
         # After an unmount every path is absent, including the job directory.
         is_permanent = isinstance(error, FileNotFoundError | PermissionError | IsADirectoryError)
         error_type = InputFileError if is_permanent and context.job_directory.is_dir() else StorageUnavailableError
+        if error_type is InputFileError and isinstance(error, FileNotFoundError):
+            raise BadFileError({path: "it is missing"}) from error
         raise error_type(f"input file {path} is unreadable: {error.strerror}") from error

@@ -65,6 +65,18 @@ class SourceRelation:
         """The columns of read_batches."""
         self._read_ahead = ReadAhead(context)
         self._row_groups: list[RowGroup] = []
+        self._listed_row_count = sum(
+            sum(split.file.row_group_row_counts[split.row_group_start : split.row_group_end]) for split in splits
+        )
+        self.written_positions: np.ndarray | None = None
+        """The positions that a fetch omits."""
+        if (sample := self._source.row_group_sample) is not None:
+            splits = [
+                msgspec.structs.replace(split, row_group_start=index, row_group_end=index + 1)
+                for split in splits
+                for index in range(split.row_group_start, split.row_group_end)
+                if sample.includes(split.first_routing_key + index)
+            ]
         self._splits = (
             self._open_parquet(splits, stack) if self._source.format == "parquet" else self._open_text(splits)
         )
@@ -136,7 +148,7 @@ class SourceRelation:
     def count_rows(self) -> int | None:
         """Returns the input's entry in the row ledger, which a bucketed input does not have."""
         if self._positions is None:
-            return self.split_row_count if isinstance(self._input, ScanInput) else None
+            return self._listed_row_count if isinstance(self._input, ScanInput) else None
         if self._position_count is None:  # DuckDB stopped the scan early.
             return self._positions.count_rows(self._positions.key_range)
         return self._position_count
@@ -166,11 +178,15 @@ class SourceRelation:
         return virtual_splits
 
     def _read_positions(self) -> Iterator[pa.RecordBatch]:
-        assert self._positions is not None
+        assert self._positions is not None and isinstance(self._input, FetchInput)
         row_count = 0
         for rows in merge_files(self._positions, self._budget.sort_bytes // 4):
             row_count += len(rows)
-            yield rows.gather_rows(0, len(rows)).remove_column(0)
+            batch = rows.gather_rows(0, len(rows)).remove_column(0)
+            if self.written_positions is not None:
+                positions = batch[self._input.position_column].to_numpy()
+                batch = batch.filter(np.isin(positions, self.written_positions, invert=True))
+            yield batch
         self._position_count = row_count
 
     def _list_all_positions(self) -> Iterator[pa.RecordBatch]:

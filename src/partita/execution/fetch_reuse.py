@@ -1,0 +1,47 @@
+"""Keeps the output of a fetch task whose positions were computed again, if they only gained rows.
+
+When a bad file is skipped, rows in many other files take over the keys that it had won.
+"""
+
+from contextlib import ExitStack
+
+import numpy as np
+import pyarrow as pa
+
+from partita.execution.context import TaskContext
+from partita.execution.exchange.sorting import merge_files
+from partita.execution.exchange_input import open_exchange
+from partita.execution.session import Session
+from partita.model.errors import IntermediateFileError, UnreadableFileError
+from partita.model.memory import divide_memory
+from partita.model.plan import FetchInput, Plan
+from partita.model.task import ExchangeFile, QueryTask
+
+_COPY_COUNT = 4
+
+
+def find_written_positions(task: QueryTask, plan: Plan, session: Session, context: TaskContext) -> np.ndarray | None:
+    """Returns the positions whose results are in task.superseded.output_files, or None if those are unusable."""
+    if task.superseded is None:
+        return None
+    (fetch,) = plan.stages[task.stage_index].inputs
+    assert isinstance(fetch, FetchInput)
+    max_bytes = divide_memory(context.memory_limit_bytes).sort_bytes // _COPY_COUNT
+
+    def read_rows(files: tuple[ExchangeFile, ...]) -> pa.RecordBatch | None:
+        with ExitStack() as stack:
+            reader = open_exchange(plan.exchanges[fetch.exchange_index], files, task.key_range, session, context, stack)
+            if reader.estimate_size(task.key_range) > max_bytes:
+                return None
+            batches = [rows.gather_rows(0, len(rows)) for rows in merge_files(reader, max_bytes)]
+        return pa.concat_batches(batches).sort_by(fetch.position_column) if batches else None
+
+    try:
+        old_rows = read_rows(task.superseded.exchange_files)
+    except (IntermediateFileError, UnreadableFileError):
+        return None
+    if old_rows is None or (new_rows := read_rows(task.exchange_files[fetch.relation])) is None:
+        return None
+    positions: np.ndarray = old_rows[fetch.position_column].to_numpy()
+    kept_rows = new_rows.take(np.flatnonzero(np.isin(new_rows[fetch.position_column].to_numpy(), positions)))
+    return positions if kept_rows.serialize() == old_rows.serialize() else None
