@@ -1,96 +1,155 @@
-"""Time the crawl job on several machines with MooseFS, from cold caches, and check every result.
+"""Time the crawl job on many machines with MooseFS, from cold caches, and check every result.
 
 Start this program with the same arguments on the client (which also runs the driver), on every compute node and on
-every chunkserver, as root. They synchronize through files in --exchange-directory, a new directory on the mount.
---data must hold expected.json (python -m tools.chaos prepare). See docs/cluster-performance.md.
+every chunkserver, as root. The client prints one JSON line per run. A run is one of:
 
-A run is VERSION:MACHINES[:OPTION...], where VERSION is "spark" or names a source tree given with --tree. The option
---slots=N goes to the workers. The version "probe" instead measures how fast that many compute nodes compress a fixed
-block, read the input, copy it with the job's ratio of output to input, and write as many bytes as the input has.
-MACHINES is a count, or COUNT@INDEX to start at another node than 0.
+    generate:FILES       write the input, with FILES files of 92 MB per compute node
+    copy                 read the input and write the job's share of it, without any computation
+    spark[:OPTION...]    the job in Spark
+    TREE[:OPTION...]     the job with the source tree that --tree calls TREE
+
+An OPTION goes to `partita run`, except --slots=N, which goes to the workers, and FAULT@START[-END], in seconds:
+`freeze` stops one chunkserver, `slow` stops it for nine tenths of the time, and `kill` kills the driver, which has a
+standby, and a tenth of the workers.
 """
 
 import argparse
 import json
 import os
-import random
+import signal
 import socket
 import subprocess
 import sys
+import threading
 import time
-from collections import Counter, deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-import psutil
-import zstandard
+import numpy as np
 
-from tools.chaos.workload import compute_files_digest, read_expected_digests
+from benchmarks import distributed_crawl
+from benchmarks.barrier import Barrier
+from benchmarks.machine_usage import record_usage
+from tools.moosefs import FIRST_CHUNKSERVER_PORT, MooseFs
 
-SCRIPT_PATH = Path(__file__).resolve().parents[1] / "examples" / "clean.sql"
 SPARK_RUNNER_PATH = Path(__file__).with_name("peers") / "run_spark_cluster.py"
-PROBE_BLOCK_BYTES = 4 << 20
-PROBE_BLOCKS_PER_CORE = 300
+COPY_BLOCK_BYTES = 8 << 20
+COPY_THREAD_COUNT = 2
 OUTPUT_SHARE = 0.625
 """The job's output bytes per input byte."""
+MAX_DIGEST_NODE_COUNT = 32
 
 
 class Run:
-    def __init__(self, args: argparse.Namespace, run_index: int) -> None:
+    def __init__(self, args: argparse.Namespace, barrier: Barrier, run_index: int) -> None:
         self.args = args
-        self.version, machines, *self.options = args.runs[run_index].split(":")
-        node_count, _, first_index = machines.partition("@")
-        self.node_count, self.first_node_index = int(node_count), int(first_index or 0)
-        self.worker_options = [option for option in self.options if option.startswith("--slots=")]
-        self.directory = args.exchange_directory / str(run_index)
+        self.gather_values = barrier.gather_values
+        self.name = args.runs[run_index]
+        self.version, *options = self.name.split(":")
+        self.worker_options = [option for option in options if option.startswith("--slots=")]
+        self.fault, _, self.fault_period = next((option for option in options if "@" in option), "").partition("@")
+        self.options = [option for option in options if "@" not in option and option not in self.worker_options]
+        self.directory = args.work_directory / str(run_index)
+        self.output_directory = self.directory / "output"
         self.is_client = args.role == "client"
-        self.active_index = args.index - self.first_node_index
-        self.is_active = args.role == "compute" and 0 <= self.active_index < self.node_count
-
-    def synchronize(self, step_name: str, value: Any = None) -> list[Any]:
-        """Returns every node's value once all nodes have called this. Only the client reads them."""
-        directory = self.directory / step_name
-        directory.mkdir(parents=True, exist_ok=True)
-        path = self.directory / f"{step_name}-{self.args.role}-{self.args.index}"
-        path.write_text(json.dumps(value))
-        path.rename(directory / path.name)
-        done_path = directory.with_suffix(".done")
-        if not self.is_client:
-            while not done_path.exists():
-                time.sleep(0.3 if self.is_active else 1)
-            return []
-        while len(os.listdir(directory)) < 1 + self.args.compute_nodes + self.args.storage_nodes:
-            time.sleep(0.05)
-        with ThreadPoolExecutor(16) as pool:
-            values = list(pool.map(lambda path: json.loads(path.read_text()), directory.iterdir()))
-        done_path.touch()
-        return [value for value in values if value is not None]
+        self.is_compute = args.role == "compute"
+        self.node: subprocess.Popen[str] | None = None
 
     def measure(self) -> dict[str, Any]:
+        if self.version == "generate":
+            return self._generate_input(int(self.options[0]) * self.args.compute_nodes)
         with ExitStack() as stack:
-            if self.version == "probe":
-                run_workload = self._probe_nodes
-            else:
-                run_workload = self._start_spark(stack) if self.version == "spark" else self._start_partita(stack)
-            drop_caches()
-            self.synchronize("ready")
-            usage_before = read_usage(self.args.interface)
-            result = run_workload() if self.is_client or self.version == "probe" else {}
-            self.synchronize("finished")
-            usage = read_usage(self.args.interface) - usage_before + Counter(core_count=os.cpu_count())
-        role = self.args.role if self.is_active or self.args.role != "compute" else "idle"
-        usages = self.synchronize("usage", {f"{role}_{name}": value for name, value in usage.items()})
-        result |= {name: round(value) for name, value in sorted(sum(map(Counter, usages), Counter()).items())}
-        if self.version != "probe":
-            result["is_exact"] = self._check_output()
+            start_engine = {"copy": self._start_copy, "spark": self._start_spark}.get(self.version, self._start_partita)
+            run_workload = start_engine(stack)
+            self.gather_values()
+            self._prepare_node()
+            self.gather_values()
+            with record_usage(self.args.interface) as usage:
+                fault_thread = threading.Thread(target=self._inject_fault)
+                fault_thread.start()
+                result = run_workload() if self.is_client or self.version == "copy" else {}
+                self.gather_values()
+            fault_thread.join()
+        result |= summarize_usage(self.gather_values((self.args.role, usage)))
+        paths = self._select_own_paths(self.output_directory)
+        if self.version != "copy":
+            digests = self.gather_values(distributed_crawl.compute_output_digest(paths) if paths else None)
+            expected_digest = json.loads((self.args.data / "expected.json").read_text()) if self.is_client else None
+            result["is_exact"] = distributed_crawl.add_digests(digests) == expected_digest
+        for path in paths:
+            os.truncate(path, 0)  # MooseFS frees an unlinked file only after minutes.
+        return result
+
+    def _generate_input(self, file_count: int) -> dict[str, Any]:
+        args = self.args
+        if self.is_compute:
+            file_indexes = range(args.index, file_count, args.compute_nodes)
+            distributed_crawl.generate_files(args.data, file_indexes, file_count, 0.5, args.seed)
+        return self._write_expected_digest()
+
+    def _write_expected_digest(self) -> dict[str, Any]:
+        self.gather_values()
+        range_count, digest = min(self.args.compute_nodes, MAX_DIGEST_NODE_COUNT), None
+        if self.is_compute and self.args.index < range_count:
+            digest = distributed_crawl.compute_expected_digest(self.args.data, self.args.index, range_count)
+        expected_digest = distributed_crawl.add_digests(self.gather_values(digest))
         if self.is_client:
-            with ThreadPoolExecutor(16) as pool:
-                list(pool.map(Path.unlink, (self.directory / "output").glob("*.parquet")))
-        names = ("version", "node_count", "first_node_index", "options")
-        return {name: getattr(self, name) for name in names} | result
+            (self.args.data / "expected.json").write_text(json.dumps(expected_digest))
+        return {"expected_digest": expected_digest}
+
+    def _prepare_node(self) -> None:
+        """Drops cached data, and contacts each chunkserver so that no run pays for address resolution."""
+        if self.is_client:
+            return
+        os.sync()
+        Path("/proc/sys/vm/drop_caches").write_text("1")
+        with ThreadPoolExecutor(len(self.args.storage_hosts)) as pool:
+            for host in self.args.storage_hosts:
+                pool.submit(lambda address: socket.create_connection(address).close(), (host, FIRST_CHUNKSERVER_PORT))
+
+    def _inject_fault(self) -> None:
+        if not self.fault:
+            return
+        start_seconds, *end_seconds = map(float, self.fault_period.split("-"))
+        time.sleep(start_seconds)
+        if self.fault == "kill":
+            if self.node is not None and self.args.index % 10 == 0:
+                os.killpg(self.node.pid, signal.SIGKILL)
+        elif self.args.role == "storage" and self.args.index == 0:
+            service, seconds = MooseFs(self.args.moosefs_state), end_seconds[0] - start_seconds
+            for stopped_seconds in [seconds] if self.fault == "freeze" else [0.18] * round(seconds / 0.2):
+                service.send_signal("chunkserver0", signal.SIGSTOP)
+                time.sleep(stopped_seconds)
+                service.send_signal("chunkserver0", signal.SIGCONT)
+                time.sleep(0.02)
+
+    def _select_own_paths(self, directory: Path) -> list[Path]:
+        return (
+            sorted(directory.glob("*.parquet"))[self.args.index :: self.args.compute_nodes] if self.is_compute else []
+        )
+
+    def _start_copy(self, _: ExitStack) -> Callable[[], dict[str, Any]]:
+        paths = self._select_own_paths(self.args.data / "pages")
+        if self.is_client:
+            self.output_directory.mkdir(parents=True)
+
+        def copy_file(path: Path) -> None:
+            with path.open("rb", 0) as source, (self.output_directory / path.name).open("wb", 0) as target:
+                while block := source.read(COPY_BLOCK_BYTES):
+                    target.write(memoryview(block)[: int(len(block) * OUTPUT_SHARE)])
+                os.fsync(target.fileno())
+
+        def copy_files() -> dict[str, Any]:
+            started_at = time.monotonic()
+            with ThreadPoolExecutor(COPY_THREAD_COUNT) as pool:
+                list(pool.map(copy_file, paths))
+            durations = self.gather_values(round(time.monotonic() - started_at, 2) if paths else None) or [0]
+            return {"wall_seconds": max(durations), "median_node_seconds": np.median(durations)}
+
+        return copy_files
 
     def _build_command(self, *arguments: str) -> list[str]:
         python_path = os.pathsep.join([f"{dict(self.args.tree)[self.version]}/src", os.environ.get("PYTHONPATH", "")])
@@ -99,28 +158,54 @@ class Run:
 
     def _start_partita(self, stack: ExitStack) -> Callable[[], dict[str, Any]]:
         """Returns the function with which the client runs the job."""
+
+        def start_driver(port: int) -> subprocess.Popen[str]:
+            options = (f"--listen=0.0.0.0:{port}", f"--advertise={self.args.client_host}")
+            return stack.enter_context(run_process(self._build_command("driver", *options)))
+
         if self.is_client:
-            address_options = ("--listen=0.0.0.0:7420", f"--advertise={socket.gethostname()}")
-            stack.enter_context(run_process(self._build_command("driver", *address_options)))
-            while self._count_workers() < self.node_count:
+            (self.directory / "storage").mkdir(parents=True)
+            self.node = start_driver(7420)
+            while len(self._read_status().get("workers", ())) < self.args.compute_nodes:
                 time.sleep(0.2)
-        elif self.is_active:
-            stack.enter_context(run_process(self._build_command("worker", *self.worker_options)))
+            start_driver(7419)
+        elif self.is_compute:
+            self.node = stack.enter_context(run_process(self._build_command("worker", *self.worker_options)))
         return self._run_partita_job
+
+    def _read_status(self, *job_id: str) -> dict[str, Any]:
+        result = subprocess.run(self._build_command("status", *job_id, "--json"), capture_output=True)
+        return json.loads(result.stdout or "{}")
+
+    def _run_partita_job(self) -> dict[str, Any]:
+        """Each stage is reported as its task count, its start, its wall seconds and its tasks' CPU seconds."""
+        options = (f"--var=data={self.args.data}", f"--var=output={self.output_directory}", "--job-id=crawl", "--json")
+        command = self._build_command("run", str(distributed_crawl.SCRIPT_PATH), *options, *self.options)
+        started_at = time.time()
+        try:
+            report = json.loads(
+                subprocess.run(command, stdout=subprocess.PIPE, timeout=self.args.timeout).stdout or "{}"
+            )
+        except subprocess.TimeoutExpired:
+            report = self._read_status("crawl")
+        result = {name: value for name, value in report.items() if isinstance(value, int) or name in ("state", "error")}
+        result["wall_seconds"] = round(time.time() - started_at, 2)
+        for stage in report.get("stages", ()):
+            seconds = ((stage["started_at"] or started_at) - started_at, stage["wall_seconds"], stage["cpu_seconds"])
+            result.setdefault("stages", {})[stage["name"]] = [stage["task_count"], *(round(s, 1) for s in seconds)]
+        return result
 
     def _start_spark(self, stack: ExitStack) -> Callable[[], dict[str, Any]]:
         """Like Partita's workers, the driver and executors are running before the timing starts."""
-        paths = (SPARK_RUNNER_PATH, self.args.data, self.directory / "output")
+        paths = (SPARK_RUNNER_PATH, self.args.data, self.output_directory)
         command = [sys.executable, *map(str, paths), f"--cores={os.cpu_count()}", *self.options]
         if self.is_client:
-            driver = stack.enter_context(run_process([*command, f"--executors={self.node_count}"], subprocess.PIPE))
+            driver_command = [*command, f"--executors={self.args.compute_nodes}"]
+            driver = stack.enter_context(run_process(driver_command, subprocess.PIPE))
             wait_for_line(driver, "listening")
-            self.directory.mkdir(parents=True, exist_ok=True)
-            (self.directory / "driver-host").write_text(socket.gethostname())
-        self.synchronize("listening")
-        if self.is_active:
-            driver_host = (self.directory / "driver-host").read_text()
-            executor_options = (f"--driver-host={driver_host}", f"--executor-id={self.active_index}")
+        self.gather_values()
+        if self.is_compute:
+            executor_options = (f"--driver-host={self.args.client_host}", f"--executor-id={self.args.index}")
             stack.enter_context(run_process([*command, *executor_options]))
 
         def run_job() -> dict[str, Any]:
@@ -133,104 +218,15 @@ class Run:
             wait_for_line(driver, "ready")
         return run_job
 
-    def _count_workers(self) -> int:
-        result = subprocess.run(self._build_command("status", "--json"), capture_output=True)
-        return len(json.loads(result.stdout)["workers"]) if result.returncode == 0 else 0
-
-    def _run_partita_job(self) -> dict[str, Any]:
-        """Each stage is reported as its task count, its start, its wall seconds and its tasks' CPU seconds."""
-        variables = (f"--var=data={self.args.data}", f"--var=output={self.directory / 'output'}")
-        options = [option for option in self.options if option not in self.worker_options]
-        command = self._build_command("run", str(SCRIPT_PATH), "--json", *variables, *options)
-        started_at = time.time()
-        report = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
-        names = ("state", "task_count", "attempt_count", "input_bytes", "shuffle_bytes", "output_bytes", "cpu_seconds")
-        result = {"wall_seconds": round(time.time() - started_at, 2), **{name: report[name] for name in names}}
-        for stage in report["stages"]:
-            seconds = ((stage["started_at"] or started_at) - started_at, stage["wall_seconds"], stage["cpu_seconds"])
-            result.setdefault("stages", {})[stage["name"]] = [stage["task_count"], *(round(s, 1) for s in seconds)]
-        return result
-
-    def _probe_nodes(self) -> dict[str, Any]:
-        paths = sorted((self.args.data / "pages").iterdir())[: self.args.probe_files * self.node_count]
-        own_paths = paths[self.active_index :: self.node_count]
-        output_directory = self.directory / "output"
-        output_directory.mkdir(exist_ok=True)
-        block = random.Random(0).randbytes(PROBE_BLOCK_BYTES // 2).hex().encode()
-
-        def compress_block(_: object) -> None:
-            zstandard.compress(block, 1)
-
-        def read_file(path: Path) -> None:
-            deque(read_blocks(path), maxlen=0)
-
-        def write_file(path: Path) -> None:
-            write_blocks(output_directory / path.name, [block] * round(path.stat().st_size / PROBE_BLOCK_BYTES))
-
-        def copy_file(path: Path) -> None:
-            shortened_blocks = (data[: int(len(data) * OUTPUT_SHARE)] for data in read_blocks(path))
-            write_blocks(output_directory / f"copy-{path.name}", shortened_blocks)
-
-        result: dict[str, Any] = {"probe_bytes": sum(path.stat().st_size for path in paths) if self.is_client else 0}
-        steps: list[tuple[str, Callable[[Any], None], Sequence[Any]]] = [
-            ("compress", compress_block, range(PROBE_BLOCKS_PER_CORE * (os.cpu_count() or 1))),
-            ("read", read_file, own_paths),
-            ("copy", copy_file, own_paths),
-            ("write", write_file, own_paths),
-        ]
-        for name, process_item, items in steps:
-            drop_caches()
-            self.synchronize(f"before-{name}")
-            started_at = time.monotonic()
-            with ThreadPoolExecutor(8) as pool:
-                list(pool.map(process_item, items if self.is_active else []))
-            seconds = round(time.monotonic() - started_at, 2)
-            durations = self.synchronize(name, (self.active_index, seconds) if self.is_active else None)
-            result[f"{name}_seconds"] = [seconds for _, seconds in sorted(durations)]
-        return result
-
-    def _check_output(self) -> bool:
-        """Each compute node digests a share of the files. Row counts and hash sums add up."""
-        paths = sorted((self.directory / "output").glob("*.parquet")) if self.args.role == "compute" else []
-        paths = paths[self.args.index :: self.args.compute_nodes]
-        digest = compute_files_digest(paths) if paths else None
-        parts = self.synchronize("digests", digest and (digest.columns, digest.row_count, digest.hash_sum))
-        if not self.is_client:
-            return False
-        expected = read_expected_digests(self.args.data)["clean"]
-        return (
-            all(tuple(map(tuple, columns)) == expected.columns for columns, _, _ in parts)
-            and sum(row_count for _, row_count, _ in parts) == expected.row_count
-            and sum(int(hash_sum) for _, _, hash_sum in parts) == int(expected.hash_sum)
-        )
-
 
 @contextmanager
 def run_process(command: Sequence[str], pipe: int | None = None) -> Iterator[subprocess.Popen[str]]:
-    with subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True) as process:
+    with subprocess.Popen(command, stdin=pipe, stdout=pipe or sys.stderr, text=True, start_new_session=True) as process:
         try:
             yield process
         finally:
-            process.terminate()
-
-
-def drop_caches() -> None:
-    os.sync()
-    Path("/proc/sys/vm/drop_caches").write_text("1")
-
-
-def read_blocks(path: Path) -> Iterator[memoryview]:
-    buffer = memoryview(bytearray(PROBE_BLOCK_BYTES))
-    with path.open("rb", buffering=0) as file:
-        while byte_count := file.readinto(buffer):
-            yield buffer[:byte_count]
-
-
-def write_blocks(path: Path, blocks: Iterable[bytes | memoryview]) -> None:
-    with path.open("wb") as file:
-        file.writelines(blocks)
-        file.flush()
-        os.fsync(file.fileno())
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
 
 
 def wait_for_line(process: subprocess.Popen[str], expected_line: str) -> bool:
@@ -238,12 +234,17 @@ def wait_for_line(process: subprocess.Popen[str], expected_line: str) -> bool:
     return f"{expected_line}\n" in (process.stdout or ())
 
 
-def read_usage(interface: str) -> Counter[str]:
-    """Covers the whole machine, so the cost of the mount and of the network stack is included."""
-    times = psutil.cpu_times()
-    traffic = psutil.net_io_counters(pernic=True)[interface]
-    busy_seconds = times.user + times.nice + times.system + times.irq + times.softirq
-    return Counter(busy_seconds=round(busy_seconds), received_bytes=traffic.bytes_recv, sent_bytes=traffic.bytes_sent)
+def summarize_usage(usages: Sequence[tuple[str, dict[str, list[float]]]]) -> dict[str, Any]:
+    """Returns each role's node count and totals, and what its nodes used in each second."""
+    summary: dict[str, Any] = {}
+    for role in dict(usages):
+        role_usages = [usage for node_role, usage in usages if node_role == role]
+        summary[f"{role}_node_count"] = len(role_usages)
+        for name in role_usages[0]:
+            summary[f"{role}_{name}"] = round(sum(usage[name][-1] for usage in role_usages), 2)
+            totals = list(map(sum, zip(*(usage[name] for usage in role_usages), strict=False)))
+            summary.setdefault("by_second", {})[f"{role}_{name}"] = np.diff([0, *totals]).round(1).tolist()
+    return summary
 
 
 def main() -> None:
@@ -251,19 +252,22 @@ def main() -> None:
     parser.add_argument("runs", nargs="+", metavar="RUN")
     parser.add_argument("--role", choices=["client", "compute", "storage"], required=True)
     parser.add_argument("--index", type=int, default=0, help="this node's index within its role")
+    parser.add_argument("--client-host", required=True)
+    parser.add_argument("--storage-hosts", type=lambda text: text.split(","), required=True, metavar="HOST,...")
     parser.add_argument("--compute-nodes", type=int, required=True)
-    parser.add_argument("--storage-nodes", type=int, required=True)
     parser.add_argument("--data", type=Path, required=True)
-    parser.add_argument("--exchange-directory", type=Path, required=True)
-    parser.add_argument("--tree", nargs=2, action="append", default=[], metavar=("VERSION", "DIRECTORY"))
-    parser.add_argument("--series", default="scaling", help="a label for runs under the same conditions")
+    parser.add_argument("--work-directory", type=Path, required=True, help="a new directory on the mount")
+    parser.add_argument("--tree", nargs=2, action="append", default=[], metavar=("TREE", "DIRECTORY"))
+    parser.add_argument("--moosefs-state", type=Path, help="the chunkservers' state directory, for faults")
     parser.add_argument("--interface", default="eth0", help="the network interface whose traffic is counted")
-    parser.add_argument("--probe-files", type=int, default=28, help="input files per node of a probe")
+    parser.add_argument("--timeout", type=float, default=240, help="seconds after which a job is ended")
+    parser.add_argument("--seed", type=int, default=1)
     args = parser.parse_args()
-    for run_index in range(len(args.runs)):
-        result = Run(args, run_index).measure()
+    barrier = Barrier(args.client_host, args.compute_nodes + len(args.storage_hosts), args.role == "client")
+    for run_index, name in enumerate(args.runs):
+        result = Run(args, barrier, run_index).measure()
         if args.role == "client":
-            print(json.dumps({"series": args.series} | result), flush=True)
+            print(json.dumps({"run": name} | result), flush=True)
 
 
 if __name__ == "__main__":
