@@ -10,7 +10,7 @@ import duckdb
 import pytest
 
 from partita.model.settings import JobSettings
-from tests.plan.tables import scale_sources
+from tests.planner.tables import scale_sources
 from tests.support.inline import run_script
 from tests.support.oracle import assert_matches_duckdb
 

@@ -23,6 +23,8 @@ class FunctionProperties:
     """It might read a collation from the type of an argument, which the planner drops."""
     is_order_sensitive: bool = True
     """The order of an aggregate's rows decides more than ties and rounding."""
+    has_ties: bool = False
+    """Among tied rows or values, the aggregate prefers the earlier."""
     merge: Literal["itself", "sum", "state"] | None = None
     """What combines the results of an aggregate over parts of its rows. An exported "state" has a bounded size."""
     selection: Literal["any_value", "non_null_value"] | None = None
@@ -65,19 +67,24 @@ _GROUPS = (
         stddev stddev_pop stddev_samp sumkahan var_pop var_samp variance""",
     ),
     (replace(_AGGREGATE, merge="state", reads_collation=True), "approx_count_distinct"),
-    (replace(_AGGREGATE, merge="state", selection="non_null_value"), "arg_max arg_min argmax argmin max_by min_by"),
-    (replace(_AGGREGATE, merge="state", selection="any_value"), "arg_max_null arg_min_null"),
+    (
+        replace(_AGGREGATE, merge="state", selection="non_null_value", has_ties=True),
+        "arg_max arg_min argmax argmin max_by min_by",
+    ),
+    (replace(_AGGREGATE, merge="state", selection="any_value", has_ties=True), "arg_max_null arg_min_null"),
     (replace(_ORDERED_AGGREGATE, merge="state", selection="non_null_value"), "any_value"),
     (replace(_ORDERED_AGGREGATE, merge="state", selection="any_value"), "arbitrary first last"),
     (_ORDERED_AGGREGATE, "array_agg combine_aggr group_concat list listagg lttb string_agg variant_group_object"),
     (
         _AGGREGATE,
-        "arg_max_nulls_last arg_min_nulls_last bitstring_agg decimal_average mad reservoir_quantile sum_no_overflow",
+        "bitstring_agg decimal_average mad reservoir_quantile sum_no_overflow",
     ),
     (
         replace(_AGGREGATE, reads_collation=True),
-        "approx_top_k entropy histogram histogram_exact median mode quantile quantile_cont quantile_disc",
+        "entropy histogram histogram_exact median quantile quantile_cont quantile_disc",
     ),
+    (replace(_AGGREGATE, has_ties=True), "arg_max_nulls_last arg_min_nulls_last"),
+    (replace(_AGGREGATE, has_ties=True, reads_collation=True), "approx_top_k mode"),
     # Window functions
     (replace(_ORDERED_AGGREGATE, window="row"), "lag lead ntile row_number"),
     (replace(_ORDERED_AGGREGATE, window="value"), "first_value last_value nth_value"),

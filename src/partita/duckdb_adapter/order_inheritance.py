@@ -3,7 +3,10 @@
 from dataclasses import replace
 
 from partita.duckdb_adapter.function_registry import get_properties
-from partita.ir.expressions import AggregateCall, SortKey, WindowCall
+from partita.ir.context import Definitions, PlanContext
+from partita.ir.expressions import AggregateCall, SortKey, WindowCall, build_cast
+from partita.ir.operators import Aggregate, Operator, extend_operator
+from partita.ir.types import DOUBLE, FLOAT
 
 _ARBITRARY_WINDOWS = ("any_value", "arbitrary")
 """Any value will do for these, and an ordered aggregate takes quadratic time over a moving frame."""
@@ -13,6 +16,28 @@ def inherit_aggregate_orders(call: AggregateCall, orders: tuple[SortKey, ...]) -
     if get_properties(call).is_order_sensitive and not call.is_distinct:
         return replace(call, orders=call.orders + orders)
     return call
+
+
+def inherit_subquery_orders(call: AggregateCall, orders: tuple[SortKey, ...]) -> AggregateCall:
+    """An explicit order also decides ties. File order does not, because every such call would pay for a sort key."""
+    if get_properties(call).has_ties and not call.is_distinct:
+        return replace(call, orders=call.orders + orders)
+    return inherit_aggregate_orders(call, orders)
+
+
+def order_aggregate_calls(aggregate: Aggregate, orders: tuple[SortKey, ...], context: PlanContext) -> Operator:
+    arguments, calls, results = Definitions(context), {}, {}
+    for result, call in aggregate.calls.items():
+        ordered = inherit_aggregate_orders(call, orders)
+        if call.type == FLOAT and ordered.orders and not call.orders:
+            # With an order, DuckDB's first() turns a FLOAT -0.0 into 0.0, but keeps a DOUBLE.
+            argument = arguments.define(build_cast(call.arguments[0], DOUBLE))
+            widened = context.copy_attribute(argument)
+            calls[widened] = replace(ordered, arguments=(argument,), type=DOUBLE)
+            results[result] = build_cast(widened, FLOAT)
+        else:
+            calls[result] = ordered
+    return extend_operator(replace(aggregate, child=arguments.extend(aggregate.child), calls=calls), results)
 
 
 def inherit_window_orders(call: WindowCall, orders: tuple[SortKey, ...]) -> WindowCall:

@@ -7,7 +7,11 @@ from partita.duckdb_adapter import bound_plan as bound
 from partita.duckdb_adapter.bound_expressions import ROW_IDENTITY_NAME, ExpressionReader, is_row_identity
 from partita.duckdb_adapter.function_registry import get_properties
 from partita.duckdb_adapter.lowering.relation import Relation
-from partita.duckdb_adapter.order_inheritance import inherit_aggregate_orders, inherit_window_orders
+from partita.duckdb_adapter.order_inheritance import (
+    inherit_aggregate_orders,
+    inherit_subquery_orders,
+    inherit_window_orders,
+)
 from partita.ir.context import Definitions, PlanContext
 from partita.ir.expressions import (
     NULL,
@@ -33,7 +37,7 @@ def lower_aggregate(node: bound.Aggregate, child: Relation, reader: ExpressionRe
     keys = [definitions.define(reader.read_scalar(group, child.columns)) for group in node.groups]
     functions = [reader.read_aggregate(item, child.columns, definitions.define) for item in node.expressions]
     results = [context.create_attribute(ROW_IDENTITY_NAME if is_row_identity(f) else f.name, f) for f in functions]
-    calls = {result: inherit_aggregate_orders(f, child.orders) for result, f in zip(results, functions, strict=True)}
+    calls = {result: inherit_subquery_orders(f, child.orders) for result, f in zip(results, functions, strict=True)}
     operator = definitions.extend(child.operator)
     grouping_sets = node.grouping_sets or [list(range(len(keys)))]
     if len(grouping_sets) > 1 or len(grouping_sets[0]) < len(keys) or node.grouping_functions:

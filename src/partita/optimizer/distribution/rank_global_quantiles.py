@@ -15,11 +15,12 @@ from partita.ir.expressions import (
     build_cast,
     build_formula,
     build_null_test,
+    build_sort_key,
     substitute_attributes,
 )
 from partita.ir.operators import Aggregate, Filter, Join, Operator, Project, TopK, Window, transform_bottom_up
 from partita.ir.sharing import copy_operator, make_repeatable
-from partita.ir.types import BIGINT, BOOLEAN, DOUBLE, HUGEINT, INTERVAL, ListType, is_nested
+from partita.ir.types import BIGINT, BLOB, BOOLEAN, DOUBLE, HUGEINT, INTERVAL, ListType, is_nested
 from partita.optimizer.estimates import is_provably_small
 
 _MIDDLE_RANKS = ("({0} + 1) // 2", "CASE WHEN {0} % 2 = 0 THEN {0} // 2 + 1 END")
@@ -58,7 +59,9 @@ def _rewrite_aggregate(aggregate: Aggregate, context: PlanContext) -> Operator:
 
 
 def _is_supported(call: AggregateCall) -> bool:
-    if call.is_distinct or call.orders or not call.arguments or not isinstance(call.arguments[0], Attribute):
+    if call.is_distinct or (call.orders and call.name != "mode"):
+        return False
+    if not call.arguments or not isinstance(call.arguments[0], Attribute):
         return False
     value_type = call.arguments[0].type
     if call.name != "mode" and value_type != INTERVAL and is_normalized_for_sorting(value_type):
@@ -85,7 +88,12 @@ def _compute_call(rows: Operator, result: Attribute, call: AggregateCall, contex
     predicates = (build_null_test(value, is_null=False), *([call.filter] if call.filter else []))
     counts = Aggregate(Filter(rows, predicates), (value,), {count: count_call})
     if call.name == "mode":
-        most_frequent = TopK(counts, (), (SortKey(count, is_descending=True), SortKey(value)), 1)
+        tie_breaker = value
+        if call.orders:
+            first_key = AggregateCall("min", (build_sort_key(call.orders),), BLOB)
+            tie_breaker = context.create_attribute("first_key", first_key)
+            counts = replace(counts, calls={**counts.calls, tie_breaker: first_key})
+        most_frequent = TopK(counts, (), (SortKey(count, is_descending=True), SortKey(tie_breaker)), 1)
         return Aggregate(most_frequent, (), {result: AggregateCall("first", (value,), value.type)})
     # A negative quantile counts from the end, and so does -0.0.
     signs = [context.engine.evaluate_expression(f"signbit({q.sql}::DOUBLE)") for q in _list_quantiles(call)]

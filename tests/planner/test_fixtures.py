@@ -19,7 +19,7 @@ from partita.duckdb_adapter.variables import substitute_variables
 from partita.model.errors import PlanningError
 from partita.model.settings import JobSettings
 from partita.planner.planner import plan_job
-from tests.plan.tables import build_script, scale_sources
+from tests.planner.tables import build_script, scale_sources
 from tests.support.inline import run_script
 from tests.support.oracle import assert_same_output, run_in_duckdb
 

@@ -10,7 +10,7 @@ import pytest
 from partita.model.errors import PermanentTaskError, PlanningError
 from partita.model.plan import BucketedInput, Plan
 from partita.model.settings import JobSettings
-from tests.plan.tables import scale_sources
+from tests.planner.tables import scale_sources
 from tests.support.inline import run_script
 from tests.support.oracle import assert_matches_duckdb
 from tests.support.outputs import write_output_with_manifest

@@ -2,7 +2,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.plan.tables import write_tables
+from tests.planner.tables import write_tables
 
 
 @pytest.fixture(scope="session")

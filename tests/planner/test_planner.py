@@ -16,7 +16,7 @@ from partita.model.settings import JobSettings
 from partita.optimizer.distribution import reduce_join_inputs
 from partita.planner.explain import format_plan
 from partita.planner.planner import plan_job
-from tests.plan.tables import build_script, scale_sources
+from tests.planner.tables import build_script, scale_sources
 from tests.support.inline import InlineJob, run_script
 from tests.support.oracle import assert_matches_duckdb
 

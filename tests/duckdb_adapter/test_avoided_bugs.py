@@ -1,0 +1,68 @@
+"""Each DuckDB fault that a workaround avoids. If a case fails after an upgrade, its workaround can be removed."""
+
+import duckdb
+import pytest
+
+from partita.model.errors import UnsupportedQueryError
+
+ROWS = """
+    CREATE TABLE l AS SELECT i AS id, i % 11 AS a, a + 2 AS b, if(i % 2 = 0, NULL, 1) AS fee FROM range(1500) t(i);
+    CREATE TABLE r AS SELECT i AS id, i % 9 AS a, a + 1 AS b FROM range(1500) t(i);
+    CREATE TABLE zeros AS SELECT i AS id, '-0.0'::FLOAT AS x FROM range(2) t(i);
+"""
+OVERLAP = "l.a < r.b AND l.b > r.a AND abs(l.id - r.id) < 20"
+LAST_OF_STATES = "finalize(combine((SELECT last({1}) EXPORT_STATE), (SELECT last({0}) EXPORT_STATE)))"
+WRONG_AND_AVOIDING_QUERIES = {
+    "printer: a semi IEJoin with a predicate loses NULLs": (
+        f"SELECT count(fee) FROM l SEMI JOIN r ON {OVERLAP}",
+        f"SELECT count(fee) FROM l WHERE EXISTS (FROM r WHERE {OVERLAP})",
+        614,
+    ),
+    "order_inheritance: an ordered first() drops the sign of a FLOAT zero": (
+        "SELECT signbit(first(x ORDER BY id)) FROM zeros",
+        "SELECT signbit(first(x::DOUBLE ORDER BY id)) FROM zeros",
+        True,
+    ),
+    "aggregate_states: a UBIGINT key makes arg_min_null drop the sign of a zero": (
+        "SELECT signbit(arg_min_null(x::DOUBLE, id::UBIGINT)) FROM zeros",
+        "SELECT signbit(arg_min_null(x::DOUBLE, id)) FROM zeros",
+        True,
+    ),
+    "wrap_last_values: combined states of last() keep the earlier number": (
+        f"SELECT {LAST_OF_STATES.format(1, 2)}",
+        f"SELECT {LAST_OF_STATES.format([1], [2])}[1]",
+        2,
+    ),
+    "partition_global_windows: greatest() does not normalize intervals": (
+        "SELECT greatest(INTERVAL 1 MONTH, INTERVAL 40 DAY)::VARCHAR",
+        "SELECT list_aggregate([INTERVAL 1 MONTH, INTERVAL 40 DAY], 'max')::VARCHAR",
+        "40 days",
+    ),
+    "lowering.joins: <> ANY of rows is true in a filter, and NULL as a value": (
+        "SELECT count(*) FROM zeros WHERE (id, 9) <> ANY (SELECT 0, NULL::INTEGER)",
+        "SELECT count((id, 9) <> ANY (SELECT 0, NULL::INTEGER)) FROM zeros",
+        1,
+    ),
+}
+
+
+@pytest.mark.parametrize("name", WRONG_AND_AVOIDING_QUERIES)
+def test_only_the_avoiding_form_is_right(name, binder):
+    wrong_query, avoiding_query, expected = WRONG_AND_AVOIDING_QUERIES[name]
+    binder.run_statement(ROWS)
+    assert binder.run_statement(avoiding_query) == [(expected,)]
+    assert binder.run_statement(wrong_query) != [(expected,)]
+
+
+def test_a_small_semi_join_cannot_compare_intervals(binder):
+    query = "SELECT count(*) FROM zeros a SEMI JOIN zeros b ON {}"
+    condition = "to_days(a.id) < to_days(b.id)"
+    binder.run_statement(ROWS)
+    assert binder.run_statement(query.format(f"coalesce({condition}, false)")) == [(1,)]
+    with pytest.raises(duckdb.NotImplementedException):
+        binder.connection.execute(query.format(condition)).fetchall()
+
+
+def test_a_reprint_with_another_meaning_is_refused(binder):
+    with pytest.raises(UnsupportedQueryError, match="prints it with another meaning"):
+        binder.print_query(binder.parse_query("(FROM range(9) LIMIT 5) OFFSET 2"))
