@@ -11,6 +11,7 @@ from partita.execution.context import TaskContext
 from partita.execution.failures import classify_error
 from partita.execution.runner import execute_task
 from partita.model.errors import (
+    InputFileError,
     IntermediateFileError,
     LocalDiskError,
     PermanentTaskError,
@@ -124,7 +125,7 @@ def test_missing_job_directory_is_a_storage_error(context: TaskContext) -> None:
         ('IO Error: Could not read from file "/data/a.parquet": Input/output error', StorageUnavailableError),
         ('IO Error: Cannot open file "/data/a.csv": Transport endpoint is not connected', StorageUnavailableError),
         ('IO Error: Could not write file "{spill}/duckdb-0/x.tmp": No space left on device', LocalDiskError),
-        ("IO Error: Failed to decode gzip stream: data error", PermanentTaskError),
+        ("IO Error: Failed to decode gzip stream: data error", InputFileError),
         ("Conversion Error: Could not convert string 'No space left on device' to INT32", PermanentTaskError),
         ("Conversion Error: string 'Could not open file \"a\": No such file or directory'", PermanentTaskError),
     ],
@@ -132,7 +133,7 @@ def test_missing_job_directory_is_a_storage_error(context: TaskContext) -> None:
 def test_duckdb_messages(context: TaskContext, message: str, expected_type: type[Exception]) -> None:
     message = message.format(spill=context.spill_directory)
     for error in (duckdb.Error(message), OSError(message)):
-        assert type(classify_error(error, context, [])) is expected_type
+        assert type(classify_error(error, context)) is expected_type
 
 
 def test_metrics_and_progress_describe_the_task(context: TaskContext, tmp_path: Path) -> None:

@@ -45,7 +45,7 @@ def is_storage_fault(error: duckdb.Error) -> bool:
     return isinstance(error, duckdb.IOException) and any(f": {text}" in message for text in _FAULT_MESSAGES)
 
 
-def shorten_message(error: duckdb.Error) -> str:
+def shorten_message(error: duckdb.Error | str) -> str:
     """Drops the excerpt of generated SQL, and the CSV sniffer's lists of dialects and options."""
     message = remove_query_excerpt(str(error)).partition("\n\n  file = ")[0].strip()
     cause, search_space, _ = message.partition("\nThe search space used was")

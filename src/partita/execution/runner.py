@@ -8,17 +8,19 @@ import msgspec
 from partita.duckdb_adapter.error_texts import REPEATED_MAP_KEY_MESSAGE
 from partita.execution.arrow.allocator import release_freed_memory
 from partita.execution.context import TaskContext
+from partita.execution.diagnosis import check_suspect_file, diagnose_failure
 from partita.execution.exchange.hot_key_filter import filter_hot_keys
 from partita.execution.exchange.sorting import merge_files
 from partita.execution.exchange.writer import write_exchange, write_sorted_rows
 from partita.execution.exchange_input import open_exchange
 from partita.execution.failures import classify_error
+from partita.execution.fetch_reuse import find_written_positions
 from partita.execution.scan.snapshot import snapshot_files, verify_unchanged
 from partita.execution.session import open_session
 from partita.execution.sink.compaction import compact_files
 from partita.execution.sink.sink import write_output
 from partita.execution.stage_query import StageQuery
-from partita.model.errors import PartitaError
+from partita.model.errors import PermanentTaskError
 from partita.model.memory import divide_memory
 from partita.model.plan import FileVersion, Plan, ScanInput
 from partita.model.task import (
@@ -42,15 +44,16 @@ def execute_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
     release_freed_memory(context.memory_limit_bytes)
     try:
         result = _run_task(task, plan, context)
-    except PartitaError:
-        raise
     except Exception as error:
         if REPEATED_MAP_KEY_MESSAGE in str(error) and not context.has_repeated_map_keys:
             context.has_repeated_map_keys = True
             return execute_task(task, plan, context)
-        verify_unchanged(_list_input_versions(task, plan), context)  # A changed or missing input explains any error.
-        expected_error = classify_error(error, context, [split.file.path for split in _list_splits(task)])
-        if expected_error is None:
+        expected_error = classify_error(error, context)
+        if expected_error is not error or isinstance(error, PermanentTaskError):
+            verify_unchanged(_list_input_versions(task, plan), context)  # A changed input explains any such error.
+        if isinstance(task, QueryTask) and isinstance(expected_error, PermanentTaskError):
+            expected_error = diagnose_failure(expected_error, task, plan, context)
+        if expected_error is None or expected_error is error:
             raise
         raise expected_error from error
     counters = context.counters
@@ -81,12 +84,17 @@ def _run_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
 
 def _run_query_task(task: QueryTask, plan: Plan, context: TaskContext) -> TaskResult:
     exchange_index = plan.stages[task.stage_index].output_exchange_index
+    check_suspect_file(task, plan, context)
     with ExitStack() as stack:
         session = stack.enter_context(open_session(plan, context))
         query = StageQuery(task, plan, session, context, stack)
         if exchange_index is None:
+            kept_files: tuple[OutputFile, ...] = ()
+            if task.superseded and (positions := find_written_positions(task, plan, session, context)) is not None:
+                kept_files = task.superseded.output_files
+                query.omit_positions(positions)
             files = write_output(query.read_batches(), plan.sink, task.key_range, session.get_cursor("sink"), context)
-            result = _build_output_result(files)
+            result = _build_output_result(kept_files + files)
         else:
             exchange = plan.exchanges[exchange_index]
             batches = filter_hot_keys(query.read_batches(), exchange, session.get_cursor("exchange"))

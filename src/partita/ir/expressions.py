@@ -27,7 +27,11 @@ class Attribute:
     @cached_property
     def sql(self) -> str:
         """The column's name in stage SQL and in exchanges. It needs no quotes and is never a keyword."""
-        return f"{re.sub('[^a-z0-9_]+', '_', self.name.lower())[:24].strip('_').lstrip('0123456789')}_{self.id}"
+        return f"{format_attribute_prefix(self.name)}_{self.id}"
+
+
+def format_attribute_prefix(name: str) -> str:
+    return re.sub("[^a-z0-9_]+", "_", name.lower())[:24].strip("_").lstrip("0123456789")
 
 
 @dataclass(frozen=True)

@@ -33,7 +33,7 @@ SELECT path_in_schema, min(type), sum(if(column_id = 0, row_group_num_rows, 0)),
             - min(TRY_CAST(stats_min_value AS HUGEINT)) FILTER (is_integer),
         max(TRY_CAST(stats_max_value AS DATE)) FILTER (type = 'INT32') - min(TRY_CAST(stats_min_value AS DATE))
     ),
-    2 * count(DISTINCT stats_min_value) > count(*) + 1
+    2 * count(DISTINCT stats_min_value) > count(*) + 1, count(*)
 FROM (
     SELECT *,
         -- The bounds are text, and a DECIMAL has the physical type of an integer.
@@ -56,6 +56,7 @@ class SourceEstimate:
     distinct_counts: dict[str, float]
     member_widths: dict[str, dict[str, float]]
     sample_paths: tuple[str, ...]
+    row_groups_per_file: float = 1.0
 
 
 @dataclass(frozen=True)
@@ -76,6 +77,7 @@ class _LeafStatistics:
     integer_range: int | None
     is_clustered: bool
     """Most row groups have their own minimum, so their small dictionaries say nothing about the whole column."""
+    row_group_count: int
 
     def estimate_decoded_bytes(self) -> float:
         decoded_bytes: float = self.value_count * _PHYSICAL_WIDTHS.get(self.physical_type, _DEFAULT_FIXED_WIDTH)
@@ -119,7 +121,10 @@ def estimate_source(
         for leaf in leaves
         if leaf.path in widths and (distinct_count := leaf.estimate_distinct_count()) is not None
     }
-    return SourceEstimate(size_bytes, row_count, widths, distinct_counts, struct_widths, footer_paths)
+    row_groups_per_file = max((leaf.row_group_count for leaf in leaves), default=0) / len(footer_paths)
+    return SourceEstimate(
+        size_bytes, row_count, widths, distinct_counts, struct_widths, footer_paths, row_groups_per_file
+    )
 
 
 def _read_footers(

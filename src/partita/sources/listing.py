@@ -68,6 +68,11 @@ def expand_path(pattern: str, extension: str, marker_name: str) -> Expansion:
     return Expansion([pattern])
 
 
+def make_absolute(pattern: str) -> str:
+    directory = _GLOB_CHARACTER.sub(r"[\g<0>]", os.getcwd())
+    return os.path.join(directory, os.path.expanduser(_FILE_URL_PREFIX.sub("", pattern)))
+
+
 def match_glob(glob: str, path: str) -> bool:
     """Tells whether expanding the normalized glob would list a regular file at path."""
     components, names = align_glob(glob, path), path.split("/")

@@ -6,6 +6,7 @@ import msgspec
 
 from partita.ir.engine import Engine
 from partita.ir.quoting import quote_string
+from partita.ir.sampling import select_files
 from partita.model.errors import PlanningError
 from partita.model.plan import InputFile, Source
 from partita.sources.hive import parse_partitions
@@ -42,14 +43,9 @@ def select_partitions(
         excluded = {tuple(row) for (row,) in engine.run_statement(sql)}
     except PlanningError:
         excluded = set()  # The condition may fail only on rows that another one removes. A task finds that out.
-    files = tuple(file for file in listing if values[file.path.rpartition("/")[0]] not in excluded) or (listing[0],)
-    return msgspec.structs.replace(
-        source,
-        file_count=len(files),
-        estimated_bytes=source.estimated_bytes * len(files) // len(listing),
-        estimated_row_count=source.estimated_row_count * len(files) // len(listing),
-        sample_paths=tuple(file.path for file in files[:_SAMPLE_FILE_COUNT]),
-    ), files
+    indexes = [index for index, file in enumerate(listing) if values[file.path.rpartition("/")[0]] not in excluded]
+    source, files = select_files(source, listing, indexes or [0])
+    return msgspec.structs.replace(source, sample_paths=tuple(file.path for file in files[:_SAMPLE_FILE_COUNT])), files
 
 
 def _read_values(directory: str, aliases: Mapping[str, str]) -> tuple[str, ...]:

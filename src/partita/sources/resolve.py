@@ -1,15 +1,18 @@
 """Resolves one call of read_parquet, read_csv or read_json."""
 
+import os
 from collections.abc import Mapping, Sequence
 
 import duckdb
+import xxhash
 
 from partita.duckdb_adapter.reader_options import READER_FORMATS, evaluate_option, normalize_options
 from partita.model.errors import PlanningError
-from partita.model.plan import InputFile, Source
+from partita.model.plan import InputFile, Source, SourceCall
 from partita.sources.errors import translate_duckdb_error
 from partita.sources.estimates import estimate_source
 from partita.sources.input_files import list_input_files
+from partita.sources.listing import make_absolute
 from partita.sources.manifests import find_common_bucketing
 from partita.sources.schema import resolve_schema
 
@@ -24,14 +27,14 @@ def resolve_source(
         raise PlanningError(f"{function_name} needs at least one path")
     try:
         listing = list_input_files(file_format, paths, evaluate_option(connection, options, "allow_empty", "BOOLEAN"))
-        options.pop("allow_empty", None)
         schema = resolve_schema(connection, file_format, listing.spelled_paths, options)
         absolute_paths = [file.path for file in listing.files]
         sizes = [version.size_bytes for version in listing.versions]
         estimate = estimate_source(connection, file_format, absolute_paths, sizes, schema.columns)
     except duckdb.Error as error:
         raise translate_duckdb_error(", ".join(paths[:3]), error) from error
-    schema_paths = absolute_paths[: schema.resampled_file_count]
+    schema_versions = {absolute_paths[index]: listing.versions[index] for index in schema.resampled_file_indexes}
+    path_digest = xxhash.xxh3_128_hexdigest("\0".join(sorted(map(os.path.normpath, absolute_paths))).encode())
     source = Source(
         format=file_format,
         description=", ".join(paths) if len(paths) <= 3 else f"{paths[0]} and {len(paths) - 1} more",
@@ -47,8 +50,10 @@ def resolve_source(
         sample_paths=estimate.sample_paths,
         generated_column_names=schema.generated_column_names,
         column_expressions=schema.column_expressions,
-        schema_paths=tuple(schema_paths),
-        schema_versions=dict(zip(schema_paths, listing.versions, strict=False)),
+        schema_paths=tuple(absolute_paths[index] for index in schema.resampled_file_indexes),
+        schema_versions=schema_versions,
         has_detected_types="columns" not in options,
+        call=SourceCall(function_name, tuple(map(make_absolute, paths)), options, path_digest),
+        row_groups_per_file=estimate.row_groups_per_file,
     )
     return source, listing.files

@@ -3,11 +3,12 @@
 import os
 import re
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import duckdb
 
 from partita.duckdb_adapter.databases import use_threads
+from partita.duckdb_adapter.error_texts import is_storage_fault
 from partita.duckdb_adapter.reader_options import FILE_OPTIONS, evaluate_option
 from partita.duckdb_adapter.reader_sql import format_function_call, format_path_list
 from partita.ir.quoting import quote_identifier, quote_string
@@ -20,6 +21,7 @@ MAX_SCHEMA_FILE_COUNT = 256
 _SHORT_DATE = re.compile(r'"\d\d?-\d\d?-\d\d')
 _TEXT_SAMPLE_SIZE = 100
 _FOOTER_THREAD_COUNT = 32
+_MAX_LEADING_BAD_FILE_COUNT = 32
 _SAMPLE_OPTIONS = {"csv": ("files_to_sniff", 10), "json": ("maximum_sample_files", 32)}
 """The option that limits the number of files that a reader samples, and DuckDB's default."""
 
@@ -30,14 +32,57 @@ class ResolvedSchema:
     options: dict[str, str]
     generated_column_names: tuple[str, ...]
     column_expressions: dict[str, str]
-    resampled_file_count: int
-    """The number of leading CSV or JSON files from which each task must detect the schema again."""
+    resampled_file_indexes: Sequence[int]
+    """The CSV or JSON files from which each task must detect the schema again."""
 
 
 def resolve_schema(
     connection: duckdb.DuckDBPyConnection, file_format: str, paths: Sequence[str], options: Mapping[str, str]
 ) -> ResolvedSchema:
-    """The returned options are for absolute paths, while paths are spelled as in the script."""
+    """The returned options are for absolute paths, while paths are spelled as in the script.
+
+    Files that DuckDB cannot open are left to the tasks, which report all bad files or skip them.
+    """
+    options = {name: value for name, value in options.items() if name != "allow_empty"}
+    try:
+        return _bind_schema(connection, file_format, paths, options)
+    except duckdb.Error as error:
+        bad_paths = (
+            set() if is_storage_fault(error) else _find_unreadable_paths(connection, file_format, paths, options)
+        )
+        if not bad_paths:
+            raise
+    indexes = [index for index, path in enumerate(paths) if path not in bad_paths]
+    schema = _bind_schema(connection, file_format, [paths[index] for index in indexes], options)
+    return replace(schema, resampled_file_indexes=indexes[: len(schema.resampled_file_indexes)])
+
+
+def _find_unreadable_paths(
+    connection: duckdb.DuckDBPyConnection, file_format: str, paths: Sequence[str], options: Mapping[str, str]
+) -> set[str]:
+    """Returns those among the schema files, or none if no file is readable, which suggests a wrong option."""
+    is_union = bool(evaluate_option(connection, options, "union_by_name", "BOOLEAN"))
+    schema_file_count = _count_schema_files(connection, file_format, options, len(paths), is_union)
+    bad_paths: set[str] = set()
+    readable_count = 0
+    for path in paths:
+        if readable_count == schema_file_count or (
+            len(bad_paths) == _MAX_LEADING_BAD_FILE_COUNT and not readable_count
+        ):
+            break
+        try:
+            _bind_columns(connection, file_format, [path], options)
+            readable_count += 1
+        except duckdb.Error as error:
+            if is_storage_fault(error):
+                raise
+            bad_paths.add(path)
+    return bad_paths if readable_count else set()
+
+
+def _bind_schema(
+    connection: duckdb.DuckDBPyConnection, file_format: str, paths: Sequence[str], options: Mapping[str, str]
+) -> ResolvedSchema:
     is_union = bool(evaluate_option(connection, options, "union_by_name", "BOOLEAN"))
     schema_file_count = _count_schema_files(connection, file_format, options, len(paths), is_union)
     representative_paths = select_representative_paths(paths)
@@ -79,7 +124,7 @@ def resolve_schema(
         pinned_options,
         tuple(generated_names),
         _build_filename_expressions(filename_column, paths),
-        resampled_file_count,
+        range(resampled_file_count),
     )
 
 

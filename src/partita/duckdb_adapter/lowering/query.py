@@ -45,6 +45,7 @@ from partita.ir.operators import (
     extend_operator,
 )
 from partita.ir.positions import add_row_id
+from partita.ir.sampling import sample_scan
 from partita.ir.sharing import copy_operator, has_free_domain, is_cheap, share_operator
 from partita.ir.types import BIGINT, DOUBLE, ArrayType, DataType, ListType, get_fixed_width
 from partita.model.errors import UnsupportedQueryError
@@ -216,8 +217,11 @@ class _Lowering:
             )
         value = self._reader.build_random_value("random", self._reader.row_id)
         if is_percentage:
-            is_kept = build_infix("<", [value, build_cast(build_string(repr(size / 100)), DOUBLE)])
-            return replace(child, operator=Filter(child.operator, (is_kept,)))
+            operator, read_share = child.operator, 1.0
+            if options.method == "System":
+                operator, read_share = sample_scan(operator, size / 100, self._context)
+            is_kept = build_infix("<", [value, build_cast(build_string(repr(size / 100 / read_share)), DOUBLE)])
+            return replace(child, operator=Filter(operator, (is_kept,)))
         operator, key = self._context.define_attribute(child.operator, "sample_key", value)
         return Relation(TopK(operator, (), (SortKey(key),), size), child.columns)
 

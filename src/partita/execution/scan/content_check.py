@@ -4,6 +4,9 @@ import os
 import shutil
 import tempfile
 from collections.abc import Hashable
+from contextlib import ExitStack
+from functools import cached_property
+from typing import IO
 
 import duckdb
 import pyarrow as pa
@@ -23,7 +26,10 @@ _MAX_COPY_DISK_SHARE = 1 / 64
 class ContentChecker:
     """Its methods raise ValueError with the defect of a file, and OSError if storage fails."""
 
-    def __init__(self, connection: duckdb.DuckDBPyConnection, source: Source, context: TaskContext) -> None:
+    def __init__(
+        self, connection: duckdb.DuckDBPyConnection, source: Source, context: TaskContext, stack: ExitStack
+    ) -> None:
+        self._stack = stack
         self._finder = DriftFinder(connection, source)
         self._has_detected_types = source.has_detected_types
         self._compression_option = evaluate_option(connection, source.options, "compression", "VARCHAR")
@@ -41,14 +47,18 @@ class ContentChecker:
             return
         if not size_bytes:
             raise ValueError(f"it is empty, which no {codec} stream is. Restore the file.")
-        # DuckDB reads a decompressed copy several times faster than it decompresses the file.
+        # DuckDB reads a decompressed copy several times faster than it decompresses gzip.
         spare_bytes = shutil.disk_usage(self._context.spill_directory).free * _MAX_COPY_DISK_SHARE
-        max_copy_bytes = min(spare_bytes, _MAX_COPY_BYTES) if self._has_detected_types else 0
-        with tempfile.NamedTemporaryFile(dir=self._context.spill_directory) as copy:
-            is_copied = self._decompress_file(path, codec, copy.fileno(), max_copy_bytes)
-            self._check_values(path, copy.name if is_copied else path)
+        max_copy_bytes = min(spare_bytes, _MAX_COPY_BYTES) if self._has_detected_types and codec == "gzip" else 0
+        is_copied = self._decompress_file(path, codec, max_copy_bytes)
+        self._check_values(path, self._copy.name if is_copied else path)
 
-    def _decompress_file(self, path: str, codec: str, copy_descriptor: int, max_copy_bytes: float) -> bool:
+    @cached_property
+    def _copy(self) -> IO[bytes]:
+        """One file serves all copies, because overwriting its pages is faster than allocating them."""
+        return self._stack.enter_context(tempfile.NamedTemporaryFile(dir=self._context.spill_directory))
+
+    def _decompress_file(self, path: str, codec: str, max_copy_bytes: float) -> bool:
         """Reads the whole stream, which verifies its checksums and its end. Returns whether the copy is complete."""
         total_bytes = copied_bytes = 0
         with pa.input_stream(path, codec, _CHUNK_BYTES) as stream:
@@ -56,9 +66,11 @@ class ContentChecker:
                 total_bytes += len(chunk)
                 self._context.counters.progress_bytes += len(chunk)
                 try:
-                    copied_bytes += os.write(copy_descriptor, chunk) if total_bytes <= max_copy_bytes else 0
+                    if total_bytes <= max_copy_bytes:
+                        copied_bytes += os.pwrite(self._copy.fileno(), chunk, copied_bytes)
                 except OSError as error:
                     raise LocalDiskError(f"cannot write to {self._context.spill_directory}: {error}") from error
+        self._copy.truncate(copied_bytes)
         return copied_bytes == total_bytes
 
     def _check_values(self, path: str, readable_path: str) -> bool:

@@ -4,7 +4,7 @@ import os
 import time
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from operator import attrgetter, itemgetter
 from typing import TypeVar
 
@@ -39,8 +39,8 @@ def snapshot_files(task: SnapshotTask, plan: Plan, context: TaskContext) -> tupl
         return FileSnapshot(file.path, 0, 0, "", (), ()), None
 
     snapshots = []
-    with open_session(plan, context) as session:
-        checker = ContentChecker(session.get_cursor("scan").connection, source, context)
+    with open_session(plan, context) as session, ExitStack() as stack:
+        checker = ContentChecker(session.get_cursor("scan").connection, source, context, stack)
         for snapshot, schema in map_concurrently(read_file, task.files, attrgetter("path")):
             snapshots.append(replace(snapshot, defect=task.defects.get(snapshot.path, "")))
             if snapshot.path not in defects and snapshot.path not in task.defects:

@@ -1,0 +1,132 @@
+"""Finds the input file and the column that made a task fail, by running its query again on fewer files."""
+
+import re
+from collections import deque
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack
+from dataclasses import dataclass
+from functools import partial
+
+from msgspec.structs import replace
+
+from partita.execution.context import TaskContext
+from partita.execution.failures import classify_error
+from partita.execution.scan.source_input import SourceRelation
+from partita.execution.session import Session, open_session
+from partita.execution.stage_query import StageQuery
+from partita.ir.expressions import format_attribute_prefix
+from partita.ir.quoting import quote_identifier, quote_string
+from partita.model.errors import BadFileError, PartitaError, PermanentTaskError
+from partita.model.plan import (
+    ALL_KEYS,
+    POSITION_COLUMN,
+    BucketedInput,
+    ExchangeInput,
+    FetchInput,
+    KeyRange,
+    Plan,
+    ScanInput,
+)
+from partita.model.task import FileSplit, QueryTask
+
+_QUOTED_VALUE = re.compile(r"""(["'])(.*?)\1""")
+_ATTRIBUTE_NAME = re.compile(r"(?<=column )([a-z0-9_]*)_\d+\b")
+
+
+def diagnose_failure(error: PermanentTaskError, task: QueryTask, plan: Plan, context: TaskContext) -> PartitaError:
+    """An error of the query itself keeps its type. A file that cannot be decoded gives a BadFileError."""
+    if isinstance(error, BadFileError):
+        return error
+    for stage_input in plan.stages[task.stage_index].inputs:
+        if isinstance(stage_input, ExchangeInput):
+            continue
+        if located_error := _Diagnosis(task, stage_input, plan, context).locate_error():
+            return located_error
+    return type(error)(_restore_column_names(str(error), plan))
+
+
+def check_suspect_file(task: QueryTask, plan: Plan, context: TaskContext) -> None:
+    """Confirms the failure of the previous attempt, without the work that preceded it."""
+    for stage_input in plan.stages[task.stage_index].inputs:
+        for split in task.file_splits.get(stage_input.relation, ()):
+            if split.file.path == task.suspect_path and not isinstance(stage_input, ExchangeInput):
+                _Diagnosis(task, stage_input, plan, context).search_columns(split, ())
+
+
+@dataclass(frozen=True)
+class _Diagnosis:
+    task: QueryTask
+    stage_input: ScanInput | BucketedInput | FetchInput
+    plan: Plan
+    context: TaskContext
+
+    def locate_error(self) -> PermanentTaskError | None:
+        splits = self.task.file_splits[self.stage_input.relation]
+        last_read = [split for split in splits if split.file.path == self.context.last_read_path][:1]
+        if (failure := self._find_failing_split(last_read) or self._find_failing_split(splits)) is None:
+            return None
+        split, error = failure
+        if isinstance(error, BadFileError):
+            return error
+        path, message = split.file.path, _restore_column_names(str(error), self.plan)
+        quoted_values = [value for _, value in _QUOTED_VALUE.findall(message.partition("\n")[0])]
+        suspect_names = self.search_columns(split, quoted_values)
+        columns = f", column {' or '.join(map(quote_identifier, suspect_names))}" if suspect_names else ""
+        return type(error)(f"{message}\nwhile reading {path}{columns}")
+
+    def _find_failing_split(self, splits: Sequence[FileSplit]) -> tuple[FileSplit, PermanentTaskError] | None:
+        while len(splits) > 1:
+            first_half = splits[: len(splits) // 2]
+            splits = first_half if self._run_query(first_half) else splits[len(first_half) :]
+        error = self._run_query(splits) if splits else None
+        return (splits[0], error) if error else None
+
+    def _run_query(self, splits: Sequence[FileSplit]) -> PermanentTaskError | None:
+        file_splits = dict.fromkeys(self.task.file_splits, ()) | {self.stage_input.relation: tuple(splits)}
+        task = replace(self.task, file_splits=file_splits)
+        if not isinstance(self.stage_input, BucketedInput):
+            first, last = splits[0], splits[-1]
+            start, end = first.first_routing_key + first.row_group_start, last.first_routing_key + last.row_group_end
+            task = replace(task, key_range=KeyRange(start, end))
+        return self._catch_error(
+            lambda session, stack: deque(StageQuery(task, self.plan, session, self.context, stack).read_batches(), 0)
+        )
+
+    def search_columns(self, split: FileSplit, values: Sequence[str]) -> list[str]:
+        """Returns the columns that hold one of values. Raises BadFileError for a column that cannot be decoded."""
+        matching_names = []
+
+        def search_column(name: str, session: Session, stack: ExitStack) -> None:
+            scan, cursor = ScanInput("probe", self.stage_input.source_index, (name,)), session.get_cursor("stage")
+            relation = SourceRelation(scan, self.plan, [split], None, session, self.context, stack)
+            relation.define_scan_view(cursor, ALL_KEYS)
+            is_match = f"list_contains([{', '.join(map(quote_string, values))}], text)"
+            texts = f"SELECT concat({quote_identifier(name)})::VARCHAR AS text FROM probe"
+            if cursor.read_table(f"SELECT bool_or({is_match}), max(hash(text)) FROM ({texts})")[0][0].as_py():
+                matching_names.append(name)
+
+        is_columnar = self.plan.sources[self.stage_input.source_index].format == "parquet"
+        for name in self.stage_input.column_names:
+            if name != POSITION_COLUMN and (error := self._catch_error(partial(search_column, name))):
+                defect = f'column "{name}": {error}' if is_columnar else str(error)
+                raise error if isinstance(error, BadFileError) else BadFileError({split.file.path: defect})
+        return matching_names
+
+    def _catch_error(self, function: Callable[[Session, ExitStack], object]) -> PermanentTaskError | None:
+        try:
+            with ExitStack() as stack:
+                function(stack.enter_context(open_session(self.plan, self.context)), stack)
+        except Exception as cause:
+            if not isinstance(error := classify_error(cause, self.context), PermanentTaskError):
+                raise (error or cause) from None
+            return error
+        return None
+
+
+def _restore_column_names(message: str, plan: Plan) -> str:
+    columns = [*plan.sink.columns, *(column for source in plan.sources for column in source.columns)]
+    names = {format_attribute_prefix(column.name): column.name for column in columns}
+    return _ATTRIBUTE_NAME.sub(
+        lambda match: match[0] if match[0] in names.values() else quote_identifier(names.get(match[1], match[1])),
+        message,
+    )

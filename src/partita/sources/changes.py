@@ -1,0 +1,53 @@
+"""Finds the input files that were replaced since a job was submitted, and whether its plan still fits them."""
+
+from collections.abc import Sequence
+
+from partita.duckdb_adapter.databases import borrow_database
+from partita.model.errors import PlanningError
+from partita.model.plan import FileVersion, InputFile, Source
+from partita.sources.resolve import resolve_source
+from partita.sources.versions import read_file_version
+from partita.storage.interface import translate_storage_errors
+from partita.storage.posix import PosixStorage
+from partita.storage.revalidation import revalidate_entry
+
+
+class ChangedInputError(PlanningError):
+    """More than the content of some files has changed, so the script must run as a new job."""
+
+    def __init__(self, path: str, reason: str) -> None:
+        super().__init__(f"input file {path} has changed, and {reason}. Run the script as a new job.")
+
+
+def find_replaced_files(sources: Sequence[Source], listings: Sequence[Sequence[InputFile]]) -> dict[str, FileVersion]:
+    """Returns the current version of each listed file that has another one. Tasks report those that are missing."""
+    replaced_files: dict[str, FileVersion] = {}
+    for source, listing in zip(sources, listings, strict=True):
+        versions = zip(listing, PosixStorage(".").run_parallel(_read_current_version, listing), strict=True)
+        changes = {file.path: version for file, version in versions if version and version != file.planned_version}
+        if changes:
+            _check_source_unchanged(source, list(changes))
+        replaced_files |= changes
+    return replaced_files
+
+
+@translate_storage_errors()
+def _read_current_version(file: InputFile) -> FileVersion | None:
+    try:
+        revalidate_entry(file.path)
+        return read_file_version(file.path)
+    except FileNotFoundError:
+        return None
+
+
+def _check_source_unchanged(source: Source, changed_paths: Sequence[str]) -> None:
+    for path in source.schema_versions.keys() & changed_paths:
+        raise ChangedInputError(path, "the schema was detected in it")
+    assert source.call is not None
+    with borrow_database() as connection:
+        current, _ = resolve_source(connection, source.call.function_name, source.call.patterns, source.call.options)
+    assert current.call is not None
+    if current.call.path_digest != source.call.path_digest:
+        raise ChangedInputError(changed_paths[0], f"{source.description} now matches other files")
+    if current.columns != source.columns:
+        raise ChangedInputError(changed_paths[0], f"so has the schema of {source.description}")
