@@ -11,8 +11,8 @@ import pytest
 from partita.model.job import TaskManifest
 from partita.model.plan import KeyRange
 from partita.model.task import ExchangeFile, OutputFile, TaskMetrics, TaskResult
-from partita.storage.job_store import JobStore
-from partita.storage.posix import PosixStorage
+from partita.storage.layout import format_record_name
+from partita.storage.records import encode_record
 from tools.chaos import retention
 from tools.chaos.checker import check_history
 from tools.chaos.history import Execution, HistoryWriter, read_history
@@ -43,7 +43,8 @@ class ObservedJob:
             (self.job_directory / file_name).touch()
         result = TaskResult(TaskMetrics(), exchange_file=exchange_file, output_files=(output_file,))
         manifest = TaskManifest(task_id, generation, attempt_id, lineage_digest, result, "worker", 0, 0)
-        JobStore(PosixStorage(str(self.job_directory.parent)), "a").commit_task(manifest)
+        name = format_record_name(task_id, "0123456789abcdef", generation, ".task")
+        (self.job_directory / name).write_bytes(encode_record(manifest))
         self.retainer.link_files()
 
     def remove_job_directory(self) -> None:

@@ -4,6 +4,7 @@ import os
 import shutil
 import stat
 import subprocess
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -16,6 +17,7 @@ from partita.storage.crash_points import CrashPoint
 from partita.storage.mount import initialize_storage
 from partita.storage.posix import PosixStorage
 from partita.storage.publish import publish_output
+from partita.storage.replaced_outputs import GRACE_SECONDS, remove_queued_outputs
 from tests.support.command import Workspace, run_command, write_pages
 from tests.support.jobs import commit_intent, create_job, stage_files, write_output_file
 from tests.support.local_job import SMALL_CLUSTER, find_commit_directory, interrupt_job, run_job
@@ -132,4 +134,5 @@ def test_glob_over_the_storage_of_a_cluster_fails_or_is_exact(tmp_path, monkeypa
         stage_files(store, files)  # By a driver that dies before its intent.
         history = store.commit_decision(store.read_history(), stage_files(store, files))
         clean_up_job(store, publish_output(store, store.read_spec(), history))
+        remove_queued_outputs(storage, time.time() + GRACE_SECONDS)
         assert count_rows(tmp_path) == 1

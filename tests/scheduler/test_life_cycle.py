@@ -206,9 +206,9 @@ def test_unknown_job_is_forgotten(cluster):
 def test_corrupt_layout_record_is_replaced(cluster):
     executor = cluster.submit_job(PLANS["scan"])
     cluster.run_to_set("stage0")
-    (executor.job_directory / "stage0.0.adaptive").write_text("damaged")
+    next(executor.job_directory.glob("stage0.*.0.adaptive")).write_text("damaged")
     cluster.restart_driver()
-    assert (executor.job_directory / "stage0.1.adaptive").exists()
+    assert any(executor.job_directory.glob("stage0.*.1.adaptive"))
     assert cluster.run_to_end().state == "committed"
 
 

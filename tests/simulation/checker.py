@@ -17,7 +17,7 @@ from tests.simulation.world import OUTPUT_DIRECTORY, World
 FINAL_DECISIONS = ("published", "cancel", "gc")
 _NEXT_DECISIONS = {
     "resume": ("commit", "fail", "cancel"),
-    "commit": ("published", "fail"),
+    "commit": ("published", "fail", "commit"),
     "fail": ("resume", "cancel", "gc"),
 }
 
@@ -67,7 +67,7 @@ class Checker:
 
     def check_execution(self, assignment: Assignment) -> None:
         """A driver cannot know what a concurrent driver's attempts commit, but must find what was there before it."""
-        path = _get_record_path(assignment.attempt.job_id, assignment.attempt)
+        path = self._get_record_path(assignment.attempt.job_id, assignment.attempt)
         driver_started_at, dispatched_at = self._dispatches[assignment.attempt.attempt_id]
         known_at = driver_started_at if self.allows_recomputation else dispatched_at
         is_reachable = not self._world.counters["unmounted"] and self._find(path) is not None
@@ -84,7 +84,7 @@ class Checker:
 
     def check_task_winner(self, job_id: str, winner: TaskRecord) -> None:
         """Called whenever a commit has told a worker or a driver which record holds a task's name."""
-        path = _get_record_path(job_id, winner)
+        path = self._get_record_path(job_id, winner)
         if isinstance(winner, CorruptTaskRecord):
             self._world.counters["discarded record"] += 1
             return
@@ -120,7 +120,11 @@ class Checker:
         for job_id in self._world.jobs:
             if job_directory := self._find(f"work-{job_id}"):
                 # A rename that was never made durable has been undone.
-                names = [name for name in job_directory.entries if name.startswith("output-")]
+                names = [
+                    name
+                    for name, node in job_directory.entries.items()
+                    if isinstance(node, Directory) and not name.endswith(".aborted")
+                ]
                 self._visible_commit_ids -= {name.rpartition("-")[2].partition(".")[0] for name in names}
         self._occupants.clear()
         self.check_all()
@@ -204,7 +208,7 @@ class Checker:
                 raise Violation(f"P5: {job_id} has the impossible decisions {kinds}")
             if "integrity" in decision.get("message", "") or "corrupt" in decision.get("message", ""):
                 raise Violation(f"P2: {job_id} failed its own check: {decision['message']}")
-            if previous["type"] == "commit":
+            if previous["type"] == "commit" and decision["type"] != "commit":
                 was_visible = previous["commit_id"] in self._visible_commit_ids
                 if was_visible != (decision["type"] == "published"):
                     raise Violation(f"P5: {job_id} ended with {decision}, but its output was_visible={was_visible}")
@@ -217,6 +221,5 @@ class Checker:
     def _find(self, path: str) -> File | Directory | None:
         return self._file_system.find(f"{STORAGE_DIRECTORY}/{path}")
 
-
-def _get_record_path(job_id: str, task: Attempt | TaskRecord) -> str:
-    return f"work-{job_id}/{task.task_id}.{task.generation}.task"
+    def _get_record_path(self, job_id: str, task: Attempt | TaskRecord) -> str:
+        return f"work-{job_id}/{task.task_id}.{self._world.jobs[job_id].spec.submission_id}.{task.generation}.task"

@@ -60,6 +60,17 @@ class FaultyStorage:
         directory._directory_path = posixpath.join(self._directory_path, path)
         yield directory
 
+    def resolve_path(self, path: str) -> str:
+        return posixpath.join(self._directory_path, path)
+
+    get_real_path = resolve_path
+
+    def revalidate(self, path: str) -> None:
+        pass
+
+    def is_writable(self, path: str) -> bool:
+        return True
+
     def write_file(self, path: str, data: bytes, *, is_secret: bool = False) -> None:
         if self._kernel.now < self._service.full_until:
             self._kernel.sleep(0.01)
@@ -121,7 +132,8 @@ class FaultyStorage:
             kernel.sleep(random.uniform(0.001, 0.02))
             raise self._inject("unmounted", name, paths, errno.ENOTCONN if self._directory else errno.ENOENT)
         entries = [
-            self._file_system.resolve(path, self._directory) for path in (relative_paths if self._directory else paths)
+            self._file_system.resolve(path, None if path.startswith("/") else self._directory)
+            for path in (relative_paths if self._directory else paths)
         ]
 
         def apply_operation() -> Result:

@@ -226,7 +226,7 @@ class Worker:
     def _find_or_commit_record(self, assignment: Assignment) -> TaskRecord | AttemptFailure:
         world, attempt = self._world, assignment.attempt
         random, rates = world.random, world.fault_rates
-        store = JobStore(self.storage, attempt.job_id)
+        store = JobStore(self.storage, attempt.job_id, attempt.submission_id)
         if record := store.read_task_record(attempt.task_id, attempt.generation):
             self._checker.check_saved_files(attempt.job_id, record)
             return record

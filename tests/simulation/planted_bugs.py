@@ -79,30 +79,25 @@ def publish_despite_lost_decision() -> Patch:
     def commit_decision(original, store, history, decision):
         result = original(store, history, decision)
         if hasattr(decision, "commit_id") and decision not in result.decisions:
-            publish._Publication(store, store.read_spec(), decision).run()
+            publish._Publication(store, store.read_spec(), JobHistory((decision,))).run()
         return result
 
     return _wrap(JobStore, "commit_decision", commit_decision)
 
 
 def abort_without_rename() -> Patch:
-    def move_staged_directory(original, publication, staged_path, target):
-        if target.endswith(".aborted"):
-            publication._storage.create_directory(target)
-        else:
-            original(publication, staged_path, target)
+    def rename(original, storage, source, target):
+        storage.create_directory(target) if target.endswith(".aborted") else original(storage, source, target)
 
-    return _wrap(publish._Publication, "_move_staged_directory", move_staged_directory)
+    return _wrap(FaultyStorage, "rename", rename)
 
 
-def leave_slot_unsealed() -> Patch:
-    return _wrap(cleanup, "create_exclusively", lambda *arguments: b"")
+def omit_tombstone() -> Patch:
+    return _wrap(publish, "create_tombstone", lambda *arguments: None)
 
 
 def trust_enoent_of_unmounted_storage() -> Patch:
-    return _wrap(
-        publish._Publication, "_is_present", lambda _, publication, path: is_present(publication._storage, path)
-    )
+    return _wrap(publish._Publication, "_is_staged", lambda _, self: is_present(self._storage, self._staged_path))
 
 
 def collect_garbage_without_decision() -> Patch:
@@ -127,7 +122,7 @@ PLANTED_BUGS: dict[str, Callable[[], Patch]] = {
         ignore_saved_work,
         publish_despite_lost_decision,
         abort_without_rename,
-        leave_slot_unsealed,
+        omit_tombstone,
         trust_enoent_of_unmounted_storage,
         collect_garbage_without_decision,
     )

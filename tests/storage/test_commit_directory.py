@@ -26,14 +26,14 @@ def storage(output_path):
 
 def refuse_renames_out_of(storage, directory: Path) -> None:
     """Imitates a quota tree."""
-    rename = storage.rename
 
-    def rename_inside(source: str, target: str) -> None:
-        if not Path(storage.resolve_path(target)).is_relative_to(directory):
-            raise OSError(errno.EXDEV, os.strerror(errno.EXDEV))
-        rename(source, target)
+    class QuotaTreeStorage(type(storage)):
+        def rename(self, source: str, target: str) -> None:
+            if not Path(self.resolve_path(target)).is_relative_to(directory):
+                raise OSError(errno.EXDEV, os.strerror(errno.EXDEV))
+            super().rename(source, target)
 
-    storage.rename = rename_inside
+    storage.__class__ = QuotaTreeStorage
 
 
 @pytest.mark.parametrize("file_system", ["ext4", "ceph"])

@@ -13,7 +13,6 @@ from partita.storage.cleanup import clean_up_job
 from partita.storage.cluster import claim_epoch, read_epoch, read_latest_epoch
 from partita.storage.garbage_collection import collect_garbage
 from partita.storage.job_store import JobStore
-from partita.storage.posix import PosixStorage
 from partita.storage.reports import read_logs, read_status, write_log, write_status
 from partita.storage.submission import generate_job_id, list_job_ids, list_open_job_ids, submit_job
 from tests.support.intercepted_storage import fail_after, intercept_once, run_before
@@ -171,23 +170,6 @@ def test_gc_skips_a_damaged_job_and_collects_the_others(storage, store, output_p
     (problem,) = collect_garbage(storage, time.time()).problems
     assert "job job was skipped" in problem
     assert list_open_job_ids(storage) == ["job"]
-
-
-def test_replaced_file_that_cannot_be_removed_does_not_block_cleanup(storage, store, output_path):
-    class StorageWithForeignFile(PosixStorage):
-        def remove_file(self, path: str) -> None:
-            if path == "foreign":
-                raise PermissionError(errno.EACCES, "injected", path)
-            super().remove_file(path)
-
-    clean_up_job(store, commit_job(store, [1]))
-    (output_path / "foreign").touch()
-    client = StorageWithForeignFile(storage.directory)
-    overwriting_store = create_job(client, "new", output_path, overwrite=True)
-    clean_up_job(overwriting_store, commit_job(overwriting_store, [2]))
-    assert list_open_job_ids(storage) == []
-    (problem,) = collect_garbage(client, time.time()).problems
-    assert "jobs/new cannot be removed" in problem
 
 
 def test_gc_continues_when_a_driver_removes_the_same_directory(storage):

@@ -17,7 +17,7 @@ from partita.storage.mount import initialize_storage, probe_mount
 from partita.storage.output_path import check_output_path
 from partita.storage.posix import PosixStorage
 from tests.support.intercepted_storage import fail_before, intercept_once
-from tests.support.jobs import build_manifest, commit_job, create_job, read_values
+from tests.support.jobs import build_manifest, build_spec, commit_job, create_job, read_values
 
 
 def test_probe_accepts_a_local_disk_and_leaves_nothing(storage):
@@ -44,9 +44,9 @@ def test_storage_directory_that_is_a_file(tmp_path):
 
 
 def test_output_path_checks(storage, store, output_path, tmp_path):
-    check_output_path(storage, str(output_path), overwrite=False)
+    check_output_path(storage, build_spec("new", output_path))
     commit_job(store, [1])
-    check_output_path(storage, str(output_path), overwrite=True)
+    check_output_path(storage, build_spec("new", output_path, overwrite=True))
     (tmp_path / "file").touch()
     for path, overwrite, expected_message in [
         (output_path, False, "already exists"),
@@ -60,7 +60,7 @@ def test_output_path_checks(storage, store, output_path, tmp_path):
         ("/dev/partita-output", False, "not on the file system"),
     ]:
         with pytest.raises(PlanningError, match=expected_message):
-            check_output_path(storage, str(path), overwrite)
+            check_output_path(storage, build_spec("new", path, overwrite=overwrite))
 
 
 @pytest.mark.parametrize(("directory_mode", "expected_mode"), [(0o755, 0o600), (0o2775, 0o660)])

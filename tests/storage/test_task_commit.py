@@ -49,7 +49,7 @@ def test_commit_that_lands_after_its_error_still_has_its_files(storage, store):
     commit = JobStore(intercept_once(storage, "link", ".task", fail_before(errno.EIO)), "job").commit_task(manifest)
     assert (commit.outcome, commit.winner) == ("unknown", None)
     (temporary_path,) = Path(storage.resolve_path(store.job_directory)).glob("*.tmp")
-    os.link(temporary_path, temporary_path.with_name("s0.0.task"))
+    os.link(temporary_path, temporary_path.with_name(f"s0.{store.read_spec().submission_id}.0.task"))
     assert store.commit_task(build_manifest("s0", "b")).winner == manifest
     assert storage.get_info(f"{store.job_directory}/a.parquet").size_bytes > 0
 
@@ -88,7 +88,7 @@ def test_adaptive_record_keeps_the_first_content(store):
 )
 def test_corrupt_record_is_superseded_by_a_generation(storage, store, damage):
     store.commit_task(build_manifest("s.0", "a"))
-    path = Path(storage.resolve_path(f"{store.job_directory}/s.0.0.task"))
+    path = Path(storage.resolve_path(f"{store.job_directory}/s.0.{store.submission_id}.0.task"))
     path.write_bytes(damage(path.read_bytes()))
     assert store.commit_task(build_manifest("s.0", "b")).winner == CorruptTaskRecord("s.0", 0)
     recomputed = build_manifest("s.0", "b", generation=1)

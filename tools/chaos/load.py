@@ -39,6 +39,8 @@ SCENARIO_WEIGHTS = {
     "refusal": 1,
 }
 Result = TypeVar("Result")
+_MAX_BACKUP_SECONDS = 660
+"""A replaced output is kept for 10 minutes, and gc may have started a minute ago."""
 
 
 @dataclass(frozen=True)
@@ -81,11 +83,13 @@ def run_load(options: LoadOptions, history: HistoryWriter, script_directory: Pat
 
 def _find_leftovers(storage_directory: Path, job_ids: Sequence[str]) -> tuple[str, ...]:
     names = os.listdir(storage_directory)
-    return tuple(
-        job_id
-        for job_id in job_ids
-        if f"work-{job_id}" in names or any((storage_directory / "jobs" / job_id).glob("replaced-*/*.parquet"))
-    )
+
+    def has_overdue_backup(job_id: str) -> bool:
+        directory = storage_directory / "jobs" / job_id
+        decided_at = max((path.stat().st_mtime for path in directory.glob("decision-*")), default=0)
+        return any(directory.glob("replaced-*/*.parquet")) and time.time() - decided_at > _MAX_BACKUP_SECONDS
+
+    return tuple(job_id for job_id in job_ids if f"work-{job_id}" in names or has_overdue_backup(job_id))
 
 
 def retry_on_storage_error(operation: Callable[[], Result], attempt_count: int = 100) -> Result:

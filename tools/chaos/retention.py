@@ -4,6 +4,7 @@ A second link keeps each file beyond its job's cleanup. MooseFS's master is aske
 """
 
 import os
+import re
 import time
 from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
@@ -18,6 +19,7 @@ _MIN_UNREACHABLE_SECONDS = 40
 JOB_DIRECTORY_PREFIX = "work-"
 _POLL_INTERVAL_SECONDS = 0.5
 _THREAD_COUNT = 8
+_SUBMISSION_ID = re.compile(r"\.[0-9a-f]{16}(?=\.\d+\.task$)")
 
 
 def get_retained_path(retained_directory: Path, job_id: str, file_name: str) -> Path:
@@ -79,14 +81,16 @@ class FileRetainer:
     def _link_job_files(self, job_id: str) -> None:
         job_directory = self._storage_directory / f"{JOB_DIRECTORY_PREFIX}{job_id}"
         with os.scandir(job_directory) as entries:
-            names = {entry.name for entry in entries if entry.is_file() and not entry.name.endswith(".tmp")}
+            files = [entry for entry in entries if entry.is_file() and not entry.name.endswith(".tmp")]
+        paths = {_SUBMISSION_ID.sub("", entry.name): entry.path for entry in files}
+        names = paths.keys()
         linked_names = self._linked_names.setdefault(job_id, set())
         for name in linked_names - names:
             self._record_file(job_id, name, "deleted", time.time())
 
         def link_file(name: str) -> None:
             with suppress(FileExistsError, FileNotFoundError):
-                os.link(job_directory / name, get_retained_path(self._retained_directory, job_id, name))
+                os.link(paths[name], get_retained_path(self._retained_directory, job_id, name))
             linked_names.add(name)
 
         with ThreadPoolExecutor(_THREAD_COUNT) as pool:

@@ -17,6 +17,9 @@ from partita.control.threads import Result, start_daemon_call
 from partita.model.errors import CorruptRecordError, JobNotFoundError, PartitaError, StorageUnavailableError, UsageError
 from partita.model.job import Cancellation, JobHistory, JobSpec, OutputManifest, Resumption
 from partita.model.status import FINAL_JOB_STATES, JobState, JobStatus
+from partita.storage import layout
+from partita.storage.cleanup import remove_tree
+from partita.storage.interface import translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.output_manifest import read_output_manifest
 from partita.storage.posix import PosixStorage
@@ -123,6 +126,12 @@ class JobClient:
             raise UsageError(f"job {self.spec.job_id} cannot be resumed because {reason}. Run it as a new job.")
         self.notify_driver()
 
+    def mark_reported(self) -> None:
+        """From now on, repeating an in-place update applies it again. A local run's marker goes with its storage."""
+        if self.spec.overwrite and f"/{layout.LOCAL_STORAGE_PREFIX}" not in self.storage.directory:
+            with translate_storage_errors():
+                remove_tree(self.storage, layout.get_unreported_path(self.spec.job_id))
+
     def notify_driver(self) -> None:
         """Saves time only: a driver also finds changed records by itself."""
         with suppress(PartitaError):
@@ -159,6 +168,8 @@ class JobClient:
     def _get_final_status(self, history: JobHistory, live_status: JobStatus | None) -> JobStatus:
         """Takes the state and the error message from history, and the figures from the best status available."""
         state = history.job_state
+        if state == "committed" and self.spec.user == get_user_name():
+            self.mark_reported()
         status = live_status
         if status is not None and status.state != state:
             status = self._request_status(_FINAL_STATUS_WAIT_SECONDS) or status

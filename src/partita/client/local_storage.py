@@ -94,7 +94,10 @@ class LocalStorage:
     def _finish_commit(self, job_id: str, excluded_script: str | None) -> JobHistory:
         store = JobStore(self.storage, job_id)
         spec = store.read_spec()
-        return store.read_history() if spec.script == excluded_script else publish_output(store, spec, JobHistory())
+        is_in_place = os.path.isdir(self.storage.resolve_path(layout.get_unreported_path(job_id)))
+        if spec.script == excluded_script and not is_in_place:  # An in-place update is planned from its new output.
+            return store.read_history()
+        return publish_output(store, spec, JobHistory())
 
 
 def _find_directory(output_path: str) -> str:

@@ -7,6 +7,7 @@ import msgspec
 import xxhash
 
 from partita.client.discovery import wait_for_cluster
+from partita.client.in_place_update import list_other_inputs, list_unreported_updates, mark_if_in_place
 from partita.client.job import JobClient
 from partita.client.permissions import check_permissions, read_output_umask
 from partita.client.request import JobRequest
@@ -24,9 +25,9 @@ from partita.model.plan import PlannedJob
 from partita.model.version import __version__
 from partita.planner.planner import plan_job
 from partita.sources.versions import read_file_version
-from partita.storage.interface import is_present, translate_storage_errors
+from partita.storage.interface import translate_storage_errors
 from partita.storage.job_store import JobStore
-from partita.storage.output_path import check_output_path, find_owner_refusal
+from partita.storage.output_path import check_committed_output, check_output_path
 from partita.storage.posix import PosixStorage
 from partita.storage.submission import build_job_spec, generate_job_id, list_open_job_ids, submit_job
 
@@ -52,17 +53,26 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
     """Writes the job to storage. The caller notifies the driver."""
     if request.job_id is not None and (job := _find_job(storage, request.job_id)) is not None:
         return _repeat_named_job(job, request, script)
-    planned_job = _plan_request(storage, request, script)
+    try:
+        planned_job = _plan_request(storage, request, script)
+    except PlanningError:  # The input of an in-place update is absent between the two renames of its commit.
+        if submission := _find_unreported_update(storage, request, script, None):
+            return submission
+        raise
+    if submission := _find_unreported_update(storage, request, script, planned_job):
+        return submission
     spec = _build_spec(request.job_id or generate_job_id(), request, planned_job)
     if request.job_id is None and (job := _find_resumable_job(storage, spec)) is not None:
         return _continue_job(job, request.force)
     try:
-        _check_output(storage, spec)
+        check_output_path(storage, spec)
     except PlanningError:
         # An earlier command's submission can take effect, and its job can commit, while this one plans.
         if request.job_id is not None and (job := _find_job(storage, request.job_id)) is not None:
             return _repeat_named_job(job, request, script)
         raise
+    if request.job_id is None:
+        mark_if_in_place(storage, spec, planned_job.listings)
     try:
         return Submission(JobClient(storage, submit_job(storage, spec, planned_job)), "submitted")
     except StorageUnavailableError as error:
@@ -77,10 +87,25 @@ def _plan_request(storage: PosixStorage, request: JobRequest, script: Script) ->
     return job
 
 
-def _check_output(storage: PosixStorage, spec: JobSpec) -> None:
-    check_output_path(storage, spec.output_path, spec.overwrite)
-    if spec.overwrite and (refusal := find_owner_refusal(storage, spec)):
-        raise PlanningError(f"cannot overwrite {spec.output_path}: {refusal}")
+def _find_unreported_update(
+    storage: PosixStorage, request: JobRequest, script: Script, planned_job: PlannedJob | None
+) -> Submission | None:
+    if request.job_id is not None or not request.overwrite:
+        return None
+    for job in list_unreported_updates(storage):
+        if _is_same_request(job, request, script) and (
+            planned_job is None
+            or list_other_inputs(planned_job.listings, script.output_path)
+            == list_other_inputs(job.store.read_listings(), script.output_path)
+        ):
+            return Submission(job, "resumed")
+    return None
+
+
+def _is_same_request(job: JobClient, request: JobRequest, script: Script) -> bool:
+    spec, functions = job.spec, job.store.read_plan_summary().functions
+    requested = (request.script, request.settings, script.output_path, request.overwrite, request.functions)
+    return requested == (spec.script, spec.settings, spec.output_path, spec.overwrite, functions)
 
 
 def _build_spec(job_id: str, request: JobRequest, planned_job: PlannedJob) -> JobSpec:
@@ -112,14 +137,12 @@ def _find_job(storage: PosixStorage, job_id: str) -> JobClient | None:
 def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Submission:
     """A job that is running or finished is not planned again, because its input may have been moved since."""
     spec = job.spec
-    requested = (request.script, request.settings, script.output_path, request.overwrite, request.functions)
-    functions = job.store.read_plan_summary().functions
-    if requested != (spec.script, spec.settings, spec.output_path, spec.overwrite, functions):
+    if not _is_same_request(job, request, script):
         raise _build_job_id_error(spec, f"belongs to a job of {spec.user} with a different script or settings")
-    state = job.store.read_history().state
-    with translate_storage_errors():
-        if state == "committed" and not is_present(job.storage, spec.output_path):
-            raise _build_job_id_error(spec, f"was committed earlier, but its output {spec.output_path} was removed")
+    history = job.store.read_history()
+    state = history.state
+    if commit_id := history.published_commit_id:
+        check_committed_output(job.storage, spec.output_path, spec.job_id, commit_id)
     if state == "committed" or state == "cancelled":
         return Submission(job, state)
     if state == "expired":
@@ -149,7 +172,7 @@ def _find_resumable_job(storage: PosixStorage, spec: JobSpec) -> JobClient | Non
 
 def _continue_job(job: JobClient, force: bool) -> Submission:
     if job.store.read_history().state == "failed":
-        _check_output(job.storage, job.spec)
+        check_output_path(job.storage, job.spec)
         job.resume(force)
     return Submission(job, "resumed")
 

@@ -42,6 +42,7 @@ from partita.storage.cluster import write_activity
 from partita.storage.job_store import JobStore
 from partita.storage.layout import validate_job_id
 from partita.storage.posix import PosixStorage
+from partita.storage.replaced_outputs import remove_queued_outputs
 from partita.storage.reports import write_log
 from partita.storage.reserve import write_reserved_decisions
 from partita.storage.submission import list_open_job_ids
@@ -49,6 +50,7 @@ from partita.storage.submission import list_open_job_ids
 _TIMER_SECONDS = 0.2
 _DISCOVERY_SECONDS = 3.0
 _ACTIVITY_SECONDS = 2.0
+_TRASH_POLL_SECONDS = 30.0
 _MAX_LOGS_PER_JOB = 200
 
 _logger = logging.getLogger(__name__)
@@ -83,7 +85,11 @@ class ActiveDriver:
             await self._outcome
 
         await run_until_first_exits(
-            wait_for_error(), self._fire_timer(), self._discover_jobs(), self._publish_activity()
+            wait_for_error(),
+            self._fire_timer(),
+            self._discover_jobs(),
+            self._publish_activity(),
+            self._remove_replaced_outputs(),
         )
 
     async def wait_for_storage_commands(self) -> None:
@@ -218,6 +224,12 @@ class ActiveDriver:
             if self._has_heard_worker:
                 with contextlib.suppress(StorageUnavailableError):
                     await run_in_thread(write_activity, self.storage, self.epoch.epoch)
+
+    async def _remove_replaced_outputs(self) -> None:
+        while True:
+            await asyncio.sleep(_TRASH_POLL_SECONDS)
+            with contextlib.suppress(StorageUnavailableError):
+                await run_in_thread(remove_queued_outputs, self.storage, time.time())
 
     async def _discover_jobs(self) -> None:
         """Finds the submissions, cancellations and resumptions of clients that reached storage but no driver."""

@@ -8,6 +8,7 @@ from partita.model.errors import (
     FormatVersionError,
     JobNotFoundError,
     MigrationError,
+    PlanningError,
     StorageUnavailableError,
 )
 from partita.model.job import Failure, JobHistory
@@ -18,6 +19,7 @@ from partita.storage.cleanup import clean_up_job, remove_intermediate_files
 from partita.storage.interface import Storage
 from partita.storage.job_store import JobStore
 from partita.storage.lost_files import find_lost_files
+from partita.storage.output_path import check_parent_writable
 from partita.storage.publish import publish_output
 from partita.storage.reports import write_status
 from partita.storage.staging import LostOutputFilesError, stage_output
@@ -26,10 +28,10 @@ from partita.storage.staging import LostOutputFilesError, stage_output
 def run_storage_command(storage: Storage, command: commands.StorageCommand) -> events.StorageEvent:
     """Block until the command ends. A storage error is returned as an event, and the command may then be repeated."""
     try:
-        return _run_command(JobStore(storage, command.job_id), command)
+        return _run_command(JobStore(storage, command.job_id, command.submission_id), command)
     except StorageUnavailableError as error:
         return events.StorageCommandFailed(command, str(error), "unavailable")
-    except (CorruptRecordError, MigrationError) as error:
+    except (CorruptRecordError, MigrationError, PlanningError) as error:
         return events.StorageCommandFailed(command, str(error), "corrupt")
     except (JobNotFoundError, FormatVersionError) as error:
         return events.StorageCommandFailed(command, str(error), "unknown_job")
@@ -38,9 +40,10 @@ def run_storage_command(storage: Storage, command: commands.StorageCommand) -> e
 def _run_command(store: JobStore, command: commands.StorageCommand) -> events.StorageEvent:
     match command:
         case commands.ReadHistory():
-            return events.HistoryRead(command, store.read_history(command.known_history))
+            return events.HistoryRead(command, store.read_history(command.known_history), store.submission_id)
         case commands.LoadJob():
             spec = store.read_spec()
+            check_parent_writable(store.storage, spec.output_path, "the driver")
             return events.JobLoaded(
                 command, spec, read_or_migrate_plan(store), store.read_listings(), store.load_saved_work()
             )

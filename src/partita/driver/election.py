@@ -53,7 +53,8 @@ class Election:
     async def wait_until_active(self) -> EpochRecord:
         while True:
             latest = await self._read_latest_epoch()
-            self.secret = await retry_storage_call(load_secret, self._storage)
+            previous_secret, self.secret = self.secret, await retry_storage_call(load_secret, self._storage)
+            self._was_replaced &= self.secret == previous_secret  # Another secret means another cluster's directory.
             if latest.driver_id == self._candidate.driver_id:
                 return latest  # A claim that raised an error had taken effect.
             if latest.port != _NO_PORT and (self._was_replaced or not self._holds_address_of(latest)):

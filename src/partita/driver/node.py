@@ -26,6 +26,7 @@ from partita.model.job import EpochRecord
 from partita.scheduler.config import build_config
 from partita.storage.file_systems import is_network_mounted
 from partita.storage.mount import initialize_storage, measure_lookup_seconds, probe_mount
+from partita.storage.mount_points import remember_mount_point
 from partita.storage.posix import PosixStorage
 
 _READ_BUFFER_BYTES = 1 << 20
@@ -78,6 +79,7 @@ class DriverNode:
         is_mounted = await run_in_thread(is_network_mounted, self._storage.directory)
         await retry_storage_call(initialize_storage, self._storage.directory, is_mounted)
         await retry_storage_call(probe_mount, self._storage)
+        await run_in_thread(remember_mount_point, self._storage.directory)
         config = build_config(await retry_storage_call(measure_lookup_seconds, self._storage))
         while True:
             epoch = await self._election.wait_until_active()

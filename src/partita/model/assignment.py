@@ -16,6 +16,7 @@ class Attempt(Record, frozen=True, array_like=True):
     """Unique in the cluster, across drivers. Usable in a file name."""
     slot_count: int = 1
     """The attempt occupies this many slots and may use the memory of all of them."""
+    submission_id: str = ""
 
 
 class Assignment(Record, frozen=True):

@@ -2,6 +2,7 @@
 
 from typing import Literal
 
+import xxhash
 from msgspec.structs import replace
 
 from partita.model.plan import Bucketing, Column, KeyRange
@@ -36,6 +37,11 @@ class JobSpec(Record, frozen=True):
     pins_clock: bool
     force: bool = False
     """The job may replace another user's output."""
+
+    @property
+    def submission_id(self) -> str:
+        """Distinguishes this job from one that had its id earlier, or has it in another storage directory."""
+        return xxhash.xxh3_64_hexdigest(f"{self.fingerprint} {self.submitted_at!r}".encode())
 
 
 class EpochRecord(Record, frozen=True):
@@ -179,6 +185,14 @@ class JobHistory(Record, frozen=True):
     def is_final(self) -> bool:
         """No decision can follow, so the job directory may be removed."""
         return self.state in ("committed", "cancelled", "expired")
+
+    @property
+    def intents(self) -> list[CommitIntent]:
+        return [decision for decision in self.decisions if isinstance(decision, CommitIntent)]
+
+    @property
+    def published_commit_id(self) -> str | None:
+        return self.intents[-1].commit_id if self.state == "committed" else None
 
     @property
     def failure_message(self) -> str | None:

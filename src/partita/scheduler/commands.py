@@ -38,7 +38,12 @@ class NotifyJobFinished(Record, frozen=True):
     job_id: str
 
 
-class StorageCommand(Record, frozen=True):
+class _SubmissionCommand(Record, frozen=True, kw_only=True):
+    submission_id: str = ""
+    """StorageRequests sets it, once the job's records have been read."""
+
+
+class StorageCommand(_SubmissionCommand, frozen=True):
     """Pass to effects.run_storage_command in any thread, and give the returned event to the scheduler."""
 
     job_id: str

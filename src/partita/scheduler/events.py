@@ -83,6 +83,7 @@ class StorageCommandFailed(StorageEvent, frozen=True):
 
 class HistoryRead(StorageEvent, frozen=True):
     history: JobHistory
+    submission_id: str = ""
 
 
 class JobLoaded(StorageEvent, frozen=True):

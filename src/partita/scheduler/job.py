@@ -53,6 +53,7 @@ class Job:
             case events.StorageCommandFailed(), _:
                 self._handle_unreadable_record(event)
             case events.HistoryRead(), _:
+                self._requests.submission_id = self._requests.submission_id or event.submission_id
                 self._apply_history(event.history)
             case events.JobLoaded(), None:
                 self._start_run(event)
@@ -156,6 +157,7 @@ class Job:
         self._context.outbox.append(commands.NotifyJobFinished(self.job_id))
 
     def _start_run(self, event: events.JobLoaded) -> None:
+        self._requests.submission_id = event.spec.submission_id
         self.run = JobRun(event, self._requests, self._context)
         self.run.advance()  # This plans the compaction tasks, whose attempts may be running too.
         if self._history is not None and self._history.decisions:
@@ -201,7 +203,8 @@ class Job:
             if self.run is not None:
                 self._stop_attempts(self.run)
             self._requests.abandon_all()
-            self.run = self._history = None
+            self._requests.submission_id = ""
+            self.run = self._history = self.final_status = None
             self._is_history_outdated = False
         elif self.run is not None:
             self.run.fail(JobError(event.message))

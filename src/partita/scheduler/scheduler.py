@@ -203,4 +203,5 @@ class Scheduler:
 
     def _find_run(self, running: RunningAttempt) -> JobRun | None:
         job = self._jobs.get(running.attempt.job_id)
-        return None if job is None else job.run
+        run = job and job.run
+        return run if run and run.spec.submission_id == running.attempt.submission_id else None

@@ -8,46 +8,25 @@ from partita.storage import layout
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.interface import Storage, list_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
-from partita.storage.records import create_exclusively
+from partita.storage.reserve import ignore_full_storage
 
 
 @translate_storage_errors()
 def clean_up_job(store: JobStore, history: JobHistory) -> int:
-    """Remove the job directory and any replaced output if history is final. Return the number of files removed."""
+    """If history is final, remove the job directory and queue any replaced output. Return the removed file count."""
     if not history.is_final:
         return 0
-    file_count = 0
-    # The slots come first: a driver repeats an interrupted cleanup only while the job directory exists.
-    with suppress(PermissionError):  # Part of the old output belongs to another user. gc reports it.
-        file_count = remove_replaced_outputs(store)
-    return file_count + discard_directory(store.storage, store.job_directory)
-
-
-def remove_replaced_outputs(store: JobStore) -> int:
-    """Empty the slots of a final job, except for their seals."""
-    storage = store.storage
-    file_count = 0
-    names = storage.list_directory(store.record_directory)
-    for name in names:
-        if name.startswith(layout.REPLACED_PREFIX):
-            slot_path = f"{store.record_directory}/{name}"
-            if entries := [entry for entry in storage.list_directory(slot_path) if entry != layout.SEAL_NAME]:
-                seal_slot(storage, slot_path)
-                file_count += _remove_entries(storage, slot_path, entries)
-    _remove_glob_guard(storage, store.record_directory, names)
-    return file_count
+    # The queue entry comes first: a driver repeats an interrupted cleanup only while the job directory exists.
+    if store.read_spec().overwrite:
+        with ignore_full_storage():  # gc needs no queue entry.
+            store.storage.create_directory(f"{layout.TRASH_DIRECTORY}/{layout.REPLACED_PREFIX}{store.job_id}")
+    return discard_directory(store.storage, store.job_directory)
 
 
 @translate_storage_errors()
 def remove_intermediate_files(store: JobStore, paths: Sequence[str]) -> None:
     """Remove files, relative to the job directory, that no task can need. Absent files are ignored."""
-    _remove_entries(store.storage, store.job_directory, paths)
-
-
-def seal_slot(storage: Storage, slot_path: str) -> None:
-    """Put a permanent file into the directory for a replaced output, so that no later rename can target it."""
-    storage.create_directory(slot_path)
-    create_exclusively(storage, f"{slot_path}/{layout.SEAL_NAME}", b"")
+    remove_entries(store.storage, store.job_directory, paths)
 
 
 def discard_directory(storage: Storage, path: str) -> int:
@@ -66,21 +45,21 @@ def discard_directory(storage: Storage, path: str) -> int:
 def remove_tree(storage: Storage, path: str) -> int:
     """Remove a directory tree, which others may be removing too. Return the number of files that this call removed."""
     names = list_if_present(storage, path)
-    file_count = _remove_entries(storage, path, [name for name in names if name != layout.GLOB_GUARD_NAME])
-    _remove_glob_guard(storage, path, names)
+    file_count = remove_entries(storage, path, [name for name in names if name != layout.GLOB_GUARD_NAME])
+    remove_glob_guard(storage, path, names)
     with suppress(FileNotFoundError):
         storage.remove_directory(path)
     return file_count
 
 
-def _remove_glob_guard(storage: Storage, directory_path: str, names: Sequence[str]) -> None:
+def remove_glob_guard(storage: Storage, directory_path: str, names: Sequence[str]) -> None:
     """Call after removing the Parquet files below the directory."""
     if layout.GLOB_GUARD_NAME in names:
         with suppress(FileNotFoundError):
             storage.remove_file(f"{directory_path}/{layout.GLOB_GUARD_NAME}")
 
 
-def _remove_entries(storage: Storage, directory_path: str, names: Sequence[str]) -> int:
+def remove_entries(storage: Storage, directory_path: str, names: Sequence[str]) -> int:
     subdirectories: list[str] = []
 
     def remove_entry(name: str) -> bool:

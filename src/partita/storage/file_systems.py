@@ -4,9 +4,16 @@ import functools
 import os
 import re
 from pathlib import Path
+from typing import NamedTuple
 
 _OCTAL_ESCAPE = re.compile(rb"\\([0-7]{3})")
 _LOCAL_FILE_SYSTEMS = frozenset({"btrfs", "ext2", "ext3", "ext4", "f2fs", "overlay", "tmpfs", "xfs", "zfs"})
+_NON_ATOMIC_FILE_SYSTEMS = frozenset({"gcsfuse", "geesefs", "goofys", "rclone", "s3fs", "seaweedfs"})
+
+
+class Mount(NamedTuple):
+    file_system: str
+    options: list[str]
 
 
 def is_on_network_mount(path: str) -> bool:
@@ -30,9 +37,32 @@ def read_mount_table() -> bytes:
 
 def find_file_system(path: Path, mount_table: bytes) -> str | None:
     """Returns the type of the innermost mount that contains path."""
-    file_systems = {}
-    for line in mount_table.splitlines():
-        _, mount_point, file_system, *_ = line.split(b" ")
-        mount_point = _OCTAL_ESCAPE.sub(lambda match: bytes([int(match[1], 8)]), mount_point)
-        file_systems[os.fsdecode(mount_point)] = os.fsdecode(file_system)
-    return next((file_systems[parent] for parent in map(str, (path, *path.parents)) if parent in file_systems), None)
+    mount = _find_mount(path, mount_table)
+    return mount.file_system if mount else None
+
+
+def find_mount_hazard(path: Path, mount_table: bytes) -> str | None:
+    """Returns why the mount breaks the commit protocol between machines, although a probe on one machine may pass."""
+    mount = _find_mount(path, mount_table)
+    if mount is None:
+        return None
+    if mount.file_system.removeprefix("fuse.") in _NON_ATOMIC_FILE_SYSTEMS:
+        return f"link and rename are not atomic across machines on {mount.file_system}"
+    if "nocto" in mount.options and "noac" not in mount.options:
+        return "the mount option nocto lets a listing or a file's size stay outdated after open"
+    return None
+
+
+def parse_mount_table(mount_table: bytes) -> dict[str, Mount]:
+    """Returns the mounts by their mount points. The table has the format of fstab(5)."""
+    mounts = {}
+    for fields in map(bytes.split, mount_table.splitlines()):
+        if len(fields) >= 4 and not fields[0].startswith(b"#"):
+            mount_point = os.fsdecode(_OCTAL_ESCAPE.sub(lambda match: bytes([int(match[1], 8)]), fields[1]))
+            mounts[os.path.normpath(mount_point)] = Mount(os.fsdecode(fields[2]), os.fsdecode(fields[3]).split(","))
+    return mounts
+
+
+def _find_mount(path: Path, mount_table: bytes) -> Mount | None:
+    mounts = parse_mount_table(mount_table)
+    return next((mounts[parent] for parent in map(str, (path, *path.parents)) if parent in mounts), None)

@@ -4,12 +4,13 @@ from contextlib import suppress
 
 import msgspec
 
-from partita.model.errors import CorruptRecordError, FormatVersionError
+from partita.model.errors import CorruptRecordError, FormatVersionError, JobNotFoundError
 from partita.model.job import Expiration
 from partita.storage import layout
-from partita.storage.cleanup import clean_up_job, discard_directory, remove_replaced_outputs, remove_tree
+from partita.storage.cleanup import clean_up_job, discard_directory, remove_tree
 from partita.storage.interface import Storage, list_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
+from partita.storage.replaced_outputs import remove_replaced_output
 from partita.storage.submission import list_job_ids
 
 DEFAULT_RETENTION_SECONDS = 7 * 24 * 3600.0
@@ -37,13 +38,14 @@ def collect_garbage(
     for job_id in list_job_ids(storage):
         try:
             _collect_job(JobStore(storage, job_id), now, retention_seconds, report)
-        except (CorruptRecordError, FormatVersionError) as error:
+        except (CorruptRecordError, FormatVersionError, JobNotFoundError) as error:
             report.problems.append(f"job {job_id} was skipped: {error}")
         except PermissionError as error:
             report.problems.append(f"some files in {layout.get_record_directory(job_id)} cannot be removed: {error}")
     report.removed_file_count += _remove_abandoned_directories(storage, now)
     for name in list_if_present(storage, layout.TRASH_DIRECTORY):
-        report.removed_file_count += remove_tree(storage, f"{layout.TRASH_DIRECTORY}/{name}")
+        if not name.startswith(layout.REPLACED_PREFIX):
+            report.removed_file_count += remove_tree(storage, f"{layout.TRASH_DIRECTORY}/{name}")
     return report
 
 
@@ -51,9 +53,7 @@ def _collect_job(store: JobStore, now: float, retention_seconds: float, report: 
     history = store.read_history()
     if history.state != "failed" and not history.is_final:
         return
-    # A reserved decision has no time, but linking it changed the record directory.
-    decided_at = history.decisions[-1].decided_at or store.storage.get_info(store.record_directory).modified_at
-    is_past_retention = decided_at + retention_seconds <= now
+    is_past_retention = store.read_decision_time(history) + retention_seconds <= now
     if history.state == "failed" and is_past_retention:
         history = store.commit_decision(history, Expiration(now))
         if history.state == "expired":
@@ -63,14 +63,14 @@ def _collect_job(store: JobStore, now: float, retention_seconds: float, report: 
     report.removed_file_count += clean_up_job(store, history)
     if history.is_final:
         report.removed_file_count += _remove_job_details(store) if is_past_retention else 0
-        report.removed_file_count += remove_replaced_outputs(store)
+        report.removed_file_count += remove_replaced_output(store, history, now)
 
 
 def _remove_job_details(store: JobStore) -> int:
     """Keep the specification, plan, decisions and status, so that the job id stays taken and its outcome known."""
     file_count = 0
     for name in store.storage.list_directory(store.record_directory):
-        if name == layout.LISTINGS_NAME or name.startswith(layout.LOG_PREFIX) or name.endswith(layout.TEMPORARY_SUFFIX):
+        if name.startswith((layout.LISTINGS_NAME, layout.LOG_PREFIX)) or name.endswith(layout.TEMPORARY_SUFFIX):
             with suppress(FileNotFoundError):
                 store.storage.remove_file(f"{store.record_directory}/{name}")
                 file_count += 1

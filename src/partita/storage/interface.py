@@ -27,6 +27,18 @@ class Storage(Protocol):
     FileExistsError, the operation may have taken effect or may take effect later.
     """
 
+    def resolve_path(self, path: str) -> str:
+        """Return the absolute path, without a call to the file system."""
+
+    def get_real_path(self, path: str) -> str:
+        """Return the absolute path without symbolic links."""
+
+    def revalidate(self, path: str) -> None:
+        """Refresh the cached entry of every component. Otherwise a name can lead to what it held some time ago."""
+
+    def is_writable(self, path: str) -> bool:
+        """Return whether this process may create an entry in the directory."""
+
     def open_directory(self, path: str) -> AbstractContextManager["Storage"]:
         """Return a Storage whose paths are relative to this directory, which is looked up only once.
 

@@ -1,7 +1,7 @@
 """Reads and commits the records of one job."""
 
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
 from partita.model.errors import CorruptRecordError, JobNotFoundError, MigrationError
@@ -20,7 +20,7 @@ from partita.model.plan import InputFile, Plan, PlannedJob
 from partita.model.plan_summary import ListedFile, PlanSummary
 from partita.storage import layout
 from partita.storage.crash_points import CrashPoint, reach_crash_point
-from partita.storage.interface import Storage, read_if_present, translate_storage_errors
+from partita.storage.interface import Storage, is_present, read_if_present, translate_storage_errors
 from partita.storage.records import (
     Value,
     create_exclusively,
@@ -28,7 +28,7 @@ from partita.storage.records import (
     encode_record,
     frame_payload,
     has_earlier_format,
-    read_work_record,
+    read_recomputable_record,
     unframe_payload,
 )
 from partita.storage.reserve import find_reserved_decision
@@ -47,13 +47,17 @@ class SavedWork(NamedTuple):
 
 
 class JobStore:
-    """Holds no state, so threads may share it. Task ids and adaptive record names must be valid file names.
+    """Threads may share it. Task ids and adaptive record names must be valid file names.
+
+    A job id is free again if someone removes its records, so a store is bound to one submission: submission_id, or
+    else the first that it reads. It raises JobNotFoundError if the id has come to name another.
 
     Methods raise StorageUnavailableError unless stated otherwise, and may then be repeated.
     """
 
-    def __init__(self, storage: Storage, job_id: str) -> None:
+    def __init__(self, storage: Storage, job_id: str, submission_id: str = "") -> None:
         layout.validate_job_id(job_id)
+        self.submission_id = submission_id
         self.storage = storage
         self.job_id = job_id
         self.record_directory = layout.get_record_directory(job_id)
@@ -63,11 +67,12 @@ class JobStore:
     @translate_storage_errors()
     def read_spec(self) -> JobSpec:
         """Raises JobNotFoundError."""
-        path = f"{self.record_directory}/{layout.SPEC_NAME}"
-        data = read_if_present(self.storage, path)
+        if not self.submission_id:
+            self.storage.revalidate(self.record_directory)
+        data = read_if_present(self.storage, f"{self.record_directory}/{layout.SPEC_NAME}")
         if data is None:
             raise JobNotFoundError(self.job_id)
-        return decode_record(path, data, JobSpec)
+        return self._decode_spec(data)
 
     def read_plan(self) -> Plan:
         """Raises MigrationError for a job of an earlier format version, until commit_migrated_job."""
@@ -104,7 +109,7 @@ class JobStore:
         if isinstance(record, TaskManifest):
             reach_crash_point(CrashPoint.TASK_BEFORE_WRITE)
         data = encode_record(record)
-        name = layout.format_record_name(record.task_id, record.generation, layout.TASK_SUFFIX)
+        name = self._format_name(record.task_id, record.generation, layout.TASK_SUFFIX)
         try:
             winner = self._commit_recomputable_record(name, data, _TASK_CRASH_POINTS[type(record)])
         except OSError as error:
@@ -116,7 +121,7 @@ class JobStore:
     @translate_storage_errors()
     def read_task_record(self, task_id: str, generation: int) -> TaskRecord | None:
         with self.storage.open_directory(self.job_directory) as directory:
-            data = read_work_record(directory, layout.format_record_name(task_id, generation, layout.TASK_SUFFIX))
+            data = read_recomputable_record(directory, self._format_name(task_id, generation, layout.TASK_SUFFIX))
         return None if data is None else _decode_task_record(task_id, generation, data)
 
     @translate_storage_errors()
@@ -124,7 +129,7 @@ class JobStore:
         """Compete for the name and return the winner's content, which the caller must use in place of its own."""
         crash_points = (CrashPoint.ADAPTIVE_BEFORE_LINK, CrashPoint.ADAPTIVE_AFTER_LINK)
         for generation in range(_MAX_ADAPTIVE_GENERATION_COUNT):
-            record_name = layout.format_record_name(name, generation, layout.ADAPTIVE_SUFFIX)
+            record_name = self._format_name(name, generation, layout.ADAPTIVE_SUFFIX)
             winner = self._commit_recomputable_record(record_name, frame_payload(content), crash_points)
             with suppress(CorruptRecordError):
                 return unframe_payload(record_name, winner)
@@ -133,7 +138,7 @@ class JobStore:
     @translate_storage_errors()
     def write_checkpoint(self, records: Sequence[TaskRecord]) -> None:
         """Copy committed records into one file, which spares load_saved_work an open for each."""
-        name = f"{self.storage.generate_token()}{layout.CHECKPOINT_SUFFIX}"
+        name = self._format_name(self.storage.generate_token(), 0, layout.CHECKPOINT_SUFFIX)
         self.storage.write_file(f"{self.job_directory}/{name}", encode_record(records))
 
     @translate_storage_errors()
@@ -143,11 +148,15 @@ class JobStore:
         The listing is only a hint: a record that it misses is found when a later commit loses to it.
         """
         suffixes = (layout.TASK_SUFFIX, layout.ADAPTIVE_SUFFIX)
+        submission_id = self._get_submission_id()
         with self.storage.open_directory(self.job_directory) as directory:
-            all_names = sorted(directory.list_directory(""))
-            copies = _read_checkpoints(directory, all_names)
+            all_names = sorted(name for name in directory.list_directory("") if submission_id in name)
+            copies = {
+                self._format_name(record.task_id, record.generation, layout.TASK_SUFFIX): record
+                for record in _read_checkpoints(directory, all_names)
+            }
             names = [name for name in all_names if name.endswith(suffixes) and name not in copies]
-            contents = directory.run_parallel(lambda name: read_work_record(directory, name), names)
+            contents = directory.run_parallel(lambda name: read_recomputable_record(directory, name), names)
         saved_work = SavedWork([copies[name] for name in all_names if name in copies], {})
         for name, data in zip(names, contents, strict=True):
             if data is None:
@@ -164,18 +173,15 @@ class JobStore:
     @translate_storage_errors()
     def read_history(self, known_history: JobHistory | None = None) -> JobHistory:
         """Read the decisions that follow known_history. An unknown job id has an empty history: use read_spec."""
-        known_decisions = known_history.decisions if known_history else ()
-        decisions = list(known_decisions)
-        while not JobHistory(tuple(decisions)).is_final:
-            path = self._get_decision_path(len(decisions))
-            data = read_if_present(self.storage, path)
-            if data is None:
-                break
-            decisions.append(decode_record(path, data, RunDecision))
-        if len(decisions) > len(known_decisions):
-            # The writer may have died between link and fsync, and callers act irreversibly on the result.
-            self.storage.sync_directory(self.record_directory)
-        return JobHistory(tuple(decisions))
+        try:
+            with self._open_record_directory() as directory:
+                return self._read_decisions(directory, known_history or JobHistory())
+        except FileNotFoundError:
+            return known_history or JobHistory()
+
+    def read_decision_time(self, history: JobHistory) -> float:
+        """A reserved decision has no time, but linking it changed the record directory. Raises OSError."""
+        return history.decisions[-1].decided_at or self.storage.get_info(self.record_directory).modified_at
 
     def commit_decision(self, history: JobHistory, decision: RunDecision) -> JobHistory:
         """Compete for the record that follows history, and return the job's current history.
@@ -205,28 +211,30 @@ class JobStore:
         self, history: JobHistory, decision: RunDecision, crash_points: tuple[CrashPoint, CrashPoint]
     ) -> JobHistory:
         """commit_decision without the state check, for the outcome of publish_output."""
-        path = self._get_decision_path(len(history.decisions))
-        try:
-            data = create_exclusively(self.storage, path, encode_record(decision), crash_points)
-        except OSError as error:
-            if (reserved_path := find_reserved_decision(decision, error)) is None:
-                raise
-            with suppress(OSError):
-                self.storage.link(reserved_path, path)
-            if (current_history := self.read_history(history)) == history:
-                raise
-            return current_history
-        return self.read_history(JobHistory((*history.decisions, decode_record(path, data, RunDecision))))
+        name = _format_decision_name(history)
+        with self._open_record_directory() as directory:
+            try:
+                data = create_exclusively(directory, name, encode_record(decision), crash_points)
+            except OSError as error:
+                if (reserved_path := find_reserved_decision(decision, error)) is None:
+                    raise
+                with suppress(OSError):
+                    directory.link(self.storage.resolve_path(reserved_path), name)
+                if (current_history := self._read_decisions(directory, history)) == history:
+                    raise
+                return current_history
+            return self._read_decisions(directory, self._add_decision(history, data))
 
     @translate_storage_errors()
     def _read_submitted_record(self, name: str, record_type: type[Value]) -> Value:
-        path = f"{self.record_directory}/{name}"
-        return decode_record(path, self.storage.read_file(path), record_type)
+        with self._open_record_directory() as directory:
+            return decode_record(f"{self.record_directory}/{name}", directory.read_file(name), record_type)
 
     @translate_storage_errors()
     def _read_current_record(self, name: str, record_type: type[Value]) -> Value:
         path = f"{self.record_directory}/{name}"
-        data: bytes | None = self.storage.read_file(path)
+        with self._open_record_directory() as directory:
+            data: bytes | None = directory.read_file(name)
         if data and has_earlier_format(data):
             path = self._get_migrated_path(name)
             data = read_if_present(self.storage, path)
@@ -237,29 +245,64 @@ class JobStore:
     def _get_migrated_path(self, name: str) -> str:
         return f"{self.record_directory}/{name}-{FORMAT_VERSION}"
 
-    def _get_decision_path(self, index: int) -> str:
-        return f"{self.record_directory}/{layout.DECISION_PREFIX}{index}"
+    def _get_submission_id(self) -> str:
+        return self.submission_id or self.read_spec().submission_id
+
+    def _format_name(self, subject: str, generation: int, suffix: str) -> str:
+        return layout.format_record_name(subject, self._get_submission_id(), generation, suffix)
+
+    @contextmanager
+    def _open_record_directory(self) -> Iterator[Storage]:
+        """A record directory belongs to one submission for its lifetime, so one check covers all calls on it."""
+        with self.storage.open_directory(self.record_directory) as directory:
+            if not (self.submission_id and is_present(directory, layout.SUBMISSION_PREFIX + self.submission_id)):
+                self._decode_spec(directory.read_file(layout.SPEC_NAME))
+            yield directory
+
+    def _decode_spec(self, data: bytes) -> JobSpec:
+        spec: JobSpec = decode_record(f"{self.record_directory}/{layout.SPEC_NAME}", data, JobSpec)
+        self.submission_id = self.submission_id or spec.submission_id
+        if spec.submission_id != self.submission_id:
+            self.storage.revalidate(self.record_directory)  # In case the cached entry is the outdated one.
+            raise JobNotFoundError(self.job_id)
+        return spec
+
+    def _read_decisions(self, directory: Storage, history: JobHistory) -> JobHistory:
+        known_count = len(history.decisions)
+        while not history.is_final:
+            data = read_if_present(directory, _format_decision_name(history))
+            if data is None:
+                break
+            history = self._add_decision(history, data)
+        if len(history.decisions) > known_count:
+            # The writer may have died between link and fsync, and callers act irreversibly on the result.
+            directory.sync_directory("")
+        return history
+
+    def _add_decision(self, history: JobHistory, data: bytes) -> JobHistory:
+        path = f"{self.record_directory}/{_format_decision_name(history)}"
+        return JobHistory((*history.decisions, decode_record(path, data, RunDecision)))
 
     def _commit_recomputable_record(self, name: str, data: bytes, crash_points: tuple[CrashPoint, CrashPoint]) -> bytes:
         path = f"{self.job_directory}/{name}"
-        return create_exclusively(self.storage, path, data, crash_points, read_winner=read_work_record)
+        return create_exclusively(self.storage, path, data, crash_points, read_winner=read_recomputable_record)
 
 
-def _read_checkpoints(directory: Storage, names: Sequence[str]) -> dict[str, TaskRecord]:
-    """Return the copied records by the names of their originals. An incomplete or damaged checkpoint is ignored."""
+def _format_decision_name(history: JobHistory) -> str:
+    return f"{layout.DECISION_PREFIX}{len(history.decisions)}"
+
+
+def _read_checkpoints(directory: Storage, names: Sequence[str]) -> list[TaskRecord]:
+    """An incomplete or damaged checkpoint is ignored."""
 
     def read_checkpoint(name: str) -> list[TaskRecord]:
         try:
-            return decode_record(name, read_work_record(directory, name) or b"", list[TaskRecord])
+            return decode_record(name, read_recomputable_record(directory, name) or b"", list[TaskRecord])
         except CorruptRecordError:
             return []
 
     checkpoint_names = [name for name in names if name.endswith(layout.CHECKPOINT_SUFFIX)]
-    return {
-        layout.format_record_name(record.task_id, record.generation, layout.TASK_SUFFIX): record
-        for records in directory.run_parallel(read_checkpoint, checkpoint_names)
-        for record in records
-    }
+    return [record for records in directory.run_parallel(read_checkpoint, checkpoint_names) for record in records]
 
 
 def _decode_task_record(task_id: str, generation: int, data: bytes) -> TaskRecord:

@@ -18,6 +18,7 @@ RESERVE_DIRECTORY = "reserve"
 TOP_LEVEL_DIRECTORIES = (EPOCHS_DIRECTORY, JOBS_DIRECTORY, TRASH_DIRECTORY, SCRATCH_DIRECTORY, RESERVE_DIRECTORY)
 RESULT_PREFIX = f"{SCRATCH_DIRECTORY}/result-"
 """Temporary outputs, which the Python API reads and removes."""
+UNREPORTED_PREFIX = "unreported-"
 JOB_DIRECTORY_PREFIX = "work-"
 COMMIT_DIRECTORY_PATH = "commit-directory"
 
@@ -27,6 +28,8 @@ COMMIT_DIRECTORY_PREFIX = f"{LOCAL_STORAGE_PREFIX}commit-"
 
 # In a job's record directory.
 SPEC_NAME = "spec"
+SUBMISSION_PREFIX = "submission-"
+"""A link to the specification, whose name identifies the submission without a read."""
 PLAN_NAME = "plan"
 LISTINGS_NAME = "listings"
 DECISION_PREFIX = "decision-"
@@ -41,6 +44,7 @@ TASK_SUFFIX = ".task"
 ADAPTIVE_SUFFIX = ".adaptive"
 CHECKPOINT_SUFFIX = ".checkpoint"
 STAGING_PREFIX = "output-"
+FENCE_SUFFIX = ".fence"
 
 TEMPORARY_SUFFIX = ".tmp"
 OUTPUT_MANIFEST_NAME = "_manifest.json"
@@ -75,14 +79,18 @@ def get_job_directory(job_id: str) -> str:
     return f"{JOB_DIRECTORY_PREFIX}{job_id}"
 
 
+def get_unreported_path(job_id: str) -> str:
+    return f"{SCRATCH_DIRECTORY}/{UNREPORTED_PREFIX}{job_id}"
+
+
 def get_epoch_path(epoch: int) -> str:
     return f"{EPOCHS_DIRECTORY}/{epoch}"
 
 
-def format_record_name(subject: str, generation: int, suffix: str) -> str:
-    return f"{subject}.{generation}{suffix}"
+def format_record_name(subject: str, submission_id: str, generation: int, suffix: str) -> str:
+    return f"{subject}.{submission_id}.{generation}{suffix}"
 
 
 def parse_record_name(name: str) -> tuple[str, int]:
-    subject, generation, _ = name.rsplit(".", 2)
+    subject, _, generation, _ = name.rsplit(".", 3)
     return subject, int(generation)

@@ -6,12 +6,14 @@ import stat
 import timeit
 from collections.abc import Callable
 from contextlib import suppress
+from pathlib import Path
 
 from partita.model.errors import StorageUnavailableError, UsageError
 from partita.storage import layout
 from partita.storage.cleanup import remove_tree
-from partita.storage.file_systems import is_network_mounted
+from partita.storage.file_systems import find_mount_hazard, is_network_mounted, read_mount_table
 from partita.storage.interface import Storage, is_present, translate_storage_errors
+from partita.storage.mount_points import check_mounted
 from partita.storage.posix import PosixStorage
 
 _UNSUPPORTED_ERRNOS = (errno.EPERM, errno.EACCES, errno.EROFS, errno.ENOTSUP, errno.ENOSYS, errno.ENOTDIR)
@@ -24,7 +26,9 @@ def initialize_storage(directory: str | os.PathLike[str], requires_network_mount
     if requires_network_mount and not is_network_mounted(storage.directory):
         raise StorageUnavailableError(f"the file system of {storage.directory} is not mounted")
     try:
-        create_directories(storage.directory)
+        if not is_present(storage, layout.JOBS_DIRECTORY):
+            check_mounted(storage.directory)
+            create_directories(storage.directory)
         create_layout(storage)
     except OSError as error:
         if error.errno not in (*_UNSUPPORTED_ERRNOS, errno.EEXIST):
@@ -68,6 +72,8 @@ def probe_mount(storage: Storage) -> None:
 
     One client cannot show that these operations are atomic across machines, or that fsync is honest.
     """
+    if reason := find_mount_hazard(Path(storage.get_real_path("")), read_mount_table()):
+        raise UsageError(_describe_unsupported_mount(reason))
     directory = f"{layout.SCRATCH_DIRECTORY}/probe-{storage.generate_token()}"
     first, second = f"{directory}/first", f"{directory}/second"
     try:

@@ -1,8 +1,10 @@
 """Reads and writes the _manifest.json of an output directory."""
 
+import posixpath
+
 import msgspec
 
-from partita.model.errors import CorruptRecordError
+from partita.model.errors import CorruptRecordError, FormatVersionError
 from partita.model.job import OutputManifest
 from partita.storage.interface import Storage, translate_storage_errors
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
@@ -21,13 +23,25 @@ def encode_output_manifest(manifest: OutputManifest) -> bytes:
     return msgspec.json.encode(manifest) + b"\n"
 
 
+def find_output_manifest(storage: Storage, output_path: str) -> OutputManifest | None:
+    """Return None unless output_path has a manifest that can be decoded. Raises OSError."""
+    try:
+        return _read_manifest(storage, output_path)
+    except (CorruptRecordError, FormatVersionError, IsADirectoryError):
+        return None
+
+
 @translate_storage_errors()
 def read_output_manifest(storage: Storage, output_path: str) -> OutputManifest | None:
     """Return None if output_path has no _manifest.json, or one that another program wrote.
 
     Raises CorruptRecordError or FormatVersionError for a Partita manifest that cannot be used.
     """
-    path = f"{output_path}/{OUTPUT_MANIFEST_NAME}"
+    return _read_manifest(storage, output_path)
+
+
+def _read_manifest(storage: Storage, output_path: str) -> OutputManifest | None:
+    path = posixpath.join(output_path, OUTPUT_MANIFEST_NAME)
     try:
         data = storage.read_file(path)
     except (FileNotFoundError, NotADirectoryError):

@@ -1,21 +1,23 @@
 """Which paths a job may publish to, and which existing ones --overwrite may replace."""
 
 import os
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import PurePath
 
-from partita.model.errors import CorruptRecordError, FormatVersionError, PartitaError, PlanningError
-from partita.model.job import JobSpec
+from partita.model.errors import PlanningError, UsageError
+from partita.model.job import JobSpec, ManifestFile
 from partita.storage import layout
 from partita.storage.commit_directory import find_table_root, read_commit_directory
 from partita.storage.interface import Storage, is_present, translate_storage_errors
-from partita.storage.output_manifest import read_output_manifest
+from partita.storage.output_manifest import find_output_manifest
 from partita.storage.posix import PosixStorage
 
 
 @translate_storage_errors()
-def check_output_path(storage: PosixStorage, output_path: str, overwrite: bool) -> None:
-    """Raise PlanningError unless one rename from the storage directory can publish to the absolute output_path."""
+def check_output_path(storage: PosixStorage, spec: JobSpec) -> None:
+    """Raise PlanningError unless one rename from the storage directory can publish to the job's output path."""
+    output_path = spec.output_path
     real_output_path, real_storage_path = os.path.realpath(output_path), os.path.realpath(storage.directory)
     if os.path.commonpath([real_output_path, real_storage_path]) == real_output_path:
         raise PlanningError(f"output {output_path} contains the storage directory. Choose another output path.")
@@ -26,66 +28,134 @@ def check_output_path(storage: PosixStorage, output_path: str, overwrite: bool) 
     )
     if is_managed and not relative_path.startswith(layout.RESULT_PREFIX):
         raise PlanningError(f"output {output_path} is in a directory that Partita manages. Choose another output path.")
-    _check_outside_other_outputs(storage, real_output_path)
     _check_storage_outside_table(storage, real_output_path)
-    ancestor = os.path.dirname(output_path)
     try:
-        if is_present(storage, output_path):
-            _check_existing_output(storage, output_path, overwrite)
-        while not is_present(storage, ancestor):
-            ancestor = os.path.dirname(ancestor)
+        with _open_nearest_ancestor(storage, output_path) as (ancestor, missing_names):
+            if not missing_names:
+                _check_existing_output(ancestor, spec)
+            ancestor_path = ancestor.resolve_path("")
     except (NotADirectoryError, PermissionError) as error:
         raise PlanningError(f"cannot create output {output_path}: {error.strerror}") from error
-    if os.stat(ancestor).st_dev != os.stat(storage.directory).st_dev:
+    if os.stat(ancestor_path).st_dev != os.stat(storage.directory).st_dev:
         raise PlanningError(
             f"output {output_path} is not on the file system of the storage directory {storage.directory}, "
             "so it cannot be published atomically. Choose an output path on that file system."
         )
-    if not _is_writable(ancestor):
-        raise PlanningError(f"cannot create output {output_path}: no write permission for {ancestor}")
+    check_parent_writable(storage, output_path, "this user")
 
 
-def find_overwrite_refusal(storage: Storage, output_path: str) -> str | None:
-    """Return why output_path cannot be replaced, or None. Raises FileNotFoundError if it is absent."""
-    names = storage.list_directory(output_path) if storage.get_info(output_path).is_directory else None
-    if names and layout.OUTPUT_MANIFEST_NAME in names and any("=" in name for name in names):
+@translate_storage_errors()
+def check_parent_writable(storage: Storage, output_path: str, process_name: str) -> None:
+    """Raise PlanningError unless this process may create entries in the nearest existing ancestor."""
+    with storage.open_directory("") as root:
+        for ancestor in PurePath(output_path).parents:
+            with suppress(FileNotFoundError):
+                with suppress(PermissionError, NotADirectoryError):
+                    if storage.is_writable(str(ancestor)):
+                        return
+                root.get_info(layout.JOBS_DIRECTORY)  # Raises if the file system is not mounted.
+                raise PlanningError(
+                    f"cannot create output {output_path}: {process_name} has no write permission for {ancestor}"
+                )
+
+
+@translate_storage_errors()
+def check_committed_output(storage: Storage, output_path: str, job_id: str, commit_id: str) -> None:
+    """Raise UsageError unless output_path still holds every file of the commit."""
+
+    def is_intact(file: ManifestFile) -> bool:
+        directory.revalidate(file.path)
+        with suppress(FileNotFoundError):
+            return directory.get_info(file.path).size_bytes == file.size_bytes
+        return False
+
+    storage.revalidate(f"{output_path}/{layout.OUTPUT_MANIFEST_NAME}")
+    manifest = find_output_manifest(storage, output_path)
+    if manifest is None:
+        change = "was removed"
+    elif manifest.commit_id != commit_id:
+        change = f"was replaced by job {manifest.job_id}"
+    else:
+        with storage.open_directory(output_path) as directory:
+            results = directory.run_parallel(is_intact, manifest.files)
+        if all(results):
+            return
+        change = f"has lost the file {manifest.files[results.index(False)].path}"
+    raise UsageError(
+        f"job id {job_id} was committed earlier, but its output {output_path} {change}. Choose another --job-id."
+    )
+
+
+@contextmanager
+def open_output_parent(storage: Storage, output_path: str) -> Iterator[Storage]:
+    """Create and open the parent of output_path. Raises PlanningError if it is in an output.
+
+    An output has its manifest from the moment that it appears, so a directory without one never becomes an output, and
+    the check holds for as long as the caller uses the open directory instead of its path.
+    """
+    with ExitStack() as stack:
+        directory, missing_names = stack.enter_context(_open_nearest_ancestor(storage, output_path))
+        for name in missing_names:
+            storage.get_info(layout.JOBS_DIRECTORY)  # Raises if the file system is not mounted.
+            directory.create_directory(name)
+            directory.sync_directory("")
+            directory = stack.enter_context(_open_ancestor(directory, name, output_path))
+        yield directory
+
+
+def check_replaceable(parent: Storage, name: str, spec: JobSpec) -> bool:
+    """Return whether the job's output path holds an output, and False for an empty directory.
+
+    Raises PlanningError if the job may not replace it, and FileNotFoundError if it is absent.
+    """
+    parent.revalidate(name)
+    manifest, names = None, [name]
+    if parent.get_info(name).is_directory:
+        with parent.open_directory(name) as directory:
+            manifest, names = find_output_manifest(directory, ""), directory.list_directory("")
+    if not names:
+        return False
+    if manifest is None:
+        reason = "it already exists and only a Partita output can be replaced. Remove it or choose another path."
+    elif any("/" in file.path for file in manifest.files):
         # DuckDB and PyArrow list one directory at a time and skip an absent one.
-        return (
+        reason = (
             "it already exists and has partition directories, so a reader that lists it during the replacement could "
             "get part of the rows. Write to a new path, such as one with the date, or remove it while nothing reads it."
         )
-    if names is None or (names and not _is_flat_output(names)):
-        return "it already exists and only a Partita output can be replaced. Remove it or choose another path."
-    return None
-
-
-def find_owner_refusal(storage: Storage, spec: JobSpec) -> str | None:
-    """Return why the job's user may not replace the output, or None."""
-    with suppress(CorruptRecordError, FormatVersionError):
-        manifest = None if spec.force else read_output_manifest(storage, spec.output_path)
-        if manifest is not None and manifest.user not in ("", spec.user):
-            return f"it belongs to {manifest.user}. Use --force to replace it."
-    return None
-
-
-def _is_writable(directory: str) -> bool:
-    """os.access also returns False for an I/O error, so a denial counts only if it recurs after a successful call."""
-    for _ in range(2):
-        if os.access(directory, os.W_OK | os.X_OK):
-            return True
-        os.stat(directory)
-    return False
-
-
-def _check_outside_other_outputs(storage: Storage, output_path: str) -> None:
-    """The new files would join the enclosing output's rows, and overwriting that output would delete them."""
-    for ancestor in PurePath(output_path).parents:
-        with suppress(PartitaError):
-            if read_output_manifest(storage, str(ancestor)) is not None:
-                break
+    elif added_names := set(names) - {layout.OUTPUT_MANIFEST_NAME, *(file.path for file in manifest.files)}:
+        reason = f"it already exists and holds {min(added_names)}, which is not in its manifest. Move or remove that."
+    elif not spec.force and manifest.user not in ("", spec.user):
+        reason = f"it belongs to {manifest.user}. Use --force to replace it."
     else:
-        return
-    raise PlanningError(f"output {output_path} is inside the Partita output {ancestor}. Choose another output path.")
+        return True
+    raise PlanningError(f"cannot overwrite {spec.output_path}: {reason}")
+
+
+@contextmanager
+def _open_nearest_ancestor(storage: Storage, output_path: str) -> Iterator[tuple[Storage, list[str]]]:
+    """Yield the deepest existing ancestor, and the names from there to the parent."""
+    names = list(PurePath(storage.get_real_path(os.path.dirname(output_path))).parts)
+    with ExitStack() as stack:
+        directory = storage
+        with suppress(FileNotFoundError):
+            while names:
+                directory = stack.enter_context(_open_ancestor(directory, names[0], output_path))
+                del names[0]
+        yield directory, names
+
+
+@contextmanager
+def _open_ancestor(parent: Storage, name: str, output_path: str) -> Iterator[Storage]:
+    """The new files would join an enclosing output's rows."""
+    parent.revalidate(name)
+    with parent.open_directory(name) as directory:
+        if find_output_manifest(directory, "") is not None:
+            raise PlanningError(
+                f"output {output_path} is inside the Partita output {parent.resolve_path(name)}. "
+                "Choose another output path."
+            )
+        yield directory
 
 
 def _check_storage_outside_table(storage: PosixStorage, output_path: str) -> None:
@@ -100,14 +170,14 @@ def _check_storage_outside_table(storage: PosixStorage, output_path: str) -> Non
         )
 
 
-def _check_existing_output(storage: Storage, output_path: str, overwrite: bool) -> None:
-    if not overwrite:
-        raise PlanningError(f"output {output_path} already exists. Remove it, choose another path or use --overwrite.")
-    with suppress(FileNotFoundError):  # Another job is replacing it.
-        if refusal := find_overwrite_refusal(storage, output_path):
-            raise PlanningError(f"cannot overwrite {output_path}: {refusal}")
-
-
-def _is_flat_output(names: list[str]) -> bool:
-    """Other programs also write a _manifest.json, so that name alone does not identify an output."""
-    return layout.OUTPUT_MANIFEST_NAME in names and any(map(layout.OUTPUT_FILE_PATTERN.fullmatch, names))
+def _check_existing_output(parent: Storage, spec: JobSpec) -> None:
+    name = os.path.basename(spec.output_path)
+    if spec.overwrite:
+        with suppress(FileNotFoundError):
+            check_replaceable(parent, name, spec)
+        return
+    parent.revalidate(name)
+    if is_present(parent, name):
+        raise PlanningError(
+            f"output {spec.output_path} already exists. Remove it, choose another path or use --overwrite."
+        )

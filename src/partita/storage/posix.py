@@ -12,6 +12,7 @@ from contextlib import contextmanager, suppress
 from functools import cached_property
 
 from partita.storage.interface import FileInfo, Item, Result
+from partita.storage.revalidation import confirm_absence, revalidate_path
 
 _READ_SIZE_BYTES = 256 << 10
 _THREAD_COUNT = 32
@@ -36,6 +37,21 @@ class PosixStorage:
     def resolve_path(self, path: str) -> str:
         return os.path.join(self.directory, path)
 
+    def get_real_path(self, path: str) -> str:
+        return os.path.realpath(self.resolve_path(path))
+
+    def revalidate(self, path: str) -> None:
+        with self._locate(path) as (descriptor, relative_path):
+            revalidate_path(relative_path, descriptor)
+
+    def is_writable(self, path: str) -> bool:
+        # os.access also returns False for an I/O error, so a denial counts only if it recurs after a successful call.
+        for _ in range(2):
+            if self._call(os.access, path, os.W_OK | os.X_OK):
+                return True
+            self.get_info(path)
+        return False
+
     @cached_property
     def shared_group_id(self) -> int | None:
         status = os.stat(self.directory)
@@ -43,7 +59,7 @@ class PosixStorage:
 
     @contextmanager
     def open_directory(self, path: str) -> Iterator["PosixStorage"]:
-        with self._open(path, os.O_RDONLY | os.O_DIRECTORY) as descriptor:
+        with self._open(path, os.O_PATH | os.O_DIRECTORY) as descriptor:
             directory = copy.copy(self)
             directory.directory, directory._descriptor = self.resolve_path(path), descriptor
             yield directory
@@ -134,6 +150,11 @@ class PosixStorage:
 
     def _call(self, function: Callable[..., Result], path: str, *arguments: int) -> Result:
         with self._locate(path) as (descriptor, relative_path):
+            try:
+                return function(relative_path, *arguments, dir_fd=descriptor)
+            except FileNotFoundError:
+                if confirm_absence(relative_path, descriptor):
+                    raise
             return function(relative_path, *arguments, dir_fd=descriptor)
 
     def _call_with_target(self, function: Callable[..., None], source: str, target: str) -> None:

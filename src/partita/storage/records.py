@@ -106,12 +106,6 @@ def read_recomputable_record(directory: Storage, name: str, offset: int = 0) -> 
     return read_unless_lost(directory, lambda: directory.read_file(name, offset))
 
 
-def read_work_record(directory: Storage, name: str) -> bytes | None:
-    """Saved work of an earlier format version belongs to another plan, so it is also returned as empty."""
-    data = read_recomputable_record(directory, name)
-    return b"" if data and has_earlier_format(data) else data
-
-
 def read_unless_lost(
     directory: Storage, read_file: Callable[[], bytes], conclusive_seconds: float = math.inf
 ) -> bytes | None:

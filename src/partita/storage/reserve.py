@@ -4,6 +4,8 @@ Only the end of a job frees its space. Linking an existing record needs no new b
 """
 
 import errno
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from partita.model.job import Cancellation, Expiration, Failure, Published, RunDecision
 from partita.storage.interface import Storage, translate_storage_errors
@@ -34,6 +36,15 @@ def find_reserved_decision(decision: RunDecision, error: OSError) -> str | None:
     if is_reserved and error.errno in NO_SPACE_ERRNOS:
         return f"{RESERVE_DIRECTORY}/{_get_name(decision)}"
     return None
+
+
+@contextmanager
+def ignore_full_storage() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in NO_SPACE_ERRNOS:
+            raise
 
 
 def _get_name(decision: RunDecision) -> str:

@@ -4,26 +4,37 @@ import errno
 import os
 from pathlib import PurePath
 
-_ABSENT_ERRNOS = (errno.ENOENT, errno.EXDEV, errno.EPERM, errno.EROFS)
+_NEGATIVE_ERRNOS = (errno.ENOENT, errno.EXDEV, errno.EPERM, errno.EROFS, errno.EACCES, errno.ENOTDIR)
 
 
 def revalidate_entry(path: str, dir_fd: int | None = None) -> bool:
-    """Refresh the cached entry and attributes of the last component of path, and return whether it exists.
-
-    FUSE and NFS repeat the lookup for the target of an exclusive create. Linking the root directory to the name is one
-    that needs no write permission and can never succeed.
-    """
-    try:
-        os.link("/", path, dst_dir_fd=dir_fd)
-    except FileExistsError:
-        return True
-    except OSError as error:
-        if error.errno not in (*_ABSENT_ERRNOS, errno.EACCES, errno.ENOTDIR):  # The caller's own call reports those.
-            raise
-    return False
+    """Refresh the cached entry and attributes of the last component of path, and return whether it exists."""
+    return _look_up_exclusively(path, dir_fd) == errno.EEXIST
 
 
 def revalidate_path(path: str, dir_fd: int | None = None) -> bool:
     """Like revalidate_entry, for every component: a cached parent can be a directory that has since been renamed."""
     prefixes = [*reversed(PurePath(path).parents), PurePath(path)]
     return all(revalidate_entry(str(prefix), dir_fd) for prefix in prefixes[1:])
+
+
+def confirm_absence(path: str, dir_fd: int | None = None) -> bool:
+    """Return False if an ENOENT for path came from a cached failed lookup, which is then discarded."""
+    while (code := _look_up_exclusively(path, dir_fd)) == errno.ENOENT and os.path.dirname(path):
+        path = os.path.dirname(path)
+    return code != errno.EEXIST
+
+
+def _look_up_exclusively(path: str, dir_fd: int | None) -> int:
+    """Return EEXIST if path exists, ENOENT if its parent is absent, and another code otherwise.
+
+    FUSE and NFS repeat the lookup for the target of an exclusive create. Linking the root directory to the name is one
+    that needs no write permission and can never succeed.
+    """
+    try:
+        os.link("/", path, dst_dir_fd=dir_fd)
+    except OSError as error:
+        if error.errno not in (errno.EEXIST, *_NEGATIVE_ERRNOS):
+            raise
+        return error.errno
+    raise AssertionError(f"the root directory was linked to {path}")

@@ -1,10 +1,12 @@
 """Assembles a job's complete output in a private directory, from which one rename publishes it."""
 
+import errno
 import posixpath
 import time
 from collections.abc import Sequence
 from contextlib import suppress
 
+import msgspec
 import xxhash
 
 from partita.model.errors import PartitaError
@@ -82,17 +84,46 @@ def stage_output(
         ),
         user=spec.user,
     )
-    try:
-        with storage.open_directory(store.job_directory) as job_directory:
-            _assemble_directory(job_directory, intent.staging_directory, selected_files, manifest, plan.sink.umask)
-    except (OSError, LostOutputFilesError):
-        with suppress(OSError):  # No intent names the directory, and each retry would add another.
-            remove_tree(storage, posixpath.join(store.job_directory, staging_directory))
-        raise
+    _assemble_directory(store, staging_directory, selected_files, manifest, plan.sink.umask)
     return intent
 
 
+def restage_output(store: JobStore, intent: CommitIntent, aborted_path: str) -> CommitIntent:
+    """Link the files of an aborted directory into a new one. Raises OSError."""
+    storage = store.storage
+    manifest = msgspec.json.decode(
+        storage.read_file(f"{aborted_path}/{layout.OUTPUT_MANIFEST_NAME}"), type=OutputManifest
+    )
+    source = storage.resolve_path(aborted_path)
+    files = [
+        OutputFile(
+            f"{source}/{file.path}", file.size_bytes, file.checksum, file.footer_hash, file.row_count, file.key_range
+        )
+        for file in manifest.files
+    ]
+    prefix = intent.staging_directory.rpartition(intent.commit_id)[0]
+    staging_directory = f"{prefix}{intent.commit_id}.{storage.generate_token()}"
+    storage.create_directory(posixpath.join(store.job_directory, staging_directory))
+    try:
+        _assemble_directory(store, staging_directory, files, manifest, store.read_plan().sink.umask)
+    except LostOutputFilesError as error:  # Another driver has finished the job and removes them.
+        raise OSError(errno.ENOENT, str(error)) from error
+    return CommitIntent(intent.commit_id, staging_directory, time.time())
+
+
 def _assemble_directory(
+    store: JobStore, staging_path: str, files: Sequence[OutputFile], manifest: OutputManifest, umask: int
+) -> None:
+    try:
+        with store.storage.open_directory(store.job_directory) as job_directory:
+            _fill_directory(job_directory, staging_path, files, manifest, umask)
+    except (OSError, LostOutputFilesError):
+        with suppress(OSError):  # No intent names the directory, and each retry would add another.
+            remove_tree(store.storage, posixpath.join(store.job_directory, staging_path))
+        raise
+
+
+def _fill_directory(
     job_directory: Storage, staging_path: str, files: Sequence[OutputFile], manifest: OutputManifest, umask: int
 ) -> None:
     directories = _list_directories(staging_path, manifest.files)
@@ -102,11 +133,12 @@ def _assemble_directory(
     results = job_directory.run_parallel(lambda link: _link_output_file(job_directory, *link), links)
     if lost_paths := tuple(file.path for file, is_intact in zip(files, results, strict=True) if not is_intact):
         raise LostOutputFilesError(lost_paths)
+    job_directory.write_file(f"{staging_path}{layout.FENCE_SUFFIX}", b"")
     reach_crash_point(CrashPoint.STAGING_BEFORE_MANIFEST)
     manifest_path = f"{staging_path}/{layout.OUTPUT_MANIFEST_NAME}"
     job_directory.write_file(manifest_path, encode_output_manifest(manifest))
     job_directory.run_parallel(lambda path: job_directory.restrict_mode(path, umask), [*directories, manifest_path])
-    job_directory.run_parallel(job_directory.sync_directory, [*directories, ""])
+    job_directory.run_parallel(job_directory.sync_directory, [*directories, posixpath.dirname(staging_path)])
     reach_crash_point(CrashPoint.STAGING_AFTER_MANIFEST)
 
 

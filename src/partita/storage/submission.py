@@ -89,7 +89,7 @@ def submit_job(storage: Storage, spec: JobSpec, planned_job: PlannedJob) -> JobS
             layout.PLAN_NAME: encode_record(planned_job.plan),
             layout.LISTINGS_NAME: encode_record(planned_job.listings),
         }
-        winner = _create_job(store, files)
+        winner = _create_job(store, spec.submission_id, files)
     storage.sync_directory(layout.JOBS_DIRECTORY)
     if winner.fingerprint != spec.fingerprint:
         raise UsageError(
@@ -111,12 +111,16 @@ def list_open_job_ids(storage: Storage) -> list[str]:
     return [job_id for job_id in list_job_ids(storage) if layout.get_job_directory(job_id) in names]
 
 
-def _create_job(store: JobStore, files: Mapping[str, bytes]) -> JobSpec:
+def _create_job(store: JobStore, submission_id: str, files: Mapping[str, bytes]) -> JobSpec:
     storage = store.storage
     private_directory = f"{layout.SCRATCH_DIRECTORY}/submit-{storage.generate_token()}"
     storage.create_directory(private_directory)
     for name, data in files.items():
         storage.write_file(f"{private_directory}/{name}", data)
+    with suppress(FileExistsError):  # A resent link.
+        storage.link(
+            f"{private_directory}/{layout.SPEC_NAME}", f"{private_directory}/{layout.SUBMISSION_PREFIX}{submission_id}"
+        )
     storage.sync_directory(private_directory)
     # Only submission creates the job directory, so no late attempt or old driver can undo its cleanup.
     storage.create_directory(store.job_directory)

@@ -51,7 +51,7 @@ class AttemptRunner:
 
     def run_attempt(self, request: RunAttempt) -> RecordCommitted | FailureRaised:
         attempt = request.assignment.attempt
-        store = JobStore(PosixStorage(request.storage_directory), attempt.job_id)
+        store = JobStore(PosixStorage(request.storage_directory), attempt.job_id, attempt.submission_id)
         try:
             # No driver can know that a task is uncommitted, because another driver may be active too.
             record = store.read_task_record(attempt.task_id, attempt.generation)
@@ -61,7 +61,7 @@ class AttemptRunner:
 
     def _execute_and_commit(self, store: JobStore, request: RunAttempt) -> TaskRecord:
         assignment, attempt = request.assignment, request.assignment.attempt
-        plan = _load_plan(request.storage_directory, attempt.job_id)
+        plan = _load_plan(request.storage_directory, attempt.job_id, attempt.submission_id)
         _logger.debug("executing attempt", extra=msgspec.structs.asdict(attempt))
         started_at = time.time()
         job_directory = Path(request.storage_directory, store.job_directory)
@@ -104,10 +104,10 @@ class AttemptRunner:
 
 
 @functools.lru_cache(maxsize=16)
-def _load_plan(storage_directory: str, job_id: str) -> Plan:
+def _load_plan(storage_directory: str, job_id: str, submission_id: str) -> Plan:
     storage = PosixStorage(storage_directory)
     apply_shared_umask(storage)
-    plan = JobStore(storage, job_id).read_plan()
+    plan = JobStore(storage, job_id, submission_id).read_plan()
     if plan.engine_version != duckdb.__version__:
         # Versions may hash keys differently, so their tasks must not exchange rows.
         raise errors.PermanentTaskError(

@@ -124,7 +124,9 @@ class Dispatcher:
         assert lineage is not None
         run.last_dispatch_number = next(self._attempt_numbers)
         attempt_id = f"{self._attempt_id_prefix}-{run.last_dispatch_number}"
-        attempt = Attempt(run.spec.job_id, task.task_id, task.generation, attempt_id, slot_count)
+        attempt = Attempt(
+            run.spec.job_id, task.task_id, task.generation, attempt_id, slot_count, run.spec.submission_id
+        )
         assignment = Assignment(attempt, build_task(task, run.listings), lineage)
         running = RunningAttempt(attempt, worker.worker_id, kind, now, now, now)
         self._context.pool.add_attempt(worker, running)

@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from partita.scheduler.commands import Command, DeleteFiles, ReadHistory, StorageCommand
 from partita.scheduler.config import SchedulerConfig, compute_backoff_seconds
 from partita.scheduler.recovery.stall import Stall
@@ -20,6 +22,7 @@ class _Request:
 
 class StorageRequests:
     def __init__(self, outbox: list[Command], config: SchedulerConfig) -> None:
+        self.submission_id = ""
         self._outbox = outbox
         self._config = config
         self._requests: dict[int, _Request] = {}
@@ -28,6 +31,7 @@ class StorageRequests:
         return bool(self._requests)
 
     def issue(self, command: StorageCommand, now: float) -> None:
+        command = replace(command, submission_id=self.submission_id)
         self._requests[id(command)] = _Request(command, now)
         self._outbox.append(command)
 

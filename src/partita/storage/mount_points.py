@@ -1,0 +1,39 @@
+"""Recognizes a mount point whose file system is not mounted, which otherwise looks like an empty directory."""
+
+import os
+from contextlib import suppress
+from pathlib import Path
+from urllib.parse import quote
+
+from partita.model.errors import StorageUnavailableError
+from partita.storage.file_systems import parse_mount_table, read_mount_table
+
+_FSTAB_PATH = Path("/etc/fstab")
+
+
+def remember_mount_point(directory: str) -> None:
+    """Record on this machine that the mount point above directory is one."""
+    path, mounted = Path(directory).resolve(), parse_mount_table(read_mount_table())
+    mount_point = next((parent for parent in (path, *path.parents[:-1]) if str(parent) in mounted), None)
+    if mount_point is not None:
+        with suppress(OSError):  # A service user may have no home directory.
+            _get_marker_path(mount_point).mkdir(parents=True, exist_ok=True)
+
+
+def check_mounted(directory: str) -> None:
+    """Raise StorageUnavailableError if directory is below a remembered or configured mount point without its mount."""
+    path, mounted = Path(directory).resolve(), parse_mount_table(read_mount_table())
+    configured = parse_mount_table(_FSTAB_PATH.read_bytes()) if os.access(_FSTAB_PATH, os.R_OK) else {}
+    for parent in (path, *path.parents[:-1]):
+        if str(parent) in mounted:
+            return
+        evidence_path = _FSTAB_PATH if str(parent) in configured else _get_marker_path(parent)
+        if os.path.exists(evidence_path):
+            raise StorageUnavailableError(
+                f"{parent} is not mounted, but {evidence_path} lists it as a mount point. Mount it or remove the entry."
+            )
+
+
+def _get_marker_path(mount_point: Path) -> Path:
+    state_directory = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
+    return Path(state_directory, "partita", "mount-points", quote(bytes(mount_point), safe=""))

@@ -1,0 +1,35 @@
+from pathlib import Path
+
+import pytest
+
+from partita.model.errors import StorageUnavailableError, UsageError
+from partita.storage import mount, mount_points
+from partita.storage.mount import initialize_storage, probe_mount
+
+ROOT_MOUNT = b"/dev/sda / ext4 rw 0 0\n"
+
+
+@pytest.mark.parametrize("storage_name", ["", "partita"])
+@pytest.mark.parametrize("evidence", ["fstab", "earlier start"])
+def test_nothing_is_created_below_an_unmounted_mount_point(tmp_path, monkeypatch, evidence, storage_name):
+    mount_point = tmp_path / "shared files"
+    mount_point.mkdir()
+    entry = b"master:/ %s fuse rw 0 0\n" % bytes(mount_point).replace(b" ", b"\\040")
+    monkeypatch.setattr(mount_points, "_FSTAB_PATH", tmp_path / "fstab")
+    monkeypatch.setattr(mount_points, "read_mount_table", lambda: ROOT_MOUNT + entry)
+    if evidence == "fstab":
+        (tmp_path / "fstab").write_bytes(b"# comment\n\n" + entry)
+    else:
+        mount_points.remember_mount_point(str(mount_point / storage_name))
+    with monkeypatch.context() as unmounted, pytest.raises(StorageUnavailableError, match="is not mounted"):
+        unmounted.setattr(mount_points, "read_mount_table", lambda: ROOT_MOUNT)
+        initialize_storage(mount_point / storage_name)
+    assert list(mount_point.iterdir()) == []
+    assert Path(initialize_storage(mount_point / storage_name).directory, "jobs").is_dir()
+
+
+@pytest.mark.parametrize(("fields", "reason"), [(b"nfs4 rw,nocto", "nocto"), (b"fuse.s3fs rw", "not atomic")])
+def test_unsafe_mount_is_refused(storage, monkeypatch, fields, reason):
+    monkeypatch.setattr(mount, "read_mount_table", lambda: b"server:/ / %s 0 0\n" % fields)
+    with pytest.raises(UsageError, match=reason):
+        probe_mount(storage)
