@@ -146,7 +146,7 @@ def test_output_is_no_wider_than_the_umask_of_its_submitter(shared_directory, sh
     shared_cluster.start_worker()
     arguments = [*build_copy_arguments(shared_cluster, "SELECT 1 AS id"), "--overwrite"]
     output_directory = shared_directory / "output"
-    for umask in (0o077, 0o027, 0o002):
+    for umask in (0o002, 0o027, 0o077):
         assert run_as_user(FIRST_USER_ID, *arguments, umask=umask).returncode == 0
         assert output_directory.stat().st_mode & 0o777 == 0o777 & ~umask
         assert {path.stat().st_mode & 0o777 for path in output_directory.iterdir()} == {0o666 & ~umask}
