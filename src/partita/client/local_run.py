@@ -13,6 +13,7 @@ from partita.model.job import Failure
 from partita.model.status import FINAL_JOB_STATES, JobStatus
 from partita.storage.commit_directory import prepare_commit_directory
 from partita.storage.output_manifest import read_output_manifest
+from partita.storage.output_path import check_committed_output
 from partita.storage.posix import PosixStorage
 
 
@@ -106,6 +107,7 @@ def _find_committed_output(storage: PosixStorage, request: JobRequest, output_pa
     manifest = read_output_manifest(storage, output_path)
     if manifest is None or (manifest.job_id, manifest.script) != (request.job_id, request.script):
         return None
+    check_committed_output(storage, output_path, manifest.job_id, manifest.commit_id)
     return add_output_size(
         JobStatus(manifest.job_id, "committed", output_path, finished_at=manifest.created_at), manifest
     )
