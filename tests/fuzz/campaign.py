@@ -87,7 +87,7 @@ def _parse_arguments() -> argparse.Namespace:
 
 def main() -> int:
     arguments = _parse_arguments()
-    os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1", POLARS_MAX_THREADS="1")
+    os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1", POLARS_MAX_THREADS="1", RUST_BACKTRACE="0")
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     batches = [list(batch) for _, batch in groupby(seeds, lambda seed: seed // SEEDS_PER_DATASET)]
     statuses = {name: Counter[str]() for name in GENERATOR_NAMES}

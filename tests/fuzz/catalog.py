@@ -117,9 +117,9 @@ class CatalogGenerator:
 
     def generate_aggregate_query(self) -> Query:
         call = self._choose_call("aggregate")
+        columns = ", ".join(filter(str.isidentifier, call.arguments))
         prefix, suffix = self._random.choice(
-            [("", "")] * 3
-            + [("", f" ORDER BY {_SHUFFLED_ID}"), ("DISTINCT ", f" ORDER BY {', '.join(call.arguments)}")]
+            [("", "")] * 3 + [("", f" ORDER BY {_SHUFFLED_ID}"), ("DISTINCT ", f" ORDER BY {columns}")]
         )
         key, grouping = self._random.choice([("k", "GROUP BY k")] * 4 + [("k", "GROUP BY ROLLUP (k)"), ("0 AS k", "")])
         # DuckDB may compute the total of a ROLLUP from its groups, in any order.

@@ -21,7 +21,7 @@ from tests.fuzz.comparison import describe_difference, read_rows
 from tests.fuzz.expressions import UNGUARDED
 from tests.fuzz.generators import create_query_source
 from tests.fuzz.queries import SETTINGS
-from tests.fuzz.scaling import scale_estimates, shrink_buffers
+from tests.fuzz.scaling import emulate_mount, scale_estimates, shrink_buffers
 from tests.support.inline import run_script
 
 SCRIPT_NAME = "job.sql"
@@ -40,7 +40,9 @@ _WITHOUT_OPTIMIZER = "PRAGMA disable_optimizer;"
 _SIMPLER_PLANS = (_WITHOUT_OPTIMIZER, "SET merge_join_threshold = 1000000;")
 """Each makes DuckDB avoid code that has returned wrong rows: its optimizer, and IEJoin."""
 
-Status = Literal["matched", "refused", "refused_if_large", "data_error", "skipped_row_error", "oracle_fault", "failed"]
+Status = Literal[
+    "matched", "refused", "refused_if_large", "data_error", "skipped_row_error", "lossy_input", "oracle_fault", "failed"
+]
 
 
 @dataclass(frozen=True)
@@ -50,6 +52,7 @@ class Outcome:
     """refused_if_large: refused with the tables estimated at a billion times their size.
     data_error: an unguarded cast failed the job, as it does in DuckDB without its optimizer.
     skipped_row_error: an unguarded cast failed on a row that DuckDB skips, as when the other side of a join is empty.
+    lossy_input: the files differ in their types, and the job failed on a value that DuckDB silently alters.
     oracle_fault: DuckDB crashed, or the output differs from DuckDB's and equals DuckDB's with a simpler plan."""
     detail: str = ""
     reproduction: str = ""
@@ -89,11 +92,12 @@ class DifferentialCheck:
         )
         script = f"{query.setup}\n{_format_copy(query, self._output_directory)}"
         size_factor = generator.choice([1, 1, 1, 1, 1, 100, 10**9])
-        buffer_divisor = generator.choice([1, 1, 8192])
-        reproduction = f"-- {settings}, {size_factor=}, {buffer_divisor=}\n{script}"
+        buffer_divisor = generator.choice([1, 1, 1 if query.is_quadratic else 8192])
+        is_remote = seed % 3 == 0
+        reproduction = f"-- {settings}, {size_factor=}, {buffer_divisor=}, {is_remote=}\n{script}"
         self._script_path.write_text(reproduction)
         try:
-            with scale_estimates(size_factor, generator), shrink_buffers(buffer_divisor):
+            with scale_estimates(size_factor, generator), shrink_buffers(buffer_divisor), emulate_mount(is_remote):
                 plan = _run_job(script, settings, seed, self._storage_directory)
         except UnsupportedQueryError as error:
             return Outcome(seed, "refused" if size_factor < 10**9 else "refused_if_large", str(error), reproduction)
@@ -101,6 +105,12 @@ class DifferentialCheck:
             status: Status = "failed"
             if isinstance(error, PermanentTaskError) and _DATA_ERROR.search(str(error)) and UNGUARDED in script:
                 status = "skipped_row_error" if self._run_alternative(query, _WITHOUT_OPTIMIZER) else "data_error"
+            elif (
+                isinstance(error, PermanentTaskError)
+                and "which would be lost" in str(error)
+                and query.has_mixed_schemas
+            ):
+                status = "lossy_input"
             return Outcome(
                 seed, status, "".join(traceback.format_exception(error, limit=-3, chain=False)), reproduction
             )

@@ -2,8 +2,10 @@
 
 import random
 import shutil
+from dataclasses import replace
 from functools import cache
 from pathlib import Path
+from typing import NamedTuple
 
 import duckdb
 import pyarrow as pa
@@ -47,6 +49,12 @@ _VALUES_BY_NAMES = {
 _TEXT_QUERIES = ("FROM {}", "FROM {}", "FROM {} ORDER BY ALL", "SELECT t::VARCHAR, count(*) FROM {} t GROUP BY ALL")
 
 
+class _Reader(NamedTuple):
+    sql: str
+    subjects: tuple[str, ...]
+    has_mixed_schemas: bool
+
+
 @cache
 def load_reader_options(reader: str) -> list[list[str]]:
     """Returns the assignments of each option. Raises KeyError for an option without known values."""
@@ -74,7 +82,7 @@ class FileGenerator:
         values = [self._table.add_nested_value(type_name)] * 2
         if self._random.random() < 0.15:
             values[1] = self._table.add_column(self._table.choose_type())
-        arrow_samples = self._random.sample(ARROW_SAMPLES, self._random.choice([0, 0, 1, 3]))
+        arrow_samples = self._random.sample(ARROW_SAMPLES, self._random.choice([0, 0, 0, 1, 4, 8]))
         writer_seeds = [self._random.random() for _ in range(2)]
         subjects = [f"stored_type {type_name}"]
         for half, path in enumerate(self._create_paths("parquet")):
@@ -87,11 +95,12 @@ class FileGenerator:
             subjects.append(f"writer {write_parquet(self._connection, rows, path, self._random.choice(writer_seeds))}")
             if self._random.random() < 0.3:
                 remove_annotations(path, self._random)
-        reader, options = self._generate_reader("read_parquet", self._random.choice([0, 1, 1, 2, 3]))
+        reader = self._generate_reader("read_parquet", self._random.choice([0, 1, 1, 2, 3]))
         value = self._random.choice(["value", *(f"arrow{index}" for index in range(len(arrow_samples)))])
-        return generate_position_query(
-            self._random, f"FROM {reader}", value, (*subjects, *options), f"* EXCLUDE ({value})"
+        query = generate_position_query(
+            self._random, f"FROM {reader.sql}", value, (*subjects, *reader.subjects), f"* EXCLUDE ({value})"
         )
+        return replace(query, has_mixed_schemas=reader.has_mixed_schemas)
 
     def generate_text_query(self) -> Query:
         file_format = self._random.choice(["csv", "json"])
@@ -101,8 +110,9 @@ class FileGenerator:
         for half, path in enumerate(self._create_paths(file_format + self._random.choice(["", "", ".gz", ".zst"]))):
             rows = self._select_half(f"id, k, {value} AS x", half)
             self._connection.execute(f"COPY ({rows}) TO {quote_string(str(path))} (FORMAT {file_format}, {dialect})")
-        reader, options = self._generate_reader(f"read_{file_format}", self._random.choice([1, 2, 3]))
-        return Query("", self._random.choice(_TEXT_QUERIES).format(reader), is_exact=True, subjects=options)
+        reader = self._generate_reader(f"read_{file_format}", self._random.choice([1, 2, 3]))
+        sql = self._random.choice(_TEXT_QUERIES).format(reader.sql)
+        return Query("", sql, is_exact=True, subjects=reader.subjects, has_mixed_schemas=reader.has_mixed_schemas)
 
     def _create_paths(self, extension: str) -> list[Path]:
         shutil.rmtree(self._directory, ignore_errors=True)
@@ -114,9 +124,20 @@ class FileGenerator:
     def _select_half(self, select_list: str, half: int) -> str:
         return f"SELECT {select_list} FROM ({self._table.format_rows()}) WHERE id // {ROW_COUNT // 2} = {half}"
 
-    def _generate_reader(self, reader: str, option_count: int) -> tuple[str, tuple[str, ...]]:
-        """Returns a call that reads every value without an error, and a subject for each of its options."""
-        options = [self._random.choice(item) for item in self._random.sample(load_reader_options(reader), option_count)]
-        call = f"{reader}({', '.join([quote_string(f'{self._directory}/*/*'), *options])})"
-        self._connection.execute(f"SELECT COLUMNS(*)::VARCHAR FROM {call}").fetchall()
-        return call, tuple(f"option {reader} {option.partition(' ')[0]}" for option in options)
+    def _generate_reader(self, function: str, option_count: int) -> _Reader:
+        """Raises duckdb.Error unless the reader returns every value."""
+        options = list(map(self._random.choice, self._random.sample(load_reader_options(function), option_count)))
+
+        def format_call(path: object) -> str:
+            return f"{function}({', '.join([quote_string(str(path)), *options])})"
+
+        sql = format_call(self._directory / "*/*")
+        self._connection.execute(f"SELECT COLUMNS(*)::VARCHAR FROM {sql}").fetchall()
+        first_schema, second_schema = (
+            self._connection.execute(
+                f"DESCRIBE SELECT COLUMNS(lambda c: c <> 'part') FROM {format_call(path)}"
+            ).fetchall()
+            for path in sorted(self._directory.glob("*/*"))
+        )
+        subjects = tuple(f"option {function} {option.partition(' ')[0]}" for option in options)
+        return _Reader(sql, subjects, first_schema != second_schema)

@@ -47,12 +47,12 @@ class JoinGenerator:
         self._random = generator
         self._is_large = generator.random() < 0.3
         self._numbers = itertools.count()
-        self._remaining_subquery_count = 0 if self._is_large else generator.choice([0, 1, 1, 2])
+        self._remaining_subquery_count = 0 if self._is_large else generator.choice([0, 1, 2, 3])
 
     def generate_query(self) -> Query:
         tables, first = self._generate_table()
         aliases = [first]
-        join_count = self._random.choice([0, 1] if self._is_large else [0, 0, 1, 1, 2, 2, 2, 3])
+        join_count = self._random.choice([0, 1] if self._is_large else [0, 0, 1, 2, 2, 2, 3])
         for _ in range(join_count):
             tables += self._generate_join(aliases)
         names = ("id", *self._random.sample(("a", "b", "c", *_OTHER_COLUMNS), 2))
@@ -70,7 +70,7 @@ class JoinGenerator:
             values = [f"{first}.id % 50", "count(*)", *(f"sum(hash({value}) % 1000)" for value in values)]
             tables += " GROUP BY 1"
         select_list = ", ".join(f"{value} AS v{index}" for index, value in enumerate(values))
-        return Query("", f"SELECT {select_list} FROM {tables}", is_exact=True)
+        return Query("", f"SELECT {select_list} FROM {tables}", is_exact=True, is_quadratic=self._is_large)
 
     def _generate_table(self) -> tuple[str, str]:
         """Returns a FROM item and its alias."""
@@ -120,6 +120,8 @@ class JoinGenerator:
         operators += self._random.choices(
             _INEQUALITIES, k=self._random.choice([0, 0, 1] if operators else [0, 1, 2, 2])
         )
+        if self._is_large and self._random.random() < 0.5:
+            operators = self._random.choices(_INEQUALITIES, k=2)
         terms = [self._generate_comparison(left, right, operator) for operator in operators]
         terms += [self._generate_term(left, right) for _ in range(self._random.choice([0, 1, 1]) if terms else 1)]
         return " AND ".join(self._random.sample(terms, len(terms)))
@@ -148,7 +150,7 @@ class JoinGenerator:
 
     def _generate_subquery_predicate(self, outer: list[str]) -> str:
         table, alias = self._generate_table()
-        form = self._random.choice(["EXISTS", "IN", "quantified", "scalar"])
+        form = self._random.choice(["EXISTS", "IN", "quantified", "EXISTS" if self._is_large else "scalar"])
         if self._random.random() < (0.9 if form == "EXISTS" else 0.3):
             table += f" WHERE {self._generate_condition(outer, [alias])}"
         elif self._random.random() < 0.5:
@@ -162,7 +164,7 @@ class JoinGenerator:
             )
             return f"({operand} {operator} (SELECT {template.format(selected, table, alias)}))"
         tail = self._random.choice([""] * 6 + ["GROUP BY ALL", f"ORDER BY {alias}.id LIMIT 2 OFFSET 1"])
-        subquery = f"(SELECT {selected} FROM {table} {tail})"
+        subquery = f"(SELECT {selected} FROM {table} {'' if self._is_large else tail})"
         return {
             "EXISTS": f"({negation} EXISTS {subquery})",
             "IN": f"(({operand}) {negation} IN {subquery})",

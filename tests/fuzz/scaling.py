@@ -29,11 +29,13 @@ _THRESHOLD_NAMES = (
     "_MIN_SELECTED_WIDTH",
     "_MIN_SLICE_BYTES",
     "_MIN_STREAMED_BYTES",
+    "_MIN_VIEW_WIDTH",
     "_ROW_GROUP_BYTES",
     "_SEGMENT_BYTES",
     "_SINGLE_SORT_BYTES",
     "_SMALL_FILE_BYTES",
     "_TAIL_BYTES",
+    "_WIDE_ROW_BYTES",
     "_WIDE_VALUE_BYTES",
 )
 
@@ -71,20 +73,29 @@ def shrink_buffers(divisor: int) -> Iterator[None]:
             mock.patch.object(memory, "_DUCKDB_SORT_ROW_COUNT", memory._DUCKDB_SORT_ROW_COUNT * divisor)
         )
         stack.enter_context(mock.patch("partita.optimizer.distribution.reduce_join_inputs._MAX_TRIAL_KEY_COUNT", 3))
-        for module, name in find_constants(_THRESHOLD_NAMES):
+        for module, name in find_definitions(_THRESHOLD_NAMES):
             stack.enter_context(mock.patch.object(module, name, getattr(module, name) // divisor + 64))
         yield
 
 
+@contextmanager
+def emulate_mount(is_remote: bool) -> Iterator[None]:
+    """If is_remote, tasks read local files as they would read those of a network mount."""
+    with ExitStack() as stack:
+        for module, name in find_definitions(("is_on_network_mount",)):
+            stack.enter_context(mock.patch.object(module, name, lambda _: is_remote))
+        yield
+
+
 @cache
-def find_constants(names: tuple[str, ...]) -> list[tuple[ModuleType, str]]:
+def find_definitions(names: tuple[str, ...]) -> list[tuple[ModuleType, str]]:
     """Returns each name with every module that defines or imports it. Raises LookupError if no module has one."""
     modules = [
         importlib.import_module(module.name)
         for package in _PACKAGE_NAMES
         for module in pkgutil.walk_packages(importlib.import_module(package).__path__, f"{package}.")
     ]
-    constants = [(module, name) for module in modules for name in names if name in vars(module)]
-    if missing_names := set(names) - {name for _, name in constants}:
+    definitions = [(module, name) for module in modules for name in names if name in vars(module)]
+    if missing_names := set(names) - {name for _, name in definitions}:
         raise LookupError(f"no module of {_PACKAGE_NAMES} defines {sorted(missing_names)}")
-    return constants
+    return definitions

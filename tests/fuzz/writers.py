@@ -113,8 +113,6 @@ def _write_with_pyarrow(table: pa.Table, path: Path, generator: random.Random) -
 def _write_with_polars(table: pa.Table, path: Path, generator: random.Random) -> None:
     import polars  # Importing it replaces the SIGINT handler, which the collection of other tests must not do.
 
-    if any(map(pa.types.is_decimal256, table.schema.types)):
-        raise NotImplementedError("Polars would panic and print a stack trace")
     polars.DataFrame(table).write_parquet(
         path, compression=generator.choice(_CODECS), row_group_size=generator.choice([None, 7])
     )
