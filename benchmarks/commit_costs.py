@@ -15,8 +15,8 @@ from partita.model.job import JobHistory
 from partita.model.plan import ALL_KEYS
 from partita.model.task import OutputFile
 from partita.storage.cleanup import clean_up_job
+from partita.storage.committer import publish_output
 from partita.storage.mount import initialize_storage
-from partita.storage.publish import publish_output
 from tests.support.jobs import build_manifest, create_job, stage_files
 from tools.moosefs import MooseFs, run_local_moosefs
 

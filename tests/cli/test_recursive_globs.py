@@ -13,10 +13,10 @@ import pyarrow.dataset
 import pytest
 
 from partita.storage.cleanup import clean_up_job
+from partita.storage.committer import publish_output
 from partita.storage.crash_points import CrashPoint
 from partita.storage.mount import initialize_storage
 from partita.storage.posix import PosixStorage
-from partita.storage.publish import publish_output
 from partita.storage.replaced_outputs import GRACE_SECONDS, remove_queued_outputs
 from tests.support.command import Workspace, run_command, write_pages
 from tests.support.jobs import commit_intent, create_job, stage_files, write_output_file

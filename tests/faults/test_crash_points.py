@@ -13,6 +13,8 @@ from partita.model.errors import JobNotFoundError
 from partita.storage.crash_points import CRASH_POINT_VARIABLE, CrashPoint
 from partita.storage.job_store import JobStore
 from tests.support.cluster import Cluster, Node, list_manifests
+from tests.support.command import run_command, write_pages
+from tests.support.delta import assert_table_equals
 from tests.support.fault_job import SETTINGS, FaultJob
 
 
@@ -26,6 +28,7 @@ SPLIT_POINTS = select_points("split")
 REPLACE_POINTS = select_points("replace")
 ABORT_POINTS = select_points("abort")
 SUBMIT_POINTS = select_points("submit")
+VERSION_POINTS = select_points("version")
 
 
 def restart_driver_after_crash(cluster: Cluster, driver: Node) -> None:
@@ -42,7 +45,7 @@ def assert_job_commits(cluster: Cluster, store: JobStore, job: FaultJob) -> None
 
 def test_every_crash_point_is_covered() -> None:
     covered_points = DRIVER_POINTS + TASK_POINTS + SPLIT_POINTS + REPLACE_POINTS + ABORT_POINTS + SUBMIT_POINTS
-    assert sorted(covered_points) == sorted(CrashPoint)
+    assert sorted(covered_points + VERSION_POINTS) == sorted(CrashPoint)
 
 
 @pytest.mark.parametrize("point", DRIVER_POINTS)
@@ -122,3 +125,28 @@ def test_client_crash_while_submitting(cluster: Cluster, job: FaultJob, point: C
 
     assert subprocess.run(command).returncode == 0
     assert_job_commits(cluster, store, job)
+
+
+@pytest.mark.parametrize("point", VERSION_POINTS + select_points("staging_after", "publish", "outcome_before"))
+def test_driver_crash_during_a_refresh_beside_vacuum(cluster: Cluster, tmp_path: Path, point: CrashPoint) -> None:
+    table_path, script_path = tmp_path / "table", tmp_path / "job.sql"
+    query = f"FROM '{tmp_path}/pages/*.parquet' QUALIFY row_number() OVER (PARTITION BY url ORDER BY id DESC) = 1"
+    script_path.write_text(f"COPY ({query}) TO '{table_path}' (FORMAT parquet)")
+    arguments = ("run", script_path, "--output-format=delta", "--overwrite")
+    write_pages(tmp_path / "pages/0.parquet", 0)
+    run_command(*arguments, "--slots=1")
+    write_pages(tmp_path / "pages/1.parquet", 1000, row_count=30)
+    driver = cluster.start_driver(crash_point=point)
+    cluster.start_worker()
+    storage = ("--storage", cluster.storage.directory)
+    run_command(*arguments, *storage, "--job-id=night", "--detach")
+
+    driver.wait_for_crash_point()
+    run_command("vacuum", table_path, "--retention=0")
+    is_linked = point in (CrashPoint.VERSION_AFTER_LINK, CrashPoint.OUTCOME_BEFORE_LINK)
+    assert_table_equals(table_path, query if is_linked else query.replace("*", "0"))
+    restart_driver_after_crash(cluster, driver)
+
+    assert "version 1: 670 rows reused, 30 added, 30 deleted" in run_command("wait", "night", *storage).stdout
+    assert_table_equals(table_path, query)
+    run_command("verify", table_path)

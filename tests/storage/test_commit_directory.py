@@ -9,9 +9,9 @@ from partita.model.job import JobHistory
 from partita.storage import commit_directory
 from partita.storage.cleanup import clean_up_job
 from partita.storage.commit_directory import prepare_commit_directory, read_commit_directory, remove_commit_directory
+from partita.storage.committer import publish_output
 from partita.storage.job_store import JobStore
 from partita.storage.mount import initialize_storage
-from partita.storage.publish import publish_output
 from tests.support.intercepted_storage import intercept_once, run_before
 from tests.support.jobs import commit_intent, commit_job, create_job, read_values
 

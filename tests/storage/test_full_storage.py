@@ -10,10 +10,10 @@ import pytest
 from partita.model.errors import StorageUnavailableError
 from partita.model.job import Cancellation, Failure, JobHistory, Resumption
 from partita.storage.cleanup import clean_up_job
+from partita.storage.committer import publish_output
 from partita.storage.garbage_collection import collect_garbage
 from partita.storage.job_store import JobStore
 from partita.storage.mount import initialize_storage
-from partita.storage.publish import publish_output
 from partita.storage.reserve import write_reserved_decisions
 from tests.support.jobs import commit_intent, create_job, read_values
 

@@ -12,9 +12,9 @@ from partita.model.errors import PlanningError, StorageUnavailableError, UsageEr
 from partita.model.job import Cancellation
 from partita.storage.cleanup import clean_up_job
 from partita.storage.cluster import load_secret
+from partita.storage.committer import check_output_path
 from partita.storage.job_store import JobStore
 from partita.storage.mount import initialize_storage, probe_mount
-from partita.storage.output_path import check_output_path
 from partita.storage.posix import PosixStorage
 from tests.support.intercepted_storage import fail_before, intercept_once
 from tests.support.jobs import build_manifest, build_spec, commit_job, create_job, read_values

@@ -12,10 +12,9 @@ from partita.model.errors import PlanningError, StorageUnavailableError
 from partita.model.job import Cancellation, Failure, JobHistory, Resumption
 from partita.model.plan import KeyRange
 from partita.storage.cleanup import clean_up_job
+from partita.storage.committer import check_output_path, publish_output
 from partita.storage.job_store import JobStore
 from partita.storage.output_manifest import read_output_manifest
-from partita.storage.output_path import check_output_path
-from partita.storage.publish import publish_output
 from partita.storage.staging import LostOutputFilesError
 from tests.support.intercepted_storage import fail_after, fail_before, intercept_once, run_before
 from tests.support.jobs import commit_intent, commit_job, create_job, read_values, stage_files, write_output_file

@@ -8,9 +8,9 @@ import pytest
 from partita.model.errors import PlanningError
 from partita.storage import layout
 from partita.storage.cleanup import clean_up_job
+from partita.storage.committer import check_output_path
 from partita.storage.garbage_collection import collect_garbage
 from partita.storage.job_store import JobStore
-from partita.storage.output_path import check_output_path
 from partita.storage.replaced_outputs import GRACE_SECONDS, remove_queued_outputs
 from tests.support.intercepted_storage import intercept_once, run_before
 from tests.support.jobs import commit_job, create_job, read_values

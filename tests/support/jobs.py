@@ -12,10 +12,9 @@ from partita.model.job import CommitIntent, JobHistory, JobSpec, TaskManifest
 from partita.model.plan import ALL_KEYS, Column, KeyRange, ParquetOptions, Plan, PlannedJob, Sink
 from partita.model.settings import JobSettings
 from partita.model.task import OutputFile, TaskMetrics, TaskResult
+from partita.storage.committer import publish_output, stage_output
 from partita.storage.job_store import JobStore
 from partita.storage.posix import PosixStorage
-from partita.storage.publish import publish_output
-from partita.storage.staging import stage_output
 from partita.storage.submission import build_job_spec, submit_job
 
 

@@ -74,6 +74,21 @@ def add_script_arguments(parser: argparse.ArgumentParser) -> None:
         default=[],
         help="replace {NAME} in the script; repeatable",
     )
+    group = parser.add_argument_group("output options")
+    group.add_argument(
+        "--output-format",
+        choices=("parquet", "delta"),
+        type=str.lower,
+        default="parquet",
+        help="a directory of Parquet files (default), or a Delta table",
+    )
+    for name, description in {
+        "--overwrite": "replace an existing Partita output on commit; refresh a Delta table",
+        "--append": "add the rows to a Delta table",
+        "--full-refresh": "reuse no row of the Delta table",
+        "--purge-deleted": "rewrite every file of the Delta table that has deleted rows",
+    }.items():
+        group.add_argument(name, action="store_true", help=description)
     group = parser.add_argument_group("plan options (the defaults need no tuning)")
     group.add_argument("--buckets", metavar="N", type=int, help="buckets of each hash exchange, 1 to 65536")
     group.add_argument("--task-size", metavar="SIZE", type=parse_size_argument, help="input bytes of each scan task")
@@ -122,6 +137,7 @@ def read_request(arguments: argparse.Namespace, **fields: Any) -> "JobRequest":
     from partita.duckdb_adapter.script import read_script_file
     from partita.duckdb_adapter.variables import substitute_variables
     from partita.model.settings import JobSettings
+    from partita.model.table import build_table_options
 
     variables = dict(arguments.var)
     if conflicts := [name for name, value in arguments.var if variables[name] != value]:
@@ -133,8 +149,19 @@ def read_request(arguments: argparse.Namespace, **fields: Any) -> "JobRequest":
         late_materialization=arguments.late_materialization,
         shuffle_compression=arguments.shuffle_compression,
         bucket_output_by=arguments.bucket_output_by,
+        table=build_table_options(
+            arguments.output_format,
+            append=arguments.append,
+            full_refresh=arguments.full_refresh,
+            purge_deleted=arguments.purge_deleted,
+        ),
     )
-    return JobRequest(substitute_variables(read_script_file(Path(arguments.script)), variables), settings, **fields)
+    return JobRequest(
+        substitute_variables(read_script_file(Path(arguments.script)), variables),
+        settings,
+        overwrite=arguments.overwrite,
+        **fields,
+    )
 
 
 def _parse_report_path(text: str) -> str:

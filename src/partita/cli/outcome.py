@@ -47,6 +47,8 @@ def report_outcome(status: JobStatus, arguments: argparse.Namespace) -> ExitCode
         print_outcome(format_json(status))
     elif status.state == "committed":
         print_outcome(f"job {status.job_id} committed {status.output_path}{_describe_output(status)}")
+        if status.table is not None:
+            print_outcome(status.table.format_summary())
     if status.error is not None:
         print_message(f"error: job {status.job_id} failed: {status.error.message}")
     elif status.state == "cancelled":

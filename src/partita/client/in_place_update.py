@@ -1,6 +1,6 @@
-"""Keeps a retry from applying an *in-place update*, a job that overwrites its own input, a second time.
+"""Keeps a retry from applying an *in-place update* twice: a job that overwrites its input or appends to a table.
 
-Its commit changes its input, so the fingerprint cannot recognize the retry. A marker therefore exists from the
+Its commit changes its plan, so the fingerprint cannot recognize the retry. A marker therefore exists from the
 submission until a client has learned of the commit.
 """
 
@@ -21,7 +21,9 @@ Listings = Sequence[Sequence[InputFile]]
 
 @translate_storage_errors()
 def mark_if_in_place(storage: PosixStorage, spec: JobSpec, listings: Listings) -> None:
-    if spec.overwrite and len(list_other_inputs(listings, spec.output_path)) < sum(map(len, listings)):
+    input_count = sum(file.planned_version is not None for listing in listings for file in listing)
+    reads_output = spec.overwrite and len(list_other_inputs(listings, spec.output_path)) < input_count
+    if reads_output or (spec.settings.table is not None and not spec.overwrite):
         storage.create_directory(layout.get_unreported_path(spec.job_id))
 
 
@@ -39,7 +41,7 @@ def list_unreported_updates(storage: PosixStorage) -> Iterator[JobClient]:
 
 def list_other_inputs(listings: Listings, output_path: str) -> list[InputFile]:
     """Return the files that are not in the output directory."""
-    files = [file for listing in listings for file in listing]
+    files = [file for listing in listings for file in listing if file.planned_version]
     prefix = f"{os.path.realpath(output_path)}/"
     directories = {os.path.dirname(file.path) for file in files}
     own_directories = {path for path in directories if f"{os.path.realpath(path)}/".startswith(prefix)}

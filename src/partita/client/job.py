@@ -191,7 +191,8 @@ class JobClient:
 
 def add_output_size(status: JobStatus, manifest: OutputManifest) -> JobStatus:
     output_bytes = sum(file.size_bytes for file in manifest.files)
-    return replace(status, output_row_count=manifest.row_count, output_bytes=output_bytes)
+    change = manifest.table.change if manifest.table else None
+    return replace(status, output_row_count=manifest.row_count, output_bytes=output_bytes, table=change)
 
 
 def _call_with_deadline(function: Callable[[], Result], deadline: float) -> Result:

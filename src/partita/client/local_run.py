@@ -12,8 +12,7 @@ from partita.client.submission import Submission, parse_request, submit_request
 from partita.model.job import Failure
 from partita.model.status import FINAL_JOB_STATES, JobStatus
 from partita.storage.commit_directory import prepare_commit_directory
-from partita.storage.output_manifest import read_output_manifest
-from partita.storage.output_path import check_committed_output
+from partita.storage.committer import get_committer
 from partita.storage.posix import PosixStorage
 
 
@@ -104,10 +103,11 @@ def _find_committed_output(storage: PosixStorage, request: JobRequest, output_pa
     """A local run removes its records on success, so the output's manifest keeps a job id idempotent."""
     if request.job_id is None or request.functions:  # The manifest does not identify Python code.
         return None
-    manifest = read_output_manifest(storage, output_path)
+    committer = get_committer(request.settings)
+    manifest = committer.find_manifest(storage, output_path, request.job_id)
     if manifest is None or (manifest.job_id, manifest.script) != (request.job_id, request.script):
         return None
-    check_committed_output(storage, output_path, manifest.job_id, manifest.commit_id)
+    committer.check_committed(storage, output_path, manifest.job_id, manifest.commit_id)
     return add_output_size(
         JobStatus(manifest.job_id, "committed", output_path, finished_at=manifest.created_at), manifest
     )

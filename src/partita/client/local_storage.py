@@ -12,10 +12,10 @@ from partita.model.errors import PlanningError
 from partita.model.job import Cancellation, JobHistory
 from partita.storage import layout
 from partita.storage.commit_directory import remove_commit_directory
+from partita.storage.committer import publish_output
 from partita.storage.interface import OUTAGE_ERRNOS, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.mount import create_directories, initialize_storage
-from partita.storage.publish import publish_output
 from partita.storage.submission import get_user_name, list_open_job_ids
 
 
@@ -95,7 +95,8 @@ class LocalStorage:
         store = JobStore(self.storage, job_id)
         spec = store.read_spec()
         is_in_place = os.path.isdir(self.storage.resolve_path(layout.get_unreported_path(job_id)))
-        if spec.script == excluded_script and not is_in_place:  # An in-place update is planned from its new output.
+        # An in-place update and the next version of a table are planned from the new output.
+        if spec.script == excluded_script and not is_in_place and spec.settings.table is None:
             return store.read_history()
         return publish_output(store, spec, JobHistory())
 

@@ -23,7 +23,7 @@ def check_permissions(storage: PosixStorage, planned_job: PlannedJob) -> None:
     """Raises PlanningError unless this user may read every input file."""
     if read_commit_directory(storage) is not None:  # A local cluster runs as this user.
         return
-    paths = dict.fromkeys(file.path for listing in planned_job.listings for file in listing)
+    paths = dict.fromkeys(file.path for listing in planned_job.listings for file in listing if file.planned_version)
     storage.run_parallel(_check_readable, list(paths))
 
 

@@ -32,6 +32,11 @@ class JobRequest(Record, frozen=True):
         _check_range("the bucket count", self.settings.bucket_count, 1, MAX_BUCKET_COUNT)
         _check_range("the task size in bytes", self.settings.task_size_bytes, 1)
         _check_range("the broadcast limit in bytes", self.settings.broadcast_limit_bytes, 0)
+        if (table := self.settings.table) is not None:
+            if table.append and (self.overwrite or table.full_refresh or table.purge_deleted):
+                raise UsageError("--append cannot be combined with --overwrite, --full-refresh or --purge-deleted")
+            if self.settings.bucket_output_by:
+                raise UsageError("a Delta table cannot be bucketed: omit --bucket-output-by")
         if self.settings.late_materialization not in ("auto", "on", "off"):
             raise UsageError(f"late materialization is {self.settings.late_materialization!r}: use auto, on or off")
         if self.settings.shuffle_compression not in ("auto", "none", "fast", "zstd"):

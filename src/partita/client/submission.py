@@ -25,9 +25,9 @@ from partita.model.plan import PlannedJob
 from partita.model.version import __version__
 from partita.planner.planner import plan_job
 from partita.sources.versions import read_file_version
+from partita.storage.committer import check_output_path, get_committer
 from partita.storage.interface import translate_storage_errors
 from partita.storage.job_store import JobStore
-from partita.storage.output_path import check_committed_output, check_output_path
 from partita.storage.posix import PosixStorage
 from partita.storage.submission import build_job_spec, generate_job_id, list_open_job_ids, submit_job
 
@@ -90,7 +90,7 @@ def _plan_request(storage: PosixStorage, request: JobRequest, script: Script) ->
 def _find_unreported_update(
     storage: PosixStorage, request: JobRequest, script: Script, planned_job: PlannedJob | None
 ) -> Submission | None:
-    if request.job_id is not None or not request.overwrite:
+    if request.job_id is not None or not (request.overwrite or (request.settings.table and planned_job)):
         return None
     for job in list_unreported_updates(storage):
         if _is_same_request(job, request, script) and (
@@ -111,6 +111,7 @@ def _is_same_request(job: JobClient, request: JobRequest, script: Script) -> boo
 def _build_spec(job_id: str, request: JobRequest, planned_job: PlannedJob) -> JobSpec:
     plan = planned_job.plan
     schemas = [(source.columns, source.options) for source in plan.sources]
+    table = plan.sink.table and plan.sink.table.previous_entry_hash
     # The setup statements hold settings that come from the environment, such as the time zone.
     identity = (schemas, () if plan.pins_clock else plan.setup_statements, request.functions, plan.sink.umask)
     return build_job_spec(
@@ -123,7 +124,7 @@ def _build_spec(job_id: str, request: JobRequest, planned_job: PlannedJob) -> Jo
         force=request.force,
         priority=request.priority,
         stall_timeout_seconds=request.stall_timeout_seconds,
-        input_identity=xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(identity)),
+        input_identity=xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode((identity, table))),
     )
 
 
@@ -142,7 +143,7 @@ def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Su
     history = job.store.read_history()
     state = history.state
     if commit_id := history.published_commit_id:
-        check_committed_output(job.storage, spec.output_path, spec.job_id, commit_id)
+        get_committer(spec.settings).check_committed(job.storage, spec.output_path, spec.job_id, commit_id)
     if state == "committed" or state == "cancelled":
         return Submission(job, state)
     if state == "expired":
@@ -191,4 +192,5 @@ def _has_changed_input(store: JobStore) -> bool:
     versions = {file.path: file.planned_version for file in files if file.planned_version}
     manifests = [record for record in store.load_saved_work().task_records if isinstance(record, TaskManifest)]
     versions |= {snapshot.path: snapshot.version for manifest in manifests for snapshot in manifest.result.snapshots}
-    return any(store.storage.run_parallel(is_changed, list(versions)))
+    table_paths = {file.path for file in files if file.table_file}  # They never change.
+    return any(store.storage.run_parallel(is_changed, list(versions.keys() - table_paths)))

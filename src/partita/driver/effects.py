@@ -16,13 +16,13 @@ from partita.model.status import JobStatus
 from partita.scheduler import commands, events
 from partita.scheduler.graph.layout import decode_layout, encode_decision
 from partita.storage.cleanup import clean_up_job, remove_intermediate_files
+from partita.storage.committer import publish_output, stage_output
 from partita.storage.interface import Storage
 from partita.storage.job_store import JobStore
 from partita.storage.lost_files import find_lost_files
 from partita.storage.output_path import check_parent_writable
-from partita.storage.publish import publish_output
 from partita.storage.reports import write_status
-from partita.storage.staging import LostOutputFilesError, stage_output
+from partita.storage.staging import LostOutputFilesError
 
 
 def run_storage_command(storage: Storage, command: commands.StorageCommand) -> events.StorageEvent:

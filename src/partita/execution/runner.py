@@ -11,7 +11,7 @@ from partita.execution.context import TaskContext
 from partita.execution.diagnosis import check_suspect_file, diagnose_failure
 from partita.execution.exchange.hot_key_filter import filter_hot_keys
 from partita.execution.exchange.sorting import merge_files
-from partita.execution.exchange.writer import write_exchange, write_sorted_rows
+from partita.execution.exchange.writer import WrittenExchange, write_exchange, write_sorted_rows
 from partita.execution.exchange_input import open_exchange
 from partita.execution.failures import classify_error
 from partita.execution.fetch_reuse import find_written_positions
@@ -20,6 +20,8 @@ from partita.execution.session import open_session
 from partita.execution.sink.compaction import compact_files
 from partita.execution.sink.sink import write_output
 from partita.execution.stage_query import StageQuery
+from partita.execution.table.steps import RefreshStep
+from partita.execution.table.table_sink import write_table_rows
 from partita.model.errors import PermanentTaskError
 from partita.model.memory import divide_memory
 from partita.model.plan import FileVersion, Plan, ScanInput
@@ -49,9 +51,10 @@ def execute_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
             context.has_repeated_map_keys = True
             return execute_task(task, plan, context)
         expected_error = classify_error(error, context)
-        if expected_error is not error or isinstance(error, PermanentTaskError):
+        runs_sql = isinstance(task, QueryTask) and not plan.stages[task.stage_index].table_step
+        if runs_sql and (expected_error is not error or isinstance(error, PermanentTaskError)):
             verify_unchanged(_list_input_versions(task, plan), context)  # A changed input explains any such error.
-        if isinstance(task, QueryTask) and isinstance(expected_error, PermanentTaskError):
+        if runs_sql and isinstance(task, QueryTask) and isinstance(expected_error, PermanentTaskError):
             expected_error = diagnose_failure(expected_error, task, plan, context)
         if expected_error is None or expected_error is error:
             raise
@@ -74,6 +77,8 @@ def _run_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
     match task:
         case SnapshotTask():
             return TaskResult(_NO_METRICS, snapshots=snapshot_files(task, plan, context))
+        case QueryTask() if plan.stages[task.stage_index].table_step:
+            return _run_table_step(task, plan, context)
         case QueryTask():
             return _run_query_task(task, plan, context)
         case MergeTask():
@@ -93,17 +98,28 @@ def _run_query_task(task: QueryTask, plan: Plan, context: TaskContext) -> TaskRe
             if task.superseded and (positions := find_written_positions(task, plan, session, context)) is not None:
                 kept_files = task.superseded.output_files
                 query.omit_positions(positions)
-            files = write_output(query.read_batches(), plan.sink, task.key_range, session.get_cursor("sink"), context)
+            cursor = session.get_cursor("sink")
+            if plan.sink.table is None:
+                files = write_output(query.read_batches(), plan.sink, task.key_range, cursor, context)
+            else:
+                files = write_table_rows(query, task, plan.sink, cursor, context)
             result = _build_output_result(kept_files + files)
         else:
             exchange = plan.exchanges[exchange_index]
             batches = filter_hot_keys(query.read_batches(), exchange, session.get_cursor("exchange"))
-            written = write_exchange(batches, exchange, context)
-            result = TaskResult(
-                _NO_METRICS, output_row_count=written.row_count, exchange_file=written.file, histogram=written.histogram
-            )
+            result = _build_exchange_result(write_exchange(batches, exchange, context))
     verify_unchanged(_list_input_versions(task, plan), context)
     return msgspec.structs.replace(result, input_row_counts=dict(query.input_row_counts))
+
+
+def _run_table_step(task: QueryTask, plan: Plan, context: TaskContext) -> TaskResult:
+    with ExitStack() as stack:
+        step = RefreshStep(task, plan, stack.enter_context(open_session(plan, context)), context, stack)
+        if (index := plan.stages[task.stage_index].output_exchange_index) is None:
+            result = _build_output_result(step.update_files())
+        else:
+            result = _build_exchange_result(write_exchange(step.read_batches(), plan.exchanges[index], context))
+    return msgspec.structs.replace(result, input_row_counts=dict(step.input_row_counts))
 
 
 def _run_merge_task(task: MergeTask, plan: Plan, context: TaskContext) -> TaskResult:
@@ -116,6 +132,12 @@ def _run_merge_task(task: MergeTask, plan: Plan, context: TaskContext) -> TaskRe
         sorted_rows = merge_files(reader, divide_memory(context.memory_limit_bytes).sort_bytes)
         written = write_sorted_rows(sorted_rows, total_bytes, exchange, context)
     return TaskResult(_NO_METRICS, output_row_count=written.row_count, exchange_file=written.file)
+
+
+def _build_exchange_result(written: WrittenExchange) -> TaskResult:
+    return TaskResult(
+        _NO_METRICS, output_row_count=written.row_count, exchange_file=written.file, histogram=written.histogram
+    )
 
 
 def _build_output_result(files: tuple[OutputFile, ...]) -> TaskResult:

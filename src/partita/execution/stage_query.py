@@ -64,6 +64,11 @@ class StageQuery:
         self._batch_row_count = min(max(int(self._budget.batch_bytes / row_bytes), 1), _MAX_BATCH_ROW_COUNT)
         self._cursor.set_vector_filling(self._budget.can_hold_vector(self._estimate_row_bytes(self._readers)))
 
+    def record_fetched_positions(self) -> list[pa.Array]:
+        """Returns a list that receives the positions of the stage's one fetch as they are read."""
+        self._sources[0].fetched_positions = []
+        return self._sources[0].fetched_positions
+
     def omit_positions(self, positions: np.ndarray) -> None:
         """For a stage whose only input is a fetch."""
         self._sources[0].written_positions = positions

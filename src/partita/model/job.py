@@ -9,6 +9,7 @@ from partita.model.plan import Bucketing, Column, KeyRange
 from partita.model.record import Record
 from partita.model.settings import JobSettings
 from partita.model.status import FINAL_JOB_STATES, JobError, JobState, JobStatus
+from partita.model.table import TableIntent, TableState
 from partita.model.task import TaskResult
 
 FORMAT_VERSION = 2
@@ -104,6 +105,7 @@ class CommitIntent(Record, frozen=True, tag="commit"):
     staging_directory: str
     """Relative to the job directory, or an absolute path in the commit directory of a local run."""
     decided_at: float = 0.0
+    table: TableIntent | None = None
 
 
 class Published(Record, frozen=True, tag="published"):
@@ -209,6 +211,8 @@ class JobHistory(Record, frozen=True):
         error = None
         if (message := self.failure_message) is not None:
             error = status.error if status.error and status.error.message == message else JobError(message)
+        if self.state == "committed" and (table := self.intents[-1].table) is not None:
+            status = replace(status, table=table.change, output_row_count=table.change.row_count)
         return replace(status, state=self.job_state, error=error, stall_reason=None, remaining_seconds=None)
 
 
@@ -265,3 +269,5 @@ class OutputManifest(Record, frozen=True):
     files: tuple[ManifestFile, ...]
     inputs: tuple[ManifestInput, ...]
     user: str = ""
+    table: TableState | None = None
+    """Set in the directory of a table version, which holds only the files that the version wrote."""

@@ -10,6 +10,7 @@ from typing import Literal
 
 from partita.model.functions import PythonFunction
 from partita.model.record import Record
+from partita.model.table import TableFile, TableOutput, TableStep
 
 Compression = Literal["none", "fast", "zstd"]
 ROUTING_KEY_COUNT = 1 << 32
@@ -57,6 +58,7 @@ class InputFile(Record, frozen=True, omit_defaults=True):
     key_range: KeyRange | None = None
     planned_version: FileVersion | None = None
     """From the time of the listing. With another version, rows may have moved to a file that the listing lacks."""
+    table_file: TableFile | None = None
 
 
 class FieldUsage(Record, frozen=True):
@@ -102,7 +104,8 @@ class SourceCall(Record, frozen=True):
 class Source(Record, frozen=True):
     """One reader call with its resolved schema. Its listing is stored beside the plan, which stays small."""
 
-    format: Literal["parquet", "csv", "json"]
+    format: Literal["parquet", "csv", "json", "table"]
+    """A "table" lists the files of the Delta table that the job replaces. Each counts as one row group."""
     description: str
     """The paths or globs as the user wrote them."""
     options: dict[str, str]
@@ -196,6 +199,8 @@ class FetchInput(Record, frozen=True, tag="fetch"):
     exchange_index: int
     position_column: str = POSITION_COLUMN
     """The exchange's column that holds the position."""
+    is_sparse: bool = False
+    """Most row groups lie outside the key ranges of the exchange's files."""
 
 
 StageInput = ScanInput | BucketedInput | ExchangeInput | FetchInput
@@ -251,6 +256,8 @@ class Stage(Record, frozen=True):
     """The scan may end after any of its leading files, once their tasks have written this many rows."""
     unsorted_sql: str | None = None
     """If sql ends in ORDER BY: its rows in any order, after a BLOB column whose byte order is the required order."""
+    table_step: TableStep | None = None
+    """Runs in place of sql."""
 
 
 class ParquetOptions(Record, frozen=True):
@@ -275,6 +282,7 @@ class Sink(Record, frozen=True):
     """Rows keep the order of the stage's SQL, and file names sort in the order of the tasks' key ranges."""
     umask: int = 0
     """The submitter's: no file or directory of the output has these mode bits."""
+    table: TableOutput | None = None
 
 
 class Plan(Record, frozen=True):

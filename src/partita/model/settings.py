@@ -3,6 +3,7 @@
 from typing import Literal
 
 from partita.model.record import Record
+from partita.model.table import TableOptions
 
 MAX_BUCKET_COUNT = 65_536
 
@@ -22,4 +23,6 @@ class JobSettings(Record, frozen=True):
     """
     sampled_file_share: float | None = None
     """Reads only this share of the files of the largest input, for a trial."""
+    table: TableOptions | None = None
+    """Writes a version of a Delta table, instead of a directory of Parquet files."""
     shuffle_compression: Literal["auto", "none", "fast", "zstd"] = "auto"

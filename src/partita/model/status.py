@@ -6,6 +6,7 @@ Times named *_at are Unix times. Every collection is bounded, whatever the numbe
 from typing import Literal
 
 from partita.model.record import Record
+from partita.model.table import TableChange
 
 JobState = Literal["pending", "running", "stalled", "committing", "committed", "failed", "cancelled"]
 FINAL_JOB_STATES: frozenset[JobState] = frozenset({"committed", "failed", "cancelled"})
@@ -112,6 +113,8 @@ class JobStatus(Record, frozen=True):
     stages: tuple[StageStatus, ...] = ()
     ledger: tuple[LedgerEntry, ...] = ()
     """One entry for each input of each complete stage."""
+    table: TableChange | None = None
+    """Set once a version of a Delta table is committed."""
 
 
 class AttemptStatus(Record, frozen=True, array_like=True):

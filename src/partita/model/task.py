@@ -5,6 +5,7 @@ from typing import Literal
 
 from partita.model.plan import FileVersion, InputFile, KeyRange
 from partita.model.record import Record
+from partita.model.table import FileChange, TableFile
 
 
 class FileSnapshot(Record, frozen=True, array_like=True):
@@ -20,6 +21,7 @@ class FileSnapshot(Record, frozen=True, array_like=True):
     key_range: KeyRange | None = None
     defect: str = ""
     """Why the job skips the file. It keeps its routing keys, so that the positions of other files stay valid."""
+    table_file: TableFile | None = None
 
     @property
     def version(self) -> FileVersion:
@@ -71,6 +73,8 @@ class OutputFile(Record, frozen=True, omit_defaults=True):
     """
     has_outdated_footer: bool = False
     """geometry_columns are those of the whole output, and a compaction task has to put them into the footer."""
+    file_changes: tuple[FileChange, ...] = ()
+    """If set, this is no Parquet file, and holds the deletion vectors of these changes to a table."""
 
 
 def merge_geometry_columns(parts: Iterable[Mapping[str, str]]) -> dict[str, str]:

@@ -14,7 +14,7 @@ def format_plan(plan: Plan) -> str:
         else:
             exchange = plan.exchanges[stage.output_exchange_index]
             lines += [f"  output: exchange {stage.output_exchange_index}, {_describe_exchange(exchange)}"]
-        lines += [f"  sql: {stage.sql}", ""]
+        lines += [f"  sql: {stage.sql}", ""] if stage.sql else [""]
     lines += [f"Note: {note}" for note in plan.notes]
     return "\n".join(lines).rstrip()
 

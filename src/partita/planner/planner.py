@@ -54,6 +54,7 @@ from partita.optimizer.validation.stages import check_stages
 from partita.optimizer.validation.structure import check_structure
 from partita.physical.builder import StageBuilder
 from partita.physical.compression import choose_compression
+from partita.planner.table.table_planner import TablePlanner
 from partita.sources.resolve import resolve_source
 
 Rule = Callable[[Operator, PlanContext], Operator]
@@ -108,8 +109,11 @@ def plan_job(script: Script, settings: JobSettings, resolve: SourceResolver = re
 
 def _plan_job(script: Script, settings: JobSettings, resolve: SourceResolver) -> PlannedJob:
     with open_logical_plan(script, settings, resolve) as (root, bound, context):
+        table = TablePlanner(script, bound.setting_statements, context) if settings.table else None
+        root = table.extract_selection(prune_plan(root, context)) if table else root
         for rule in RULES:
             root = _apply_rules([rule], prune_plan(root, context), context)
+        root = table.restore_output(root) if table else root
         root = prune_plan(root, context)
         insert_shared_exchanges(root, context)
         root = _apply_rules(PHYSICAL_RULES, insert_exchanges(root, context), context)
@@ -117,7 +121,7 @@ def _plan_job(script: Script, settings: JobSettings, resolve: SourceResolver) ->
         check_operators(root, context.shared)
         job = _assemble_job(root, script, bound, context)
         check_stages(job.plan, context.engine)
-        return job
+        return table.complete_job(job) if table else job
 
 
 @contextmanager

@@ -38,6 +38,8 @@ class CrashPoint(StrEnum):
     PUBLISH_AFTER_RENAME = auto()
     ABORT_BEFORE_RENAME = auto()
     ABORT_AFTER_RENAME = auto()
+    VERSION_BEFORE_LINK = auto()
+    VERSION_AFTER_LINK = auto()
     OUTCOME_BEFORE_LINK = auto()
     OUTCOME_AFTER_LINK = auto()
     CLEANUP_BEFORE_RENAME = auto()

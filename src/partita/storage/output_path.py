@@ -1,7 +1,7 @@
 """Which paths a job may publish to, and which existing ones --overwrite may replace."""
 
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import PurePath
 
@@ -15,7 +15,7 @@ from partita.storage.posix import PosixStorage
 
 
 @translate_storage_errors()
-def check_output_path(storage: PosixStorage, spec: JobSpec) -> None:
+def check_publishable(storage: PosixStorage, spec: JobSpec, check_existing: Callable[[Storage, JobSpec], None]) -> None:
     """Raise PlanningError unless one rename from the storage directory can publish to the job's output path."""
     output_path = spec.output_path
     real_output_path, real_storage_path = os.path.realpath(output_path), os.path.realpath(storage.directory)
@@ -32,7 +32,7 @@ def check_output_path(storage: PosixStorage, spec: JobSpec) -> None:
     try:
         with _open_nearest_ancestor(storage, output_path) as (ancestor, missing_names):
             if not missing_names:
-                _check_existing_output(ancestor, spec)
+                check_existing(ancestor, spec)
             ancestor_path = ancestor.resolve_path("")
     except (NotADirectoryError, PermissionError) as error:
         raise PlanningError(f"cannot create output {output_path}: {error.strerror}") from error
@@ -170,7 +170,7 @@ def _check_storage_outside_table(storage: PosixStorage, output_path: str) -> Non
         )
 
 
-def _check_existing_output(parent: Storage, spec: JobSpec) -> None:
+def check_existing_output(parent: Storage, spec: JobSpec) -> None:
     name = os.path.basename(spec.output_path)
     if spec.overwrite:
         with suppress(FileNotFoundError):

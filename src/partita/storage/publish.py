@@ -19,7 +19,7 @@ from partita.model.errors import PlanningError
 from partita.model.job import CommitIntent, Failure, JobHistory, JobSpec, OutputManifest, Published
 from partita.storage import layout
 from partita.storage.crash_points import CrashPoint, reach_crash_point
-from partita.storage.interface import Storage, is_present, translate_storage_errors
+from partita.storage.interface import Storage, is_present
 from partita.storage.job_store import JobStore
 from partita.storage.output_manifest import find_output_manifest
 from partita.storage.output_path import check_replaceable, open_output_parent
@@ -33,21 +33,13 @@ _REFUSED_ERRNOS = (
     *(errno.EACCES, errno.EPERM, errno.EXDEV, errno.EINVAL),
     *(errno.ENAMETOOLONG, errno.ELOOP, errno.EBUSY, errno.ENOTDIR),
 )
-_OUTCOME_CRASH_POINTS = (CrashPoint.OUTCOME_BEFORE_LINK, CrashPoint.OUTCOME_AFTER_LINK)
 
 _Refusal = OSError | PlanningError
 
 
-@translate_storage_errors()
-def publish_output(store: JobStore, spec: JobSpec, history: JobHistory) -> JobHistory:
-    """If history ends with a commit intent, publish or abort it and record the outcome. Return the new history.
-
-    Repeat the call after StorageUnavailableError: the job cannot be cancelled or fail in any other way.
-    """
-    history = store.read_history(history)
-    while history.state == "publishing":
-        history = store.append_decision(history, _Publication(store, spec, history).run(), _OUTCOME_CRASH_POINTS)
-    return history
+def publish_directory(store: JobStore, spec: JobSpec, history: JobHistory) -> Published | Failure | CommitIntent:
+    """Return the decision that follows the intent at the end of history. Raises OSError."""
+    return _Publication(store, spec, history).run()
 
 
 class _Publication:

@@ -1,10 +1,12 @@
 """Assembles a job's complete output in a private directory, from which one rename publishes it."""
 
 import errno
+import itertools
 import posixpath
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
+from typing import NamedTuple
 
 import msgspec
 import xxhash
@@ -21,12 +23,13 @@ from partita.model.job import (
     StageLedger,
 )
 from partita.model.plan import ALL_KEYS, Plan
+from partita.model.table import TableIntent, TableState
 from partita.model.task import FileSnapshot, OutputFile
 from partita.storage import layout
 from partita.storage.cleanup import remove_tree
 from partita.storage.commit_directory import create_staging_directory
 from partita.storage.crash_points import CrashPoint, reach_crash_point
-from partita.storage.interface import Storage, translate_storage_errors
+from partita.storage.interface import Storage
 from partita.storage.job_store import JobStore
 from partita.storage.output_manifest import encode_output_manifest
 from partita.storage.records import read_recomputable_record
@@ -40,29 +43,42 @@ class LostOutputFilesError(PartitaError):
         self.paths = paths
 
 
-@translate_storage_errors()
-def stage_output(
-    store: JobStore,
-    epoch: int,
-    spec: JobSpec,
-    plan: Plan,
-    output_files: Sequence[OutputFile],
-    row_ledger: Sequence[StageLedger],
-    snapshots: Sequence[Sequence[FileSnapshot]],
-) -> CommitIntent:
-    """Link the winners' files and write _manifest.json. Pass the result to JobStore.commit_decision.
+class JobResult(NamedTuple):
+    spec: JobSpec
+    plan: Plan
+    output_files: Sequence[OutputFile]
+    """They keep their order within one key range."""
+    row_ledger: Sequence[StageLedger]
+    snapshots: Sequence[Sequence[FileSnapshot]]
+    """By source."""
 
-    output_files keep their order within one key range, and snapshots are per source. Each call uses a new directory.
-    Raises LostOutputFilesError.
-    """
-    if not output_files:
+
+class StagedContent(NamedTuple):
+    files: Mapping[str, OutputFile]
+    """By relative path."""
+    generated_files: Mapping[str, bytes] = {}
+    table_state: TableState | None = None
+    table_intent: TableIntent | None = None
+
+
+def arrange_parquet_files(result: JobResult, commit_id: str) -> StagedContent:
+    """The commit id in each name makes a reader that listed a replaced output fail rather than read the new files."""
+    if not result.output_files:
         raise ValueError("output_files is empty, but even an empty result has one zero-row file")
-    storage = store.storage
-    commit_id = storage.generate_token()
-    selected_files = select_output_files(output_files)
+    files = select_output_files(result.output_files)
+    digit_count = max(5, len(str(len(files) - 1)))
+    names = (f"part-{index:0{digit_count}}-{commit_id}.parquet" for index in range(len(files)))
+    return StagedContent({posixpath.join(file.partition_directory, next(names)): file for file in files})
+
+
+def stage_directory(
+    store: JobStore, epoch: int, commit_id: str, result: JobResult, content: StagedContent
+) -> CommitIntent:
+    """Link the files into a new directory, and write _manifest.json. Raises LostOutputFilesError or OSError."""
+    spec, plan, _, row_ledger, snapshots = result
     staging_directory = create_staging_directory(store, f"{layout.STAGING_PREFIX}{epoch}-{commit_id}", spec.overwrite)
-    intent = CommitIntent(commit_id, staging_directory, time.time())
-    manifest_files = _name_files(selected_files, commit_id)
+    intent = CommitIntent(commit_id, staging_directory, time.time(), content.table_intent)
+    manifest_files = tuple(itertools.starmap(_describe_output_file, content.files.items()))
     manifest = OutputManifest(
         format_version=FORMAT_VERSION,
         job_id=spec.job_id,
@@ -75,16 +91,20 @@ def stage_output(
         partition_by=plan.sink.options.partition_by,
         bucketing=plan.sink.bucketing,
         is_ordered=plan.sink.is_ordered,
-        row_count=sum(file.row_count for file in manifest_files),
+        row_count=state.change.row_count
+        if (state := content.table_state)
+        else sum(f.row_count for f in manifest_files),
         row_ledger=tuple(row_ledger),
         files=manifest_files,
         inputs=tuple(
             ManifestInput(source.description, tuple(map(_describe_input_file, files)))
             for source, files in zip(plan.sources, snapshots, strict=True)
+            if source.format != "table"
         ),
         user=spec.user,
+        table=content.table_state,
     )
-    _assemble_directory(store, staging_directory, selected_files, manifest, plan.sink.umask)
+    _assemble_directory(store, staging_directory, content, manifest, plan.sink.umask)
     return intent
 
 
@@ -95,28 +115,28 @@ def restage_output(store: JobStore, intent: CommitIntent, aborted_path: str) -> 
         storage.read_file(f"{aborted_path}/{layout.OUTPUT_MANIFEST_NAME}"), type=OutputManifest
     )
     source = storage.resolve_path(aborted_path)
-    files = [
-        OutputFile(
+    files = {
+        file.path: OutputFile(
             f"{source}/{file.path}", file.size_bytes, file.checksum, file.footer_hash, file.row_count, file.key_range
         )
         for file in manifest.files
-    ]
+    }
     prefix = intent.staging_directory.rpartition(intent.commit_id)[0]
     staging_directory = f"{prefix}{intent.commit_id}.{storage.generate_token()}"
     storage.create_directory(posixpath.join(store.job_directory, staging_directory))
     try:
-        _assemble_directory(store, staging_directory, files, manifest, store.read_plan().sink.umask)
+        _assemble_directory(store, staging_directory, StagedContent(files), manifest, store.read_plan().sink.umask)
     except LostOutputFilesError as error:  # Another driver has finished the job and removes them.
         raise OSError(errno.ENOENT, str(error)) from error
     return CommitIntent(intent.commit_id, staging_directory, time.time())
 
 
 def _assemble_directory(
-    store: JobStore, staging_path: str, files: Sequence[OutputFile], manifest: OutputManifest, umask: int
+    store: JobStore, staging_path: str, content: StagedContent, manifest: OutputManifest, umask: int
 ) -> None:
     try:
         with store.storage.open_directory(store.job_directory) as job_directory:
-            _fill_directory(job_directory, staging_path, files, manifest, umask)
+            _fill_directory(job_directory, staging_path, content, manifest, umask)
     except (OSError, LostOutputFilesError):
         with suppress(OSError):  # No intent names the directory, and each retry would add another.
             remove_tree(store.storage, posixpath.join(store.job_directory, staging_path))
@@ -124,20 +144,24 @@ def _assemble_directory(
 
 
 def _fill_directory(
-    job_directory: Storage, staging_path: str, files: Sequence[OutputFile], manifest: OutputManifest, umask: int
+    job_directory: Storage, staging_path: str, content: StagedContent, manifest: OutputManifest, umask: int
 ) -> None:
     directories = _list_directories(staging_path, manifest.files)
     for directory in directories[1:]:
         job_directory.create_directory(directory)
-    links = [(file, f"{staging_path}/{entry.path}") for file, entry in zip(files, manifest.files, strict=True)]
+    links = [(file, f"{staging_path}/{path}") for path, file in content.files.items()]
     results = job_directory.run_parallel(lambda link: _link_output_file(job_directory, *link), links)
-    if lost_paths := tuple(file.path for file, is_intact in zip(files, results, strict=True) if not is_intact):
+    if lost_paths := tuple(file.path for (file, _), is_intact in zip(links, results, strict=True) if not is_intact):
         raise LostOutputFilesError(lost_paths)
     job_directory.write_file(f"{staging_path}{layout.FENCE_SUFFIX}", b"")
     reach_crash_point(CrashPoint.STAGING_BEFORE_MANIFEST)
-    manifest_path = f"{staging_path}/{layout.OUTPUT_MANIFEST_NAME}"
-    job_directory.write_file(manifest_path, encode_output_manifest(manifest))
-    job_directory.run_parallel(lambda path: job_directory.restrict_mode(path, umask), [*directories, manifest_path])
+    for name, data in (
+        *content.generated_files.items(),
+        (layout.OUTPUT_MANIFEST_NAME, encode_output_manifest(manifest)),
+    ):
+        job_directory.write_file(f"{staging_path}/{name}", data)
+        job_directory.restrict_mode(f"{staging_path}/{name}", umask)
+    job_directory.run_parallel(lambda path: job_directory.restrict_mode(path, umask), directories)
     job_directory.run_parallel(job_directory.sync_directory, [*directories, posixpath.dirname(staging_path)])
     reach_crash_point(CrashPoint.STAGING_AFTER_MANIFEST)
 
@@ -148,20 +172,9 @@ def select_output_files(output_files: Sequence[OutputFile]) -> list[OutputFile]:
     return [file for file in ordered_files if file.row_count] or ordered_files[:1]
 
 
-def _name_files(files: Sequence[OutputFile], commit_id: str) -> tuple[ManifestFile, ...]:
-    """The commit id in each name makes a reader that listed a replaced output fail rather than read the new files."""
-    digit_count = max(5, len(str(len(files) - 1)))
-    return tuple(
-        ManifestFile(
-            path=posixpath.join(file.partition_directory, f"part-{index:0{digit_count}}-{commit_id}.parquet"),
-            size_bytes=file.size_bytes,
-            checksum=file.checksum,
-            footer_hash=file.footer_hash,
-            row_count=file.row_count,
-            key_range=file.key_range if file.row_count else ALL_KEYS,
-        )
-        for index, file in enumerate(files)
-    )
+def _describe_output_file(path: str, file: OutputFile) -> ManifestFile:
+    key_range = file.key_range if file.row_count else ALL_KEYS
+    return ManifestFile(path, file.size_bytes, file.checksum, file.footer_hash, file.row_count, key_range)
 
 
 def _list_directories(staging_path: str, files: Sequence[ManifestFile]) -> list[str]:

@@ -33,7 +33,7 @@ def verify_output(output_path: str | os.PathLike[str]) -> VerificationReport:
     manifest = read_output_manifest(storage, storage.directory)
     if manifest is None:
         raise UsageError(f"{storage.directory} is not a Partita output: it has no valid {OUTPUT_MANIFEST_NAME}")
-    file_problems = storage.run_parallel(lambda file: _verify_file(storage, file), manifest.files)
+    file_problems = storage.run_parallel(lambda file: verify_file(storage, file), manifest.files)
     problems = [
         f"{file.path}: {problem}" for file, problem in zip(manifest.files, file_problems, strict=True) if problem
     ]
@@ -46,7 +46,7 @@ def verify_output(output_path: str | os.PathLike[str]) -> VerificationReport:
     return VerificationReport(manifest.job_id, len(manifest.files), size_bytes, row_count, tuple(problems))
 
 
-def _verify_file(storage: PosixStorage, expected: ManifestFile) -> str | None:
+def verify_file(storage: PosixStorage, expected: ManifestFile) -> str | None:
     try:
         with open(storage.resolve_path(expected.path), "rb") as file:
             size_bytes = os.fstat(file.fileno()).st_size

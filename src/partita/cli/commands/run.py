@@ -21,7 +21,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_storage_option(parser, is_required=False)
     options.add_script_arguments(parser)
     parser.add_argument("--job-id", metavar="ID", help="name the job; repeating the command never runs it twice")
-    parser.add_argument("--overwrite", action="store_true", help="replace an existing Partita output on commit")
     parser.add_argument("--force", action="store_true", help="also replace another user's output, or resume their job")
     parser.add_argument(
         "--priority", metavar="N", type=int, default=0, help="-16 to 16; each step doubles the job's share of the slots"
@@ -118,7 +117,6 @@ def _read_request(arguments: argparse.Namespace) -> "JobRequest":
     return options.read_request(
         arguments,
         job_id=arguments.job_id,
-        overwrite=arguments.overwrite,
         force=arguments.force,
         priority=arguments.priority,
         **optional_fields,

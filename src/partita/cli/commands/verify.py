@@ -7,6 +7,9 @@ from partita.cli.exit_codes import ExitCode
 from partita.cli.terminal import format_json, print_message, print_result
 from partita.cli.watchdog import exit_when_blocked
 from partita.model.units import format_size
+from partita.storage.delta.snapshot import read_latest_snapshot
+from partita.storage.delta.verification import verify_table
+from partita.storage.posix import PosixStorage
 from partita.storage.verification import verify_output
 
 
@@ -17,7 +20,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 @exit_when_blocked()
 def run_command(arguments: argparse.Namespace) -> ExitCode:
-    report = verify_output(arguments.output)
+    storage = PosixStorage(arguments.output)
+    snapshot = read_latest_snapshot(storage, storage.directory)
+    report = verify_table(snapshot) if snapshot else verify_output(arguments.output)
     if arguments.json:
         print_result(format_json(report))
     elif report.problems:

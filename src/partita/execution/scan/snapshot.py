@@ -30,6 +30,12 @@ _MAX_CLOCK_SKEW_SECONDS = 10
 def snapshot_files(task: SnapshotTask, plan: Plan, context: TaskContext) -> tuple[FileSnapshot, ...]:
     """Reports all bad files in one error."""
     source = plan.sources[task.source_index]
+    if source.format == "table":
+        entries = ((file.path, file.table_file) for file in task.files if file.table_file)
+        return tuple(
+            FileSnapshot(path, e.size_bytes, 0, "", (e.row_count,), (e.size_bytes,), table_file=e)
+            for path, e in entries
+        )
     context.counters.files_opened += len(task.files)
     defects: dict[str, str] = {}
 
@@ -132,6 +138,7 @@ def _snapshot_file(file: InputFile, is_parquet: bool, context: TaskContext) -> t
         row_group_row_counts=tuple(row_group.num_rows for row_group in row_groups),
         row_group_sizes=tuple(map(_sum_compressed_bytes, row_groups)),
         key_range=file.key_range,
+        table_file=file.table_file,
     ), footer.parse_schema().content.hex()
 
 

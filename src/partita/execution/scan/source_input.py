@@ -70,6 +70,7 @@ class SourceRelation:
         )
         self.written_positions: np.ndarray | None = None
         """The positions that a fetch omits."""
+        self.fetched_positions: list[pa.Array] | None = None
         if (sample := self._source.row_group_sample) is not None:
             splits = [
                 msgspec.structs.replace(split, row_group_start=index, row_group_end=index + 1)
@@ -180,12 +181,16 @@ class SourceRelation:
     def _read_positions(self) -> Iterator[pa.RecordBatch]:
         assert self._positions is not None and isinstance(self._input, FetchInput)
         row_count = 0
+        if self.fetched_positions:  # DuckDB may scan the relation again.
+            self.fetched_positions.clear()
         for rows in merge_files(self._positions, self._budget.sort_bytes // 4):
             row_count += len(rows)
             batch = rows.gather_rows(0, len(rows)).remove_column(0)
             if self.written_positions is not None:
                 positions = batch[self._input.position_column].to_numpy()
                 batch = batch.filter(np.isin(positions, self.written_positions, invert=True))
+            if self.fetched_positions is not None:
+                self.fetched_positions.append(batch[self._input.position_column])
             yield batch
         self._position_count = row_count
 

@@ -8,6 +8,7 @@ from fractions import Fraction
 from partita.model.errors import PartitaError
 from partita.model.plan import ROUTING_KEY_COUNT, BucketedInput, Plan, ScanInput
 from partita.model.status import LedgerEntry
+from partita.model.table import CHANGES_DIRECTORY, REJECTED_DIRECTORY
 from partita.model.task import OutputFile
 from partita.scheduler.graph.layout import TaskSpec
 from partita.scheduler.graph.task_set import SetInput, TaskSet, TaskState, compute_digest
@@ -37,6 +38,7 @@ def verify_task_set(task_set: TaskSet, plan: Plan) -> tuple[LedgerEntry, ...]:
 
 
 def check_output_schema(files: Sequence[OutputFile]) -> None:
+    files = [file for file in files if file.partition_directory not in (CHANGES_DIRECTORY, REJECTED_DIRECTORY)]
     for file in files:
         if file.schema_hash != files[0].schema_hash:
             raise IntegrityError(f"the output files {files[0].path} and {file.path} have different schemas")
@@ -117,7 +119,7 @@ def _reconcile_input(task_set: TaskSet, input_index: int, plan: Plan) -> LedgerE
     if isinstance(declaration, BucketedInput):
         return None
     if isinstance(declaration, ScanInput):
-        if plan.sources[declaration.source_index].format != "parquet":
+        if plan.sources[declaration.source_index].format in ("csv", "json"):
             return None
         producer_name, written_count = f"snapshot{declaration.source_index}", set_input.get_source_index().row_count
     else:

@@ -8,6 +8,7 @@ import itertools
 from collections.abc import Iterator, Sequence
 
 from partita.model.plan import KeyRange, Sink
+from partita.model.table import CHANGES_DIRECTORY
 from partita.model.task import OutputFile
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.graph.layout import TaskSpec
@@ -28,9 +29,9 @@ def _plan_concatenations(files: Sequence[OutputFile], sink: Sink, config: Schedu
         return []
     groups: list[TaskSpec] = []
     first_index = 0
-    for _, directory_files in itertools.groupby(files, lambda file: file.partition_directory):
+    for directory, directory_files in itertools.groupby(files, lambda file: file.partition_directory):
         sizes = [file.size_bytes for file in directory_files]
-        if target_bytes := _choose_target_size(sizes, sink, config):
+        if directory != CHANGES_DIRECTORY and (target_bytes := _choose_target_size(sizes, sink, config)):
             groups += _group_files(sizes, first_index, target_bytes, config.max_merge_fan_in)
         first_index += len(sizes)
     return [spec for spec in groups if spec.key_range.end - spec.key_range.start > 1]
@@ -52,7 +53,7 @@ def _choose_target_size(sizes: Sequence[int], sink: Sink, config: SchedulerConfi
     # A task decodes each bucketed file that overlaps its key range whole, so larger ones would slow later jobs.
     if sink.options.file_size_bytes or sink.bucketing or sum(sizes) >= len(sizes) * config.small_file_bytes:
         return sink.options.file_size_bytes
-    return config.compacted_file_bytes
+    return min(config.compacted_file_bytes, sink.table.file_size_bytes) if sink.table else config.compacted_file_bytes
 
 
 def _group_files(sizes: Sequence[int], first_index: int, max_bytes: int, max_file_count: int) -> Iterator[TaskSpec]:

@@ -5,10 +5,12 @@ import numpy as np
 from partita.model.plan import BucketedInput, ExchangeInput, FetchInput, Plan, ScanInput, Source
 from partita.scheduler.graph.indexes import SourceIndex
 from partita.scheduler.graph.task_set import SetInput, TaskSet
-from partita.scheduler.sizing.profile import SizeProfile, add_profiles, build_profile, build_range_profile
+from partita.scheduler.sizing.profile import SizeProfile, Sizes, add_profiles, build_profile, build_range_profile
 
 _FILE_COST_BYTES = 64 << 10
 """Opening an input file and parsing its footer takes about as long as processing this many bytes."""
+_MIN_FETCHED_SHARE = 0.1
+"""A row group is decoded whole, even for one row."""
 
 
 def build_input_profiles(task_set: TaskSet, plan: Plan) -> dict[int, SizeProfile]:
@@ -30,7 +32,18 @@ def _build_input_profile(set_input: SetInput, plan: Plan) -> SizeProfile:
         return build_range_profile(index.bucket_ranges, [file.size_bytes * expansion for file in index.files])
     sizes = index.row_group_sizes * expansion
     sizes[index.first_keys[index.first_keys < len(sizes)]] += _FILE_COST_BYTES
+    if isinstance(declaration, FetchInput) and declaration.is_sparse:
+        sizes *= _estimate_fetched_shares(set_input, index)
     return build_profile(np.arange(len(sizes) + 1, dtype=np.int64), sizes)
+
+
+def _estimate_fetched_shares(set_input: SetInput, index: SourceIndex) -> Sizes:
+    """By row group, if the positions of each exchange file are spread evenly over its key range."""
+    shares = np.zeros(len(index.row_group_sizes))
+    for file in set_input.get_exchange_index().files:
+        covered_shares = shares[file.key_range.start : file.key_range.end]
+        covered_shares += max(file.row_count / len(covered_shares) * len(shares) / index.row_count, _MIN_FETCHED_SHARE)
+    return shares
 
 
 def build_exchange_profile(set_input: SetInput) -> SizeProfile:

@@ -1,0 +1,1 @@
+"""Delta Lake tables: the log, deletion vectors, the commit of a version, and maintenance."""

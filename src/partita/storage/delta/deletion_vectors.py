@@ -1,0 +1,68 @@
+"""The deletion vectors of the Delta protocol: bitmaps of the deleted rows of a data file."""
+
+import base64
+import string
+import struct
+import uuid
+import zlib
+
+from pyroaring import BitMap64
+
+from partita.model.table import DeletionVector
+from partita.storage.delta.log import resolve_log_path
+from partita.storage.interface import Storage
+
+FILE_HEADER = b"\x01"
+_BITMAP_MAGIC = struct.pack("<I", 1681511377)
+_ENCODED_UUID_LENGTH = 20
+_BASE85_ALPHABET = string.digits + string.ascii_uppercase + string.ascii_lowercase + "!#$%&()*+-;<=>?@^_`{|}~"
+_Z85_ALPHABET = string.digits + string.ascii_letters + ".-:+=^!/*?&<>()[]{}@%$#"
+
+
+def serialize_bitmap(bitmap: BitMap64) -> bytes:
+    """The length of the result is the descriptor's size_in_bytes."""
+    bitmap.run_optimize()
+    return _BITMAP_MAGIC + bitmap.serialize()
+
+
+def frame_bitmap(data: bytes) -> bytes:
+    """Return a serialized bitmap as it is stored in a file."""
+    return struct.pack(">I", len(data)) + data + struct.pack(">I", zlib.crc32(data))
+
+
+def encode_location(directory: str, file_id: bytes) -> str:
+    """Return path_or_inline_dv for storage type "u". directory is relative to the table, and file_id is a UUID."""
+    return directory + base64.b85encode(file_id).decode().translate(str.maketrans(_BASE85_ALPHABET, _Z85_ALPHABET))
+
+
+def format_file_name(file_id: bytes) -> str:
+    return f"deletion_vector_{uuid.UUID(bytes=file_id)}.bin"
+
+
+def get_vector_path(table_path: str, vector: DeletionVector) -> str | None:
+    """Return None for a vector that is stored in the log."""
+    location = vector.path_or_inline_dv
+    if vector.storage_type != "u":
+        return resolve_log_path(table_path, location) if vector.storage_type == "p" else None
+    name = format_file_name(_decode_z85(location[-_ENCODED_UUID_LENGTH:]))
+    return "/".join(filter(None, (table_path, location[:-_ENCODED_UUID_LENGTH], name)))
+
+
+def read_deleted_rows(storage: Storage, table_path: str, vector: DeletionVector | None) -> BitMap64:
+    """Return row indexes in the data file. Raises ValueError if the vector is damaged."""
+    if vector is None:
+        return BitMap64()
+    if (path := get_vector_path(table_path, vector)) is None:
+        data = _decode_z85(vector.path_or_inline_dv)[: vector.size_in_bytes]
+    else:
+        frame = storage.read_file(path, vector.offset or len(FILE_HEADER), vector.size_in_bytes + 8)
+        if frame != frame_bitmap(data := frame[4:-4]):
+            raise ValueError(f"the checksum of its deletion vector in {path} does not match")
+    bitmap = BitMap64.deserialize(data[len(_BITMAP_MAGIC) :]) if data.startswith(_BITMAP_MAGIC) else None
+    if bitmap is None or len(bitmap) != vector.cardinality:
+        raise ValueError(f"its deletion vector is not a bitmap of {vector.cardinality} rows")
+    return bitmap
+
+
+def _decode_z85(text: str) -> bytes:
+    return base64.b85decode(text.translate(str.maketrans(_Z85_ALPHABET, _BASE85_ALPHABET)))

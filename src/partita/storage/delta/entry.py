@@ -1,0 +1,137 @@
+"""Builds the content of a version's directory, with its log entry, from the files that the job's tasks wrote."""
+
+import time
+from collections.abc import Sequence
+
+import msgspec
+import xxhash
+from msgspec.structs import replace
+
+from partita.model.errors import CorruptRecordError
+from partita.model.job import JobSpec
+from partita.model.table import (
+    REJECTED_DIRECTORY,
+    DeletionVector,
+    TableChange,
+    TableFile,
+    TableIntent,
+    TableOutput,
+    TableState,
+)
+from partita.model.task import OutputFile
+from partita.storage.delta import deletion_vectors, log
+from partita.storage.delta.schema import parse_partition_directory
+from partita.storage.delta.snapshot import Json
+from partita.storage.staging import JobResult, StagedContent
+
+
+def arrange_version(result: JobResult, commit_id: str) -> StagedContent:
+    spec, plan, output_files, row_ledger, snapshots = result
+    table = plan.sink.table
+    assert table is not None
+    old_snapshots = () if table.table_source_index is None else snapshots[table.table_source_index]
+    version = _VersionBuilder(table, commit_id, [item.table_file for item in old_snapshots if item.table_file])
+    named_files = {version.add_output_file(file): file for file in output_files if file.row_count}
+    if table.operation == "refresh":
+        exchange_index = table.selection_exchange_index
+        producers = [
+            item for item in row_ledger if plan.stages[item.stage_index].output_exchange_index == exchange_index
+        ]
+        expected_count = sum(item.output_row_count for item in producers)
+        if (row_count := sum(file.live_row_count for file in version.list_files())) != expected_count:
+            reason = f"it accounts for {row_count} source rows, but the query selected {expected_count}"
+            raise CorruptRecordError(f"the refresh of {spec.output_path}", f"{reason}. Use --full-refresh.")
+    change = version.summarize_change()
+    entry = version.format_entry(spec, change)
+    rejected_files = tuple(file for file in version.list_files() if file.is_rejected)
+    return StagedContent(
+        named_files,
+        {log.STAGED_ENTRY_NAME: entry},
+        TableState(change, log.compute_entry_hash(entry), table.row_signature, table.row_source_index, rejected_files),
+        TableIntent(change, table.previous_entry_hash, plan.sink.umask),
+    )
+
+
+class _VersionBuilder:
+    def __init__(self, table: TableOutput, commit_id: str, old_files: Sequence[TableFile]) -> None:
+        self._table = table
+        self._commit_id = commit_id
+        self._directory = log.get_commit_directory(table.version, commit_id)
+        is_refresh = table.operation == "refresh"
+        self._unchanged_files = dict(enumerate(old_files)) if is_refresh else {}
+        self._removed_files = [] if is_refresh else list(old_files)
+        self._added_files: list[TableFile] = []
+        self._deleted_row_count = table.previous_row_count if table.operation == "rewrite" else 0
+        self._written_row_count = self._rewritten_row_count = 0
+
+    def add_output_file(self, file: OutputFile) -> str:
+        """Return the file's name in the version's directory."""
+        if file.file_changes:
+            return self._add_vector_file(file)
+        is_rejected = file.partition_directory == REJECTED_DIRECTORY
+        name = f"{'rejected' if is_rejected else 'part'}-{len(self._added_files):06}{log.DATA_SUFFIX}"
+        values = parse_partition_directory(file.partition_directory)
+        path = f"{self._directory}/{name}"
+        self._added_files.append(TableFile(path, file.size_bytes, file.row_count, values, is_rejected=is_rejected))
+        self._written_row_count += 0 if is_rejected else file.row_count
+        return name
+
+    def list_files(self) -> list[TableFile]:
+        return [*self._unchanged_files.values(), *self._added_files]
+
+    def summarize_change(self) -> TableChange:
+        table = self._table
+        reused_count = table.previous_row_count - self._deleted_row_count
+        added_count = self._written_row_count - self._rewritten_row_count
+        counts = (reused_count, added_count, self._deleted_row_count, self._rewritten_row_count)
+        return TableChange(table.version, table.operation, reused_count + added_count, *counts, table.note)
+
+    def format_entry(self, spec: JobSpec, change: TableChange) -> bytes:
+        timestamp = int(time.time() * 1000)
+        commit_info = {
+            "timestamp": timestamp,
+            "operation": "WRITE",
+            "operationParameters": {"mode": "Append" if change.operation == "append" else "Overwrite"},
+            "engineInfo": f"Partita/{spec.partita_version}",
+            "partita": log.CommitMarker(self._commit_id, spec.job_id, spec.user),
+        }
+        removal = {"deletionTimestamp": timestamp, "extendedFileMetadata": True}
+        actions = [{"remove": _describe_file(file) | removal} for file in self._removed_files if not file.is_rejected]
+        actions += [
+            {
+                "add": _describe_file(file)
+                | {"modificationTime": timestamp, "stats": f'{{"numRecords":{file.row_count}}}'}
+            }
+            for file in self._added_files
+            if not file.is_rejected
+        ]
+        encode_lines = msgspec.json.Encoder().encode_lines
+        return (
+            encode_lines([{"commitInfo": commit_info}])
+            + self._table.definition_actions.encode()
+            + encode_lines(actions)
+        )
+
+    def _add_vector_file(self, file: OutputFile) -> str:
+        file_id = xxhash.xxh3_128_digest(f"{self._commit_id}/{file.path}".encode())
+        location = deletion_vectors.encode_location(self._directory, file_id)
+        for change in file.file_changes:
+            old_file = self._unchanged_files.pop(change.file_index)
+            self._removed_files.append(old_file)
+            if (offset := change.vector_offset) is not None:
+                vector = DeletionVector("u", location, change.vector_size_bytes, change.deleted_row_count, offset)
+                self._added_files.append(replace(old_file, deletion_vector=vector))
+            if not old_file.is_rejected:
+                self._deleted_row_count += change.deleted_row_count - old_file.deleted_row_count
+                self._rewritten_row_count += old_file.row_count - change.deleted_row_count if offset is None else 0
+        return deletion_vectors.format_file_name(file_id)
+
+
+def _describe_file(file: TableFile) -> Json:
+    fields = {
+        "path": file.log_path,
+        "partitionValues": file.partition_values,
+        "size": file.size_bytes,
+        "dataChange": True,
+    }
+    return fields | ({"deletionVector": file.deletion_vector} if file.deletion_vector else {})

@@ -1,0 +1,81 @@
+"""The names in a table directory, and single entries of its log."""
+
+import posixpath
+import re
+from contextlib import suppress
+from urllib.parse import unquote
+
+import msgspec
+import xxhash
+
+from partita.model.errors import UnsupportedQueryError
+from partita.model.job import OutputManifest
+from partita.storage.interface import Storage, is_present, list_if_present
+from partita.storage.output_manifest import find_output_manifest
+
+LOG_DIRECTORY = "_delta_log"
+DATA_DIRECTORY = "_data"
+"""Holds one directory per commit. Readers that ignore the log skip its name, or do not match DATA_SUFFIX."""
+DATA_SUFFIX = ".data"
+STAGED_ENTRY_NAME = "_log_entry"
+COMMIT_DIRECTORY_PATTERN = re.compile(r"(\d+)-[0-9a-f]+")
+_ENTRY_PATTERN = re.compile(r"(\d{20})\.json")
+_MAX_COMMIT_INFO_BYTES = 4096
+
+
+class CommitMarker(msgspec.Struct, frozen=True, rename="camel"):
+    """The field "partita" of the commitInfo action, which is the first line of an entry that Partita wrote."""
+
+    commit_id: str
+    job_id: str
+    user: str
+
+
+def get_entry_path(table_path: str, version: int) -> str:
+    return posixpath.join(table_path, LOG_DIRECTORY, f"{version:020}.json")
+
+
+def get_commit_directory(version: int, commit_id: str) -> str:
+    return f"{DATA_DIRECTORY}/{version}-{commit_id}"
+
+
+def resolve_log_path(table_path: str, log_path: str) -> str:
+    """Return the absolute path of a URI in the log."""
+    if re.match(r"(?!file:)[a-z][a-z0-9+.-]*:/", log_path):
+        raise UnsupportedQueryError(
+            f"The file {log_path} of the table {table_path}", "tasks read a mounted file system", "copy the table"
+        )
+    path = unquote(re.sub(r"^file:(//)?", "", log_path))
+    return path if path.startswith("/") else f"{table_path}/{path}"
+
+
+def compute_entry_hash(entry: bytes) -> str:
+    return xxhash.xxh3_128_hexdigest(entry)
+
+
+def list_versions(storage: Storage, table_path: str) -> list[int]:
+    """Return the versions that have an entry, in ascending order. A cached listing may lack the last ones."""
+    try:
+        storage.revalidate(log_path := posixpath.join(table_path, LOG_DIRECTORY))
+        names = list_if_present(storage, log_path)
+    except NotADirectoryError:
+        return []
+    versions = sorted(int(match[1]) for name in names if (match := _ENTRY_PATTERN.fullmatch(name)))
+    while is_present(storage, get_entry_path(table_path, version := versions[-1] + 1 if versions else 0)):
+        versions.append(version)
+    return versions
+
+
+def read_commit_marker(storage: Storage, table_path: str, version: int) -> CommitMarker | None:
+    """Return None if another program wrote the entry. Raises FileNotFoundError if there is no entry."""
+    first_line = storage.read_file(get_entry_path(table_path, version), 0, _MAX_COMMIT_INFO_BYTES).partition(b"\n")[0]
+    with suppress(msgspec.DecodeError, KeyError, TypeError):
+        return msgspec.convert(msgspec.json.decode(first_line)["commitInfo"]["partita"], CommitMarker)
+    return None
+
+
+def read_version_manifest(storage: Storage, table_path: str, version: int) -> OutputManifest | None:
+    """Return None if another program wrote the version, or if vacuum has removed its manifest."""
+    if (marker := read_commit_marker(storage, table_path, version)) is None:
+        return None
+    return find_output_manifest(storage, posixpath.join(table_path, get_commit_directory(version, marker.commit_id)))

@@ -1,0 +1,60 @@
+"""`partita verify` for a table: checks the latest version against its log and the manifests of its commits."""
+
+import os
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from msgspec.structs import replace
+
+from partita.model.job import ManifestFile
+from partita.model.table import TableFile
+from partita.storage.delta import log
+from partita.storage.delta.deletion_vectors import read_deleted_rows
+from partita.storage.delta.snapshot import TableSnapshot
+from partita.storage.interface import translate_storage_errors
+from partita.storage.output_manifest import find_output_manifest
+from partita.storage.posix import PosixStorage
+from partita.storage.verification import VerificationReport, verify_file
+
+
+@translate_storage_errors()
+def verify_table(snapshot: TableSnapshot) -> VerificationReport:
+    """The files of other writers have no checksum, so only their sizes and row counts are checked."""
+    table = PosixStorage(snapshot.path)
+    marker = log.read_commit_marker(table, "", snapshot.version)
+    manifest = log.read_version_manifest(table, "", snapshot.version)
+    state = manifest.table if manifest else None
+    files = snapshot.files + (state.rejected_files if state else ())
+    entries: dict[str, ManifestFile] = {}
+    for directory in {os.path.dirname(file.log_path) for file in files if _is_own_file(file)}:
+        if directory_manifest := find_output_manifest(table, directory):
+            entries |= {f"{directory}/{entry.path}": entry for entry in directory_manifest.files}
+    results = table.run_parallel(lambda file: _verify_table_file(table, file, entries.get(file.log_path)), files)
+    problems = [f"{file.log_path}: {problem}" for file, problem in zip(files, results, strict=True) if problem]
+    row_count = sum(file.live_row_count for file in snapshot.files)
+    if marker and (state is None or (state.entry_hash, state.change.row_count) != (snapshot.entry_hash, row_count)):
+        problems.append(f"{log.get_entry_path('', snapshot.version)}: does not match the manifest of its commit")
+    size_bytes = sum(file.size_bytes for file in snapshot.files)
+    return VerificationReport(
+        marker.job_id if marker else "", len(snapshot.files), size_bytes, row_count, tuple(problems)
+    )
+
+
+def _is_own_file(file: TableFile) -> bool:
+    return file.log_path.startswith(f"{log.DATA_DIRECTORY}/")
+
+
+def _verify_table_file(table: PosixStorage, file: TableFile, entry: ManifestFile | None) -> str | None:
+    path = log.resolve_log_path(table.directory, file.log_path)
+    if _is_own_file(file) and (problem := verify_file(table, replace(entry, path=path)) if entry else "in no manifest"):
+        return problem
+    try:
+        size_bytes, row_count = os.path.getsize(path), pq.read_metadata(path).num_rows
+        deleted_rows = read_deleted_rows(table, table.directory, file.deletion_vector)
+    except FileNotFoundError as error:
+        return f"{error.filename} is missing"
+    except (pa.ArrowInvalid, ValueError) as error:
+        return str(error)
+    if (size_bytes, row_count) != (file.size_bytes, file.row_count or row_count):
+        return f"has {size_bytes} bytes and {row_count} rows, but the log states {file.size_bytes} and {file.row_count}"
+    return "its deletion vector names a row that it lacks" if deleted_rows and deleted_rows.max() >= row_count else None
