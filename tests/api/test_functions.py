@@ -7,6 +7,7 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
+import duckdb
 import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -25,7 +26,9 @@ import sys, partita, url_rules
 with partita.connect(sys.argv[1]) as session:
     session.create_function("normalize", url_rules.normalize)
     session.create_function("unused", lambda x: x, ["INT"], "INT")
-    job = session.read_parquet("pages/*.parquet").select("normalize(url) AS url").write_parquet("output", wait=False)
+    job = session.read_parquet("pages/*.parquet").select("normalize(url) AS url").write_parquet(
+        "output", wait=False, resume=True
+    )
     print(job.job_id)
 """
 
@@ -95,9 +98,124 @@ def test_map_batches_receives_sums_as_numbers(session: partita.Session, pages: p
     assert sum(doubled.to_arrow()["total"].to_pylist()) == -2 * sum(range(3000))
 
 
-def test_map_batches_ends_an_order(session: partita.Session, pages: partita.Dataset) -> None:
-    """Its rows would otherwise be sorted by the keys of the first row of their batch."""
-    assert "ORDER BY" not in session.sql("FROM {0} ORDER BY url", pages).map_batches(lambda batch: batch).explain()
+def test_map_batches_keeps_an_order(session: partita.Session, pages: partita.Dataset) -> None:
+    def repeat_rows(batch):
+        return {"id": [id * 10 + index for id in batch["id"].to_pylist() for index in range(id % 3)]}
+
+    mapped = session.sql("SELECT id FROM {0} ORDER BY url DESC, id", pages).map_batches(repeat_rows)
+    ids = sorted(range(3000), key=lambda id: (f"site{id % 700}", -id), reverse=True)
+    expected = repeat_rows(pa.record_batch({"id": ids}))["id"]
+    assert mapped.to_arrow()["id"].to_pylist() == expected
+    assert mapped.limit(7).to_arrow()["id"].to_pylist() == expected[:7]
+
+
+ARGUMENT_EXPRESSIONS = [
+    "id::UHUGEINT",
+    "map(['a'], [-id::HUGEINT])",
+    "to_json('a' || id)",
+    "md5(id::VARCHAR)::UUID",
+    "[{'key': md5(id::VARCHAR)::UUID, 'flags': [id > 1, NULL]::BOOLEAN[2], 'data': to_json(id)}, NULL]",
+    "union_value(flag := id > 1)::UNION(flag BOOLEAN, name VARCHAR)",
+    "encode(url)",
+]
+
+
+@pytest.mark.parametrize("expression", [*ARGUMENT_EXPRESSIONS, "('01:00:0' || id)::TIMETZ", "id::BIT"])
+def test_arrow_function_receives_the_arrays_of_plain_duckdb(session, workspace, expression) -> None:
+    def describe_values(array):
+        return pa.array([f"{array.type.id} {value!r}" for value in array.to_pylist()])
+
+    values = f"SELECT id, if(id > 0, {expression}, NULL) AS v FROM '{workspace.directory}/pages/*.parquet' WHERE id < 3"
+    query, type_name = f"SELECT describe_values(v) FROM ({values}) ORDER BY id", session.sql(values).schema["v"]
+    session.create_function("describe_values", describe_values, [type_name], "VARCHAR", kind="arrow")
+    with duckdb.connect() as connection:
+        types = [connection.sqltype(type_name)], connection.sqltype("VARCHAR")
+        connection.create_function("describe_values", describe_values, *types, type="arrow", null_handling="special")
+        assert session.sql(query).to_arrow()[0].to_pylist() == [row[0] for row in connection.sql(query).fetchall()]
+
+
+@pytest.mark.parametrize("expression", ARGUMENT_EXPRESSIONS)
+def test_identity_functions_change_no_value(session, pages, expression) -> None:
+    values = pages.filter("id = 2").select(f"{expression} AS v")
+    session.create_function("identity", lambda array: array, [values.schema["v"]], values.schema["v"], kind="arrow")
+    assert values.select("identity(v) AS v").map_batches(lambda batch: batch).to_arrow() == values.to_arrow()
+
+
+def test_map_batches_refuses_to_change_or_drop_columns(session, pages, tmp_path) -> None:
+    with pytest.raises(partita.PlanningError, match="cannot receive the column times"):
+        pages.select("['01:00:00+02'::TIMETZ] AS times").map_batches(lambda batch: batch)
+    duckdb.execute(f"COPY (SELECT 1 AS id) TO '{tmp_path}/rows.parquet'")
+    mapped = session.read_parquet(tmp_path / "rows.parquet").map_batches(lambda batch: batch)
+    duckdb.execute(f"COPY (SELECT 1 AS id, 2 AS score) TO '{tmp_path}/rows.parquet'")
+    with pytest.raises(partita.PlanningError, match="columns of this query have changed"):
+        mapped.write_parquet(tmp_path / "mapped")
+
+
+def test_function_is_captured_at_submission(session, pages) -> None:
+    def is_kept(id: int) -> bool:
+        return id < threshold
+
+    threshold = 100
+    session.create_function("is_kept", is_kept)
+    datasets = pages.filter("is_kept(id)"), pages.map_batches(lambda rows: rows.filter(pc.less(rows["id"], threshold)))
+    assert [dataset.count() for dataset in datasets] == [100, 100]
+    threshold = 900
+    assert [dataset.count() for dataset in datasets] == [900, 900]
+    session.create_function("is_kept", is_kept)
+
+
+@pytest.mark.parametrize("is_local", [True, False])
+def test_failed_job_with_functions_resumes_only_on_request(cluster, workspace, tmp_path, is_local) -> None:
+    model_path = tmp_path / "model.txt"
+
+    def get_version(id: int) -> str:
+        version = model_path.read_text()
+        if (version, id) == ("old", 2999):
+            raise ValueError("the old model fails")
+        return version
+
+    def write_versions(version, name, **options):
+        model_path.write_text(version)
+        job = pages.select("get_version(id)").write_parquet(tmp_path / name, **options)
+        return job.job_id, duckdb.sql(f"SELECT DISTINCT * FROM '{tmp_path / name}/*.parquet'").fetchall()
+
+    options = {"slots": 1} if is_local else {"storage": cluster.storage.directory}
+    with partita.connect(task_size=1, **options) as session:
+        session.create_function("get_version", get_version)
+        pages = session.read_parquet(workspace.directory / "pages" / "*.parquet")
+        for name, job_id in (("unnamed", None), ("named", "scores")):
+            with pytest.raises(partita.JobFailedError, match="the old model fails"):
+                write_versions("old", name, job_id=job_id)
+        assert write_versions("new", "unnamed")[1] == [("new",)]
+        with pytest.raises(partita.UsageError, match="Pass resume=True"):
+            write_versions("new", "named", job_id="scores")
+        assert write_versions("new", "named", job_id="scores", resume=True)[0] == "scores"
+
+
+def test_files_are_stored_with_the_job_and_identify_it(workspace, tmp_path) -> None:
+    model_path = tmp_path / "model.txt"
+
+    def get_version(id: int) -> str:
+        return Path(partita.get_file_path("model.txt")).read_text()
+
+    def submit_version(version):
+        model_path.write_text(version)
+        return pages.select("get_version(id) AS version").write_parquet(workspace.output, wait=False, resume=True)
+
+    with Cluster(tmp_path) as cluster:
+        cluster.start_driver()
+        with partita.connect(cluster.storage.directory) as session:
+            with pytest.raises(partita.UsageError, match="cannot read the function's file"):
+                session.create_function("get_version", get_version, files=[model_path])
+            model_path.touch()
+            session.create_function("get_version", get_version, files=[model_path])
+            pages = session.read_parquet(workspace.directory / "pages" / "*.parquet")
+            old_job, new_job = submit_version("old"), submit_version("new")
+            assert old_job.cancel()
+            model_path.unlink()
+            cluster.start_worker()
+            new_job.wait()
+            assert session.read_parquet(workspace.output / "*.parquet").filter("version = 'new'").count() == 3000
 
 
 def test_function_errors_name_their_cause(session: partita.Session, pages: partita.Dataset) -> None:

@@ -37,6 +37,8 @@ class LocalRun:
         self.final_status = _find_committed_output(storage, request, script.output_path)
         if self.final_status is not None:
             return None
+        if request.job_id in earlier_job_ids:
+            request.check_named_job_may_resume()
         if not earlier_job_ids:  # Otherwise the driver would continue a job that this run may replace.
             self._cluster.serve_storage(storage.directory)
         prepare_commit_directory(storage, script.output_path)

@@ -62,7 +62,11 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
     if submission := _find_unreported_update(storage, request, script, planned_job):
         return submission
     spec = _build_spec(request.job_id or generate_job_id(), request, planned_job)
-    if request.job_id is None and (job := _find_resumable_job(storage, spec)) is not None:
+    if (
+        request.job_id is None
+        and request.may_reuse_saved_work
+        and (job := _find_resumable_job(storage, spec)) is not None
+    ):
         return _continue_job(job, request.force)
     try:
         check_output_path(storage, spec)
@@ -148,6 +152,8 @@ def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Su
         return Submission(job, state)
     if state == "expired":
         raise _build_job_id_error(spec, "belongs to a failed job whose saved work gc has removed")
+    if state == "failed":
+        request.check_named_job_may_resume()
     if state == "failed" and not job.store.has_earlier_format():  # The migration checks such a job's input.
         fresh_spec = _build_spec(spec.job_id, request, _plan_request(job.storage, request, script))
         if fresh_spec.fingerprint != spec.fingerprint or _has_changed_input(job.store):

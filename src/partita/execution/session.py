@@ -59,7 +59,7 @@ class Session:
         # Databases use the same temporary file names, so each needs its own directory.
         temporary_directory = context.spill_directory / f"duckdb-{next(_session_numbers)}"
         self._database.execute(f"SET temp_directory = {quote_string(str(temporary_directory))}")
-        register_functions(self._database, plan.functions)
+        register_functions(self._database, plan.functions, context.job_directory)
         self.tail_cache = TailCache()
         self._setup_statements = plan.setup_statements
         self._map_directory = context.spill_directory if context.has_repeated_map_keys else None

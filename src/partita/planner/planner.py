@@ -21,6 +21,7 @@ from partita.ir.context import PlanContext
 from partita.ir.operators import Operator, Output
 from partita.ir.sharing import list_shared_ids
 from partita.model.errors import PlanningError
+from partita.model.functions import SINGLE_ROW_SUFFIX
 from partita.model.plan import Bucketing, Plan, PlannedJob, Sink
 from partita.model.settings import JobSettings
 from partita.optimizer.distribution.bucket_output import bucket_output
@@ -140,6 +141,7 @@ def open_logical_plan(
         binder.run_statement("; ".join(bound.setting_statements))
         function_names = frozenset(function.name.lower() for function in script.functions)
         batch_names = frozenset(function.name.lower() for function in script.functions if function.kind == "batch")
+        function_names |= {name + SINGLE_ROW_SUFFIX for name in batch_names}
         context = PlanContext(settings, binder, batch_names, reserved_ids=_find_numeric_suffixes(bound))
         context.sources += bound.sources
         context.listings += bound.listings

@@ -4,19 +4,21 @@ import os
 import pwd
 import secrets
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
 import msgspec
 import xxhash
 
 from partita.model.errors import JobNotFoundError, UsageError
+from partita.model.functions import PythonFunction
 from partita.model.job import DEFAULT_STALL_TIMEOUT_SECONDS, FORMAT_VERSION, JobSpec
 from partita.model.plan import PlannedJob
 from partita.model.settings import JobSettings
 from partita.storage import layout
 from partita.storage.cleanup import clean_up_job, remove_tree
 from partita.storage.crash_points import CrashPoint, reach_crash_point
+from partita.storage.function_files import store_function_files
 from partita.storage.interface import Storage, list_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.records import encode_record
@@ -89,7 +91,7 @@ def submit_job(storage: Storage, spec: JobSpec, planned_job: PlannedJob) -> JobS
             layout.PLAN_NAME: encode_record(planned_job.plan),
             layout.LISTINGS_NAME: encode_record(planned_job.listings),
         }
-        winner = _create_job(store, spec.submission_id, files)
+        winner = _create_job(store, spec.submission_id, files, planned_job.plan.functions)
     storage.sync_directory(layout.JOBS_DIRECTORY)
     if winner.fingerprint != spec.fingerprint:
         raise UsageError(
@@ -111,7 +113,9 @@ def list_open_job_ids(storage: Storage) -> list[str]:
     return [job_id for job_id in list_job_ids(storage) if layout.get_job_directory(job_id) in names]
 
 
-def _create_job(store: JobStore, submission_id: str, files: Mapping[str, bytes]) -> JobSpec:
+def _create_job(
+    store: JobStore, submission_id: str, files: Mapping[str, bytes], functions: Sequence[PythonFunction]
+) -> JobSpec:
     storage = store.storage
     private_directory = f"{layout.SCRATCH_DIRECTORY}/submit-{storage.generate_token()}"
     storage.create_directory(private_directory)
@@ -124,6 +128,7 @@ def _create_job(store: JobStore, submission_id: str, files: Mapping[str, bytes])
     storage.sync_directory(private_directory)
     # Only submission creates the job directory, so no late attempt or old driver can undo its cleanup.
     storage.create_directory(store.job_directory)
+    store_function_files(storage, store.job_directory, functions)
     storage.sync_directory("")
     reach_crash_point(CrashPoint.SUBMIT_BEFORE_RENAME)
     try:
