@@ -4,9 +4,12 @@ from itertools import product
 
 import pytest
 
+from partita.duckdb_adapter import bound_plan
 from partita.duckdb_adapter.bound_expressions import ExpressionReader
 from partita.duckdb_adapter.function_properties import COMPARISONS
 from partita.duckdb_adapter.function_registry import COLLATION_PREFIXES, REGISTRY, get_properties
+from partita.ir.expressions import Attribute
+from partita.ir.types import INTEGER, VARCHAR
 from partita.model.errors import PlanningError, UnsupportedQueryError
 
 CATALOG = "duckdb_functions() WHERE function_type IN ('scalar', 'aggregate', 'window') AND function_name[:2] <> '__'"
@@ -92,3 +95,36 @@ def test_aggregates_that_ignore_order_give_one_result_for_every_order(binder):
             assert len(set(texts)) == 1 or list(map(float, texts)) == pytest.approx([float(texts[0])] * 30), name
             checked.add(name)
     assert len(checked) > 50
+
+
+def test_no_accepted_function_reads_the_collation_or_the_name_of_a_column(binder):
+    binder.run_statement(
+        "CREATE TABLE original (a VARCHAR COLLATE nocase, b VARCHAR COLLATE nocase, n INTEGER);"
+        "INSERT INTO original VALUES ('a', 'B', 1), ('B', 'a', 2), ('b', 'B', 1), ('xAx', 'a', 2);"
+        "CREATE TABLE renamed (a_1 VARCHAR, b_2 VARCHAR, n_3 INTEGER); INSERT INTO renamed FROM original"
+    )
+    columns = [Attribute(1, "a", VARCHAR, 1), Attribute(2, "b", VARCHAR, 1), Attribute(3, "n", INTEGER, 1)]
+    signatures = binder.run_statement(
+        f"SELECT DISTINCT function_name, if(varargs IS NULL, parameter_types, ['ANY', 'ANY']) FROM {CATALOG} "
+        "AND function_type <> 'window' AND stability <> 'VOLATILE'"
+    )
+    calls = {
+        f'"{name}"({", ".join("n" if "INT" in t else "ab"[i % 2] for i, t in enumerate(types))})'
+        for name, types in signatures
+        if {"VARCHAR", "ANY", "T"} & set(types)
+    }
+    compared_count, differing_calls = 0, []
+    for call in sorted(calls):
+        query = f"SELECT ({call})::VARCHAR FROM (SELECT a, b, n FROM original)"
+        try:
+            expected, plan = binder.run_statement(query), binder.bind_select(query)
+            if isinstance(child := plan.children[0], bound_plan.Aggregate):
+                printed = ExpressionReader(binder).read_aggregate(child.expressions[0], columns, lambda value: value)
+            else:
+                printed = ExpressionReader(binder).read_scalar(plan.expressions[0], columns)
+        except PlanningError:
+            continue
+        compared_count += 1
+        if binder.run_statement(f"SELECT ({printed.sql})::VARCHAR FROM renamed") != expected:
+            differing_calls.append(call)
+    assert compared_count > 100 and not differing_calls

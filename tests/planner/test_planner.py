@@ -32,9 +32,9 @@ def crawl_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return directory
 
 
-def plan_query(sql: str, table_directory: Path) -> Plan:
+def plan_query(sql: str, table_directory: Path, settings: JobSettings = SHUFFLED) -> Plan:
     variables = {"data": str(table_directory), "output": "/unused"}
-    return plan_job(parse_script(build_script(sql), variables), SHUFFLED).plan
+    return plan_job(parse_script(build_script(sql), variables), settings).plan
 
 
 def run_query(sql: str, table_directory: Path, output_directory: Path) -> list[tuple]:
@@ -249,3 +249,18 @@ def test_a_join_input_is_filtered_by_the_groups_of_having_if_they_are_few(
     job = run_script(script, JobSettings(bucket_count=4, late_materialization="off"), variables)
     assert assert_matches_duckdb(script, tmp_path / "output", variables) == 3
     assert (max(result.output_row_count for _, result in job.results) < 240) == is_reduced
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT code, row_number() OVER (ORDER BY score) AS n FROM pages QUALIFY id < 3 OR n <= 3",
+        "SELECT *, rank() OVER (ORDER BY code), lag(id) OVER (ORDER BY score) FROM pages ORDER BY price",
+        "SELECT *, ntile(4) OVER (ORDER BY repeat(code, 99)) FROM (SELECT DISTINCT ON (id) * FROM pages)",
+        "FROM pages JOIN hosts USING (host_id) ORDER BY code LIMIT 10000000000",
+    ],
+)
+def test_range_boundaries_are_not_repeated_in_the_rows_of_an_exchange(query, table_directory, monkeypatch):
+    scale_sources(monkeypatch, lambda source: 10**12)
+    plan = plan_query(query, table_directory, JobSettings(late_materialization="on"))
+    assert {e.kind for e in plan.exchanges if any(column.type == "BLOB[]" for column in e.columns)} == {"single"}
