@@ -32,7 +32,7 @@ _REFUSALS = {
 }
 
 
-class Node(msgspec.Struct, forbid_unknown_fields=True):
+class Node(msgspec.Struct, forbid_unknown_fields=True, gc=False):
     pass
 
 
