@@ -71,6 +71,10 @@ FORMS = {
     "frames": "SELECT id, (lag(p, 2) OVER w, min(j) OVER (w ROWS 3 PRECEDING)) FROM t WINDOW w AS (ORDER BY k, id)",
     "partitions": "SELECT id, (count(p) OVER (PARTITION BY k), max(p) OVER (PARTITION BY k), min(j) OVER ()) FROM t",
 }
+SETTINGS = {
+    "exchanged": JobSettings(bucket_count=2, task_size_bytes=1, broadcast_limit_bytes=0),
+    "fetched": JobSettings(late_materialization="on"),
+}
 HUGE_FORMS = ("quantiles", "global ranks", "frames", "partitions")
 """These are rewritten only if the input is large."""
 EXCLUDED_KEYS = {
@@ -103,13 +107,14 @@ def input_path(tmp_path_factory):
     return path
 
 
+@pytest.mark.parametrize("settings_name", SETTINGS)
 @pytest.mark.parametrize(("form", "key_name", "payload_name"), list(generate_cases()))
-def test_printed_form_matches_the_users(form, key_name, payload_name, input_path, tmp_path, monkeypatch):
+def test_printed_form_matches_the_users(form, key_name, payload_name, settings_name, input_path, tmp_path, monkeypatch):
     scale_sources(monkeypatch, lambda _: 10**10 if form in HUGE_FORMS else None)
     script = f"""
         CREATE MACRO build_key(n) AS {VALUES[key_name]};
         CREATE MACRO build_value(n) AS {VALUES[payload_name]};
         CREATE VIEW t AS SELECT id, g, build_key(n0) AS k, build_key(n1) AS j, build_value(n2) AS p FROM '{input_path}';
         COPY (SELECT a, b::VARCHAR AS b FROM ({FORMS[form]}) result(a, b)) TO '{tmp_path}/output' (FORMAT parquet)"""
-    run_script(script, JobSettings(bucket_count=2, task_size_bytes=1, broadcast_limit_bytes=0))
+    run_script(script, SETTINGS[settings_name])
     assert_matches_duckdb(script, tmp_path / "output")

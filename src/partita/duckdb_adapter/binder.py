@@ -153,5 +153,5 @@ def refuse_deep_nesting() -> UnsupportedQueryError:
     return UnsupportedQueryError(
         "A query that nests this deeply",
         "it exceeds a recursion limit",
-        "define the inputs with CREATE VIEW, and replace long chains of + or || by list_sum or concat",
+        "replace long chains of + or || by list_sum or concat",
     )

@@ -14,7 +14,7 @@ class QueryEdits:
     """A location can be wrong, for example after a no-break space, so the caller must parse the result and check it."""
 
     def __init__(self, query: str) -> None:
-        self._query = query
+        self.query = query
         self._tokens = [token for token in tokenize(query) if token.kind != "comment"]
         starts = [0, *(token.start for token in self._tokens)]
         self._byte_offsets = list(accumulate(len(query[start:end].encode()) for start, end in pairwise(starts)))
@@ -41,9 +41,9 @@ class QueryEdits:
     def format_query(self) -> str:
         parts, offset = [], 0
         for (start, end), text in sorted(self._replacements.items()):
-            parts += [self._query[offset:start], text]
+            parts += [self.query[offset:start], text]
             offset = end
-        return "".join([*parts, self._query[offset:]])
+        return "".join([*parts, self.query[offset:]])
 
     def _find_token_index(self, byte_offset: int) -> int:
         return bisect.bisect_right(self._byte_offsets, byte_offset) - 1

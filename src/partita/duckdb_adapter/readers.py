@@ -11,7 +11,7 @@ from partita.duckdb_adapter.reader_calls import ReaderCall, evaluate_reader_call
 from partita.duckdb_adapter.script import SetupStatement
 from partita.duckdb_adapter.tokens import Token, find_token, get_text, split_tokens, strip_parentheses, tokenize
 from partita.duckdb_adapter.types import Json
-from partita.duckdb_adapter.virtual_columns import check_virtual_columns
+from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, check_virtual_columns
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import UnsupportedQueryError
 
@@ -102,7 +102,7 @@ class ReaderReplacer:
                     )
                 item["alias"] = self.binder.format_column_name(original)
                 edits.add_alias(original, item["alias"])
-        if "from_table" in node:
+        if "from_table" in node and any(name in edits.query.lower() for name in VIRTUAL_COLUMNS):
             check_virtual_columns(result, node["from_table"], has_outer_query, self.binder)
         return result
 
