@@ -91,22 +91,23 @@ def test_positions_name_the_row_group_and_the_row(tmp_path, name):
 
 
 @pytest.mark.parametrize(
-    ("layouts", "reader_count"),
+    "layouts",
     [
-        ([[3, 3, 3], [2], [3, 1], [3], [3, 3, 2]], 1),
-        ([[3, 3], [2, 2, 1], [2, 2, 3], [1], [3, 2]], 3),
-        ([[2, 2, 5], [5, 5, 1], [4]], 2),
-        ([[1, 1, 1], [1]], 1),
+        [[3, 3, 3], [2], [4, 1], [3], [2, 2, 1]],
+        [[3, 3], [2, 2, 1], [2, 2, 3], [1], [3, 2]],
+        [[2, 2, 5], [5, 1, 1, 2, 7, 1, 3, 1, 2], [4]],
+        [[1, 1, 1], [1]],
     ],
 )
-def test_files_with_equal_row_groups_share_a_reader(tmp_path, layouts, reader_count):
+@pytest.mark.parametrize("directory_format", ["{}", "k={}"])
+def test_whole_files_share_a_reader(tmp_path, layouts, directory_format):
     row_group_indexes = itertools.count()
     for file_index, row_counts in enumerate(layouts):
         row_groups = [np.arange(row_count) + (next(row_group_indexes) << 32) for row_count in row_counts]
-        write_row_groups(tmp_path / f"{file_index}.parquet", "expected", row_groups)
+        write_row_groups(tmp_path / directory_format.format(file_index) / "a.parquet", "expected", row_groups)
     source = SnapshotSource(tmp_path)
     names = [POSITION_COLUMN, "expected"]
-    assert build_scan_sql(source.source, names, source.splits).count("read_parquet") == reader_count
+    assert build_scan_sql(source.source, names, source.splits).count("read_parquet") == 1
     partial_splits = [FileSplit(source.splits[0].file, 1, len(layouts[0]), 0), *source.splits[1:]]
     for splits, skipped_row_count in ((source.splits, 0), (partial_splits, layouts[0][0])):
         positions, expected = zip(*source.scan(names, splits), strict=True)

@@ -34,7 +34,7 @@ def _read_versions_serially(paths: Sequence[str]) -> list[FileVersion]:
         try:
             versions += [read_file_version(path[len(directory) :], descriptor) for path in group]
         except OSError as error:
-            raise OSError(error.errno, error.strerror, directory + error.filename) from error
+            raise OSError(error.errno, error.strerror, directory + (error.filename or "")) from error
         finally:
             os.close(descriptor)
     return versions

@@ -4,14 +4,16 @@ import itertools
 from collections.abc import Sequence
 
 from partita.duckdb_adapter.file_system import PATH_PREFIX_LENGTH
-from partita.ir.quoting import quote_identifier
+from partita.ir.quoting import quote_identifier, quote_string_list
 from partita.model.plan import POSITION_COLUMN, Source
 from partita.model.task import FileSplit
 from partita.sources.reader import format_reader_call
 
 ROW_INDEX_BITS = 32
+_ROW_NUMBER_BITS = 40
 _VIRTUAL_COLUMNS = frozenset({"file_index", "file_row_number"})
-_FILE_INDEX = "__partita_file_index"
+_FILE_NUMBER = "__partita_file_number"
+_GROUP_NUMBER = "__partita_row_group_number"
 _ROW_NUMBER = "__partita_row_number"
 
 
@@ -22,10 +24,8 @@ def build_scan_sql(source: Source, column_names: Sequence[str], splits: Sequence
         types = {column.name: column.type for column in source.columns} | {POSITION_COLUMN: "UBIGINT"}
         nulls = ", ".join(f"CAST(NULL AS {types[name]}) AS {quote_identifier(name)}" for name in column_names)
         return f"SELECT {nulls} WHERE false"
-    # A text file is one row group of unknown length, which its snapshot records as 0.
-    full_row_count = max(count for split in splits for count in split.file.row_group_row_counts) or 1 << ROW_INDEX_BITS
-    groups = _group_splits(source, splits, POSITION_COLUMN in column_names, full_row_count)
-    return _build_union([_build_group_sql(source, column_names, group, full_row_count) for group in groups])
+    groups = _group_splits(splits, POSITION_COLUMN not in column_names or _has_virtual_columns(source))
+    return _build_union([_build_group_sql(source, column_names, group) for group in groups])
 
 
 def list_partial_file_boundaries(splits: Sequence[FileSplit]) -> list[int]:
@@ -34,53 +34,38 @@ def list_partial_file_boundaries(splits: Sequence[FileSplit]) -> list[int]:
     return [right.first_routing_key for left, right in pairs if not (_is_whole_file(left) and _is_whole_file(right))]
 
 
-def _get_irregular_row_counts(split: FileSplit, full_row_count: int) -> tuple[int, ...]:
-    """Returns the row counts of all row groups but the file's last, or () if each is full_row_count."""
-    row_counts = split.file.row_group_row_counts[:-1]
-    return () if row_counts.count(full_row_count) == len(row_counts) else row_counts
-
-
-def _group_splits(
-    source: Source, splits: Sequence[FileSplit], needs_positions: bool, full_row_count: int
-) -> list[list[FileSplit]]:
-    """Groups consecutive whole files that one reader call can serve."""
-    # DuckDB renumbers file_index when a filter on a generated column removes files.
-    has_file_index = _has_virtual_columns(source) and not source.generated_column_names
-
-    def can_share_reader(first: FileSplit, second: FileSplit) -> bool:
-        if not (_is_whole_file(first) and _is_whole_file(second)):
-            return False
-        first_layout, second_layout = (_get_irregular_row_counts(split, full_row_count) for split in (first, second))
-        return not needs_positions or (has_file_index and first_layout == second_layout)
-
+def _group_splits(splits: Sequence[FileSplit], can_share_reader: bool) -> list[list[FileSplit]]:
+    """Groups consecutive whole files, because the cost of a UNION ALL grows with the square of its branches."""
     groups = [[splits[0]]]
-    for split in splits[1:]:
-        if can_share_reader(groups[-1][0], split):
+    for previous, split in itertools.pairwise(splits):
+        if can_share_reader and _is_whole_file(previous) and _is_whole_file(split):
             groups[-1].append(split)
         else:
             groups.append([split])
     return groups
 
 
-def _build_group_sql(
-    source: Source, column_names: Sequence[str], group: Sequence[FileSplit], full_row_count: int
-) -> str:
+def _build_group_sql(source: Source, column_names: Sequence[str], group: Sequence[FileSplit]) -> str:
     first = group[0]
     row_starts = list(itertools.accumulate(first.file.row_group_row_counts, initial=0))
-    expressions = dict(source.column_expressions)
     rows_sql = format_reader_call(source, [split.file.path for split in group])
     if POSITION_COLUMN in column_names or not _is_whole_file(first):
-        expressions[POSITION_COLUMN] = _build_position_sql(group, row_starts, full_row_count)
         if _has_virtual_columns(source):
-            rows_sql = f"(SELECT *, file_index AS {_FILE_INDEX}, file_row_number AS {_ROW_NUMBER} FROM {rows_sql})"
+            rows_sql = (
+                f"(SELECT *, {_build_file_number_sql(source, group)} AS {_FILE_NUMBER}, "
+                f"file_row_number AS {_ROW_NUMBER} FROM {rows_sql})"
+            )
         else:
             # The group is one file and the connection has one thread, so the window counts rows in file order.
-            rows_sql = f"(SELECT *, row_number() OVER () - 1 AS {_ROW_NUMBER} FROM {rows_sql})"
+            rows_sql = f"(SELECT *, 1 AS {_FILE_NUMBER}, row_number() OVER () - 1 AS {_ROW_NUMBER} FROM {rows_sql})"
+    if POSITION_COLUMN in column_names:
+        rows_sql = _add_positions(rows_sql, group)
     if source.format == "parquet" and "filename" in source.options:
-        name = quote_identifier(source.options["filename"][1:-1].replace("''", "'"))
+        name = quote_identifier(_get_filename_column(source))
         rows_sql = f"(SELECT * REPLACE (substr({name}, {PATH_PREFIX_LENGTH + 1}) AS {name}) FROM {rows_sql})"
     select_list = ", ".join(
-        f"{expressions.get(name, quote_identifier(name))} AS {quote_identifier(name)}" for name in column_names
+        f"{source.column_expressions.get(name, quote_identifier(name))} AS {quote_identifier(name)}"
+        for name in column_names
     )
     sql = f"SELECT {select_list} FROM {rows_sql}"
     if not _is_whole_file(first):
@@ -89,25 +74,52 @@ def _build_group_sql(
     return sql
 
 
-def _build_position_sql(group: Sequence[FileSplit], row_starts: Sequence[int], full_row_count: int) -> str:
-    """No row group has more than full_row_count rows."""
-    file_bases = [split.first_routing_key << ROW_INDEX_BITS for split in group]
-    list_index = f"CAST({_FILE_INDEX} AS BIGINT) + 1" if len(group) > 1 else "1"
-    if _get_irregular_row_counts(group[0], full_row_count):
-        offset_sql = _build_row_group_offset_sql(row_starts, group[0].row_group_start, group[0].row_group_end)
+def _build_file_number_sql(source: Source, group: Sequence[FileSplit]) -> str:
+    """Counts from 1. DuckDB renumbers file_index when a filter on a generated column removes files."""
+    if len(group) == 1:
+        return "1"
+    if not source.generated_column_names:
+        return "CAST(file_index AS BIGINT) + 1"
+    prefixes = quote_string_list(split.file.path[:PATH_PREFIX_LENGTH] for split in group)
+    return f"list_position({prefixes}, left({quote_identifier(_get_filename_column(source))}, {PATH_PREFIX_LENGTH}))"
+
+
+def _add_positions(rows_sql: str, group: Sequence[FileSplit]) -> str:
+    """Finds each row's group by a division if the groups of every file are equally long, else by a binary search."""
+    layouts = [split.file.row_group_row_counts for split in group]
+    if all(set(counts[:-1]) <= {max(counts)} for counts in layouts):
+        # A text file is one row group of unknown length, which its snapshot records as 0.
+        length = _format_lookup([max(counts) or 1 << ROW_INDEX_BITS for counts in layouts], _FILE_NUMBER)
+        first_key = _format_lookup([split.first_routing_key for split in group], _FILE_NUMBER)
+        key, row_index = f"{first_key} + {_ROW_NUMBER} // {length}", f"{_ROW_NUMBER} % {length}"
     else:
-        offset_sql = f"CAST({_ROW_NUMBER} // {full_row_count} * {(1 << ROW_INDEX_BITS) - full_row_count} AS UBIGINT)"
-    return f"CAST({file_bases} AS UBIGINT[])[{list_index}] + {offset_sql} + CAST({_ROW_NUMBER} AS UBIGINT)"
+        first_numbers, keys, starts = list[int](), list[int](), list[int]()
+        for file_number, (split, counts) in enumerate(zip(group, layouts, strict=True), start=1):
+            first_numbers.append(len(keys) + 1)
+            keys += range(
+                split.first_routing_key + split.row_group_start, split.first_routing_key + split.row_group_end
+            )
+            file_starts = itertools.accumulate(counts, initial=file_number << _ROW_NUMBER_BITS)
+            starts += itertools.islice(file_starts, split.row_group_start, split.row_group_end)
+        row = f"({_FILE_NUMBER}::BIGINT * {1 << _ROW_NUMBER_BITS} + {_ROW_NUMBER})"
+        rows_sql = f"(SELECT *, {_format_lookup(first_numbers, _FILE_NUMBER)} AS {_GROUP_NUMBER} FROM {rows_sql})"
+        for bit in reversed(
+            range(max(split.row_group_end - split.row_group_start - 1 for split in group).bit_length())
+        ):
+            candidate = f"{_GROUP_NUMBER} + {1 << bit}"
+            choice = f"if({row} >= {_format_lookup(starts, candidate)}, {candidate}, {_GROUP_NUMBER})"
+            rows_sql = f"(SELECT * REPLACE ({choice} AS {_GROUP_NUMBER}) FROM {rows_sql})"
+        key, row_index = _format_lookup(keys, _GROUP_NUMBER), f"{row} - {_format_lookup(starts, _GROUP_NUMBER)}"
+    position = f"CAST({key} AS UBIGINT) * {1 << ROW_INDEX_BITS} + CAST({row_index} AS UBIGINT)"
+    return f"(SELECT *, {position} AS {POSITION_COLUMN} FROM {rows_sql})"
 
 
-def _build_row_group_offset_sql(row_starts: Sequence[int], start_index: int, end_index: int) -> str:
-    """Returns a binary search for the amount that turns a row number into a position within the file."""
-    if end_index - start_index == 1:
-        return f"CAST({(start_index << ROW_INDEX_BITS) - row_starts[start_index]} AS UBIGINT)"
-    middle_index = (start_index + end_index) // 2
-    lower_sql = _build_row_group_offset_sql(row_starts, start_index, middle_index)
-    upper_sql = _build_row_group_offset_sql(row_starts, middle_index, end_index)
-    return f"CASE WHEN {_ROW_NUMBER} < {row_starts[middle_index]} THEN {lower_sql} ELSE {upper_sql} END"
+def _format_lookup(values: list[int], number_sql: str) -> str:
+    return f"CAST({values[0]} AS BIGINT)" if len(set(values)) == 1 else f"CAST('{values}' AS BIGINT[])[{number_sql}]"
+
+
+def _get_filename_column(source: Source) -> str:
+    return source.options.get("filename", "'filename'")[1:-1].replace("''", "'")
 
 
 def _build_union(selects: Sequence[str]) -> str:
@@ -123,8 +135,9 @@ def _is_whole_file(split: FileSplit) -> bool:
 
 
 def _has_virtual_columns(source: Source) -> bool:
-    """False for a text format, and if a stored or hive column hides one of _VIRTUAL_COLUMNS."""
+    """False for a text format, and if a stored or hive column hides a virtual column that positions need."""
     names = {column.name.lower() for column in source.columns}
     if "file_row_number" in source.options and "file_row_number" in source.generated_column_names:
         names.discard("file_row_number")
-    return source.format == "parquet" and names.isdisjoint(_VIRTUAL_COLUMNS)
+    hides_filename = source.generated_column_names and "filename" in names and "filename" not in source.options
+    return source.format == "parquet" and names.isdisjoint(_VIRTUAL_COLUMNS) and not hides_filename
