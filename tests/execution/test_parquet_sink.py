@@ -8,6 +8,7 @@ import pytest
 import xxhash
 
 from partita.execution.file_writer import DurableFileWriter
+from partita.execution.sink.encoder import Encoder
 from partita.ir.quoting import quote_string
 from partita.model.errors import PermanentTaskError
 from partita.model.settings import JobSettings
@@ -26,33 +27,34 @@ def copy_rows(tmp_path, select_list, options="", condition="true", row_count=500
 
 
 @pytest.mark.parametrize(
-    ("expression", "writer"),
+    ("expression", "needs_duckdb"),
     [
-        ("i % 2 = 0", "parquet-cpp"),
-        ("(i % 100)::TINYINT", "parquet-cpp"),
-        ("18446744073709551615::UBIGINT - i::UBIGINT", "parquet-cpp"),
-        ("(i / 7)::DECIMAL(9, 2)", "parquet-cpp"),
-        ("(i / 7)::DECIMAL(38, 10)", "parquet-cpp"),
-        ("['nan', '-0.0', 'inf', '1e-30'][i % 5]::FLOAT", "parquet-cpp"),
-        ("['infinity', '-infinity', '0001-01-01'][i % 4]::DATE", "parquet-cpp"),
-        ("['infinity', '2020-01-01 01:02:03.456789'][i % 3]::TIMESTAMP", "parquet-cpp"),
-        ("to_timestamp(i)", "parquet-cpp"),
-        ("encode('é' || i)", "parquet-cpp"),
-        ("{'a': [i, NULL], 'b': {'c': i::VARCHAR}}", "parquet-cpp"),
-        ("[{'a': i % 2 = 0}]", "parquet-cpp"),
-        ("['infinity', '2020-01-01 01:02:03.456789123'][i % 3]::TIMESTAMP_NS", "parquet-cpp"),
-        ("array_value(i, NULL)::FLOAT[2]", "parquet-cpp"),
-        ("i::HUGEINT", "DuckDB"),
-        ("md5(i::VARCHAR)::UUID", "DuckDB"),
-        ("to_days(i::INTEGER)", "DuckDB"),
-        ("to_json({'a': i})", "DuckDB"),
-        ("MAP {i: ['x']}", "parquet-cpp"),
-        ("['a', 'b'][i % 3]::ENUM('a', 'b')", "DuckDB"),
+        ("i % 2 = 0", False),
+        ("(i % 100)::TINYINT", False),
+        ("18446744073709551615::UBIGINT - i::UBIGINT", False),
+        ("(i / 7)::DECIMAL(9, 2)", False),
+        ("(i / 7)::DECIMAL(38, 10)", False),
+        ("['nan', '-0.0', 'inf', '1e-30'][i % 5]::FLOAT", False),
+        ("['infinity', '-infinity', '0001-01-01'][i % 4]::DATE", False),
+        ("['infinity', '2020-01-01 01:02:03.456789'][i % 3]::TIMESTAMP", False),
+        ("to_timestamp(i)", False),
+        ("encode('é' || i)", False),
+        ("{'a': [i, NULL], 'b': {'c': i::VARCHAR}}", False),
+        ("[{'a': i % 2 = 0}]", False),
+        ("['infinity', '2020-01-01 01:02:03.456789123'][i % 3]::TIMESTAMP_NS", False),
+        ("array_value(i, NULL)::FLOAT[2]", False),
+        ("i::HUGEINT", True),
+        ("md5(i::VARCHAR)::UUID", True),
+        ("to_days(i::INTEGER)", True),
+        ("to_json({'a': i})", True),
+        ("MAP {i: ['x']}", False),
+        ("['a', 'b'][i % 3]::ENUM('a', 'b')", True),
     ],
 )
-def test_types_read_back_as_after_duckdb_copy(tmp_path, expression, writer):
-    files = copy_rows(tmp_path, f"CASE WHEN i % 11 > 0 THEN {expression} END AS value", row_count=100)
-    assert files[0].created_by.startswith(writer)
+def test_types_read_back_as_after_duckdb_copy(tmp_path, expression, needs_duckdb, monkeypatch):
+    if not needs_duckdb:
+        monkeypatch.delattr(Encoder, "_encode_with_duckdb")
+    copy_rows(tmp_path, f"CASE WHEN i % 11 > 0 THEN {expression} END AS value", row_count=100)
 
 
 def list_all_types():

@@ -15,7 +15,10 @@ class RecordingFile:
     def __init__(self):
         self.requests = []
 
-    def read(self, start, end, pages):
+    def is_cached(self, start, end):
+        return False
+
+    def read_pages(self, start, end, pages):
         self.requests.append((start, end, threading.current_thread() is not threading.main_thread()))
         return CONTENT[start:end]
 
@@ -28,11 +31,11 @@ def context(tmp_path):
 def test_interleaved_chunks_larger_than_memory_are_read_once_and_on_threads(context):
     file, read_ahead = RecordingFile(), ReadAhead(context)
     chunks = [range(5, 150 * MIB + 5), range(160 * MIB, 190 * MIB)]
-    read_ahead.schedule_ranges(file.read, chunks)
+    read_ahead.schedule_ranges(file, chunks)
     for page_index in range(30):
         for chunk in chunks:
             start, end = (chunk.start + index * len(chunk) // 30 for index in (page_index, page_index + 1))
-            assert read_ahead.read_range(file.read, start, end) == CONTENT[start:end]
+            assert read_ahead.read_range(file, start, end) == CONTENT[start:end]
     assert sum(end - start for start, end, _ in file.requests) == 180 * MIB
     assert all(is_on_thread for *_, is_on_thread in file.requests)
 
@@ -40,10 +43,10 @@ def test_interleaved_chunks_larger_than_memory_are_read_once_and_on_threads(cont
 def test_requested_bytes_follow_the_limit_in_the_context(context):
     file, read_ahead = RecordingFile(), ReadAhead(context)
     for index in range(100):
-        read_ahead.schedule_ranges(file.read, [range(2 * index * MIB, (2 * index + 1) * MIB)])
+        read_ahead.schedule_ranges(file, [range(2 * index * MIB, (2 * index + 1) * MIB)])
     for index in range(60):
         context.read_ahead_bytes = [3, 12, 1][index // 20] * MIB
-        read_ahead.read_range(file.read, 2 * index * MIB, 2 * index * MIB + 1)
+        read_ahead.read_range(file, 2 * index * MIB, 2 * index * MIB + 1)
         if index % 20 == 19:
             assert context.counters.input_bytes == (index + 1) * MIB + context.read_ahead_bytes
     read_ahead.close()
@@ -52,8 +55,8 @@ def test_requested_bytes_follow_the_limit_in_the_context(context):
 def test_any_range_can_be_read_in_any_order(context):
     file, read_ahead, generator = RecordingFile(), ReadAhead(context), random.Random(2)
     offsets = sorted(generator.sample(range(len(CONTENT)), 60))
-    read_ahead.schedule_ranges(file.read, map(range, offsets[::2], offsets[1::2]))
+    read_ahead.schedule_ranges(file, map(range, offsets[::2], offsets[1::2]))
     for start in generator.sample(range(len(CONTENT) - 9 * MIB), 100):
         end = start + generator.choice([0, 1, 9 * MIB])
-        assert read_ahead.read_range(file.read, start, end) == CONTENT[start:end]
+        assert read_ahead.read_range(file, start, end) == CONTENT[start:end]
     read_ahead.close()

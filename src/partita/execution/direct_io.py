@@ -14,6 +14,14 @@ def bypass_page_cache(descriptor: int) -> None:
         fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
 
 
+def is_in_page_cache(descriptor: int, offset: int) -> bool:
+    """For a descriptor without direct I/O."""
+    try:
+        return os.preadv(descriptor, [bytearray(1)], offset, os.RWF_NOWAIT) > 0
+    except (OSError, AttributeError):  # Python has no RWF_NOWAIT if it was built with old kernel headers.
+        return False
+
+
 def allocate_pages(start: int, end: int) -> pa.Buffer:
     """Returns an aligned buffer for the whole pages that hold a byte range."""
     size_bytes = end + -end % PAGE_BYTES - (start - start % PAGE_BYTES)

@@ -8,7 +8,7 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from partita.execution.arrow.batches import concatenate_batches, group_batches
+from partita.execution.arrow.batches import concatenate_batches, group_batches, measure_batch
 from partita.execution.arrow.row_sizes import compute_row_sizes, cut_by_size
 from partita.execution.arrow.string_views import copy_views, gather_rows
 from partita.execution.spill import SpillFile
@@ -22,7 +22,7 @@ def sort_batches(batches: Iterable[pa.RecordBatch], run_bytes: int, spill_direct
     block_bytes = run_bytes // _FAN_IN // 2
     runs: list[SpillFile] = []
     for group in group_batches(filter(len, batches), run_bytes):
-        is_only_run = not runs and sum(batch.get_total_buffer_size() for batch in group) < run_bytes
+        is_only_run = not runs and sum(map(measure_batch, group)) < run_bytes
         blocks = _sort_rows(concatenate_batches(group), block_bytes)
         if is_only_run:
             yield from blocks

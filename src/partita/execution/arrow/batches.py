@@ -5,14 +5,22 @@ from collections.abc import Iterable, Iterator, MutableSequence
 
 import pyarrow as pa
 
+from partita.execution.arrow.string_views import get_view_lengths, is_view_type
+
+
+def measure_batch(batch: pa.RecordBatch) -> int:
+    """Returns the size of its buffers, or that of its text if string views repeat values."""
+    view_indexes = [index for index, data_type in enumerate(batch.schema.types) if is_view_type(data_type)]
+    return int(max(batch.get_total_buffer_size(), sum(get_view_lengths(batch[index]).sum() for index in view_indexes)))
+
 
 def group_batches(batches: Iterable[pa.RecordBatch], group_bytes: int) -> Iterator[deque[pa.RecordBatch]]:
-    """A group ends with the batch that takes the size of its buffers to group_bytes. The caller may empty it."""
+    """A group ends with the batch that takes its size to group_bytes. The caller may empty it."""
     group: deque[pa.RecordBatch] = deque()
     byte_count = 0
     for batch in batches:
         group.append(batch)
-        byte_count += batch.get_total_buffer_size()
+        byte_count += measure_batch(batch)
         del batch
         if byte_count >= group_bytes:
             yield group
@@ -29,12 +37,14 @@ def concatenate_batches(batches: MutableSequence[pa.RecordBatch]) -> pa.RecordBa
 
 
 def zip_batches(left: Iterable[pa.RecordBatch], right: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
-    """Joins the columns of two streams with the same number of rows, without copying them."""
+    """Extends each batch of left by the columns of right. Only rows of right that span its batches are copied."""
     right_batch = pa.record_batch([])
-    for batch in left:
-        while batch:
-            right_batch = right_batch or next(right)
-            row_count = min(len(batch), len(right_batch))
-            arrays = [*batch.slice(0, row_count).columns, *right_batch.slice(0, row_count).columns]
-            yield pa.record_batch(arrays, pa.schema([*batch.schema, *right_batch.schema]))
-            batch, right_batch = batch.slice(row_count), right_batch.slice(row_count)
+    for batch in filter(len, left):
+        pieces, row_count = [], len(batch)
+        while row_count:
+            if (right_batch := right_batch or next(right, None)) is None:
+                raise ValueError("a column has fewer rows than the others")
+            pieces.append(right_batch[:row_count])
+            right_batch, row_count = right_batch[row_count:], row_count - len(pieces[-1])
+        columns = concatenate_batches(pieces)
+        yield pa.record_batch(batch.columns + columns.columns, pa.schema([*batch.schema, *columns.schema]))

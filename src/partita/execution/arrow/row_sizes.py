@@ -16,6 +16,11 @@ def compute_row_sizes(batch: pa.RecordBatch) -> Sizes:
     return _sum_value_sizes(batch.columns, batch.num_rows)
 
 
+def compute_array_size(array: pa.Array) -> int:
+    """Array.nbytes, except that string views count their values instead of their buffers."""
+    return int(get_view_lengths(array).sum() + OFFSET_BYTES * len(array) if is_view_type(array.type) else array.nbytes)
+
+
 def cut_by_size(sizes: Sizes, size_bytes: int) -> list[slice]:
     """Returns slices that each exceed size_bytes by one row at most."""
     slice_indexes = (np.cumsum(sizes) - sizes) // max(size_bytes, 1)

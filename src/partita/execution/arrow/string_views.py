@@ -10,8 +10,14 @@ import pyarrow.compute as pc
 
 VIEW_TYPES = {pa.large_string(): pa.string_view(), pa.large_binary(): pa.binary_view()}
 _COPY_TYPES = {view_type: copy_type for copy_type, view_type in VIEW_TYPES.items()}
+_MAX_INLINE_BYTES = 12
 _MIN_USED_FRACTION = 0.25
 """Below this, copying the selected text is cheap, and frees the buffers of the rest."""
+
+
+def is_text_field(field: pa.Field) -> bool:
+    """Whether a field in transport encoding is a VARCHAR or a BLOB."""
+    return not field.metadata and (pa.types.is_large_string(field.type) or pa.types.is_large_binary(field.type))
 
 
 def is_view_type(data_type: pa.DataType) -> bool:
@@ -28,6 +34,30 @@ def take_rows(arrays: list[pa.Array], indexes: np.ndarray) -> list[pa.Array]:
         return arrays
     selected = _gather_arrays(arrays, indexes)
     return [_release_unused_text(array) if is_view_type(array.type) else array for array in selected]
+
+
+def take_views(array: pa.Array, indexes: np.ndarray, is_valid: np.ndarray | None = None) -> pa.Array:
+    """is_valid, for an array without NULLs, tells which results keep their value."""
+    views = _get_views(array).take(indexes, axis=0)
+    if array.null_count:
+        is_valid = array.is_valid().to_numpy(zero_copy_only=False)[indexes]
+    validity = None
+    if is_valid is not None:
+        views[~is_valid] = 0
+        validity = pa.py_buffer(np.packbits(is_valid, bitorder="little"))
+    return pa.Array.from_buffers(array.type, len(indexes), [validity, pa.py_buffer(views), *array.buffers()[2:]])
+
+
+def build_views(content: np.ndarray, starts: np.ndarray, lengths: np.ndarray, view_type: pa.DataType) -> pa.Array:
+    """After its length, a view holds a short value itself, or else a prefix, a buffer index and an offset."""
+    views = np.empty((len(starts), 4), "<i4")
+    is_long = lengths > _MAX_INLINE_BYTES
+    byte_indexes = np.arange(_MAX_INLINE_BYTES)
+    is_used = byte_indexes < np.where(is_long, 4, lengths)[:, np.newaxis]
+    views[:, 0] = lengths
+    views.view(np.uint8)[:, 4:] = content.take(starts[:, np.newaxis] + byte_indexes, mode="clip") * is_used
+    views[is_long, 3] = starts[is_long]
+    return pa.Array.from_buffers(view_type, len(views), [None, pa.py_buffer(views), pa.py_buffer(content)])
 
 
 def gather_rows(batch: pa.RecordBatch, indexes: np.ndarray) -> pa.RecordBatch:
@@ -49,15 +79,7 @@ def _get_views(array: pa.Array) -> np.ndarray:
 
 def _gather_arrays(arrays: list[pa.Array], indexes: np.ndarray) -> list[pa.Array]:
     index_array = pa.array(indexes)
-    return [
-        _take_views(array, indexes) if is_view_type(array.type) else pc.take(array, index_array) for array in arrays
-    ]
-
-
-def _take_views(array: pa.Array, indexes: np.ndarray) -> pa.Array:
-    views = pa.py_buffer(_get_views(array).take(indexes, axis=0))
-    validity = array.is_valid().take(indexes).buffers()[1] if array.null_count else None
-    return pa.Array.from_buffers(array.type, len(indexes), [validity, views, *array.buffers()[2:]])
+    return [take_views(array, indexes) if is_view_type(array.type) else pc.take(array, index_array) for array in arrays]
 
 
 def _release_unused_text(array: pa.Array) -> pa.Array:

@@ -4,7 +4,8 @@ The constants are field ids in the format's parquet.thrift.
 """
 
 import json
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping
+from functools import partial
 
 import pyarrow as pa
 import xxhash
@@ -12,32 +13,50 @@ import xxhash
 from partita.execution.file_writer import DurableFileWriter
 from partita.execution.parquet import thrift
 from partita.execution.parquet.footer import MAGIC, TRAILER_BYTES, ParquetFooter
-from partita.execution.parquet.schema import CHILD_COUNT, FILE_SCHEMA, SchemaNode, parse_schema
+from partita.execution.parquet.pages import PLAIN, RLE
+from partita.execution.parquet.schema import BYTE_ARRAY, FILE_SCHEMA, SchemaNode, parse_schema
 from partita.model.task import merge_geometry_columns
+from partita.model.version import __version__
 
-_FILE_ROW_COUNT, _FILE_ROW_GROUPS, _FILE_KEY_VALUES, _FILE_COLUMN_ORDERS = 3, 4, 5, 7
+_FILE_VERSION, _, _FILE_ROW_COUNT, _FILE_ROW_GROUPS, _FILE_KEY_VALUES, _FILE_WRITER, _FILE_COLUMN_ORDERS = range(1, 8)
 _GROUP_COLUMNS, _GROUP_UNCOMPRESSED_SIZE, _GROUP_ROW_COUNT, _GROUP_OFFSET, _GROUP_SIZE = 1, 2, 3, 5, 6
 _CHUNK_OFFSET, _CHUNK_METADATA = 2, 3
 _UNCOMPRESSED_SIZE, _COMPRESSED_SIZE, _DATA_OFFSET, _DICTIONARY_OFFSET = 6, 7, 9, 11
+_PAGE_OFFSETS = (_DATA_OFFSET, _DICTIONARY_OFFSET)
+CODEC_IDS = {"snappy": 1, "zstd": 6}
 _KEY, _VALUE = 1, 2
 _TYPE_DEFINED_ORDER = thrift.decode_struct(b"\x1c\0\0")
 
-
-class EncodedColumns:
-    """A Parquet file in memory that has one row group, or no rows."""
-
-    def __init__(self, content: pa.Buffer) -> None:
-        self.content = content
-        end = len(content) - TRAILER_BYTES
-        serialized_metadata = content[end - int.from_bytes(content[end : end + 4], "little") : end].to_pybytes()
-        self.metadata = thrift.decode_struct(serialized_metadata)
-        self.root = parse_schema(serialized_metadata).root
-        row_groups = thrift.decode_struct_list(self.metadata[_FILE_ROW_GROUPS])
-        assert len(row_groups) <= 1
-        self.chunks = [chunk for group in row_groups for chunk in thrift.decode_struct_list(group[_GROUP_COLUMNS])]
+ChunkWriter = Callable[[DurableFileWriter], thrift.Fields]
+"""Writes the pages of a column chunk, and returns its metadata with offsets that count from the first page."""
 
 
-EncodedColumn = tuple[EncodedColumns, SchemaNode]
+def split_file(content: pa.Buffer) -> list[tuple[SchemaNode, list[ChunkWriter]]]:
+    """Returns the columns of a Parquet file that has one row group, or none."""
+    end = len(content) - TRAILER_BYTES
+    metadata = content[end - int.from_bytes(content[end : end + 4], "little") : end].to_pybytes()
+    row_groups = thrift.decode_struct_list(thrift.decode_struct(metadata)[_FILE_ROW_GROUPS])
+    assert len(row_groups) <= 1
+    chunks: list[ChunkWriter] = []
+    for chunk in thrift.decode_struct_list(row_groups[0][_GROUP_COLUMNS]) if row_groups else ():
+        chunks.append(partial(_copy_chunk, content, thrift.decode_struct(chunk[_CHUNK_METADATA].content)))
+    return [
+        (node, chunks[node.leaf_indexes.start : node.leaf_indexes.stop])
+        for node in parse_schema(metadata).root.children
+    ]
+
+
+def describe_plain_chunk(
+    name: str, codec: str, value_count: int, uncompressed_bytes: int, size_bytes: int
+) -> thrift.Fields:
+    fields = [
+        thrift.encode_int32(BYTE_ARRAY),
+        thrift.encode_list([thrift.encode_int32(PLAIN), thrift.encode_int32(RLE)]),
+        thrift.encode_list([thrift.encode_binary(name.encode())]),
+        thrift.encode_int32(CODEC_IDS[codec]),
+        *map(thrift.encode_int64, (value_count, uncompressed_bytes, size_bytes)),
+    ]
+    return dict(enumerate(fields, start=1)) | {_DATA_OFFSET: thrift.encode_int64(0)}
 
 
 class FileAssembler:
@@ -46,26 +65,23 @@ class FileAssembler:
         self.row_count = 0
         self.geometry_columns: dict[str, str] = {}
         """See OutputFile.geometry_columns."""
-        self._metadata: thrift.Fields = {}
+        self._schema = thrift.encode_struct_list([])
         self._row_groups: list[thrift.Fields] = []
         file.write(MAGIC)
 
-    def append_row_group(self, columns: Sequence[EncodedColumn], row_count: int) -> None:
-        """Copies the chunks in schema order, because Spark assigns a row group to a task by its first column."""
-        self._metadata = self._metadata or _join_schemas(columns)
-        if not row_count:
-            return
+    def set_schema(self, schema: thrift.Field) -> None:
+        """schema is a result of encode_schema."""
+        self._schema = schema
+
+    def append_row_group(self, chunk_writers: Iterable[ChunkWriter], row_count: int) -> None:
+        """Writes the chunks in schema order, because Spark assigns a row group to a task by its first column."""
         first_offset = self.file.size_bytes
         chunks = []
         uncompressed_bytes = 0
-        for part, node in columns:
-            for leaf_index in node.leaf_indexes:
-                chunk = part.chunks[leaf_index]
-                fields = thrift.decode_struct(chunk[_CHUNK_METADATA].content)
-                start = thrift.decode_integer(fields.get(_DICTIONARY_OFFSET, fields[_DATA_OFFSET]))
-                chunks.append(_shift_chunk(chunk, fields, self.file.size_bytes - start))
-                self.file.write(part.content.slice(start, thrift.decode_integer(fields[_COMPRESSED_SIZE])))
-                uncompressed_bytes += thrift.decode_integer(fields[_UNCOMPRESSED_SIZE])
+        for write_chunk in chunk_writers:
+            offset, metadata = self.file.size_bytes, write_chunk(self.file)
+            chunks.append(_build_chunk(metadata, offset))
+            uncompressed_bytes += thrift.decode_integer(metadata[_UNCOMPRESSED_SIZE])
         self.row_count += row_count
         self._row_groups.append(
             {
@@ -82,11 +98,12 @@ class FileAssembler:
         shift_bytes = self.file.size_bytes - len(MAGIC)
         for content in pages:
             self.file.write(content)
-        self._metadata = thrift.decode_struct(footer.serialized_metadata)
-        self.row_count += thrift.decode_integer(self._metadata[_FILE_ROW_COUNT])
-        for row_group in thrift.decode_struct_list(self._metadata[_FILE_ROW_GROUPS]):
+        metadata = thrift.decode_struct(footer.serialized_metadata)
+        self._schema = metadata[FILE_SCHEMA]
+        self.row_count += thrift.decode_integer(metadata[_FILE_ROW_COUNT])
+        for row_group in thrift.decode_struct_list(metadata[_FILE_ROW_GROUPS]):
             chunks = [
-                _shift_chunk(chunk, thrift.decode_struct(chunk[_CHUNK_METADATA].content), shift_bytes)
+                _build_chunk(thrift.decode_struct(chunk[_CHUNK_METADATA].content), shift_bytes)
                 for chunk in thrift.decode_struct_list(row_group[_GROUP_COLUMNS])
             ]
             shifted_group = _shift_offsets(row_group, [_GROUP_OFFSET], shift_bytes)
@@ -97,25 +114,24 @@ class FileAssembler:
 
     def write_footer(self) -> tuple[ParquetFooter, str]:
         """Also returns a hash of all that determines the names and types of the columns."""
-        schema = {FILE_SCHEMA: self._metadata[FILE_SCHEMA], **_build_key_values(self.geometry_columns)}
-        metadata = {key: field for key, field in self._metadata.items() if key != _FILE_KEY_VALUES} | schema
-        metadata[_FILE_ROW_COUNT] = thrift.encode_int64(self.row_count)
-        metadata[_FILE_ROW_GROUPS] = thrift.encode_struct_list(self._row_groups)
+        schema = {FILE_SCHEMA: self._schema, **_build_key_values(self.geometry_columns)}
+        leaf_count = len(parse_schema(thrift.encode_struct(schema)).root.leaf_indexes)
+        metadata = schema | {
+            _FILE_VERSION: thrift.encode_int32(1),
+            _FILE_ROW_COUNT: thrift.encode_int64(self.row_count),
+            _FILE_ROW_GROUPS: thrift.encode_struct_list(self._row_groups),
+            _FILE_WRITER: thrift.encode_binary(f"partita version {__version__}".encode()),
+            _FILE_COLUMN_ORDERS: thrift.encode_struct_list([_TYPE_DEFINED_ORDER] * leaf_count),
+        }
         footer = ParquetFooter.from_serialized_metadata(thrift.encode_struct(metadata))
         self.file.write(footer.content)
         return footer, xxhash.xxh3_64_hexdigest(thrift.encode_struct(schema))
 
 
-def _join_schemas(columns: Sequence[EncodedColumn]) -> thrift.Fields:
-    """Returns the file metadata of the first column's file, with the schema of all columns."""
-    first, _ = columns[0]
-    child_count = first.root.element[CHILD_COUNT]._replace(content=thrift.encode_int64(len(columns)).content)
-    elements = [element for _, node in columns for element in node.list_elements()]
-    leaf_count = sum(len(node.leaf_indexes) for _, node in columns)
-    return first.metadata | {
-        FILE_SCHEMA: thrift.encode_struct_list([first.root.element | {CHILD_COUNT: child_count}, *elements]),
-        _FILE_COLUMN_ORDERS: thrift.encode_struct_list([_TYPE_DEFINED_ORDER] * leaf_count),
-    }
+def _copy_chunk(content: pa.Buffer, metadata: thrift.Fields, file: DurableFileWriter) -> thrift.Fields:
+    start = thrift.decode_integer(metadata.get(_DICTIONARY_OFFSET, metadata[_DATA_OFFSET]))
+    file.write(content.slice(start, thrift.decode_integer(metadata[_COMPRESSED_SIZE])))
+    return _shift_offsets(metadata, _PAGE_OFFSETS, -start)
 
 
 def _build_key_values(geometry_columns: Mapping[str, str]) -> thrift.Fields:
@@ -127,10 +143,9 @@ def _build_key_values(geometry_columns: Mapping[str, str]) -> thrift.Fields:
     return {_FILE_KEY_VALUES: thrift.encode_struct_list([pair])}
 
 
-def _shift_chunk(chunk: thrift.Fields, metadata: thrift.Fields, shift_bytes: int) -> thrift.Fields:
-    """Drops the chunk's other fields. They refer to the page index, which is optional and lies outside the footer."""
-    content = thrift.encode_struct(_shift_offsets(metadata, [_DATA_OFFSET, _DICTIONARY_OFFSET], shift_bytes))
-    return {_CHUNK_OFFSET: thrift.encode_int64(0), _CHUNK_METADATA: chunk[_CHUNK_METADATA]._replace(content=content)}
+def _build_chunk(metadata: thrift.Fields, shift_bytes: int) -> thrift.Fields:
+    shifted_metadata = thrift.encode_struct_field(_shift_offsets(metadata, _PAGE_OFFSETS, shift_bytes))
+    return {_CHUNK_OFFSET: thrift.encode_int64(0), _CHUNK_METADATA: shifted_metadata}
 
 
 def _shift_offsets(fields: thrift.Fields, field_ids: Iterable[int], shift_bytes: int) -> thrift.Fields:

@@ -1,24 +1,34 @@
-"""Reads the header of a Parquet page."""
+"""The header of a Parquet page. The constants are field ids and values in the format's parquet.thrift."""
 
 from dataclasses import dataclass
 
 from partita.duckdb_adapter.file_system import RangeReader
 from partita.execution.parquet import thrift
 
-_UNCOMPRESSED_SIZE, _COMPRESSED_SIZE, _CRC, _DICTIONARY_HEADER = 2, 3, 4, 7
-_VALUE_COUNT = 1
+DATA_PAGE, DICTIONARY_PAGE, DATA_PAGE_V2 = 0, 2, 3
+PLAIN, PLAIN_DICTIONARY, RLE, RLE_DICTIONARY = 0, 2, 3, 8
+_TYPE, _UNCOMPRESSED_SIZE, _COMPRESSED_SIZE, _CRC = range(1, 5)
+_DETAILS = {DATA_PAGE: 5, DICTIONARY_PAGE: 7, DATA_PAGE_V2: 8}
 _READ_SIZES = (256, 16 << 10, 16 << 20)
 """A header does not state its length, and may hold statistics with whole values."""
 
 
 @dataclass(frozen=True, slots=True)
 class PageHeader:
+    type: int
     body: range
     """The file offsets of the compressed bytes."""
     uncompressed_bytes: int
     crc: int | None
-    dictionary_size: int
-    """The number of values of a dictionary page, and otherwise 0."""
+    details: thrift.Fields
+    """The header of the page's type."""
+
+    @property
+    def value_count(self) -> int:
+        return self.get_detail(1)
+
+    def get_detail(self, field_id: int) -> int:
+        return thrift.decode_integer(self.details[field_id])
 
 
 def read_page_header(read_range: RangeReader, offset: int, chunk_end: int) -> PageHeader:
@@ -27,14 +37,20 @@ def read_page_header(read_range: RangeReader, offset: int, chunk_end: int) -> Pa
         content = read_range(offset, min(offset + byte_count, chunk_end)).to_pybytes()
         try:
             fields, header_bytes = thrift.read_struct(content, 0)
-            start = offset + header_bytes
-            dictionary = fields.get(_DICTIONARY_HEADER)
+            page_type, start = thrift.decode_integer(fields[_TYPE]), offset + header_bytes
             return PageHeader(
+                page_type,
                 range(start, start + max(thrift.decode_integer(fields[_COMPRESSED_SIZE]), 0)),
                 thrift.decode_integer(fields[_UNCOMPRESSED_SIZE]),
                 thrift.decode_integer(fields[_CRC]) & 0xFFFFFFFF if _CRC in fields else None,
-                thrift.decode_integer(thrift.decode_struct(dictionary.content)[_VALUE_COUNT]) if dictionary else 0,
+                thrift.decode_struct(fields[_DETAILS[page_type]].content) if page_type in _DETAILS else {},
             )
         except (LookupError, RecursionError):
             continue
     raise ValueError(f"the page header at offset {offset} is corrupt")
+
+
+def encode_plain_page_header(value_count: int, uncompressed_bytes: int, compressed_bytes: int) -> bytes:
+    fields = dict(enumerate(map(thrift.encode_int32, (DATA_PAGE, uncompressed_bytes, compressed_bytes)), start=1))
+    details = dict(enumerate(map(thrift.encode_int32, (value_count, PLAIN, RLE, RLE)), start=1))
+    return thrift.encode_struct(fields | {_DETAILS[DATA_PAGE]: thrift.encode_struct_field(details)})

@@ -2,7 +2,7 @@
 
 import functools
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 
 from partita.execution.parquet import thrift
@@ -11,6 +11,7 @@ FILE_SCHEMA = 2
 PHYSICAL_TYPE, TYPE_LENGTH, REPETITION, NAME, CHILD_COUNT, CONVERTED_TYPE, SCALE, PRECISION = range(1, 9)
 LOGICAL_TYPE = 10
 REQUIRED, OPTIONAL, REPEATED = range(3)
+BOOLEAN, INT32, INT64, INT96, FLOAT, DOUBLE, BYTE_ARRAY, FIXED_LENGTH_BYTE_ARRAY = range(8)
 
 
 @dataclass(frozen=True, slots=True)
@@ -51,6 +52,11 @@ def parse_schema(metadata: bytes) -> ParquetSchema:
     schema = ParquetSchema(metadata[:end_offset], root)
     _recent_schemas.appendleft(schema)
     return schema
+
+
+def encode_schema(columns: Sequence[SchemaNode]) -> thrift.Field:
+    root = {NAME: thrift.encode_binary(b"schema"), CHILD_COUNT: thrift.encode_int32(len(columns))}
+    return thrift.encode_struct_list([root, *(element for column in columns for element in column.list_elements())])
 
 
 @functools.lru_cache(maxsize=64)

@@ -19,6 +19,7 @@ class Field(NamedTuple):
 
 Fields = dict[int, Field]
 """The fields of a struct, by field id."""
+FALSE = Field(_FALSE, b"")
 
 
 def decode_struct(content: bytes) -> Fields:
@@ -32,7 +33,7 @@ def encode_struct(fields: Fields) -> bytes:
         if field_id - previous_id <= _MAX_NIBBLE:
             content.append((field_id - previous_id) << 4 | field.type_id)
         else:
-            content += bytes([field.type_id]) + _encode_varint(field_id << 1)
+            content += bytes([field.type_id]) + encode_varint(field_id << 1)
         content += field.content
         previous_id = field_id
     return bytes(content) + b"\0"
@@ -47,28 +48,40 @@ def decode_struct_list(field: Field) -> list[Fields]:
     return structs
 
 
+def encode_struct_field(fields: Fields) -> Field:
+    return Field(_STRUCT, encode_struct(fields))
+
+
 def encode_struct_list(structs: Sequence[Fields]) -> Field:
-    header = bytes([min(len(structs), _MAX_NIBBLE) << 4 | _STRUCT])
-    if len(structs) >= _MAX_NIBBLE:
-        header += _encode_varint(len(structs))
-    return Field(_LIST, header + b"".join(map(encode_struct, structs)))
+    return encode_list(list(map(encode_struct_field, structs)))
+
+
+def encode_list(elements: Sequence[Field]) -> Field:
+    header = bytes([min(len(elements), _MAX_NIBBLE) << 4 | (elements[0].type_id if elements else _STRUCT)])
+    if len(elements) >= _MAX_NIBBLE:
+        header += encode_varint(len(elements))
+    return Field(_LIST, header + b"".join(element.content for element in elements))
 
 
 def decode_integer(field: Field) -> int:
-    zigzag_value, _ = _read_varint(field.content, 0)
+    zigzag_value, _ = read_varint(field.content, 0)
     return zigzag_value >> 1 ^ -(zigzag_value & 1)
 
 
+def encode_int32(value: int) -> Field:
+    return Field(_I32, encode_varint(value << 1 ^ value >> 31))
+
+
 def encode_int64(value: int) -> Field:
-    return Field(_I64, _encode_varint(value << 1 ^ value >> 63))
+    return Field(_I64, encode_varint(value << 1 ^ value >> 63))
 
 
 def decode_binary(field: Field) -> bytes:
-    return field.content[_read_varint(field.content, 0)[1] :]
+    return field.content[read_varint(field.content, 0)[1] :]
 
 
 def encode_binary(value: bytes) -> Field:
-    return Field(_BINARY, _encode_varint(len(value)) + value)
+    return Field(_BINARY, encode_varint(len(value)) + value)
 
 
 def read_struct(content: bytes, offset: int, last_field_id: int | None = None) -> tuple[Fields, int]:
@@ -80,7 +93,7 @@ def read_struct(content: bytes, offset: int, last_field_id: int | None = None) -
         if header >> 4:
             field_id += header >> 4
         else:
-            zigzag_id, start = _read_varint(content, start)
+            zigzag_id, start = read_varint(content, start)
             field_id = zigzag_id >> 1
         # The type of a boolean field is its value.
         offset = start if type_id in (_TRUE, _FALSE) else _skip_value(content, start, type_id)
@@ -96,7 +109,7 @@ def _skip_value(content: bytes, offset: int, type_id: int) -> int:
             offset += 1
         return offset + 1
     if type_id == _BINARY:
-        return sum(_read_varint(content, offset))
+        return sum(read_varint(content, offset))
     if type_id == _STRUCT:
         while header := content[offset]:
             offset = offset + 1 if header >> 4 else _skip_value(content, offset + 1, _I16)
@@ -114,10 +127,10 @@ def _skip_value(content: bytes, offset: int, type_id: int) -> int:
 def _read_list_header(content: bytes, offset: int) -> tuple[int, int, int]:
     """Returns the element type, the element count and the offset of the first element."""
     count, type_id = divmod(content[offset], 16)
-    return (type_id, *_read_varint(content, offset + 1)) if count == _MAX_NIBBLE else (type_id, count, offset + 1)
+    return (type_id, *read_varint(content, offset + 1)) if count == _MAX_NIBBLE else (type_id, count, offset + 1)
 
 
-def _read_varint(content: bytes, offset: int) -> tuple[int, int]:
+def read_varint(content: bytes, offset: int) -> tuple[int, int]:
     value = shift = 0
     while (byte := content[offset]) & 0x80:
         value |= (byte & 0x7F) << shift
@@ -125,7 +138,7 @@ def _read_varint(content: bytes, offset: int) -> tuple[int, int]:
     return value | byte << shift, offset + 1
 
 
-def _encode_varint(value: int) -> bytes:
+def encode_varint(value: int) -> bytes:
     content = bytearray()
     while value >= 0x80:
         content.append(value & 0x7F | 0x80)

@@ -5,8 +5,6 @@ import pyarrow as pa
 from partita.execution.parquet import schema
 from partita.execution.parquet.schema import SchemaNode
 
-_BOOLEAN, _INT32, _INT64, _, _FLOAT, _DOUBLE, _BYTE_ARRAY, _FIXED_LENGTH_BYTE_ARRAY = range(8)
-
 _Annotation = tuple[int | None, bytes | None]
 """A ConvertedType and a serialized LogicalType. None stands for an absent one."""
 _NO_ANNOTATION: set[_Annotation] = {(None, None)}
@@ -31,18 +29,18 @@ def _list_timestamp_annotations(unit: str, is_utc: bool) -> set[_Annotation]:
 _LIST_ANNOTATIONS = _list_annotations(3, b"\x3c\0\0")
 _MAP_ANNOTATIONS = _list_annotations(1, b"\x2c\0\0")
 _LEAF_TYPES: dict[pa.DataType, tuple[int, set[_Annotation]]] = {
-    pa.bool_(): (_BOOLEAN, _NO_ANNOTATION),
-    pa.float32(): (_FLOAT, _NO_ANNOTATION),
-    pa.float64(): (_DOUBLE, _NO_ANNOTATION),
-    pa.large_binary(): (_BYTE_ARRAY, _NO_ANNOTATION),
-    pa.large_string(): (_BYTE_ARRAY, _list_annotations(0, b"\x1c\0\0")),
-    pa.date32(): (_INT32, _list_annotations(6, b"\x6c\0\0")),
-    pa.timestamp("us"): (_INT64, _list_timestamp_annotations("us", is_utc=False)),
-    pa.timestamp("ns"): (_INT64, _list_timestamp_annotations("ns", is_utc=False)),
-    pa.timestamp("us", "UTC"): (_INT64, _list_timestamp_annotations("us", is_utc=True)),
+    pa.bool_(): (schema.BOOLEAN, _NO_ANNOTATION),
+    pa.float32(): (schema.FLOAT, _NO_ANNOTATION),
+    pa.float64(): (schema.DOUBLE, _NO_ANNOTATION),
+    pa.large_binary(): (schema.BYTE_ARRAY, _NO_ANNOTATION),
+    pa.large_string(): (schema.BYTE_ARRAY, _list_annotations(0, b"\x1c\0\0")),
+    pa.date32(): (schema.INT32, _list_annotations(6, b"\x6c\0\0")),
+    pa.timestamp("us"): (schema.INT64, _list_timestamp_annotations("us", is_utc=False)),
+    pa.timestamp("ns"): (schema.INT64, _list_timestamp_annotations("ns", is_utc=False)),
+    pa.timestamp("us", "UTC"): (schema.INT64, _list_timestamp_annotations("us", is_utc=True)),
     **{
         pa.type_for_alias(f"{prefix}int{bit_width}"): (
-            _INT64 if bit_width == 64 else _INT32,
+            schema.INT64 if bit_width == 64 else schema.INT32,
             _list_integer_annotations(bit_width, is_signed=not prefix),
         )
         for prefix in ("", "u")
@@ -116,7 +114,7 @@ def _is_stored_type(node: SchemaNode, annotation: _Annotation, data_type: pa.Dat
     if pa.types.is_decimal128(data_type):
         scale, precision = data_type.scale, data_type.precision
         return (
-            physical_type in (_INT32, _INT64, _FIXED_LENGTH_BYTE_ARRAY)
+            physical_type in (schema.INT32, schema.INT64, schema.FIXED_LENGTH_BYTE_ARRAY)
             and (node.get_integer(schema.SCALE), node.get_integer(schema.PRECISION)) == (scale, precision)
             and annotation in _list_annotations(5, b"\x5c\x15%c\x15%c\0\0" % (2 * scale, 2 * precision))
         )

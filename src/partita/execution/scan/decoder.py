@@ -2,10 +2,13 @@
 
 DuckDB defines the values. PyArrow is faster and can decode few rows at a time, so it takes a column if the file's
 Parquet types and the reader options prove that it returns the same values. A column that it rejects goes to DuckDB.
+Among PyArrow's columns, long strings and blobs go to parquet/text_reader.py.
 """
 
+import functools
 import itertools
-from collections.abc import Iterator, Sequence
+from collections import deque
+from collections.abc import Container, Iterator, Sequence
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -14,9 +17,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from partita.duckdb_adapter.file_system import VirtualFile
-from partita.execution.arrow.batches import concatenate_batches, group_batches, zip_batches
+from partita.execution.arrow.batches import concatenate_batches, group_batches, measure_batch, zip_batches
 from partita.execution.arrow.cursor import Cursor
-from partita.execution.arrow.string_views import VIEW_TYPES
+from partita.execution.arrow.string_views import VIEW_TYPES, is_text_field
 from partita.execution.context import TaskContext
 from partita.execution.parquet.schema import ParquetSchema
 from partita.execution.parquet.types import can_pyarrow_read, convert_array
@@ -26,7 +29,7 @@ from partita.model.memory import divide_memory
 from partita.model.plan import Column, Source
 from partita.model.task import FileSplit
 
-PYARROW_ERRORS = (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowCapacityError, OSError)
+PYARROW_ERRORS = (ValueError, LookupError, pa.ArrowNotImplementedError, pa.ArrowCapacityError, OSError)
 _PYARROW_OPTIONS = frozenset(
     # They change only which columns exist and their planned types, with which each file is compared.
     {"bound_schema", "schema", "binary_as_string", "int96_as", "filename", "file_row_number"}
@@ -56,9 +59,9 @@ class RowGroup(NamedTuple):
     def routing_key(self) -> int:
         return self.file.split.first_routing_key + self.index
 
-    def estimate_row_bytes(self, context: TaskContext) -> float:
+    def estimate_row_bytes(self, context: TaskContext, column_names: Container[str] | None = None) -> float:
         """Large rows may be adjacent, which no metadata shows, so each memory failure raises the estimate."""
-        mean_bytes = max(self.file.estimate_decoded_bytes(self.index) / max(self.row_count, 1), 1)
+        mean_bytes = max(self.file.estimate_decoded_bytes(self.index, column_names) / max(self.row_count, 1), 1)
         return float(mean_bytes * _RETRY_WIDTH_FACTOR**context.memory_failure_count)
 
 
@@ -73,7 +76,7 @@ class Decoder:
         self._context = context
         transport = cursor.get_transport(columns)
         self._types = {
-            column.name: VIEW_TYPES[field.type] if column.name in view_names and _is_text(field) else field.type
+            column.name: VIEW_TYPES[field.type] if column.name in view_names and is_text_field(field) else field.type
             for column, field in zip(columns, transport.schema, strict=True)
         }
         # Small batches decode fastest, and large ones make all later steps cheap. Views join without a copy.
@@ -100,30 +103,45 @@ class Decoder:
     def decode_row_groups(
         self, row_groups: Sequence[RowGroup], pyarrow_names: frozenset[str]
     ) -> Iterator[pa.RecordBatch]:
-        """Yields all rows in transport encoding. The caller validates the values of pyarrow_names that it keeps."""
-        duckdb_columns = tuple(column for column in self._columns if column.name not in pyarrow_names)
-        streams: list[Iterator[pa.RecordBatch]] = []
-        if pyarrow_names:
-            groups = group_batches(self._decode_with_pyarrow(row_groups, pyarrow_names), self.batch_bytes * 2 // 3)
-            streams.append(map(concatenate_batches, groups))
-        if duckdb_columns:
+        """Yields all rows in transport encoding."""
+        streams = self._open_pyarrow_streams(row_groups, pyarrow_names)
+        if duckdb_columns := tuple(column for column in self._columns if column.name not in pyarrow_names):
             streams.append(self._decode_with_duckdb(row_groups, duckdb_columns))
-        for batch in zip_batches(*streams) if len(streams) > 1 else streams[0]:
-            self._context.counters.progress_bytes += batch.get_total_buffer_size()
-            yield batch.select(list(self._types))
+        row_count = self._choose_row_count(row_groups, self.batch_bytes * 3 // 2)
+        groups = map(concatenate_batches, group_batches(streams[0], self.batch_bytes * 3 // 2))
+        batches: Iterator[pa.RecordBatch] = (
+            group[start : start + row_count] for group in groups for start in range(0, len(group), row_count)
+        )
+        for batch in functools.reduce(zip_batches, streams[1:], batches):
+            self._context.counters.progress_bytes += measure_batch(batch)
+            yield self._convert_batch(batch.select(list(self._types)))
 
     def reject_failing_column(self, row_groups: Sequence[RowGroup], pyarrow_names: frozenset[str]) -> bool:
         """Leaves the first column that PyArrow cannot decode to DuckDB. Returns False if there is none."""
         first = row_groups[0]
-        for name in sorted(pyarrow_names, key=lambda name: first.file.estimate_decoded_bytes(first.index, name)):
+        for name in sorted(pyarrow_names, key=lambda name: first.file.estimate_decoded_bytes(first.index, [name])):
             try:
-                for batch in self._decode_with_pyarrow(row_groups, frozenset([name])):
-                    batch.validate(full=True)
+                deque(self._open_pyarrow_streams(row_groups, frozenset([name]))[0], maxlen=0)
             except PYARROW_ERRORS:
                 del self._pyarrow_fields[name]
                 self._pyarrow_names.clear()
                 return True
         return False
+
+    def _open_pyarrow_streams(
+        self, row_groups: Sequence[RowGroup], names: frozenset[str]
+    ) -> list[Iterator[pa.RecordBatch]]:
+        wide_names = names.intersection(*(file.list_text_columns(index) for file, index, _ in row_groups))
+        text_names = sorted(name for name in wide_names if is_text_field(self._pyarrow_fields[name]))
+        streams = [self._decode_text(row_groups, name) for name in text_names]
+        if other_names := names.difference(text_names):
+            streams.append(self._decode_with_pyarrow(row_groups, other_names))
+        return streams
+
+    def _decode_text(self, row_groups: Sequence[RowGroup], name: str) -> Iterator[pa.RecordBatch]:
+        view_type = VIEW_TYPES[self._pyarrow_fields[name].type]
+        for file, index, _ in row_groups:
+            yield from (pa.record_batch([array], [name]) for array in file.decode_text(index, name, view_type))
 
     def _decode_with_pyarrow(self, row_groups: Sequence[RowGroup], names: frozenset[str]) -> Iterator[pa.RecordBatch]:
         for file, items in itertools.groupby(row_groups, attrgetter("file")):
@@ -137,9 +155,11 @@ class Decoder:
                 list_type=pa.LargeListType,
             )
             leaf_indexes = [i for node in file.schema.root.children if node.name in names for i in node.leaf_indexes]
-            row_count = self._choose_row_count(group, _BATCH_BYTES)
+            row_count = self._choose_row_count(group, _BATCH_BYTES, names)
             batches = reader.iter_batches(row_count, [item.index for item in group], leaf_indexes, use_threads=False)
-            yield from map(self._convert_batch, batches)
+            for batch in batches:
+                batch.validate(full=True)  # The decoder accepts invalid UTF-8.
+                yield self._convert_batch(batch)
 
     def _decode_with_duckdb(
         self, row_groups: Sequence[RowGroup], columns: tuple[Column, ...]
@@ -155,14 +175,12 @@ class Decoder:
         for batch in self._cursor.read_batches(query, self._choose_row_count(row_groups, self.batch_bytes)):
             yield self._convert_batch(batch.rename_columns([column.name for column in columns]))
 
-    def _choose_row_count(self, row_groups: Sequence[RowGroup], batch_bytes: int) -> int:
-        row_bytes = max(row_group.estimate_row_bytes(self._context) for row_group in row_groups)
+    def _choose_row_count(
+        self, row_groups: Sequence[RowGroup], batch_bytes: int, names: Container[str] | None = None
+    ) -> int:
+        row_bytes = max(row_group.estimate_row_bytes(self._context, names) for row_group in row_groups)
         return max(1, min(_MAX_BATCH_ROW_COUNT, int(batch_bytes / row_bytes)))
 
     def _convert_batch(self, batch: pa.RecordBatch) -> pa.RecordBatch:
         names = batch.schema.names
         return pa.record_batch(list(map(convert_array, batch.columns, map(self._types.get, names))), names)
-
-
-def _is_text(field: pa.Field) -> bool:
-    return not field.metadata and field.type in list(VIEW_TYPES)

@@ -12,7 +12,7 @@ from partita.execution.arrow.string_views import take_rows
 from partita.execution.scan.decoder import PYARROW_ERRORS, Decoder, RowGroup
 from partita.execution.scan.read_ahead import ReadAhead
 from partita.execution.scan.scan_sql import ROW_INDEX_BITS
-from partita.model.errors import InputFileError
+from partita.model.errors import BadFileError
 
 
 @dataclass(frozen=True, slots=True)
@@ -90,9 +90,6 @@ def _read_selection(selection: _Selection, decoder: Decoder) -> Iterator[pa.Reco
             # A position that occurs many times must not multiply the size of a batch.
             while count := int(row_indexes[start : start + len(batch)].searchsorted(first_row_index + len(batch))):
                 arrays = take_rows(batch.columns, row_indexes[start : start + count] - first_row_index)
-                for name, array in zip(names, arrays, strict=True):
-                    if name in pyarrow_names:
-                        array.validate(full=True)  # PyArrow's decoder accepts invalid UTF-8.
                 yield pa.record_batch(rows.slice(start, count).columns + arrays, rows.schema.names + names)
                 start += count
             if start == len(rows):
@@ -102,5 +99,5 @@ def _read_selection(selection: _Selection, decoder: Decoder) -> Iterator[pa.Reco
         if not decoder.reject_failing_column(row_groups, pyarrow_names):
             raise
     else:
-        raise InputFileError(f"input file {row_groups[-1].file.split.file.path} has fewer rows than its footer states")
+        raise BadFileError({row_groups[-1].file.split.file.path: "it has fewer rows than its footer states"})
     yield from _read_selection(_Selection(row_groups, rows[start:], row_indexes[start:]), decoder)

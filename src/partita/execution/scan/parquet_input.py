@@ -2,7 +2,7 @@
 
 import bisect
 import zlib
-from collections.abc import Sequence
+from collections.abc import Container, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, suppress
 from dataclasses import dataclass
 from operator import attrgetter
@@ -11,9 +11,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from partita.execution.context import TaskContext
-from partita.execution.direct_io import bypass_page_cache, read_pages
+from partita.execution.direct_io import bypass_page_cache, is_in_page_cache, read_pages
+from partita.execution.parquet import text_reader
 from partita.execution.parquet.footer import ParquetFooter
-from partita.execution.parquet.pages import read_page_header
+from partita.execution.parquet.pages import DICTIONARY_PAGE, read_page_header
+from partita.execution.parquet.schema import OPTIONAL, REPETITION
 from partita.execution.scan.read_ahead import ReadAhead
 from partita.execution.scan.snapshot import open_unchanged
 from partita.model.errors import BadFileError, StorageUnavailableError
@@ -22,6 +24,7 @@ from partita.storage.file_systems import is_on_network_mount
 
 _VALUE_BYTES = 8
 """The decoded size of a number, or of the offset of a string."""
+_CRC_READ_BYTES = 4 << 20
 _MIN_MEASURED_ENTRY_BYTES = 4096
 
 
@@ -32,6 +35,8 @@ class _Chunk:
     start: int
     end: int
     decoded_bytes: float
+    text_codec: str | None
+    """Set if the chunk has long values that decode_text can read."""
     verified_offset: int
     """The CRCs of the pages before it are verified."""
 
@@ -56,9 +61,10 @@ class ParquetInput:
         self.footer = footer
         self.schema = footer.parse_schema()
         self._footer_offset = split.file.size_bytes - len(footer.content)
+        self._is_remote = is_on_network_mount(split.file.path)
         if stack:
             self._descriptor = descriptor
-            if is_on_network_mount(split.file.path):
+            if self._is_remote:
                 bypass_page_cache(descriptor)  # Through it, MooseFS reads up to 64 MiB beyond a request.
         names = {name.lower(): name for name in column_names}
         leaves = [(names.get(node.name.lower()), i) for node in self.schema.root.children for i in node.leaf_indexes]
@@ -69,20 +75,35 @@ class ParquetInput:
             self._row_groups[index] = [self._describe_chunk(name, i, get_column(i)) for name, i in leaves if name]
         self._chunks = sorted((c for chunks in self._row_groups.values() for c in chunks), key=attrgetter("start"))
 
-    def estimate_decoded_bytes(self, row_group_index: int, column_name: str | None = None) -> float:
-        """Of one column, or of all that the task reads."""
+    def estimate_decoded_bytes(self, row_group_index: int, column_names: Container[str] | None = None) -> float:
+        """By default, of all columns that the task reads."""
         chunks = self._row_groups[row_group_index]
-        return sum(chunk.decoded_bytes for chunk in chunks if column_name in (None, chunk.column_name))
+        return sum(chunk.decoded_bytes for chunk in chunks if column_names is None or chunk.column_name in column_names)
+
+    def list_text_columns(self, row_group_index: int) -> set[str]:
+        return {chunk.column_name for chunk in self._row_groups[row_group_index] if chunk.text_codec}
+
+    def decode_text(self, row_group_index: int, column_name: str, view_type: pa.DataType) -> Iterator[pa.Array]:
+        """For a column of list_text_columns that the file stores as a plain string or blob."""
+        (chunk,) = (chunk for chunk in self._row_groups[row_group_index] if chunk.column_name == column_name)
+        (node,) = (node for node in self.schema.root.children if node.name == column_name)
+        assert chunk.text_codec is not None
+        row_count = self.split.file.row_group_row_counts[row_group_index]
+        is_optional = node.get_integer(REPETITION) == OPTIONAL
+        byte_range = range(chunk.start, chunk.end)
+        return text_reader.decode_text_chunk(
+            self.read_range, byte_range, chunk.text_codec, row_count, is_optional, view_type
+        )
 
     def schedule_row_group(self, index: int, prunable_names: Sequence[str] = ()) -> int:
         """Returns the number of bytes. The decoder may read only some leaves of the columns in prunable_names."""
         ranges = []
         for chunk in self._row_groups[index]:
             if chunk.column_name in prunable_names:
-                self._read_ahead.schedule_ranges(self._read_file, [range(chunk.start, chunk.end)], chunk.leaf_index)
+                self._read_ahead.schedule_ranges(self, [range(chunk.start, chunk.end)], chunk.leaf_index)
             else:
                 ranges.append(range(chunk.start, chunk.end))
-        self._read_ahead.schedule_ranges(self._read_file, ranges)
+        self._read_ahead.schedule_ranges(self, ranges)
         return sum(map(len, ranges))
 
     def read_range(self, start: int, end: int) -> pa.Buffer:
@@ -102,18 +123,31 @@ class ParquetInput:
         try:
             header = read_page_header(self._read_unverified_range, chunk.verified_offset, self._footer_offset)
             if header.crc is None:
-                chunk.verified_offset = header.body.stop if header.dictionary_size else chunk.end
+                chunk.verified_offset = header.body.stop if header.type == DICTIONARY_PAGE else chunk.end
                 return
-            if zlib.crc32(self._read_unverified_range(header.body.start, header.body.stop)) != header.crc:
+            crc = 0
+            for start in header.body[::_CRC_READ_BYTES]:
+                crc = zlib.crc32(
+                    self._read_unverified_range(start, min(start + _CRC_READ_BYTES, header.body.stop)), crc
+                )
+            if crc != header.crc:
                 raise ValueError(f"the CRC of the page at offset {chunk.verified_offset} does not match")
         except ValueError as error:
             raise BadFileError({self.split.file.path: f'column "{chunk.column_name}": {error}'}) from error
         chunk.verified_offset = header.body.stop
 
     def _read_unverified_range(self, start: int, end: int) -> pa.Buffer:
-        return self._read_ahead.read_range(self._read_file, start, min(end, self.split.file.size_bytes))
+        return self._read_ahead.read_range(self, start, min(end, self.split.file.size_bytes))
 
-    def _read_file(self, start: int, end: int, pages: pa.Buffer) -> pa.Buffer:
+    def is_cached(self, start: int, end: int) -> bool:
+        descriptor = self._descriptor
+        return (
+            descriptor is not None
+            and not self._is_remote
+            and all(is_in_page_cache(descriptor, offset) for offset in (start, end - 1))
+        )
+
+    def read_pages(self, start: int, end: int, pages: pa.Buffer) -> pa.Buffer:
         try:
             if self._descriptor is not None:
                 return read_pages(self._descriptor, start, end, pages)
@@ -136,8 +170,15 @@ class ParquetInput:
             min_entry_count = 2 ** min(8 * (end - data_offset) / value_count, 32)
             entry_bytes = decoded_bytes / min_entry_count
             if entry_bytes >= _MIN_MEASURED_ENTRY_BYTES:
-                with suppress(ValueError):  # Decoding reports it.
+                with suppress(ValueError, LookupError):  # Decoding reports it.
                     header = read_page_header(self._read_unverified_range, start, end)
-                    entry_bytes = header.uncompressed_bytes / max(header.dictionary_size, 1)
+                    entry_bytes = header.uncompressed_bytes / max(header.value_count, 1)
                     decoded_bytes = max(decoded_bytes, value_count * entry_bytes)
-        return _Chunk(column_name, leaf_index, start, end, max(decoded_bytes, _VALUE_BYTES * value_count), start)
+        is_wide = decoded_bytes >= text_reader.MIN_TEXT_WIDTH * value_count
+        is_text = (
+            is_wide and metadata.compression in text_reader.CODECS and {*metadata.encodings} <= text_reader.ENCODINGS
+        )
+        decoded_bytes = max(decoded_bytes, _VALUE_BYTES * value_count)
+        return _Chunk(
+            column_name, leaf_index, start, end, decoded_bytes, metadata.compression if is_text else None, start
+        )

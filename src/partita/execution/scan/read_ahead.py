@@ -3,19 +3,17 @@
 import bisect
 import itertools
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Hashable, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from operator import attrgetter
+from typing import Protocol
 
 import pyarrow as pa
 
 from partita.execution.context import TaskContext
 from partita.execution.direct_io import allocate_pages
 from partita.model.memory import divide_memory
-
-FileReader = Callable[[int, int, pa.Buffer], pa.Buffer]
-"""Reads a byte range of one file into the result of allocate_pages, on any thread."""
 
 _BLOCK_BYTES = 4 << 20
 _MAX_GAP_BYTES = 16 << 10
@@ -24,11 +22,19 @@ _MIN_BLOCK_WEIGHT = 256 << 10
 _read_pool = ThreadPoolExecutor(8, "input-read")  # Starts its threads on first use, after the fork.
 
 
+class RandomAccessFile(Protocol):
+    def read_pages(self, start: int, end: int, pages: pa.Buffer) -> pa.Buffer:
+        """Reads a byte range into the result of allocate_pages, on any thread."""
+
+    def is_cached(self, start: int, end: int) -> bool:
+        """Whether a read would return at once. Reading such a range ahead would only add a copy."""
+
+
 @dataclass(slots=True, eq=False)
 class _Block:
     """Adjacent byte ranges that one request reads."""
 
-    read_file: FileReader
+    file: RandomAccessFile
     start: int
     end: int
     progress: float
@@ -49,7 +55,7 @@ class ReadAhead:
         self._context = context
         self._capacity_bytes = divide_memory(context.memory_limit_bytes).prefetch_bytes
         self._schedule: list[_Block] = []
-        self._blocks_by_file: dict[FileReader, list[_Block]] = defaultdict(list)
+        self._blocks_by_file: dict[RandomAccessFile, list[_Block]] = defaultdict(list)
         self._requests: dict[_Block, Future[pa.Buffer]] = {}
         """The blocks that are requested and not yet used. Their weight is what the context limits."""
         self._used_blocks: OrderedDict[_Block, pa.Buffer] = OrderedDict()
@@ -60,15 +66,15 @@ class ReadAhead:
     def limit_bytes(self) -> int:
         return min(self._context.read_ahead_bytes, self._capacity_bytes)
 
-    def schedule_ranges(self, read_file: FileReader, ranges: Iterable[range], tag: Hashable = None) -> None:
+    def schedule_ranges(self, file: RandomAccessFile, ranges: Iterable[range], tag: Hashable = None) -> None:
         """Appends ranges that will be read side by side. Those with a tag wait until a range with that tag is read."""
-        for block in sorted(_build_blocks(read_file, ranges, tag), key=attrgetter("progress")):
+        for block in sorted(_build_blocks(file, ranges, tag), key=attrgetter("progress")):
             block.index = len(self._schedule)
             self._schedule.append(block)
-            bisect.insort(self._blocks_by_file[read_file], block, key=attrgetter("start"))
+            bisect.insort(self._blocks_by_file[file], block, key=attrgetter("start"))
 
-    def read_range(self, read_file: FileReader, start: int, end: int) -> pa.Buffer:
-        blocks = self._blocks_by_file[read_file]
+    def read_range(self, file: RandomAccessFile, start: int, end: int) -> pa.Buffer:
+        blocks = self._blocks_by_file[file]
         pieces = []
         while start < end:
             index = bisect.bisect_right(blocks, start, key=attrgetter("start")) - 1
@@ -76,7 +82,7 @@ class ReadAhead:
                 pieces.append(content[start - block.start : end - block.start])
                 start = block.end
             else:
-                pieces.append(read_file(start, end, allocate_pages(start, end)))
+                pieces.append(file.read_pages(start, end, allocate_pages(start, end)))
                 start = end
         return pieces[0] if len(pieces) == 1 else _join_buffers(pieces)
 
@@ -88,15 +94,15 @@ class ReadAhead:
         self._blocks_by_file.clear()
 
     def _get_content(self, block: _Block) -> pa.Buffer | None:
-        """Returns None for a block that has been discarded."""
+        """Returns None for a block that is read on demand, because it is cached or has been discarded."""
         if block in self._used_blocks:
             self._used_blocks.move_to_end(block)
             return self._used_blocks[block]
+        self._used_tags.add(block.tag)
         if not block.is_requested:
             self._request_block(block)
         if block not in self._requests:
             return None
-        self._used_tags.add(block.tag)
         self._request_following_blocks(block)
         content = self._used_blocks[block] = self._requests.pop(block).result()
         self._used_bytes += len(content)
@@ -123,14 +129,16 @@ class ReadAhead:
     def _request_block(self, block: _Block) -> None:
         block.is_requested = True
         self._context.counters.input_bytes += block.end - block.start
+        if block.file.is_cached(block.start, block.end):
+            return
         pages = allocate_pages(block.start, block.end)  # The allocator reuses memory only within a thread.
-        self._requests[block] = _read_pool.submit(block.read_file, block.start, block.end, pages)
+        self._requests[block] = _read_pool.submit(block.file.read_pages, block.start, block.end, pages)
 
     def _discard_requests(self, blocks: list[_Block]) -> None:
         wait([request for request in map(self._requests.pop, blocks) if not request.cancel()])
 
 
-def _build_blocks(read_file: FileReader, ranges: Iterable[range], tag: Hashable) -> list[_Block]:
+def _build_blocks(file: RandomAccessFile, ranges: Iterable[range], tag: Hashable) -> list[_Block]:
     """Cuts the ranges at multiples of _BLOCK_BYTES, and merges neighbours between those."""
     blocks: list[_Block] = []
     for byte_range in sorted(filter(None, ranges), key=attrgetter("start")):
@@ -139,7 +147,7 @@ def _build_blocks(read_file: FileReader, ranges: Iterable[range], tag: Hashable)
             if blocks and start - blocks[-1].end <= _MAX_GAP_BYTES and start % _BLOCK_BYTES:
                 blocks[-1].end = max(blocks[-1].end, end)
             else:
-                blocks.append(_Block(read_file, start, end, (start - byte_range.start) / len(byte_range), tag))
+                blocks.append(_Block(file, start, end, (start - byte_range.start) / len(byte_range), tag))
     return blocks
 
 

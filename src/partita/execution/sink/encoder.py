@@ -1,11 +1,13 @@
 """Encodes row groups, and chooses PyArrow or DuckDB for each column.
 
 DuckDB defines the Parquet type of a column. PyArrow is faster, so it takes the types that it stores in the same way.
+Long strings and blobs go to parquet/text_writer.py.
 """
 
 import json
 import tempfile
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -14,9 +16,13 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from partita.execution.arrow.cursor import Cursor
-from partita.execution.arrow.row_sizes import compute_row_sizes
+from partita.execution.arrow.row_sizes import compute_array_size, compute_row_sizes
+from partita.execution.arrow.string_views import is_text_field
 from partita.execution.context import TaskContext
-from partita.execution.parquet.assembly import EncodedColumn, EncodedColumns, FileAssembler
+from partita.execution.parquet.assembly import CODEC_IDS, ChunkWriter, FileAssembler, split_file
+from partita.execution.parquet.schema import SchemaNode, encode_schema
+from partita.execution.parquet.text_reader import MIN_TEXT_WIDTH
+from partita.execution.parquet.text_writer import write_text_chunk
 from partita.execution.parquet.types import can_pyarrow_write, convert_array, count_leaves, get_parquet_type
 from partita.ir.quoting import quote_string
 from partita.model.memory import divide_memory
@@ -43,6 +49,12 @@ class Encoder:
         fields = cursor.get_transport(columns).plain_fields if options.compression in _PYARROW_CODECS else {}
         self._pyarrow_names = [name for name, field in fields.items() if can_pyarrow_write(field)]
         self._duckdb_columns = tuple(column for column in columns if column.name not in self._pyarrow_names)
+        has_text_codec = options.compression in CODEC_IDS
+        self._text_names = [name for name, field in fields.items() if has_text_codec and is_text_field(field)]
+        level = _DUCKDB_ZSTD_LEVEL if options.compression_level is None else options.compression_level
+        self._level = level if options.compression == "zstd" else None
+        self._nodes = self._find_schema_nodes()
+        self._schema = encode_schema(list(self._nodes.values()))
         max_bytes = context.memory_limit_bytes // 6
         if self._duckdb_columns:  # DuckDB holds a row group as rows, as pages and compressed, beside the stage's query.
             max_bytes = divide_memory(context.memory_limit_bytes).duckdb_bytes // 8
@@ -70,25 +82,44 @@ class Encoder:
         if pending:
             yield pending
 
+    def write_schema(self, assembler: FileAssembler) -> None:
+        assembler.set_schema(self._schema)
+
     def write_row_group(self, batches: list[pa.RecordBatch], assembler: FileAssembler) -> None:
         """Empties batches, which are in transport encoding."""
-        table = pa.Table.from_batches(batches).rename_columns([column.name for column in self._columns])
+        table = pa.Table.from_batches(batches).rename_columns(list(self._nodes))
         batches.clear()
-        parts = []
-        if self._pyarrow_names:
-            parts.append(self._encode_with_pyarrow(table.select(self._pyarrow_names)))
+        sizes = {name: sum(map(compute_array_size, table[name].chunks)) for name in self._pyarrow_names}
+        chunks: dict[str, list[ChunkWriter]] = {}
+        for name in self._text_names:
+            if sizes[name] >= MIN_TEXT_WIDTH * len(table):
+                chunks[name] = [
+                    partial(write_text_chunk, name, table[name], pa.Codec(self._options.compression, self._level))
+                ]
+                del sizes[name]
+        columns = split_file(self._encode_with_pyarrow(table, sizes)) if sizes else []
         if self._duckdb_columns:
-            parts.append(self._encode_with_duckdb(table))
-            assembler.add_geometry_columns(self._describe_geometry_columns(table, parts[-1]))
-        columns: dict[str, EncodedColumn] = {node.name: (part, node) for part in parts for node in part.root.children}
-        assembler.append_row_group([columns[column.name] for column in self._columns], len(table))
+            columns += split_file(content := self._encode_with_duckdb(table))
+            assembler.add_geometry_columns(self._describe_geometry_columns(table, content))
+        for node, column_chunks in columns:
+            assert node.list_elements() == self._nodes[node.name].list_elements()
+            chunks[node.name] = column_chunks
+        assembler.append_row_group((chunk for name in self._nodes for chunk in chunks[name]), len(table))
 
-    def _encode_with_pyarrow(self, table: pa.Table) -> EncodedColumns:
-        sizes = {
-            name: sum(int(compute_row_sizes(batch).sum()) for batch in table.select([name]).to_batches())
-            for name in table.column_names
-        }
-        table = pa.table([convert_array(array, get_parquet_type(array.type)) for array in table.columns], list(sizes))
+    def _find_schema_nodes(self) -> dict[str, SchemaNode]:
+        schema = self._cursor.get_transport(self._columns).schema
+        table = pa.table([pa.nulls(0, field.type) for field in schema], schema)
+        sizes = dict.fromkeys(self._pyarrow_names, 0)
+        columns = split_file(self._encode_with_pyarrow(table, sizes)) if sizes else []
+        columns += split_file(self._encode_with_duckdb(table)) if self._duckdb_columns else []
+        nodes = {node.name: node for node, _ in columns}
+        return {name: nodes[name] for name in schema.names}
+
+    def _encode_with_pyarrow(self, table: pa.Table, sizes: dict[str, int]) -> pa.Buffer:
+        """Returns a file with the columns whose decoded bytes sizes states."""
+        table = pa.table(
+            [convert_array(array, get_parquet_type(array.type)) for array in map(table.column, sizes)], list(sizes)
+        )
         narrow_names = [
             field.name
             for field in table.schema
@@ -96,15 +127,14 @@ class Encoder:
         ]
         leaf_count = sum(map(count_leaves, table.schema.types))
         # A growing buffer would be copied. The pages that the writer does not touch take no memory.
-        content = pa.allocate_buffer(2 * sum(sizes.values()) + leaf_count * _MAX_LEAF_OVERHEAD_BYTES)
+        content = pa.allocate_buffer(2 * sum(sizes.values()) + (leaf_count + 1) * _MAX_LEAF_OVERHEAD_BYTES)
         stream = pa.FixedSizeBufferWriter(content)
-        level = _DUCKDB_ZSTD_LEVEL if self._options.compression_level is None else self._options.compression_level
         pq.write_table(
             table,
             stream,
             row_group_size=max(len(table), 1),
             compression=_PYARROW_CODECS[self._options.compression],
-            compression_level=level if self._options.compression == "zstd" else None,
+            compression_level=self._level,
             use_dictionary=[name for name in narrow_names if _has_repeated_values(table[name][:_SAMPLE_ROW_COUNT])],
             # PyArrow's bounds ignore NaN, which DuckDB orders above all numbers, so a reader could skip matching rows.
             write_statistics=[name for name in narrow_names if not pa.types.is_floating(table[name].type)],
@@ -113,9 +143,9 @@ class Encoder:
             data_page_size=_PAGE_BYTES,
             store_schema=False,
         )
-        return EncodedColumns(content[: stream.tell()])
+        return content[: stream.tell()]
 
-    def _encode_with_duckdb(self, table: pa.Table) -> EncodedColumns:
+    def _encode_with_duckdb(self, table: pa.Table) -> pa.Buffer:
         options = f"FORMAT parquet, COMPRESSION {quote_string(self._options.compression)}, WRITE_BLOOM_FILTER false"
         options += f", ROW_GROUP_SIZE {max(len(table), _DUCKDB_ROW_GROUP_SIZE)}, USE_TMP_FILE false"
         if self._options.compression_level is not None:
@@ -124,15 +154,15 @@ class Encoder:
         with tempfile.NamedTemporaryFile(dir=self._context.spill_directory) as file:
             self._cursor.connection.execute(f"COPY {_RELATION} TO {quote_string(file.name)} ({options})")
             self._cursor.release_streams()
-            return EncodedColumns(pa.py_buffer(Path(file.name).read_bytes()))
+            return pa.py_buffer(Path(file.name).read_bytes())
 
-    def _describe_geometry_columns(self, table: pa.Table, part: EncodedColumns) -> dict[str, str]:
+    def _describe_geometry_columns(self, table: pa.Table, content: pa.Buffer) -> dict[str, str]:
         """Returns OutputFile.geometry_columns, without the parts of an entry that depend on the rows."""
         fields = self._cursor.get_transport(self._duckdb_columns).plain_fields
         names = [name for name, field in fields.items() if b"geoarrow.wkb" in (field.metadata or {}).values()]
         if not names:
             return {}
-        key_values = pq.read_metadata(pa.BufferReader(part.content)).metadata or {}
+        key_values = pq.read_metadata(pa.BufferReader(content)).metadata or {}
         entries = json.loads(key_values.get(b"geo", "{}")).get("columns", {})
         for entry in entries.values():
             entry.pop("bbox", None)

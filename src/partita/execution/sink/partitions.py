@@ -41,7 +41,8 @@ def _add_directories(
     for group in group_batches(batches, group_bytes):
         cursor.define_stream_view(_RELATION, columns, group.copy)
         directories = cursor.read_table(f"SELECT {directory} AS __partita_directory FROM {_RELATION}")
-        yield from zip_batches(directories.to_batches(), iter(group))
+        for batch in zip_batches(group, iter(directories.to_batches())):
+            yield batch.select([batch.num_columns - 1, *range(batch.num_columns - 1)])
 
 
 def _format_directory_name(column: Column) -> str:

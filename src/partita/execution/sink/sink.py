@@ -38,9 +38,7 @@ def write_output(
     if files or key_range.start > 0:
         return files
     # No row means no partition directory, so the one file keeps the partition columns.
-    schema = cursor.get_transport(sink.columns).schema
-    empty_batch = pa.record_batch([pa.nulls(0, field.type) for field in schema], schema)
-    write_schema = partial(Encoder(cursor, sink.columns, sink.options, context).write_row_group, [empty_batch])
+    write_schema = Encoder(cursor, sink.columns, sink.options, context).write_schema
     return create_output_files([FileRequest(write_schema, key_range, "")], context)
 
 
@@ -74,6 +72,7 @@ def _divide_into_files(
     encoder = Encoder(cursor, tuple(sink.columns[index] for index in indexes), options, context)
 
     def write_until_full(row_groups: Iterator[list[pa.RecordBatch]], assembler: FileAssembler) -> None:
+        encoder.write_schema(assembler)
         for row_group in row_groups:
             encoder.write_row_group(row_group, assembler)
             if assembler.file.size_bytes >= (options.file_size_bytes or _FILE_BYTES):

@@ -1,0 +1,100 @@
+"""The reader and writer of long strings agree with PyArrow and DuckDB."""
+
+import itertools
+import random
+
+import duckdb
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from partita.execution.arrow import utf8
+from partita.execution.parquet import text_reader, text_writer
+from partita.execution.scan.decoder import PYARROW_ERRORS
+from tests.support.inline import run_script
+
+
+def generate_texts(seed, null_fraction):
+    generator = random.Random(seed)
+    lengths = [*range(15), 128, 200, 255, 256, 3000, 20_000]
+    texts = ["".join(generator.choices("aé語😀\0", k=generator.choice(lengths))) for _ in range(100)]
+    return [None if generator.random() < null_fraction else generator.choice(texts) for _ in range(400)]
+
+
+def decode_file(content):
+    metadata = pq.read_metadata(pa.BufferReader(content))
+    chunk = metadata.row_group(0).column(0)
+    arrays = text_reader.decode_text_chunk(
+        lambda start, end: pa.py_buffer(content)[start:end],
+        range(4, 4 + chunk.total_compressed_size),
+        chunk.compression,
+        metadata.num_rows,
+        metadata.schema.column(0).max_definition_level > 0,
+        pa.string_view(),
+    )
+    column = pa.chunked_array(list(arrays))
+    column.validate(full=True)
+    return column.to_pylist()
+
+
+def encode_with_pyarrow(texts, **options):
+    schema, stream = pa.schema([pa.field("text", pa.string(), None in texts)]), pa.BufferOutputStream()
+    pq.write_table(pa.table([texts], schema), stream, write_batch_size=50, data_page_size=1000, **options)
+    return stream.getvalue().to_pybytes()
+
+
+@pytest.mark.parametrize("null_fraction", [0, 0.02, 0.97, 1])
+@pytest.mark.parametrize("is_streamed", [False, True])
+def test_reader_decodes_the_pages_of_both_libraries(tmp_path, monkeypatch, null_fraction, is_streamed):
+    if is_streamed:
+        monkeypatch.setattr(text_reader, "_MAX_WHOLE_PAGE_BYTES", 10)
+        monkeypatch.setattr(text_reader, "_PIECE_BYTES", 37)
+    texts = generate_texts(1, null_fraction)
+    for codec, version, dictionary_bytes in itertools.product(["zstd", "snappy"], ["1.0", "2.0"], [0, 1000, 1 << 30]):
+        options = {"use_dictionary": dictionary_bytes > 0, "dictionary_pagesize_limit": dictionary_bytes}
+        assert decode_file(encode_with_pyarrow(texts, compression=codec, data_page_version=version, **options)) == texts
+    for dictionary_size in (0, 1000):
+        options = f"COMPRESSION zstd, DICTIONARY_SIZE_LIMIT {dictionary_size}"
+        duckdb.execute(f"COPY (SELECT unnest(?::VARCHAR[])) TO '{tmp_path}/a.parquet' ({options})", [texts])
+        assert decode_file((tmp_path / "a.parquet").read_bytes()) == texts
+
+
+def test_corrupt_page_gives_an_expected_error_or_a_valid_array():
+    content = encode_with_pyarrow([text and text[:9] for text in generate_texts(2, 0.1)], dictionary_pagesize_limit=500)
+    generator, error_count = random.Random(3), 0
+    for _ in range(300):
+        corrupt_content = bytearray(content)
+        corrupt_content[generator.randrange(4, 2000)] = generator.randrange(256)
+        try:
+            assert len(decode_file(bytes(corrupt_content))) == 400
+        except PYARROW_ERRORS:
+            error_count += 1
+    assert error_count > 100
+
+
+@pytest.mark.parametrize(("codec", "null_fraction"), [("zstd", 0), ("snappy", 0.3)])
+def test_both_libraries_decode_the_pages_of_the_writer(tmp_path, monkeypatch, codec, null_fraction):
+    monkeypatch.setattr(text_writer, "_PAGE_BYTES", 30_000)
+    texts = pa.array(generate_texts(4, null_fraction))
+    pq.write_table(table := pa.table({"text": texts, "blob": texts.cast(pa.binary())}), tmp_path / "a.parquet")
+    run_script(f"COPY (FROM '{tmp_path}/a.parquet') TO '{tmp_path}/output' (FORMAT parquet, COMPRESSION {codec})")
+    (path,) = (tmp_path / "output").iterdir()
+    assert pq.read_metadata(path).row_group(0).column(0).encodings == ("PLAIN", "RLE")
+    assert pq.read_table(path) == table == duckdb.read_parquet(str(path)).to_arrow_table()
+
+
+def test_utf8_validation_agrees_with_python(monkeypatch):
+    monkeypatch.setattr(utf8, "_BLOCK_BYTES", 5)
+    leading_bytes = [0x7F, 0x80, 0xC0, 0xC1, 0xC2, 0xDF, 0xE0, 0xE1, 0xED, 0xEF, 0xF0, 0xF1, 0xF4, 0xF5, 0xFF]
+    second_bytes = [0x41, 0x80, 0x8F, 0x90, 0x9F, 0xA0, 0xBF, 0xC2]
+    tails = [b"", b"a", b"\x80", b"\x80a", b"\xbf\xbf", b"\x80\x80\x80", b"\x80\xc2\x80"]
+    for prefix, first, second, tail in itertools.product(
+        [b"", b"abc", "éé".encode()], leading_bytes, second_bytes, tails
+    ):
+        content = prefix + bytes([first, second]) + tail
+        if content.decode(errors="ignore").encode() == content:
+            utf8.validate_utf8(np.frombuffer(content, np.uint8))
+        else:
+            with pytest.raises(pa.ArrowInvalid):
+                utf8.validate_utf8(np.frombuffer(content, np.uint8))
