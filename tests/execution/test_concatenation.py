@@ -8,7 +8,7 @@ import pytest
 from partita.execution.context import TaskContext
 from partita.execution.parquet import thrift
 from partita.execution.runner import execute_task
-from partita.model.errors import IntermediateFileError
+from partita.model.errors import IntermediateFileError, UnreadableFileError
 from partita.model.plan import KeyRange
 from partita.model.task import CompactionTask, OutputFile
 from partita.scheduler.graph.checks import IntegrityError, check_output_schema
@@ -79,7 +79,7 @@ def test_damaged_file_is_named(context: TaskContext, damage: str) -> None:
     path.write_bytes(content[:100] if damage == "truncated" else content)
     if damage == "missing":
         path.unlink()
-    with pytest.raises(IntermediateFileError) as raised:
+    with pytest.raises(UnreadableFileError if damage == "missing" else IntermediateFileError) as raised:
         compact_files(context, files)
     assert raised.value.path == files[1].path
 

@@ -4,6 +4,7 @@ import errno
 import os
 import random
 import resource
+import time
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
@@ -13,6 +14,7 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
+from partita.execution import read_errors
 from partita.execution.context import TaskContext
 from partita.execution.exchange import reader as exchange_reader
 from partita.execution.exchange import writer as exchange_writer
@@ -20,7 +22,7 @@ from partita.execution.exchange.format import ROUTING_KEY_FIELD
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.exchange.sorting import divide_key_range, merge_files
 from partita.execution.exchange.writer import WrittenExchange, write_exchange
-from partita.model.errors import IntermediateFileError, LocalDiskError, UnreadableFileError
+from partita.model.errors import IntermediateFileError, LocalDiskError, StorageUnavailableError, UnreadableFileError
 from partita.model.histogram import decode_bucket_sizes
 from partita.model.memory import MemoryBudget
 from partita.model.plan import ALL_KEYS, ROUTING_KEY_COUNT, Exchange, KeyRange
@@ -192,14 +194,32 @@ def test_any_changed_byte_or_truncation_is_detected(context: TaskContext, row_co
         assert error.value.path == file.path
 
 
-def test_missing_file_differs_from_missing_storage(context: TaskContext) -> None:
+def test_missing_file_is_not_reported_as_corrupt(context: TaskContext) -> None:
     file = write_rows(generate_rows(8, 10), context)
     (context.job_directory / file.path).unlink()
-    with pytest.raises(IntermediateFileError, match="missing"):
+    with pytest.raises(UnreadableFileError) as error:
         read_rows([file], ALL_KEYS, context)
-    context.job_directory.rmdir()
-    with pytest.raises(UnreadableFileError):
-        read_rows([file], ALL_KEYS, context)
+    assert (error.value.path, error.value.byte_range) == (file.path, (0, file.size_bytes))
+
+
+def test_running_read_is_listed_with_its_range(context: TaskContext, monkeypatch: pytest.MonkeyPatch) -> None:
+    file, preadv, reads = write_rows(generate_rows(8, 10), context), os.preadv, []
+    monkeypatch.setattr(read_errors, "_MIN_BLOCKED_SECONDS", 0)
+    monkeypatch.setattr(os, "preadv", lambda *args: reads.extend(read_errors.list_blocked_reads()) or preadv(*args))
+    read_rows([file], ALL_KEYS, context)
+    assert [(read.path, read.byte_range) for read in reads] == [(file.path, (0, file.size_bytes))]
+    assert read_errors.list_blocked_reads() == ()
+
+
+def test_slow_write_that_loses_data_fails_the_attempt(context: TaskContext, monkeypatch: pytest.MonkeyPatch) -> None:
+    def lose_data(descriptor: int) -> None:
+        time.sleep(0.3)
+        os.pwrite(descriptor, b"lost", 0)
+
+    monkeypatch.setattr("partita.execution.write_verifier.is_on_network_mount", lambda path: True)
+    monkeypatch.setattr(os, "fsync", lose_data)
+    with pytest.raises(StorageUnavailableError, match="differs from what was written"):
+        write_rows(generate_rows(8, 10), context)
 
 
 def test_read_error_names_the_file_and_leaks_no_descriptor(

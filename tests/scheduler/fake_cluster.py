@@ -10,8 +10,8 @@ from pathlib import Path
 import msgspec
 
 from partita.driver.effects import run_storage_command
-from partita.model.assignment import Assignment, AttemptFailure, FailureKind
-from partita.model.errors import IntermediateFileError, StorageUnavailableError
+from partita.model.assignment import Assignment, AttemptFailure, BlockedAttempt, BlockedRead, FailureKind
+from partita.model.errors import StorageUnavailableError, UnreadableFileError
 from partita.model.job import TaskManifest
 from partita.model.plan import InputFile, Plan, PlannedJob
 from partita.model.settings import JobSettings
@@ -45,6 +45,8 @@ class FakeCluster:
         self.unhealthy_reasons: dict[str, str] = {}
         self.silent_worker_ids: set[str] = set()
         self.progress: dict[str, float] = {}
+        self.blocked_reads: dict[str, tuple[StartAttempt, str, float]] = {}
+        """By worker id: the attempt, the path and the time at which the read began."""
         self.is_storage_available = True
         self.held_command_types: tuple[type[commands.StorageCommand], ...] = ()
         self.held_commands: list[commands.StorageCommand] = []
@@ -125,8 +127,8 @@ class FakeCluster:
             self.executed.append(assignment)
             try:
                 result = self.executors[attempt.job_id].execute_task(assignment.task, attempt.attempt_id)
-            except IntermediateFileError as error:
-                failure = AttemptFailure("intermediate", str(error), error.path)
+            except UnreadableFileError as error:
+                failure = AttemptFailure("storage", str(error), error.path)
                 return events.AttemptFailed(start.worker_id, attempt.attempt_id, failure)
             except FileNotFoundError as error:
                 return events.AttemptFailed(start.worker_id, attempt.attempt_id, AttemptFailure("storage", str(error)))
@@ -141,19 +143,26 @@ class FakeCluster:
     def fail_attempt(self, start: StartAttempt, kind: FailureKind, path: str | None = None) -> None:
         attempt_id = start.assignment.attempt.attempt_id
         del self.running[attempt_id]
-        self.send_event(events.AttemptFailed(start.worker_id, attempt_id, AttemptFailure(kind, f"{kind} error", path)))
+        failure = AttemptFailure(kind, f"{kind} error", path, byte_range=(0, 1 << 20))
+        self.send_event(events.AttemptFailed(start.worker_id, attempt_id, failure))
 
     def advance_time(self, seconds: float) -> None:
         for _ in range(round(seconds / TIMER_SECONDS)):
             self.now += TIMER_SECONDS
             for worker_id in self.slot_counts:
                 if worker_id not in self.silent_worker_ids:
-                    attempt_ids = [key for key, start in self.running.items() if start.worker_id == worker_id]
-                    progress = {attempt_id: self.progress.get(attempt_id, 0.0) for attempt_id in attempt_ids}
-                    self.send_event(
-                        events.HeartbeatReceived(worker_id, progress, self.unhealthy_reasons.get(worker_id))
-                    )
+                    self.send_event(self._build_heartbeat(worker_id))
             self.send_event(events.TimerFired())
+
+    def _build_heartbeat(self, worker_id: str) -> events.HeartbeatReceived:
+        attempt_ids = [key for key, start in self.running.items() if start.worker_id == worker_id]
+        progress = {attempt_id: self.progress.get(attempt_id, 0.0) for attempt_id in attempt_ids}
+        blocked_attempts = ()
+        if worker_id in self.blocked_reads:
+            start, path, started_at = self.blocked_reads[worker_id]
+            reads = (BlockedRead(path, (0, 1), self.now - started_at),)
+            blocked_attempts = (BlockedAttempt(start.assignment.attempt, reads),)
+        return events.HeartbeatReceived(worker_id, progress, self.unhealthy_reasons.get(worker_id), blocked_attempts)
 
     def run_until(
         self, condition: Callable[[], object], end_attempt: Callable[[StartAttempt], None] | None = None

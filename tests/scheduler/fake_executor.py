@@ -9,7 +9,7 @@ from pathlib import Path
 
 import xxhash
 
-from partita.model.errors import IntermediateFileError
+from partita.model.errors import UnreadableFileError
 from partita.model.plan import ALL_KEYS, ROUTING_KEY_COUNT, ExchangeInput, FetchInput, KeyRange, Plan
 from partita.model.task import (
     CompactionTask,
@@ -103,7 +103,7 @@ class FakeExecutor:
         try:
             return json.loads((self.job_directory / path).read_text())
         except FileNotFoundError:
-            raise IntermediateFileError(path, "it is missing") from None
+            raise UnreadableFileError(path, "it is missing") from None
 
     def _write_output(self, rows: list[int], key_range: KeyRange, attempt_id: str) -> OutputFile:
         size_bytes = (self.job_directory / attempt_id).write_text(json.dumps(rows))

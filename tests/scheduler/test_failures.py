@@ -258,7 +258,7 @@ def test_attempt_that_waits_for_its_first_read_is_not_duplicated(cluster):
 
 
 def test_worker_is_avoided_for_long_only_after_separate_incidents():
-    worker = Worker("a", "host", slot_count=4, task_memory_bytes=1 << 30, heard_at=1000.0)
+    worker = Worker("a", "host", slot_count=4, task_memory_bytes=1 << 30, last_message_at=1000.0)
     for _ in range(4):
         worker.record_slow_attempt(1000.0)
     assert worker.slow_until == 1004.0

@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from partita.model.job import Resumption
-from partita.scheduler.commands import CheckFiles, StartAttempt, StopAttempt
+from partita.scheduler.commands import CheckFile, ProbeStorage, SampleFiles, StartAttempt, StopAttempt
 from partita.scheduler.events import JobChanged
 from partita.storage.posix import PosixStorage
 from tests.scheduler import plans
@@ -102,13 +102,13 @@ def test_check_by_a_driver_without_storage_causes_no_recomputation(cluster, monk
         if fault == "outage":
             patch.setattr(PosixStorage, "write_file", Mock(side_effect=OSError(errno.EIO, "injected")))
         cluster.fail_attempt(start, "storage", paths[0].name)
-    assert cluster.list_commands(CheckFiles)
+    assert cluster.list_commands(CheckFile)
     assert cluster.run_to_commit().recomputed_task_count == 0
 
 
-def end_attempt_unless_it_reads(cluster: FakeCluster, path: str, start: StartAttempt) -> None:
+def end_attempt_unless_it_reads(cluster: FakeCluster, path: str, start: StartAttempt, kind="storage") -> None:
     if path in [file.path for file in start.assignment.task.exchange_files.get("rows", ())]:
-        cluster.fail_attempt(start, "storage", path)
+        cluster.fail_attempt(start, kind, path)
     else:
         cluster.finish_attempt(start)
 
@@ -125,9 +125,9 @@ def test_file_with_an_unreadable_block_between_the_samples_is_recomputed(cluster
 def test_stall_timeout_waits_for_a_slow_check(cluster, monkeypatch):
     cluster.submit_job(plans.build_shuffle_plan(), stall_timeout_seconds=10)
     cluster.run_to_set("stage1")
-    path, check_end = list_files(cluster, "stage0")[0], cluster.now + 60
+    path, check_end = list_files(cluster, "stage0")[0], cluster.now + 30
     fail_reads(monkeypatch, [path])
-    cluster.held_command_types = (CheckFiles,)
+    cluster.held_command_types = (CheckFile,)
     cluster.run_until(lambda: cluster.now > check_end, lambda start: cluster.fail_attempt(start, "storage", path.name))
     assert cluster.get_status().state == "stalled"
     cluster.release_held_commands()
@@ -135,19 +135,124 @@ def test_stall_timeout_waits_for_a_slow_check(cluster, monkeypatch):
     assert cluster.run_to_commit().recomputed_task_count == 1
 
 
-def test_repeated_failures_suspend_dispatch_until_the_check_ends(cluster):
+def test_pending_check_does_not_hold_the_job(cluster):
     cluster.submit_job(plans.build_shuffle_plan())
     cluster.run_to_set("stage1")
-    cluster.held_command_types = (CheckFiles,)
-    cluster.run_until(
-        lambda: not cluster.running,
-        lambda start: cluster.fail_attempt(start, "storage", list_files(cluster, "stage0")[0].name),
-    )
-    cluster.advance_time(20)
-    assert not cluster.running
-    cluster.release_held_commands()
-    assert cluster.list_running("stage1")
+    cluster.held_command_types = (CheckFile,)
+    for start in cluster.list_running():
+        cluster.fail_attempt(start, "storage", list_files(cluster, "stage0")[0].name)
     assert cluster.run_to_commit().recomputed_task_count == 0
+    assert len(cluster.held_commands) == 1
+
+
+def block_read(cluster: FakeCluster) -> None:
+    """A worker's read of one file blocks, and so does the driver's."""
+    start = cluster.run_to_set("stage1")
+    cluster.blocked_reads[start.worker_id] = (start, list_files(cluster, "stage0")[0].name, cluster.now)
+    cluster.held_command_types = (CheckFile,)
+
+
+@pytest.mark.parametrize("driver_lifetime_seconds", [15, 20, 60])
+def test_file_whose_reads_block_is_replaced_within_a_minute(cluster, driver_lifetime_seconds):
+    cluster.submit_job(plans.build_shuffle_plan())
+    block_read(cluster)
+    for second in range(1, 60):
+        cluster.advance_time(1)
+        if cluster.get_status().recomputed_task_count:
+            break
+        if second % driver_lifetime_seconds == 0:
+            cluster.restart_driver()
+    assert second > 40 and cluster.get_status().recomputed_task_count == 1
+    cluster.run_to_commit()
+
+
+@pytest.mark.parametrize("held_command_types", [(), (CheckFile, ProbeStorage)], ids=["hung worker", "outage"])
+def test_blocked_read_alone_causes_no_recomputation(cluster, held_command_types):
+    cluster.submit_job(plans.build_shuffle_plan())
+    block_read(cluster)
+    cluster.held_command_types = held_command_types
+    cluster.advance_time(100)
+    cluster.held_commands.reverse()  # After an outage, a write may return before the read.
+    cluster.release_held_commands()
+    assert cluster.run_to_commit().recomputed_task_count == 0
+    assert len(cluster.list_commands(CheckFile)) == 1
+
+
+def test_new_driver_continues_a_running_recomputation(cluster):
+    cluster.submit_job(plans.build_shuffle_plan())
+    block_read(cluster)
+    cluster.advance_time(50)
+    start = cluster.run_to_set("stage0")
+    cluster.restart_driver()
+    assert cluster.get_stage("stage0").running_task_count == 1
+    cluster.run_to_commit()
+    assert cluster.list_executed("stage0")[-1] == start.assignment
+
+
+def test_only_the_readers_of_a_lost_file_are_stopped(cluster):
+    cluster.submit_job(plans.build_fetch_plan())
+    cluster.run_to_set("stage1")
+    start, *others = cluster.list_running()
+    file = start.assignment.task.exchange_files["rows"][-1]
+    (cluster.executors[JOB_ID].job_directory / file.path).unlink()
+    cluster.fail_attempt(others.pop(), "storage", file.path)
+    readers = [item for item in (start, *others) if file in item.assignment.task.exchange_files["rows"]]
+    assert len(readers) <= len(others)
+    stopped_ids = [command.attempt_id for command in cluster.list_commands(StopAttempt)]
+    assert stopped_ids == [item.assignment.attempt.attempt_id for item in readers]
+    assert cluster.run_to_commit().recomputed_task_count == 1
+
+
+@pytest.mark.parametrize(("kind", "stale_worker_count"), [("storage", 1), ("storage", 5), ("intermediate", 1)])
+def test_workers_with_a_stale_view_cause_no_recomputation(cluster, kind, stale_worker_count):
+    def end_attempt(start):
+        if start.worker_id.startswith("stale"):
+            cluster.fail_attempt(start, kind, start.assignment.task.exchange_files["rows"][0].path)
+        else:
+            cluster.finish_attempt(start)
+
+    cluster.submit_job(plans.build_shuffle_plan(), file_count=64)
+    cluster.run_to_set("stage1")
+    for index in range(stale_worker_count):
+        cluster.add_worker(f"stale{index}", 4)
+    status = cluster.run_to_commit(end_attempt=end_attempt)
+    assert status.failed_attempt_count and status.recomputed_task_count == 0
+
+
+def test_commit_to_a_copy_of_the_storage_is_not_used(cluster):
+    def end_attempt(start):
+        report = cluster.execute_attempt(start)
+        attempt = start.assignment.attempt
+        if start.worker_id == "b" and report.record.attempt_id == attempt.attempt_id:
+            (executor.job_directory / attempt.attempt_id).unlink(missing_ok=True)
+            next(executor.job_directory.glob(f"{attempt.task_id}.*.task")).unlink()
+        cluster.send_event(report)
+
+    executor = cluster.submit_job(plans.build_shuffle_plan(), file_count=64)
+    assert cluster.run_to_commit(end_attempt=end_attempt).recomputed_task_count == 0
+    assert cluster.get_worker_states()["b"] == "quarantined"
+
+
+@pytest.mark.parametrize("worker_count", [1, 2])
+def test_corrupt_file_is_recomputed_once_a_retry_confirms_it(cluster, worker_count):
+    if worker_count == 1:
+        cluster.kill_worker("b")
+    cluster.submit_job(plans.build_shuffle_plan())
+    cluster.run_to_set("stage1")
+    path = list_files(cluster, "stage0")[0].name
+    end_attempt = partial(end_attempt_unless_it_reads, cluster, path, kind="intermediate")
+    assert cluster.run_to_commit(end_attempt=end_attempt).recomputed_task_count == 1
+
+
+def test_failures_of_one_worker_are_no_stall_while_other_attempts_progress(cluster):
+    cluster.submit_job(plans.build_shuffle_plan(), stall_timeout_seconds=10)
+    cluster.run_to_set("stage1")
+    for second in range(30):
+        cluster.progress = dict.fromkeys(cluster.running, second / 30)
+        for start in cluster.list_running(worker_id="b"):
+            cluster.fail_attempt(start, "storage")
+        cluster.advance_time(1)
+    cluster.run_to_commit()
 
 
 def test_file_that_only_workers_cannot_read_stalls_each_run_without_a_recomputation(cluster):
@@ -173,26 +278,21 @@ def test_failure_on_an_unhealthy_worker_starts_a_check(cluster, monkeypatch):
     assert cluster.get_status().recomputed_task_count == 1
 
 
-def test_resumed_run_starts_no_consumer_of_a_lost_file(cluster, monkeypatch):
+def test_resumed_run_starts_tasks_without_a_check(cluster):
     cluster.submit_job(plans.build_shuffle_plan())
     cluster.fail_attempt(cluster.run_to_set("stage1"), "permanent")
     cluster.running.clear()
     cluster.restart_driver()
-    fail_reads(monkeypatch, list_files(cluster, "stage0")[:1])
-    cluster.held_command_types = (CheckFiles,)
+    cluster.held_command_types = (CheckFile, SampleFiles)
     cluster.get_store().commit_latest_decision(Resumption("user", cluster.now))
     cluster.send_event(JobChanged(JOB_ID))
-    cluster.advance_time(5)
-    assert not cluster.running and "checking" in cluster.get_status().stall_reason
-    cluster.release_held_commands()
-    assert cluster.list_running("stage0") and not cluster.list_running("stage1")
-    assert cluster.run_to_commit().recomputed_task_count == 1
+    assert cluster.list_running("stage1") and not cluster.held_commands
 
 
 def test_slow_check_does_not_take_released_files_for_lost(cluster):
     cluster.submit_job(plans.build_shuffle_plan(3))
     start = cluster.run_to_set("stage1")
-    cluster.held_command_types = (CheckFiles,)
+    cluster.held_command_types = (CheckFile,)
     cluster.fail_attempt(start, "storage", list_files(cluster, "stage0")[0].name)
     cluster.run_to_set("stage3")
     assert not list_files(cluster, "stage0")

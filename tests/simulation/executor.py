@@ -106,10 +106,7 @@ class TaskExecutor:
         return [item for item in routed_rows if key_range.start <= item[0] < key_range.end]
 
     def _read_file(self, file: ExchangeFile | OutputFile, row_type: type) -> list:
-        try:
-            data = self._store.storage.read_file(f"{self._store.job_directory}/{file.path}")
-        except FileNotFoundError as error:
-            raise IntermediateFileError(file.path, "it is missing") from error
+        data = self._store.storage.read_file(f"{self._store.job_directory}/{file.path}")
         if xxhash.xxh3_64_hexdigest(data) != file.checksum:
             raise IntermediateFileError(file.path, "the checksum does not match")
         return msgspec.msgpack.decode(data, type=list[row_type])

@@ -51,14 +51,14 @@ def test_concurrent_checks_leave_threads_of_a_fuse_mount_free(store, monkeypatch
         return b"1"
 
     monkeypatch.setattr(PosixStorage, "read_file", read_file)
-    with ThreadPoolExecutor(3) as pool:
-        checks = [pool.submit(find_lost_files, store, [(str(index), 1) for index in range(20)]) for _ in range(3)]
+    with ThreadPoolExecutor(12) as pool:
+        checks = [pool.submit(find_lost_files, store, [(str(index), 1) for index in range(20)]) for _ in range(12)]
         wait_until(lambda: len(blocked_paths) > 1, "reads block")
         time.sleep(0.2)
         blocked_count = len(blocked_paths)
         is_released.set()
     assert blocked_count < 10
-    assert [check.result() for check in checks] == [()] * 3
+    assert [check.result() for check in checks] == [()] * 12
 
 
 def test_error_of_one_read_ends_the_check(store, monkeypatch):

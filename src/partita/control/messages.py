@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from partita.model.assignment import Assignment, Attempt, AttemptFailure
+from partita.model.assignment import Assignment, Attempt, AttemptFailure, BlockedAttempt
 from partita.model.job import TaskRecord
 from partita.model.record import Record
 from partita.model.status import JobStatus, WorkerStatus
@@ -45,6 +45,7 @@ class Heartbeat(Record, frozen=True, tag=True):
     progress: dict[str, float]
     """By attempt id, from 0 to 1."""
     unhealthy_reason: str | None
+    blocked_attempts: tuple[BlockedAttempt, ...] = ()
 
 
 class AttemptReport(Record, frozen=True, tag=True):

@@ -19,7 +19,7 @@ from partita.storage.cleanup import clean_up_job, remove_intermediate_files
 from partita.storage.committer import publish_output, stage_output
 from partita.storage.interface import Storage
 from partita.storage.job_store import JobStore
-from partita.storage.lost_files import find_lost_files
+from partita.storage.lost_files import find_lost_files, probe_job_directory
 from partita.storage.output_path import check_parent_writable
 from partita.storage.reports import write_status
 from partita.storage.staging import LostOutputFilesError
@@ -60,8 +60,15 @@ def _run_command(store: JobStore, command: commands.StorageCommand) -> events.St
         case commands.WriteCheckpoint():
             with suppress(StorageUnavailableError):  # Recovery then reads the originals.
                 store.write_checkpoint(command.records)
-        case commands.CheckFiles():
-            return events.FilesChecked(command, find_lost_files(store, command.file_sizes, command.failed_paths))
+        case commands.ConfirmRecord(record=record):
+            return events.RecordRead(command, store.read_task_record(record.task_id, record.generation))
+        case commands.CheckFile(path=path, size_bytes=size_bytes):
+            return events.FilesChecked(command, find_lost_files(store, [(path, size_bytes)], command.byte_range))
+        case commands.SampleFiles():
+            return events.FilesChecked(command, find_lost_files(store, command.file_sizes))
+        case commands.ProbeStorage():
+            probe_job_directory(store)
+            return events.FilesChecked(command, ())
         case commands.DeleteFiles():
             remove_intermediate_files(store, command.paths)
         case commands.CommitJob():

@@ -124,9 +124,11 @@ class ControlServer:
                         self._driver.queue_report(AttemptFinished(hello.worker_id, attempt.attempt_id, record))
                     case AttemptReport(attempt, None, failure) if failure is not None:
                         self._driver.handle_failure(hello.worker_id, attempt, failure)
-                    case Heartbeat(progress, unhealthy_reason):
+                    case Heartbeat(progress, unhealthy_reason, blocked_attempts):
                         channel.send_message(HeartbeatReply())
-                        self._driver.queue_report(HeartbeatReceived(hello.worker_id, progress, unhealthy_reason))
+                        self._driver.queue_report(
+                            HeartbeatReceived(hello.worker_id, progress, unhealthy_reason, blocked_attempts)
+                        )
                     case DrainNotice():
                         self._driver.handle_event(WorkerDraining(hello.worker_id))
 

@@ -1,22 +1,43 @@
-"""Names the intermediate file that a task could not read, so that the scheduler can run its producer again."""
+"""Names the intermediate files that a task cannot read, so that the scheduler can decide whether they are lost."""
 
-import os
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
-from pathlib import Path
 
 from partita.execution.exchange.format import CorruptDataError
+from partita.model.assignment import BlockedRead, ByteRange
 from partita.model.errors import IntermediateFileError, UnreadableFileError
+
+_MIN_BLOCKED_SECONDS = 5.0
+_running_reads: dict[object, tuple[str, ByteRange | None, float]] = {}
 
 
 @contextmanager
-def translate_read_errors(job_directory: Path, path: str) -> Iterator[None]:
+def translate_read_errors(path: str, byte_range: ByteRange | None = None) -> Iterator[None]:
     try:
         yield
     except CorruptDataError as error:
         raise IntermediateFileError(path, str(error)) from error
     except OSError as error:
-        # After an unmount every path is absent, including the directory.
-        if isinstance(error, FileNotFoundError) and os.path.isdir(job_directory):
-            raise IntermediateFileError(path, "it is missing") from error
-        raise UnreadableFileError(path, error.strerror or str(error)) from error
+        raise UnreadableFileError(path, error.strerror or str(error), byte_range) from error
+
+
+@contextmanager
+def track_read(path: str, byte_range: ByteRange | None = None) -> Iterator[None]:
+    """Shows a read to list_blocked_reads while it runs. The block must do nothing but wait for storage."""
+    key = object()
+    _running_reads[key] = path, byte_range, time.monotonic()
+    try:
+        yield
+    finally:
+        del _running_reads[key]
+
+
+def list_blocked_reads() -> tuple[BlockedRead, ...]:
+    """Returns the overdue reads of this process, the oldest first. May be called from any thread."""
+    now = time.monotonic()
+    return tuple(
+        BlockedRead(path, byte_range, now - started_at)
+        for path, byte_range, started_at in _running_reads.copy().values()
+        if now - started_at >= _MIN_BLOCKED_SECONDS
+    )

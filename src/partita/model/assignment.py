@@ -26,13 +26,29 @@ class Assignment(Record, frozen=True):
     """Digest of the content of the task's inputs, to be copied into the manifest."""
 
 
+ByteRange = tuple[int, int]
+
+
+class BlockedRead(Record, frozen=True, array_like=True):
+    path: str
+    """Relative to the job directory for an intermediate file."""
+    byte_range: ByteRange | None
+    seconds: float
+    """Since the read began."""
+
+
+class BlockedAttempt(Record, frozen=True, array_like=True):
+    attempt: Attempt
+    reads: tuple[BlockedRead, ...]
+
+
 FailureKind = Literal["permanent", "input", "memory", "intermediate", "storage", "disk", "crash", "aborted"]
 """
 permanent: PermanentTaskError. The job fails.
 input: InputFileError or CorruptRecordError. The job fails once retries, on other workers if possible, confirm it.
 memory: TaskMemoryError, or the resident memory limit. The task is split or given more slots.
-intermediate: IntermediateFileError. The file's producer runs again.
-storage: shared storage is unreachable or full, or the commit's outcome is unknown. Spends no retry budget.
+intermediate: IntermediateFileError. The file's producer runs again once a retry confirms it.
+storage: storage is unreachable or full, a file is missing or unreadable, or the commit's outcome is unknown.
 disk: the worker's local disk failed or is full.
 crash: the executor died or raised an unexpected exception.
 aborted: the worker stopped the attempt on request or to drain. Spends no retry budget.
@@ -46,3 +62,5 @@ class AttemptFailure(Record, frozen=True, omit_defaults=True):
     """The intermediate file that the attempt could not read."""
     log: str = ""
     """The traceback or the end of the executor's log."""
+    byte_range: ByteRange | None = None
+    """The part of path that was being read."""

@@ -44,7 +44,7 @@ class TaskMemoryError(PartitaError):
 
 
 class IntermediateFileError(PartitaError):
-    """A committed intermediate file is missing or corrupt, so its producer must run again."""
+    """A committed intermediate file is corrupt. Once that is confirmed, its producer runs again."""
 
     def __init__(self, path: str, reason: str) -> None:
         super().__init__(f"intermediate file {path} is unusable: {reason}")
@@ -56,11 +56,12 @@ class StorageUnavailableError(PartitaError):
 
 
 class UnreadableFileError(StorageUnavailableError):
-    """Reading an intermediate file failed. If that persists while other files are readable, its producer runs again."""
+    """Reading an intermediate file failed. If the driver cannot read it either, its producer runs again."""
 
-    def __init__(self, path: str, reason: str) -> None:
+    def __init__(self, path: str, reason: str, byte_range: tuple[int, int] | None = None) -> None:
         super().__init__(f"cannot read intermediate file {path}: {reason}")
         self.path = path
+        self.byte_range = byte_range
 
 
 class LocalDiskError(PartitaError):

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from partita.model.assignment import Assignment
+from partita.model.assignment import Assignment, ByteRange
 from partita.model.job import JobHistory, JobSpec, StageLedger, TaskRecord, TaskSplit
 from partita.model.plan import Plan
 from partita.model.record import Record
@@ -73,12 +73,30 @@ class WriteCheckpoint(StorageCommand, frozen=True):
     records: tuple[TaskRecord, ...]
 
 
-class CheckFiles(StorageCommand, frozen=True):
+class ConfirmRecord(StorageCommand, frozen=True):
+    """Read the record that an attempt has reported."""
+
+    worker_id: str
+    attempt_id: str
+    record: TaskRecord
+
+
+class CheckFile(StorageCommand, frozen=True):
+    """Repeat a read that failed or blocks on a worker, and compare the file's size."""
+
+    path: str
+    size_bytes: int
+    byte_range: ByteRange | None
+
+
+class SampleFiles(StorageCommand, frozen=True):
     """Find which of these files are missing or unreadable, or have the wrong size."""
 
     file_sizes: tuple[tuple[str, int], ...]
-    failed_paths: tuple[str, ...]
-    """An attempt could not read these, so they are read in full instead of sampled."""
+
+
+class ProbeStorage(StorageCommand, frozen=True):
+    """Write and remove a file, which shows that a blocked CheckFile is not due to an outage."""
 
 
 class DeleteFiles(StorageCommand, frozen=True):

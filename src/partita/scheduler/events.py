@@ -2,7 +2,7 @@
 
 from typing import Literal
 
-from partita.model.assignment import Attempt, AttemptFailure
+from partita.model.assignment import Attempt, AttemptFailure, BlockedAttempt
 from partita.model.job import JobHistory, JobSpec, TaskRecord
 from partita.model.plan import InputFile, Plan
 from partita.model.record import Record
@@ -41,6 +41,8 @@ class HeartbeatReceived(Event, frozen=True):
     """The share of its input that each attempt has read, by attempt id. Lists every attempt not yet reported."""
     unhealthy_reason: str | None = None
     """Set while the worker's mount hangs or fails."""
+    blocked_attempts: tuple[BlockedAttempt, ...] = ()
+    """Includes attempts that failed recently."""
 
 
 class WorkerDraining(Event, frozen=True):
@@ -102,6 +104,10 @@ class LayoutCommitted(StorageEvent, frozen=True):
 class SplitCommitted(StorageEvent, frozen=True):
     record: TaskRecord
     """The winner, which may be a late attempt's manifest."""
+
+
+class RecordRead(StorageEvent, frozen=True):
+    record: TaskRecord | None
 
 
 class FilesChecked(StorageEvent, frozen=True):

@@ -62,11 +62,11 @@ class Job:
                 self._adopt_attempts(run)
             case events.SplitCommitted(), JobRun() as run:
                 run.handle_record(event.record)
-            case events.FilesChecked(command=commands.CheckFiles()), JobRun(phase="running") as run:
-                run.handle_file_check(event.lost_paths)
             case events.FilesChecked(command=commands.CommitJob()), JobRun(phase="committing") as run:
                 run.phase = "running"
                 run.recompute_lost_files(event.lost_paths)
+            case events.FilesChecked(), JobRun() as run:
+                run.handle_file_check(event)
         if self._is_history_outdated:
             self.read_history()
 
@@ -79,6 +79,7 @@ class Job:
         self._stall = self._find_stall()
         if (run := self.run) is not None:
             run.end_expired_backoffs()
+            run.loss_detector.handle_timer()
             if self._stall and self._stall.observed_at - self._stall.since >= run.spec.stall_timeout_seconds:
                 run.fail(JobError(f"stalled for {run.spec.stall_timeout_seconds:g} seconds: {self._stall.reason}"))
 
@@ -160,8 +161,6 @@ class Job:
         self._requests.submission_id = event.spec.submission_id
         self.run = JobRun(event, self._requests, self._context)
         self.run.advance()  # This plans the compaction tasks, whose attempts may be running too.
-        if self._history is not None and self._history.decisions:
-            self.run.check_files_before_dispatch()
         self._adopt_attempts(self.run)
 
     def _adopt_attempts(self, run: JobRun) -> None:

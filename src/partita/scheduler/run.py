@@ -1,31 +1,29 @@
 """One run of a job: applies the outcomes of attempts to the graph, and decides what must be committed next."""
 
 import heapq
-from collections import deque
 from collections.abc import Iterable
 from typing import Literal
 
-from partita.model.assignment import AttemptFailure
+from partita.model.assignment import AttemptFailure, BlockedRead
 from partita.model.job import TaskManifest, TaskRecord, TaskSplit
 from partita.model.status import JobError
-from partita.scheduler.commands import CheckFiles, CommitLayout, CommitSplit, DeleteFiles, StopAttempt, WriteCheckpoint
+from partita.scheduler.commands import CommitLayout, CommitSplit, DeleteFiles, StopAttempt, WriteCheckpoint
 from partita.scheduler.context import SchedulerContext
 from partita.scheduler.dispatch.speculation import is_on_slow_worker
-from partita.scheduler.events import JobLoaded, LayoutCommitted
+from partita.scheduler.events import FilesChecked, JobLoaded, LayoutCommitted
 from partita.scheduler.graph.checks import IntegrityError, verify_task_set
 from partita.scheduler.graph.graph import JobGraph
 from partita.scheduler.graph.layout import decode_layout, encode_decision
-from partita.scheduler.graph.task_set import RunningAttempt, TaskSet, TaskState, list_sink_files
+from partita.scheduler.graph.task_builder import find_readers
+from partita.scheduler.graph.task_set import RunningAttempt, TaskSet, TaskState, list_file_sizes, list_sink_files
 from partita.scheduler.recovery import retry_policy
 from partita.scheduler.recovery.checkpoints import CheckpointBuilder
+from partita.scheduler.recovery.lost_files import LossDetector
 from partita.scheduler.recovery.stall import Stall, StorageFailureTracker
 from partita.scheduler.recovery.storage_requests import StorageRequests
 from partita.scheduler.reporting.timeline import Outcome, Timeline
 from partita.scheduler.sizing.compaction import plan_compaction_tasks
 from partita.scheduler.sizing.stage_planner import StagePlanner
-
-_MAX_FAILED_PATH_COUNT = 16
-"""Limits the files that one check reads in full."""
 
 
 class JobRun:
@@ -44,8 +42,8 @@ class JobRun:
         self.busy_slot_count = 0
         self.last_dispatch_number = -1
         self.timeline = Timeline()
-        self._storage_failures = StorageFailureTracker()
-        self._failed_paths: deque[str] = deque(maxlen=_MAX_FAILED_PATH_COUNT)
+        self.storage_failures = StorageFailureTracker()
+        self.loss_detector = LossDetector(self.spec.job_id, self.graph, requests, context)
         self._requests = requests
         self._context = context
         self._checkpoint = CheckpointBuilder()
@@ -59,15 +57,8 @@ class JobRun:
     def is_dispatching(self) -> bool:
         return self.phase == "running" and self.error is None
 
-    @property
-    def _is_waiting_for_check(self) -> bool:
-        """More attempts that block on lost files would take slots from other jobs, and can hang the workers' mounts."""
-        return self._storage_failures.needs_file_check and self._requests.is_pending(CheckFiles)
-
     def pop_ready_task(self) -> TaskState | None:
         """Upstream sets come first, because more work waits for them."""
-        if self._is_waiting_for_check:
-            return None
         for task_set in self.graph.task_sets:
             if (task := task_set.pop_ready_task()) is not None:
                 return task
@@ -90,7 +81,12 @@ class JobRun:
 
     def adopt_attempt(self, running: RunningAttempt) -> None:
         """Rely on an attempt that an earlier driver started, or whose worker was lost or unhealthy for a while."""
-        task = self._find_unfinished_task(running.attempt.task_id, running.attempt.generation)
+        attempt = running.attempt
+        task = self.graph.tasks.get(attempt.task_id)
+        if task and task.manifest and attempt.generation == task.generation + 1 and self.is_dispatching:
+            # An earlier driver found the task's files lost. Finding that again could outlast this driver too.
+            self.recompute_lost_files(path for path, _ in list_file_sizes(task.manifest))
+        task = self._find_unfinished_task(attempt.task_id, attempt.generation)
         if task is not None and running.task is None and not running.is_stopping:
             self.attach_attempt(task, running)
 
@@ -126,7 +122,7 @@ class JobRun:
                 if winner is not None and is_on_slow_worker(running, winner, now):
                     self._context.pool.workers[running.worker_id].record_slow_attempt(now)
         self.progressed_at = now
-        self._storage_failures.record_progress()
+        self.storage_failures.record_progress()
         histogram = task.task_set.histogram
         self._checkpoint.add_record(record, task.task_set.name, histogram.bucket_count if histogram else 0)
         if self._checkpoint.record_count >= self._context.config.checkpoint_record_count:
@@ -135,53 +131,54 @@ class JobRun:
 
     def handle_failure(self, running: RunningAttempt, failure: AttemptFailure) -> None:
         """A detached attempt's file is checked too: reads of lost files can hang a mount, and so make it unhealthy."""
-        producer = self.graph.tasks_by_path.get(failure.path or "")
-        if failure.kind == "storage" and (running.task is not None or producer is not None):
-            self._storage_failures.record_failure(failure.message, self._context.now)
-        if running.task is not None:
-            self._react_to_failure(running.task, running, failure, producer)
-        if failure.path is not None and producer is not None and self.is_dispatching:
-            if failure.path not in self._failed_paths:
-                self._failed_paths.append(failure.path)
-            self._check_files()
-
-    def check_files_before_dispatch(self) -> None:
-        """Otherwise attempts that block on lost files could stall a resumed run as they stalled the previous one."""
-        self._storage_failures.needs_file_check = True
-        self._check_files()
+        task = running.task
+        # A task returns to a worker on which it failed only if no other can run it.
+        is_only_witness = task is not None and running.worker_id in task.failed_worker_ids
+        if task is not None:
+            if failure.kind in ("storage", "intermediate"):
+                self.storage_failures.record_failure(failure.message, self._context.now)
+            self._react_to_failure(task, running, failure)
+        if failure.path is None or failure.path not in self.graph.tasks_by_path or not self.is_dispatching:
+            return
+        if failure.kind != "intermediate":
+            self.loss_detector.check_read(BlockedRead(failure.path, failure.byte_range, 0.0))
+        elif self.loss_detector.confirm_corruption(failure.path, running.worker_id) or is_only_witness:
+            self.recompute_lost_files([failure.path])
+        else:
+            self.loss_detector.check_read(BlockedRead(failure.path, (0, 0), 0.0))  # This finds a truncated file.
 
     def handle_worker_loss(self, running: RunningAttempt, reason: str) -> None:
         if (task := running.task) is not None:
             self.detach_attempt(running, "failed", reason)
             reaction = retry_policy.react_to_worker_loss(task, self._context.now, self._context.config)
-            self._carry_out(reaction, task, running.worker_id)
+            self._apply_reaction(reaction, task, running.worker_id)
 
     def handle_layout(self, event: LayoutCommitted) -> None:
         task_set = self.graph.stage_sets[event.stage_index]
         self.graph.apply_layout(task_set, event.layout)
         self.progressed_at = self._context.now
 
-    def handle_file_check(self, lost_paths: Iterable[str]) -> None:
-        """During a slow check, consumers may have finished, and their inputs may have been deleted for that reason."""
-        self._storage_failures.needs_file_check = False
-        needed_sizes = dict(self.graph.list_needed_files())
-        self.recompute_lost_files(path for path in lost_paths if path in needed_sizes)
+    def handle_file_check(self, event: FilesChecked) -> None:
+        paths = self.loss_detector.find_lost_paths(event)
+        if self.is_dispatching:
+            self.recompute_lost_files(paths)
 
     def recompute_lost_files(self, paths: Iterable[str]) -> None:
-        producer_sets = set()
-        for path in paths:
-            if (producer := self.graph.tasks_by_path.get(path)) is not None:
-                producer_sets.add(producer.task_set)
-                message = f"{path} is missing or unreadable"
-                reaction = retry_policy.react_to_lost_file(producer, message, self._context.config)
-                if isinstance(reaction, retry_policy.Fail):
-                    self.fail(JobError(reaction.message, producer.task_id))
-                else:
-                    self.graph.invalidate_task(producer)
-                    self._storage_failures.record_progress()
+        producers = {self.graph.tasks_by_path[path]: path for path in paths if path in self.graph.tasks_by_path}
+        if not producers:
+            return
         # A read of a lost file can block until the mount's timeout, while the producers need its slot.
-        tasks = self.running_tasks.values()
-        self.stop_attempts(task for task in tasks if not producer_sets.isdisjoint(task.task_set.list_upstream_sets()))
+        self.stop_attempts(find_readers(self.running_tasks.values(), producers))
+        for producer, path in producers.items():
+            producer.recomputation_count += 1
+            if producer.recomputation_count > self._context.config.max_task_recomputations:
+                message = f"the files of task {producer.task_id} were lost {producer.recomputation_count} times"
+                self.fail(JobError(f"{message}: {path} is missing, corrupt or unreadable", producer.task_id))
+                return
+            self.graph.invalidate_task(producer)
+        self.storage_failures.record_progress()
+        self._context.pool.confirmed_worker_ids.clear()  # A producer may have written to a copy of the storage.
+        self.loss_detector.sample_other_files()
 
     def stop_attempts(self, tasks: Iterable[TaskState]) -> None:
         for running in [running for task in tasks for running in task.attempts]:
@@ -196,12 +193,9 @@ class JobRun:
                 task.task_set.enqueue(task)
 
     def find_storage_stall(self) -> Stall | None:
-        """A check for lost files does not count towards the stall timeout, because a short one would always end it."""
-        if self._is_waiting_for_check:
-            return Stall(
-                self.progressed_at, self.progressed_at, "the driver is checking which saved files are readable"
-            )
-        return self._storage_failures.find_stall(self._context.now)
+        """The check of a suspect file does not count towards the stall timeout: a short one would always end it."""
+        stall = self.storage_failures.find_stall(self._context.now)
+        return stall._replace(observed_at=stall.since) if stall and self.loss_detector.is_verdict_pending else stall
 
     def find_slot_stall(self) -> Stall | None:
         """Nothing runs, because a task needs more slots than any active worker has."""
@@ -260,9 +254,7 @@ class JobRun:
             command = CommitLayout(self.spec.job_id, task_set.plan_index, task_set.name, layout)
             self._requests.issue(command, self._context.now)
 
-    def _react_to_failure(
-        self, task: TaskState, running: RunningAttempt, failure: AttemptFailure, producer: TaskState | None
-    ) -> None:
+    def _react_to_failure(self, task: TaskState, running: RunningAttempt, failure: AttemptFailure) -> None:
         self.detach_attempt(running, "failed", failure.message)
         if not self.is_dispatching or task.wait_reason == "split":
             return
@@ -272,10 +264,10 @@ class JobRun:
                 task, running, failure.message, max_slot_count, self.graph.plan
             )
         else:
-            reaction = retry_policy.react_to_failure(task, running.worker_id, failure, producer, self._context.config)
-        self._carry_out(reaction, task, running.worker_id, failure.log)
+            reaction = retry_policy.react_to_failure(task, running.worker_id, failure, self._context.config)
+        self._apply_reaction(reaction, task, running.worker_id, failure.log)
 
-    def _carry_out(self, reaction: retry_policy.Reaction, task: TaskState, worker_id: str, log: str = "") -> None:
+    def _apply_reaction(self, reaction: retry_policy.Reaction, task: TaskState, worker_id: str, log: str = "") -> None:
         now = self._context.now
         match reaction:
             case retry_policy.Retry(delay_seconds) if delay_seconds and task.wait_reason is None:
@@ -285,17 +277,8 @@ class JobRun:
                 task.wait_reason = "split"
                 record = TaskSplit(task.task_id, task.generation, encode_decision(children))
                 self._requests.issue(CommitSplit(self.spec.job_id, record), now)
-            case retry_policy.Recompute(producer):
-                self.graph.invalidate_task(producer)
             case retry_policy.Fail(message):
                 self.fail(JobError(message, task.task_id, worker_id, log))
-
-    def _check_files(self) -> None:
-        """Files are often lost together, and each consumer attempt would find only one of them."""
-        if not self._requests.is_pending(CheckFiles) and (file_sizes := self.graph.list_needed_files()):
-            command = CheckFiles(self.spec.job_id, tuple(file_sizes), tuple(self._failed_paths))
-            self._requests.issue(command, self._context.now)
-            self._failed_paths.clear()
 
     def _find_unfinished_task(self, task_id: str, generation: int) -> TaskState | None:
         task = self.graph.tasks.get(task_id)

@@ -1,9 +1,12 @@
 """The scheduler: a deterministic state machine that turns events into commands. It uses no file, socket or clock."""
 
-from partita.model.job import TaskManifest
+from msgspec.structs import replace
+
+from partita.model.assignment import Attempt, AttemptFailure
+from partita.model.job import TaskManifest, TaskRecord
 from partita.model.status import AttemptStatus, JobStatus, WorkerStatus
 from partita.scheduler import events
-from partita.scheduler.commands import Command, DisconnectWorker
+from partita.scheduler.commands import Command, ConfirmRecord, DisconnectWorker
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.context import SchedulerContext
 from partita.scheduler.dispatch.dispatch import Dispatcher
@@ -67,8 +70,12 @@ class Scheduler:
 
     def _apply_event(self, event: events.Event) -> None:
         match event:
-            case events.AttemptFinished():
+            case events.AttemptFinished() if event.worker_id in self._pool.confirmed_worker_ids:
                 self._handle_attempt_finished(event)
+            case events.AttemptFinished():
+                self._request_confirmation(event)
+            case events.StorageEvent(command=ConfirmRecord() as command):
+                self._handle_confirmation(command, event)
             case events.AttemptFailed():
                 self._handle_attempt_failed(event)
             case events.HeartbeatReceived():
@@ -90,13 +97,31 @@ class Scheduler:
             case events.WorkerLost() if (worker := self._pool.workers.get(event.worker_id)) is not None:
                 self._remove_worker(worker, None if worker.is_draining else "the worker's connection closed")
 
+    def _request_confirmation(self, event: events.AttemptFinished) -> None:
+        worker = self._pool.workers.get(event.worker_id)
+        if worker is not None and (running := worker.attempts.get(event.attempt_id)) is not None:
+            command = ConfirmRecord(running.attempt.job_id, event.worker_id, event.attempt_id, event.record)
+            self._context.outbox.append(replace(command, submission_id=running.attempt.submission_id))
+
+    def _handle_confirmation(self, command: ConfirmRecord, event: events.StorageEvent) -> None:
+        """If the driver's own read failed, the record is accepted: its consumers would find its files missing."""
+        if isinstance(event, events.RecordRead):
+            winner_id = _get_attempt_id(event.record)
+            if type(event.record) is not type(command.record) or winner_id != _get_attempt_id(command.record):
+                failure = AttemptFailure("storage", "the driver does not see this worker's commit: a mount is stale")
+                self._handle_attempt_failed(events.AttemptFailed(command.worker_id, command.attempt_id, failure))
+                return
+            if winner_id == command.attempt_id and command.worker_id in self._pool.workers:
+                self._pool.confirmed_worker_ids.add(command.worker_id)
+        self._handle_attempt_finished(events.AttemptFinished(command.worker_id, command.attempt_id, command.record))
+
     def _handle_attempt_finished(self, event: events.AttemptFinished) -> None:
         if (ended := self._end_attempt(event.worker_id, event.attempt_id)) is None:
             return
         worker, running = ended
         if isinstance(event.record, TaskManifest) and event.record.attempt_id == event.attempt_id:
             self._pool.record_success(worker)
-        if (run := self._find_run(running)) is not None:
+        if (run := self._find_run(running.attempt)) is not None:
             run.handle_record(event.record, running)
             run.detach_attempt(running, "superseded")
 
@@ -104,13 +129,13 @@ class Scheduler:
         if (ended := self._end_attempt(event.worker_id, event.attempt_id)) is None:
             return
         worker, running = ended
-        if (run := self._find_run(running)) is None:
+        if (run := self._find_run(running.attempt)) is None:
             return
         if running.task is None:
             run.handle_failure(running, event.failure)
             return
         worker.failed_attempt_count += event.failure.kind != "aborted"
-        if event.failure.kind in ("storage", "disk", "crash"):
+        if event.failure.kind in ("storage", "intermediate", "disk", "crash"):
             self._pool.record_failure(worker, event.failure.message, self._context.now)
         run.handle_failure(running, event.failure)
         if event.failure.kind in ("storage", "intermediate"):
@@ -129,15 +154,22 @@ class Scheduler:
         for attempt_id, running in list(worker.attempts.items()):
             if attempt_id in event.progress:
                 running.record_progress(event.progress[attempt_id], now)
+                is_working = running.progressed_at == now and running.progress and not worker.consecutive_failure_count
+                if is_working and (run := self._find_run(running.attempt)) is not None:
+                    run.storage_failures.record_progress()
             is_absent = now - running.reported_at > self._context.config.heartbeat_timeout_seconds
             if is_absent:
                 self._pool.remove_attempt(worker, running)
-            if (is_absent or has_health_changed) and (run := self._find_run(running)) is not None:
+            if (is_absent or has_health_changed) and (run := self._find_run(running.attempt)) is not None:
                 # An unhealthy worker's attempt is not stopped: after a short outage it may still finish first.
                 if is_absent or event.unhealthy_reason is not None:
                     run.detach_attempt(running, None)
                 else:
                     run.adopt_attempt(running)
+        for blocked in event.blocked_attempts:
+            if (run := self._find_run(blocked.attempt)) is not None and run.is_dispatching:
+                for read in blocked.reads:
+                    run.loss_detector.check_read(read)
 
     def _handle_worker_joined(self, event: events.WorkerJoined) -> None:
         now = self._context.now
@@ -149,7 +181,7 @@ class Scheduler:
             running = RunningAttempt(attempt, worker.worker_id, "first", now, now, now, is_adopted=True)
             running.is_counted = self._dispatcher.is_own_attempt(attempt.attempt_id)
             self._pool.add_attempt(worker, running)
-            if (run := self._find_run(running)) is not None:
+            if (run := self._find_run(running.attempt)) is not None:
                 run.adopt_attempt(running)
 
     def _handle_timer(self) -> None:
@@ -159,12 +191,12 @@ class Scheduler:
         paused_seconds = gap_seconds if gap_seconds > config.unresponsive_seconds / 2 else 0.0
         self._timer_fired_at = now
         for worker in list(self._pool.workers.values()):
-            worker.heard_at = min(worker.heard_at + paused_seconds, now)
-            if now - worker.heard_at > config.heartbeat_timeout_seconds:
+            worker.last_message_at = min(worker.last_message_at + paused_seconds, now)
+            if now - worker.last_message_at > config.heartbeat_timeout_seconds:
                 reason = f"no heartbeat for {config.heartbeat_timeout_seconds:g} seconds"
                 self._remove_worker(worker, reason)
                 self._context.outbox.append(DisconnectWorker(worker.worker_id, reason))
-            elif now - worker.heard_at > config.unresponsive_seconds and not worker.is_unresponsive:
+            elif now - worker.last_message_at > config.unresponsive_seconds and not worker.is_unresponsive:
                 worker.is_unresponsive = True
                 self._pool.update_worker(worker)
         self._pool.end_expired_quarantines(now)
@@ -174,7 +206,7 @@ class Scheduler:
     def _remove_worker(self, worker: Worker, loss_reason: str | None) -> None:
         """With a loss_reason, the loss counts against each task that the worker was running."""
         for running in worker.attempts.values():
-            if (run := self._find_run(running)) is None:
+            if (run := self._find_run(running.attempt)) is None:
                 continue
             if loss_reason is None:
                 run.detach_attempt(running, None)
@@ -201,7 +233,11 @@ class Scheduler:
     def _find_job(self, job_id: str) -> Job | None:
         return self._jobs.get(job_id) or self._finished_jobs.get(job_id)
 
-    def _find_run(self, running: RunningAttempt) -> JobRun | None:
-        job = self._jobs.get(running.attempt.job_id)
+    def _find_run(self, attempt: Attempt) -> JobRun | None:
+        job = self._jobs.get(attempt.job_id)
         run = job and job.run
-        return run if run and run.spec.submission_id == running.attempt.submission_id else None
+        return run if run and run.spec.submission_id == attempt.submission_id else None
+
+
+def _get_attempt_id(record: TaskRecord | None) -> str | None:
+    return record.attempt_id if isinstance(record, TaskManifest) else None

@@ -1,7 +1,8 @@
 """Tells lost intermediate files from an outage, although reads of both give the same errors."""
 
-from collections.abc import Container, Sequence
+from collections.abc import Sequence
 
+from partita.model.assignment import ByteRange
 from partita.storage.interface import Storage, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.records import probe_write, read_unless_lost
@@ -15,26 +16,37 @@ _CONCLUSIVE_READ_SECONDS = 20.0
 
 @translate_storage_errors()
 def find_lost_files(
-    store: JobStore, file_sizes: Sequence[tuple[str, int]], failed_paths: Container[str] = ()
+    store: JobStore, file_sizes: Sequence[tuple[str, int]], byte_range: ByteRange | None = None
 ) -> tuple[str, ...]:
     """Return the paths of the files that are missing, have another size or stay unreadable while writes succeed.
 
-    The files in failed_paths are read in full, and the others are sampled.
+    Reads byte_range of each file, or else samples. One call blocks at most one thread of the mount.
     """
     with store.storage.open_directory(store.job_directory) as directory:
-        probe_write(directory)  # An outage blocks or fails this call, so that the reads start after it.
-        results = directory.run_parallel(
-            lambda item: _is_intact(directory, *item, failed_paths), file_sizes, may_block=True
-        )
-    return tuple(path for (path, _), is_intact in zip(file_sizes, results, strict=True) if not is_intact)
+
+        def check_batch(batch: Sequence[tuple[str, int]]) -> tuple[str, ...]:
+            probe_write(directory)  # An outage blocks or fails this call, so that the reads start after it.
+            return tuple(path for path, size_bytes in batch if not _is_intact(directory, path, size_bytes, byte_range))
+
+        return directory.run_parallel(check_batch, [file_sizes], may_block=True)[0]
 
 
-def _is_intact(directory: Storage, path: str, size_bytes: int, failed_paths: Container[str]) -> bool:
-    step_bytes, read_bytes = (_BLOCK_BYTES, _BLOCK_BYTES) if path in failed_paths else (_SAMPLE_INTERVAL_BYTES, 1)
+@translate_storage_errors()
+def probe_job_directory(store: JobStore) -> None:
+    with store.storage.open_directory(store.job_directory) as directory:
+        probe_write(directory)
+
+
+def _is_intact(directory: Storage, path: str, size_bytes: int, byte_range: ByteRange | None) -> bool:
+    if byte_range is None:
+        reads = [(offset, 1) for offset in range(0, size_bytes - 1, _SAMPLE_INTERVAL_BYTES)]
+    else:
+        end = min(byte_range[1], size_bytes)
+        reads = [(offset, min(end - offset, _BLOCK_BYTES)) for offset in range(byte_range[0], end, _BLOCK_BYTES)]
 
     def read_to_last_byte() -> bytes:
-        for offset in range(0, size_bytes - 1, step_bytes):
-            directory.read_file(path, offset, read_bytes, use_cache=False)
+        for offset, byte_count in reads:
+            directory.read_file(path, offset, byte_count, use_cache=False)
         return directory.read_file(path, size_bytes - 1, max_bytes=2, use_cache=False)
 
     return len(read_unless_lost(directory, read_to_last_byte, _CONCLUSIVE_READ_SECONDS) or b"") == 1

@@ -144,7 +144,8 @@ def _describe_failure(error: Exception, store: JobStore) -> AttemptFailure:
         # Without its mount a worker finds every file missing, which says nothing about the job.
         kind, message = "storage", f"the storage directory is unreadable on this worker: {message}"
     path = error.path if isinstance(error, errors.IntermediateFileError | errors.UnreadableFileError) else None
-    return AttemptFailure(kind, _make_encodable(message), path, _make_encodable(traceback.format_exc()))
+    byte_range = error.byte_range if isinstance(error, errors.UnreadableFileError) else None
+    return AttemptFailure(kind, _make_encodable(message), path, _make_encodable(traceback.format_exc()), byte_range)
 
 
 def _is_storage_readable(store: JobStore) -> bool:

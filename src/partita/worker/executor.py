@@ -7,6 +7,7 @@ import threading
 import time
 from pathlib import Path
 
+from partita.execution.read_errors import list_blocked_reads
 from partita.worker.attempt import AttemptRunner
 from partita.worker.pipe import ExecutorReport, ExecutorStarted, ProgressMade, encode_message, receive_request
 
@@ -31,7 +32,7 @@ class _Executor:
             # The lock keeps an attempt's progress from being sent after its result.
             with self._send_lock:
                 if (fraction := self._runner.get_progress()) is not None:
-                    self._connection.sendall(encode_message(ProgressMade(fraction)))
+                    self._connection.sendall(encode_message(ProgressMade(fraction, list_blocked_reads())))
 
     def _send_report(self, report: ExecutorReport) -> None:
         with self._send_lock:

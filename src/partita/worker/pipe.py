@@ -5,7 +5,7 @@ import struct
 
 import msgspec
 
-from partita.model.assignment import Assignment, AttemptFailure
+from partita.model.assignment import Assignment, AttemptFailure, BlockedRead
 from partita.model.job import TaskRecord
 from partita.model.record import Record
 
@@ -25,6 +25,7 @@ class ExecutorStarted(Record, frozen=True, tag=True):
 
 class ProgressMade(Record, frozen=True, tag=True):
     fraction: float
+    blocked_reads: tuple[BlockedRead, ...] = ()
 
 
 class RecordCommitted(Record, frozen=True, tag=True):

@@ -8,9 +8,12 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from partita.control.messages import AttemptReport
 from partita.model.assignment import Assignment, Attempt, AttemptFailure
 from partita.model.errors import PartitaError
+from partita.worker.blocked_reads import BlockedReads
 from partita.worker.executor_handle import ExecutorHandle
 from partita.worker.launcher import ExecutorLauncher
 from partita.worker.pipe import ExecutorExited, FailureRaised, ProgressMade, RecordCommitted, RunAttempt
@@ -45,6 +48,7 @@ class ExecutorPool:
         task_memory_bytes: int,
         report_attempt: Callable[[AttemptReport], None],
     ) -> None:
+        self.blocked_reads = BlockedReads()
         self._launcher = launcher
         self._slot_count = slot_count
         self._task_memory_bytes = task_memory_bytes
@@ -118,6 +122,7 @@ class ExecutorPool:
                 continue
             elif isinstance(report, ProgressMade):
                 self._running[executor].progress = report.fraction
+                self.blocked_reads.set_reads(self._running[executor].attempt, report.blocked_reads)
             elif isinstance(report, RecordCommitted):
                 self._complete_attempt(executor, report)
             elif isinstance(report, FailureRaised):
@@ -135,6 +140,7 @@ class ExecutorPool:
 
     def _complete_attempt(self, executor: ExecutorHandle, report: RecordCommitted) -> None:
         attempt = self._running.pop(executor).attempt
+        self.blocked_reads.set_reads(attempt, ())
         self._report_attempt(AttemptReport(attempt, report.record))
         if output := executor.take_log():
             _logger.info("attempt printed output", extra={"attempt_id": attempt.attempt_id, "output": output})
@@ -152,7 +158,7 @@ class ExecutorPool:
     def _replace_executor(self, executor: ExecutorHandle, failure: AttemptFailure) -> None:
         """A failed attempt may leave threads, spill files or a broken connection, so its process is never reused."""
         if running := self._running.pop(executor, None):
-            failure = AttemptFailure(failure.kind, failure.message, failure.path, executor.take_log() + failure.log)
+            failure = replace(failure, log=executor.take_log() + failure.log)
             executor.kill()
             self._has_storage_failed |= failure.kind == "storage"
             self._report_attempt(AttemptReport(running.attempt, failure=failure))

@@ -5,7 +5,6 @@ import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -20,7 +19,7 @@ from partita.execution.exchange.format import (
     get_index_size,
     get_routing_keys,
 )
-from partita.execution.read_errors import translate_read_errors
+from partita.execution.read_errors import track_read, translate_read_errors
 from partita.model.plan import ALL_KEYS, KeyRange
 from partita.model.task import ExchangeFile
 
@@ -46,7 +45,7 @@ class FileTail:
 class ExchangeFileReader:
     """Opens the file at its first read. Unless can_stay_open, it closes the file whenever no read is running."""
 
-    def __init__(self, directory: Path, file: ExchangeFile, key_range: KeyRange, can_stay_open: bool) -> None:
+    def __init__(self, file: ExchangeFile, key_range: KeyRange, can_stay_open: bool) -> None:
         self.file = file
         self.blocks: BlockIndex = np.empty(0, INDEX_ENTRY)
         """The index entries that overlap key_range."""
@@ -56,7 +55,6 @@ class ExchangeFileReader:
         """Set before the first read. On a network mount, each component of a path costs a round trip."""
         self._can_stay_open = can_stay_open
         self._running_read_count = 0
-        self._directory = directory
         self._key_range = key_range
         self._descriptor: int | None = None
         self._content: pa.Buffer | None = None
@@ -69,7 +67,7 @@ class ExchangeFileReader:
 
     def read_tail(self) -> FileTail:
         size_bytes = self.file.size_bytes
-        with translate_read_errors(self._directory, self.file.path):
+        with translate_read_errors(self.file.path):
             tail = self._read_range(0 if size_bytes <= _SMALL_FILE_BYTES else size_bytes - _TAIL_BYTES, size_bytes)
             index_bytes = get_index_size(memoryview(tail), size_bytes)
             if index_bytes > tail.size:
@@ -95,19 +93,14 @@ class ExchangeFileReader:
         if (content := self._content) is not None:
             return lambda: content.slice(start, end - start)
         buffer = allocate_pages(start, end)
-
-        def read_extent() -> pa.Buffer:
-            with translate_read_errors(self._directory, self.file.path):
-                return self._read_range(start, end, buffer)
-
-        return read_extent
+        return lambda: self._read_range(start, end, buffer)
 
     def decode_extent(
         self, extent: pa.Buffer, blocks: BlockIndex, key_range: KeyRange, schema: pa.Schema
     ) -> list[pa.RecordBatch]:
         """Verifies the blocks, and returns their rows in key_range."""
         offsets, sizes = blocks["offset"].tolist(), blocks["stored_bytes"].tolist()
-        with translate_read_errors(self._directory, self.file.path):
+        with translate_read_errors(self.file.path):
             batches = [
                 decode_block(extent.slice(offset - offsets[0], size), entry, schema)
                 for entry, offset, size in zip(blocks.tolist(), offsets, sizes, strict=True)
@@ -146,10 +139,11 @@ class ExchangeFileReader:
                     self.close()
 
     def _read_range(self, start: int, end: int, buffer: pa.Buffer | None = None) -> pa.Buffer:
-        with self._open_file() as descriptor:
+        path = self.file.path
+        with translate_read_errors(path, (start, end)), track_read(path, (start, end)), self._open_file() as descriptor:
             content = read_pages(descriptor, start, end, buffer)
-        if content.size < end - start:
-            raise CorruptDataError(f"it is shorter than the manifest's {self.file.size_bytes} bytes")
+            if content.size < end - start:
+                raise CorruptDataError(f"it is shorter than the manifest's {self.file.size_bytes} bytes")
         self.read_bytes += content.size
         return content
 

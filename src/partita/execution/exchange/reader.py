@@ -83,7 +83,7 @@ class ExchangeReader:
         ]
         max_open_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0] * 3 // (4 * reader_count)
         self._files = [
-            ExchangeFileReader(directory, file, key_range, can_stay_open=index < max_open_count)
+            ExchangeFileReader(file, key_range, can_stay_open=index < max_open_count)
             for index, file in enumerate(files)
         ]
         self._running_reads: set[Future[Any]] = set()
@@ -164,7 +164,7 @@ class ExchangeReader:
 
     def _open_directory(self) -> None:
         if self._files:
-            with translate_read_errors(self._directory, self._files[0].file.path):
+            with translate_read_errors(self._files[0].file.path):
                 self._directory_descriptor = os.open(self._directory, os.O_PATH | os.O_DIRECTORY)
         for file in self._files:
             file.directory_descriptor = self._directory_descriptor

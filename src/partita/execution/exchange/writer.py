@@ -1,6 +1,7 @@
 """Writes a task's rows as one exchange file, through sorted runs on local disk if they exceed the memory budget."""
 
 import math
+import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass
@@ -19,12 +20,15 @@ from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.exchange.sorting import SortedRows, merge_files
 from partita.execution.file_writer import DurableFileWriter
 from partita.execution.spill import translate_spill_errors
+from partita.execution.write_verifier import WriteVerifier
 from partita.model.memory import divide_memory
 from partita.model.plan import ALL_KEYS, Compression, Exchange, KeyRange
 from partita.model.task import ExchangeFile, KeyHistogram
 
 _MIN_BLOCK_BYTES = 16 << 10
 _MAX_BLOCK_BYTES = 1 << 20
+_MIN_SERVER_RESTART_SECONDS = 0.25
+"""A file that was written and fsynced in less time cannot have been damaged by a restart of its servers."""
 _SORT_BYTES_PER_ROW = 48
 """The keys, permutation and row sizes that sorting and cutting blocks hold beside a row."""
 
@@ -83,7 +87,8 @@ def write_sorted_rows(
         for rows in sorted_rows:
             if blocks is None:
                 path = context.allocate_file_path(".exchange")
-                output = stack.enter_context(DurableFileWriter(context.job_directory / path))
+                verifier, opened_at = WriteVerifier(context.job_directory / path), time.monotonic()
+                output = stack.enter_context(DurableFileWriter(context.job_directory / path, verifier.observe_buffer))
                 blocks = _BlockWriter(
                     output.write, _choose_block_size(total_bytes), exchange.compression, context.counters
                 )
@@ -94,7 +99,9 @@ def write_sorted_rows(
         if blocks is None:
             return WrittenExchange()
         file = blocks.finish(path)
-        output.finish()
+        checksum = output.finish()
+    if time.monotonic() - opened_at >= _MIN_SERVER_RESTART_SECONDS:
+        verifier.verify_file(file.size_bytes, checksum)
     context.counters.shuffle_write_bytes += file.size_bytes
     return WrittenExchange(file, histogram.build_histogram())
 

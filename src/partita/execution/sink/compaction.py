@@ -46,7 +46,7 @@ def compact_files(files: Sequence[OutputFile], context: TaskContext) -> tuple[Ou
 
 
 def _open_file(file: OutputFile, context: TaskContext, stack: ExitStack) -> _OpenFile:
-    with translate_read_errors(context.job_directory, file.path):
+    with translate_read_errors(file.path, (0, file.size_bytes)):
         stream = stack.enter_context((context.job_directory / file.path).open("rb"))
         try:
             footer = read_footer(stream.fileno(), file.size_bytes)
@@ -65,7 +65,7 @@ def _concatenate_files(sources: Sequence[_OpenFile], context: TaskContext, assem
 
 def _read_pages(source: _OpenFile, context: TaskContext) -> Iterator[bytes]:
     """Yields the bytes between the magic number and the footer, then verifies the checksum of the file."""
-    with translate_read_errors(context.job_directory, source.file.path):
+    with translate_read_errors(source.file.path, (0, source.file.size_bytes)):
         checksum = xxhash.xxh3_64(source.stream.read(len(MAGIC)))
         footer_offset = source.file.size_bytes - len(source.footer.content)
         for offset in range(len(MAGIC), footer_offset, _READ_BYTES):

@@ -20,7 +20,7 @@ class Worker:
     host: str
     slot_count: int
     task_memory_bytes: int
-    heard_at: float
+    last_message_at: float
     attempts: dict[str, RunningAttempt] = field(default_factory=dict)
     busy_slot_count: int = 0
     is_draining: bool = False
@@ -80,6 +80,8 @@ class WorkerPool:
     def __init__(self, config: SchedulerConfig) -> None:
         self.workers: dict[str, Worker] = {}
         self.active_workers: dict[str, Worker] = {}
+        self.confirmed_worker_ids: set[str] = set()
+        """The driver has read a record that they committed, so they write to its storage and not to a stale copy."""
         self._config = config
         self._workers_by_free_slots: dict[int, dict[str, Worker]] = {}
         self._indexed_free_slots: dict[str, int] = {}
@@ -96,6 +98,7 @@ class WorkerPool:
 
     def remove_worker(self, worker: Worker) -> None:
         del self.workers[worker.worker_id]
+        self.confirmed_worker_ids.discard(worker.worker_id)
         self.active_workers.pop(worker.worker_id, None)
         self._index_free_slots(worker, 0)
 
@@ -144,7 +147,7 @@ class WorkerPool:
         return max((worker.slot_count for worker in self.workers.values() if not worker.is_draining), default=1)
 
     def record_message(self, worker: Worker, now: float) -> None:
-        worker.heard_at = now
+        worker.last_message_at = now
         if worker.is_unresponsive:
             worker.is_unresponsive = False
             self.update_worker(worker)

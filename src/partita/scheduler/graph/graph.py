@@ -130,12 +130,20 @@ class JobGraph:
                 paths += [path for manifest in task_set.list_manifests() for path, _ in list_file_sizes(manifest)]
         return paths
 
-    def list_needed_files(self) -> list[tuple[str, int]]:
-        """Return the path and size of each file that an unfinished consumer or the output needs."""
-        consumers = [task_set for task_set in (*self.task_sets, self.compaction_set) if task_set.has_unfinished_tasks]
-        producers = dict.fromkeys(item for task_set in consumers for item in task_set.list_upstream_sets())
-        manifests = [manifest for task_set in producers for manifest in task_set.list_manifests()]
-        return [item for manifest in manifests for item in list_file_sizes(manifest)]
+    def list_needed_paths(self) -> list[str]:
+        """The files that an unfinished consumer or the output needs."""
+        needed_sets = set(filter(self._is_needed, self.task_sets))
+        return [path for path, task in self.tasks_by_path.items() if task.task_set in needed_sets]
+
+    def find_needed_file_size(self, path: str) -> int | None:
+        task = self.tasks_by_path.get(path)
+        if task is None or task.manifest is None or not self._is_needed(task.task_set):
+            return None
+        return dict(list_file_sizes(task.manifest))[path]
+
+    def _is_needed(self, task_set: TaskSet) -> bool:
+        consumers = (*self.task_sets, self.compaction_set)
+        return any(other.has_unfinished_tasks and task_set in other.list_upstream_sets() for other in consumers)
 
     def _is_consumed(self, task_set: TaskSet, depth: int) -> bool:
         if depth == 0 or not task_set.is_complete:

@@ -1,10 +1,12 @@
 """Builds the description of a task that a worker executes."""
 
-from collections.abc import Sequence
+import itertools
+from collections.abc import Collection, Iterable, Sequence
 
-from partita.model.plan import ALL_KEYS, BucketedInput, ExchangeInput, FetchInput, InputFile, ScanInput
+from partita.model.plan import ALL_KEYS, BucketedInput, ExchangeInput, FetchInput, InputFile, KeyRange, ScanInput
 from partita.model.task import CompactionTask, ExchangeFile, FileSplit, MergeTask, QueryTask, SnapshotTask, Task
-from partita.scheduler.graph.task_set import TaskState
+from partita.scheduler.graph.indexes import RangeIndex
+from partita.scheduler.graph.task_set import TaskSet, TaskState
 
 
 def build_task(task: TaskState, listings: Sequence[tuple[InputFile, ...]]) -> Task:
@@ -37,3 +39,25 @@ def select_exchange_files(task: TaskState, input_index: int) -> tuple[ExchangeFi
     if input_index == spec.divided_input_index:
         return index.select_files(spec.key_range, spec.part_index, spec.part_count)
     return index.select_files(spec.key_range)
+
+
+def find_readers(tasks: Iterable[TaskState], producers: Collection[TaskState]) -> list[TaskState]:
+    """Return the tasks whose key ranges overlap a file of the committed producers."""
+    ranges: dict[TaskSet, list[KeyRange]] = {}
+    for producer in producers:
+        file = producer.manifest and producer.manifest.result.exchange_file
+        ranges.setdefault(producer.task_set, []).append(file.key_range if file else ALL_KEYS)
+    tasks_by_set: dict[TaskSet, list[TaskState]] = {}
+    for task in tasks:
+        tasks_by_set.setdefault(task.task_set, []).append(task)
+    readers = []
+    for task_set, set_tasks in tasks_by_set.items():
+        if not ranges.keys().isdisjoint(task_set.sink_sets):
+            readers += set_tasks
+        for set_input in task_set.inputs:
+            index = RangeIndex(
+                [key_range for file_set in set_input.file_sets for key_range in ranges.get(file_set, ())]
+            )
+            read_ranges = [ALL_KEYS if set_input.is_broadcast else task.spec.key_range for task in set_tasks]
+            readers += itertools.compress(set_tasks, index.count_overlapping(read_ranges).tolist())
+    return list(dict.fromkeys(readers))

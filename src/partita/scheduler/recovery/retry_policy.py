@@ -23,30 +23,22 @@ class Split(NamedTuple):
     children: tuple[TaskSpec, ...]
 
 
-class Recompute(NamedTuple):
-    producer: TaskState
-
-
 class Fail(NamedTuple):
     message: str
 
 
-Reaction = Retry | Split | Recompute | Fail
+Reaction = Retry | Split | Fail
 
 
-def react_to_failure(
-    task: TaskState, worker_id: str, failure: AttemptFailure, producer: TaskState | None, config: SchedulerConfig
-) -> Reaction:
-    """For any kind but "memory". producer is the task whose current file the failure names."""
-    if producer is not None and failure.kind == "intermediate":
-        return react_to_lost_file(producer, failure.message, config)
+def react_to_failure(task: TaskState, worker_id: str, failure: AttemptFailure, config: SchedulerConfig) -> Reaction:
+    """For any kind but "memory"."""
     if failure.kind == "permanent":
         return Fail(failure.message)
-    if failure.kind == "aborted" or (failure.kind == "intermediate" and task.task_set.lineage is None):
-        return Retry()  # In the second case, another attempt reported the file first.
+    if failure.kind == "aborted":
+        return Retry()
     if worker_id not in task.failed_worker_ids:
         task.failed_worker_ids = (*task.failed_worker_ids, worker_id)[-_MAX_AVOIDED_WORKER_COUNT:]
-    if failure.kind == "storage":
+    if failure.kind in ("storage", "intermediate"):
         task.storage_failure_count += 1
         return Retry(compute_backoff_seconds(task.storage_failure_count, config))
     if failure.kind == "input":
@@ -58,13 +50,6 @@ def react_to_failure(
     if task.failure_count >= config.max_task_failures:
         return Fail(f"task {task.task_id} failed {task.failure_count} times, last with: {failure.message}")
     return Retry(compute_backoff_seconds(task.failure_count, config))
-
-
-def react_to_lost_file(producer: TaskState, message: str, config: SchedulerConfig) -> Recompute | Fail:
-    producer.recomputation_count += 1
-    if producer.recomputation_count > config.max_task_recomputations:
-        return Fail(f"the files of task {producer.task_id} were lost {producer.recomputation_count} times: {message}")
-    return Recompute(producer)
 
 
 def react_to_worker_loss(task: TaskState, now: float, config: SchedulerConfig) -> Retry | Fail:

@@ -19,18 +19,14 @@ class StorageFailureTracker:
     def __init__(self) -> None:
         self._stall: Stall | None = None
         self._failure_count = 0
-        self.needs_file_check = False
-        """Set once for each series of failures, so that repeated checks cannot postpone the stall timeout."""
 
     def record_failure(self, message: str, now: float) -> None:
         self._failure_count += 1
-        self.needs_file_check |= self._failure_count == _MIN_FAILURE_COUNT
         self._stall = Stall(self._stall.since if self._stall else now, now, f"workers cannot use storage: {message}")
 
     def record_progress(self) -> None:
         self._stall = None
         self._failure_count = 0
-        self.needs_file_check = False
 
     def find_stall(self, now: float) -> Stall | None:
         if self._stall is None or self._failure_count < _MIN_FAILURE_COUNT:

@@ -1,0 +1,108 @@
+"""Decides which intermediate files are lost. One worker's report is never enough: its mount may be at fault."""
+
+import math
+from collections.abc import Iterator
+from itertools import islice
+from typing import NamedTuple
+
+from partita.model.assignment import BlockedRead, ByteRange
+from partita.scheduler.commands import CheckFile, ProbeStorage, SampleFiles
+from partita.scheduler.context import SchedulerContext
+from partita.scheduler.events import FilesChecked
+from partita.scheduler.graph.graph import JobGraph
+from partita.scheduler.recovery.storage_requests import StorageRequests
+
+_MAX_SUSPECT_COUNT = 128
+_MAX_CLEARED_READ_COUNT = 4096
+_SAMPLE_FILE_COUNT = 256
+"""Files are often lost together, so each loss is followed by a sample of this many other files."""
+_PROBE_INTERVAL_SECONDS = 1.0
+_MAX_PROBE_GAP_SECONDS = 5.0
+"""A longer time between two successful writes counts as an outage."""
+
+
+class _Suspect(NamedTuple):
+    unreadable_since: float
+    checked_since: float
+
+
+class LossDetector:
+    """The driver repeats each read that failed or blocks on a worker. The file is lost if that fails or blocks too."""
+
+    def __init__(self, job_id: str, graph: JobGraph, requests: StorageRequests, context: SchedulerContext) -> None:
+        self._job_id = job_id
+        self._graph = graph
+        self._requests = requests
+        self._context = context
+        self._suspects: dict[str, _Suspect] = {}
+        self._cleared_at: dict[tuple[str, ByteRange | None], float] = {}
+        self._corruption_reporters: dict[str, str] = {}
+        self._unsampled_paths: Iterator[str] = iter(())
+        self._probed_at = self._writable_since = -math.inf
+
+    @property
+    def is_verdict_pending(self) -> bool:
+        """Storage accepts writes, so a suspect file is read or found lost within lost_file_seconds."""
+        return bool(self._suspects) and self._context.now - self._probed_at <= _MAX_PROBE_GAP_SECONDS
+
+    def check_read(self, read: BlockedRead) -> None:
+        """Repeat the read on the driver, unless that has succeeded since the read began."""
+        now = self._context.now
+        if read.path in self._suspects or len(self._suspects) >= _MAX_SUSPECT_COUNT:
+            return
+        is_cleared = self._cleared_at.get((read.path, read.byte_range), -math.inf) > now - read.seconds
+        if not is_cleared and (size_bytes := self._graph.find_needed_file_size(read.path)) is not None:
+            self._suspects[read.path] = _Suspect(now - read.seconds, now)
+            self._requests.issue(CheckFile(self._job_id, read.path, size_bytes, read.byte_range), now)
+
+    def confirm_corruption(self, path: str, worker_id: str) -> bool:
+        """Return whether another worker has found the same file corrupt. The driver verifies no checksums."""
+        return self._corruption_reporters.setdefault(path, worker_id) != worker_id
+
+    def handle_timer(self) -> None:
+        now = self._context.now
+        oldest_suspect = next(iter(self._suspects.values()), None)
+        is_due = oldest_suspect and now - max(oldest_suspect.checked_since, self._probed_at) >= _PROBE_INTERVAL_SECONDS
+        if is_due and not self._requests.is_pending(ProbeStorage):
+            self._requests.issue(ProbeStorage(self._job_id), now)
+
+    def find_lost_paths(self, event: FilesChecked) -> list[str]:
+        """During a slow check, consumers may have finished, and their inputs may have been deleted for that reason."""
+        command = event.command
+        paths = self._list_expired_suspects() if isinstance(command, ProbeStorage) else event.lost_paths
+        if isinstance(command, CheckFile):
+            self._suspects.pop(command.path, None)
+            if len(self._cleared_at) >= _MAX_CLEARED_READ_COUNT:
+                self._cleared_at.clear()
+            self._cleared_at[command.path, command.byte_range] = self._context.now
+        return [path for path in paths if self._graph.find_needed_file_size(path) is not None]
+
+    def sample_other_files(self) -> None:
+        """Call after a loss. The samples continue where the last ended, and stop when one finds nothing."""
+        if self._requests.is_pending(SampleFiles):
+            return
+        if not (file_sizes := self._take_unsampled_files()):
+            self._unsampled_paths = iter(self._graph.list_needed_paths())
+            file_sizes = self._take_unsampled_files()
+        if file_sizes:
+            self._requests.issue(SampleFiles(self._job_id, file_sizes), self._context.now)
+
+    def _take_unsampled_files(self) -> tuple[tuple[str, int], ...]:
+        paths = islice(self._unsampled_paths, _SAMPLE_FILE_COUNT)
+        return tuple((path, size) for path in paths if (size := self._graph.find_needed_file_size(path)) is not None)
+
+    def _list_expired_suspects(self) -> tuple[str, ...]:
+        """Call after a successful write. A mount may block a read for minutes before it reports an error."""
+        now, config = self._context.now, self._context.config
+        if now - self._probed_at > _MAX_PROBE_GAP_SECONDS:
+            self._writable_since = now
+        self._probed_at = now
+        paths = tuple(
+            path
+            for path, suspect in self._suspects.items()
+            if now - suspect.unreadable_since >= config.lost_file_seconds
+            and now - max(suspect.checked_since, self._writable_since) >= config.file_check_seconds
+        )
+        for path in paths:
+            del self._suspects[path]
+        return paths
