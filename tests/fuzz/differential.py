@@ -37,7 +37,7 @@ _ORACLE_SETTINGS = {
     "disabled_optimizers": "top_n_window_elimination",  # duckdb#23677
 }
 _WITHOUT_OPTIMIZER = "PRAGMA disable_optimizer;"
-_SIMPLER_PLANS = (_WITHOUT_OPTIMIZER, "SET merge_join_threshold = 1000000;")
+_SIMPLER_PLANS = (_WITHOUT_OPTIMIZER, "SET nested_loop_join_threshold = 1000000;")
 """Each makes DuckDB avoid code that has returned wrong rows: its optimizer, and IEJoin."""
 
 Status = Literal[
