@@ -85,6 +85,15 @@ def test_variant_member_beside_a_wide_column(tmp_path):
     assert assert_matches_duckdb(text, tmp_path / "output") == ROW_COUNT
 
 
+def test_variant_member_below_a_deduplication(tmp_path):
+    write_with_duckdb(tmp_path / "a.parquet", "{'size': id}::VARIANT")
+    rows = f"SELECT id, value.size::INTEGER AS size, text FROM '{tmp_path}/a.parquet'"
+    query = f"FROM ({rows}) QUALIFY row_number() OVER (PARTITION BY id // 2 ORDER BY id) = 1"
+    text = f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)"
+    run_script(text, JobSettings(late_materialization="on"))
+    assert assert_matches_duckdb(text, tmp_path / "output") == ROW_COUNT // 2
+
+
 def test_map_with_a_repeated_key(tmp_path, check_query):
     headers = pa.array([[("a", "1"), ("a", "2")], None, [("b", None)]], pa.map_(pa.string(), pa.string()))
     write_with_pyarrow(tmp_path / "a.parquet", headers)

@@ -30,7 +30,7 @@ from partita.ir.operators import (
     filter_operator,
 )
 from partita.ir.positions import add_scan_position
-from partita.ir.types import INTEGER
+from partita.ir.types import INTEGER, ScalarType, contains_type
 from partita.model.plan import POSITION_COLUMN
 from partita.optimizer.late_materialization.chains import rebuild_narrowed, rebuild_step
 
@@ -62,6 +62,8 @@ def can_fetch_from(operator: Operator) -> bool:
     """Whether the operator is a Parquet scan, or a union of filtered and projected Parquet scans."""
     if isinstance(operator, UnionAll):
         return all(_find_branch(branch) for branch in operator.branches)
+    if any(contains_type(attribute.type, ScalarType.VARIANT) for attribute in operator.attributes):
+        return False  # Fetched rows pass through Arrow, which does not keep a VARIANT exactly.
     return isinstance(operator, Scan) and operator.source.format == "parquet"
 
 
