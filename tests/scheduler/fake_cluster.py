@@ -64,6 +64,8 @@ class FakeCluster:
                     self.running[command.assignment.attempt.attempt_id] = command
                 elif isinstance(command, self.held_command_types):
                     self.held_commands.append(command)
+                elif isinstance(command, commands.Compute | commands.ContinueWork):
+                    pending_events.append(self.run_command(command))
                 elif isinstance(command, commands.StorageCommand) and self.is_storage_available:
                     pending_events.append(run_storage_command(self.storage, command))
                 elif isinstance(command, commands.StorageCommand):
@@ -72,7 +74,14 @@ class FakeCluster:
     def release_held_commands(self) -> None:
         held_commands, self.held_commands, self.held_command_types = self.held_commands, [], ()
         for command in held_commands:
-            self.send_event(run_storage_command(self.storage, command))
+            self.send_event(self.run_command(command))
+
+    def run_command(self, command: commands.Command) -> events.Event:
+        if isinstance(command, commands.ContinueWork):
+            return events.WorkContinued()
+        if isinstance(command, commands.Compute):
+            return events.Computed(command, command.function())
+        return run_storage_command(self.storage, command)
 
     def add_worker(self, worker_id: str, slot_count: int = 2) -> None:
         self.slot_counts[worker_id] = slot_count

@@ -86,12 +86,12 @@ class Driver:
             return
         kernel = self._world.kernel
         kernel.trace(f"{self.process.name} <- {type(event).__name__} {getattr(event, 'attempt_id', '')}")
-        is_report = isinstance(event, events.AttemptFinished | events.HeartbeatReceived)
-        is_batched = is_report and self._world.random.random() < 0.3
-        handle = self.scheduler.apply_report if is_batched else self.scheduler.handle
-        for command in handle(event, kernel.now + self.clock_offset):
+        for command in self.scheduler.handle(event, kernel.now + self.clock_offset):
             if isinstance(command, commands.StorageCommand):
                 kernel.start_thread(self.process, lambda command=command: self._run_storage_command(command))
+            elif isinstance(command, commands.Compute | commands.ContinueWork):
+                delay_seconds = self._world.random.random() * self._world.random.choice([0.001] * 7 + [0.5])
+                kernel.call_later(delay_seconds, self.process, lambda command=command: self._answer_command(command))
             elif isinstance(command, commands.NotifyJobFinished):
                 self._checker.check_reported_status(command.job_id, self.scheduler.get_job_status(command.job_id))
             elif isinstance(command, commands.DisconnectWorker):
@@ -132,6 +132,10 @@ class Driver:
     def _fire_timer(self) -> None:
         self.handle_event(events.TimerFired())
         self._world.kernel.call_later(_TIMER_SECONDS, self.process, self._fire_timer)
+
+    def _answer_command(self, command: commands.Compute | commands.ContinueWork) -> None:
+        is_computation = isinstance(command, commands.Compute)
+        self.handle_event(events.Computed(command, command.function()) if is_computation else events.WorkContinued())
 
     def _run_storage_command(self, command: commands.StorageCommand) -> None:
         self._world.counters[type(command).__name__] += 1

@@ -8,7 +8,7 @@ import msgspec
 
 from partita.model.job import JobHistory, TaskCommit, TaskManifest, TaskSplit
 from partita.scheduler.dispatch.dispatch import Dispatcher
-from partita.scheduler.graph.task_set import TaskSet
+from partita.scheduler.graph import transitions
 from partita.storage import cleanup, garbage_collection, publish
 from partita.storage.interface import is_present
 from partita.storage.job_store import JobStore, SavedWork
@@ -62,7 +62,7 @@ def delete_files_on_unknown_outcome() -> Patch:
 
 
 def ignore_lineage() -> Patch:
-    return _wrap(TaskSet, "compute_content_digest", lambda *arguments: "constant")
+    return _wrap(transitions, "compute_content_digest", lambda *arguments: "constant")
 
 
 def reuse_attempt_ids() -> Patch:

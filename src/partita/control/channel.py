@@ -23,15 +23,25 @@ class Channel:
     def is_closed(self) -> bool:
         return self._writer.is_closing()
 
+    @property
+    def unsent_bytes(self) -> int:
+        return self._writer.transport.get_write_buffer_size()
+
     def send_message(self, message: object) -> None:
         """Queues a message. It is dropped if the connection is closed, which receive_message reports."""
         if not self.is_closed:
             self._writer.write(self._codec.encode_frame(message))
 
     async def receive_message(self, decoder: msgspec.msgpack.Decoder[Message]) -> Message:
+        return self.decode_frame(await self.receive_frame(), decoder)
+
+    async def receive_frame(self) -> tuple[bytes, bytes]:
         header = await self._reader.readexactly(HEADER_SIZE)
-        payload = await self._reader.readexactly(parse_payload_size(header))
-        return self._codec.decode_frame(header, payload, decoder)
+        return header, await self._reader.readexactly(parse_payload_size(header))
+
+    def decode_frame(self, frame: tuple[bytes, bytes], decoder: msgspec.msgpack.Decoder[Message]) -> Message:
+        """Frames must be decoded in the order of their arrival."""
+        return self._codec.decode_frame(*frame, decoder)
 
     async def flush(self) -> None:
         await self._writer.drain()

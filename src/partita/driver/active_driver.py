@@ -1,7 +1,8 @@
-"""Runs the scheduler for one epoch: feeds it events and carries out its commands."""
+"""Runs the scheduler for one epoch: feeds it events and executes its commands."""
 
 import asyncio
 import contextlib
+import gc
 import logging
 import secrets
 import time
@@ -13,13 +14,17 @@ import msgspec
 from partita.control.channel import Channel
 from partita.control.messages import StartOrder, StopOrder, WorkerHello
 from partita.control.process import run_in_thread, run_until_first_exits
+from partita.driver.activity import ActivityPublisher
 from partita.driver.effects import run_storage_command
+from partita.driver.order_queue import TIME_SLICE_SECONDS, OrderQueue
 from partita.model.assignment import Attempt, AttemptFailure
 from partita.model.errors import StorageUnavailableError, UsageError
 from partita.model.job import EpochRecord
 from partita.model.status import FINAL_JOB_STATES
 from partita.scheduler.commands import (
     Command,
+    Compute,
+    ContinueWork,
     DisconnectWorker,
     NotifyJobFinished,
     StartAttempt,
@@ -29,16 +34,15 @@ from partita.scheduler.commands import (
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.events import (
     AttemptFailed,
-    AttemptFinished,
+    Computed,
     Event,
-    HeartbeatReceived,
     JobChanged,
     TimerFired,
+    WorkContinued,
     WorkerJoined,
     WorkerLost,
 )
 from partita.scheduler.scheduler import Scheduler
-from partita.storage.cluster import write_activity
 from partita.storage.job_store import JobStore
 from partita.storage.layout import validate_job_id
 from partita.storage.posix import PosixStorage
@@ -49,15 +53,17 @@ from partita.storage.submission import list_open_job_ids
 
 _TIMER_SECONDS = 0.2
 _DISCOVERY_SECONDS = 3.0
-_ACTIVITY_SECONDS = 2.0
 _TRASH_POLL_SECONDS = 30.0
 _MAX_LOGS_PER_JOB = 200
+_FULL_COLLECTION_INTERVAL = 20
+_MAX_COLLECTED_TASK_COUNT = 1000
+"""A full garbage collection stops the process for 0.4 s at 150,000 tasks, so it waits until the jobs are small."""
 
 _logger = logging.getLogger(__name__)
 
 
 class ActiveDriver:
-    """All methods run on the event loop and none blocks: storage commands run in threads."""
+    """All methods run on the event loop and none blocks: storage commands and computations run in threads."""
 
     def __init__(self, storage: PosixStorage, epoch: EpochRecord, config: SchedulerConfig) -> None:
         self.storage = storage
@@ -67,8 +73,10 @@ class ActiveDriver:
         self._clock_offset = time.time() - time.monotonic()
         self._worker_channels: dict[str, Channel] = {}
         self._finish_events: dict[str, set[asyncio.Event]] = {}
-        self._reports: list[AttemptFinished | HeartbeatReceived] = []
-        self._has_heard_worker = False
+        self._orders = OrderQueue(self._worker_channels.values())
+        self._activity = ActivityPublisher(storage, epoch.epoch)
+        self._turn_lock = asyncio.Lock()
+        self._time_slice_end = 0.0
         self._failure_counts: Counter[str] = Counter()
         self._storage_calls: set[asyncio.Future[Event | None]] = set()
         self._outcome: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -96,21 +104,18 @@ class ActiveDriver:
         while self._storage_calls:
             await asyncio.wait(self._storage_calls)
 
-    def queue_report(self, event: AttemptFinished | HeartbeatReceived) -> None:
-        """Reports that arrive in one iteration of the event loop share one round of dispatch."""
-        self._has_heard_worker = True
-        if not self._reports:
-            asyncio.get_running_loop().call_soon(self._handle_reports)
-        self._reports.append(event)
+    async def wait_for_turn(self) -> None:
+        """Call before each message of a worker. Under load, the workers take turns, and clients go ahead of them."""
+        self._activity.has_worker_message = True
+        async with self._turn_lock:
+            if time.monotonic() > self._time_slice_end:
+                await asyncio.sleep(0)
+                self._time_slice_end = time.monotonic() + TIME_SLICE_SECONDS
 
     def handle_event(self, event: Event) -> None:
-        reports, self._reports = self._reports, []
         if self._outcome.done():
             return
         try:
-            for report in reports:
-                for command in self.scheduler.apply_report(report, self.get_time()):
-                    self._execute_command(command)
             for command in self.scheduler.handle(event, self.get_time()):
                 self._execute_command(command)
         except Exception as error:
@@ -159,10 +164,6 @@ class ActiveDriver:
             if not waiters:
                 del self._finish_events[job_id]
 
-    def _handle_reports(self) -> None:
-        if self._reports:
-            self.handle_event(self._reports.pop())
-
     def _remove_worker(self, worker_id: str) -> None:
         if channel := self._worker_channels.pop(worker_id, None):
             channel.close()
@@ -184,12 +185,16 @@ class ActiveDriver:
                     channel.close()
             case NotifyJobFinished(job_id):
                 self._announce_finished_job(job_id)
+            case ContinueWork():
+                self._orders.call_when_sent(lambda: self.handle_event(WorkContinued()))
+            case Compute() as computation:
+                self._track_storage_call(run_in_thread(lambda: Computed(computation, computation.function())))
             case StorageCommand():
                 self._track_storage_call(run_in_thread(run_storage_command, self.storage, command))
 
     def _send_order(self, worker_id: str, order: StartOrder | StopOrder) -> None:
         if channel := self._worker_channels.get(worker_id):
-            channel.send_message(order)
+            self._orders.add_order(channel, order)
 
     def _track_storage_call(self, call: asyncio.Future[Event | None]) -> None:
         self._storage_calls.add(call)
@@ -215,15 +220,17 @@ class ActiveDriver:
     async def _fire_timer(self) -> None:
         while True:
             await asyncio.sleep(_TIMER_SECONDS)
+            self._activity.loop_ran_at = time.monotonic()
             self.handle_event(TimerFired())
+            if (
+                gc.get_count()[2] >= _FULL_COLLECTION_INTERVAL
+                and self.scheduler.count_tasks() < _MAX_COLLECTED_TASK_COUNT
+            ):
+                gc.collect()
 
     async def _publish_activity(self) -> None:
-        while True:
-            self._has_heard_worker = False
-            await asyncio.sleep(_ACTIVITY_SECONDS)
-            if self._has_heard_worker:
-                with contextlib.suppress(StorageUnavailableError):
-                    await run_in_thread(write_activity, self.storage, self.epoch.epoch)
+        with contextlib.closing(self._activity):
+            await run_in_thread(self._activity.run)
 
     async def _remove_replaced_outputs(self) -> None:
         while True:

@@ -4,6 +4,7 @@ import argparse
 import gc
 import os
 import socket
+import sys
 
 from partita.control.arguments import FROM_PARENT, add_node_arguments, read_storage_directory
 from partita.control.descriptors import raise_descriptor_limit
@@ -47,8 +48,9 @@ def run_command(arguments: argparse.Namespace) -> int:
 
     configure_logging(arguments.log_level)
     raise_descriptor_limit()
-    # A full collection stops dispatch for 0.4 s at 150,000 tasks. This allows one per 2 million new objects.
-    gc.set_threshold(10_000, 10, 20)
+    gc.set_threshold(5000, 5, 1 << 30)  # ActiveDriver chooses the times of full collections.
+    # While a thread computes, the event loop waits this long for the GIL after each system call.
+    sys.setswitchinterval(0.0001)
     host, port = arguments.listen
     with create_listener(host, port) as listener:
         storage = PosixStorage(read_storage_directory(arguments.storage))

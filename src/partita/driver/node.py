@@ -29,7 +29,7 @@ from partita.storage.mount import initialize_storage, measure_lookup_seconds, pr
 from partita.storage.mount_points import remember_mount_point
 from partita.storage.posix import PosixStorage
 
-_READ_BUFFER_BYTES = 1 << 20
+_READ_BUFFER_BYTES = 128 << 10
 """With the default of 64 KiB, each manifest of an 8,000-bucket exchange makes asyncio pause and resume the socket."""
 _SHUTDOWN_SECONDS = 10.0
 """How long a stopping driver lets storage commands, such as the cleanup of a finished job, complete."""

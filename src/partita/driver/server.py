@@ -118,15 +118,19 @@ class ControlServer:
 
     async def _serve_worker(self, channel: Channel, hello: WorkerHello) -> None:
         with self._driver.register_worker(hello, channel):
-            while not channel.is_closed:
-                match await channel.receive_message(_WORKER_DECODER):
+            while True:
+                frame = await channel.receive_frame()
+                await self._driver.wait_for_turn()
+                if channel.is_closed:
+                    return
+                match channel.decode_frame(frame, _WORKER_DECODER):
                     case AttemptReport(attempt, record, None) if record is not None:
-                        self._driver.queue_report(AttemptFinished(hello.worker_id, attempt.attempt_id, record))
+                        self._driver.handle_event(AttemptFinished(hello.worker_id, attempt.attempt_id, record))
                     case AttemptReport(attempt, None, failure) if failure is not None:
                         self._driver.handle_failure(hello.worker_id, attempt, failure)
                     case Heartbeat(progress, unhealthy_reason, blocked_attempts):
                         channel.send_message(HeartbeatReply())
-                        self._driver.queue_report(
+                        self._driver.handle_event(
                             HeartbeatReceived(hello.worker_id, progress, unhealthy_reason, blocked_attempts)
                         )
                     case DrainNotice():

@@ -1,6 +1,6 @@
 """Actions that the scheduler asks of the driver."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from partita.model.assignment import Assignment, ByteRange
 from partita.model.job import JobHistory, JobSpec, StageLedger, TaskRecord, TaskSplit
@@ -30,6 +30,17 @@ class DisconnectWorker(Record, frozen=True):
 
     worker_id: str
     reason: str
+
+
+class Compute(Record, frozen=True):
+    """Call the function in any thread, and answer with Computed. It uses no storage and no state that events change."""
+
+    job_id: str
+    function: Callable[[], object]
+
+
+class ContinueWork(Record, frozen=True):
+    """The event reached its limit of work. Answer with WorkContinued once the earlier assignments have been sent."""
 
 
 class NotifyJobFinished(Record, frozen=True):
@@ -110,7 +121,7 @@ class CommitJob(StorageCommand, frozen=True):
     epoch: int
     spec: JobSpec
     plan: Plan
-    output_files: tuple[OutputFile, ...]
+    output_files: Sequence[OutputFile]
     row_ledger: tuple[StageLedger, ...]
     snapshots: tuple[Sequence[FileSnapshot], ...]
     status: JobStatus
@@ -136,4 +147,4 @@ class FinalizeJob(StorageCommand, frozen=True):
     status: JobStatus | None
 
 
-Command = StartAttempt | StopAttempt | DisconnectWorker | NotifyJobFinished | StorageCommand
+Command = StartAttempt | StopAttempt | DisconnectWorker | Compute | ContinueWork | NotifyJobFinished | StorageCommand

@@ -6,7 +6,7 @@ from partita.model.assignment import Attempt, AttemptFailure, BlockedAttempt
 from partita.model.job import JobHistory, JobSpec, TaskRecord
 from partita.model.plan import InputFile, Plan
 from partita.model.record import Record
-from partita.scheduler.commands import StorageCommand
+from partita.scheduler.commands import Compute, StorageCommand
 from partita.scheduler.graph.layout import StageLayout
 from partita.storage.job_store import SavedWork
 
@@ -17,6 +17,15 @@ class Event(Record, frozen=True):
 
 class TimerFired(Event, frozen=True):
     """Drives timeouts, backoff and speculation. Send about five per second."""
+
+
+class WorkContinued(Event, frozen=True):
+    """The answer to ContinueWork."""
+
+
+class Computed(Event, frozen=True):
+    command: Compute
+    result: object
 
 
 class JobChanged(Event, frozen=True):

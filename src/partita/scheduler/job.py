@@ -1,18 +1,19 @@
 """The life cycle of one job. Its decision records on storage are the only authority on its state."""
 
+from functools import partial
+
 import msgspec
 
-from partita.model.job import JobHistory, StageLedger
+from partita.model.job import JobHistory, JobSpec, StageLedger
 from partita.model.status import AttemptStatus, JobError, JobState, JobStatus
 from partita.scheduler import commands, events
 from partita.scheduler.context import SchedulerContext
-from partita.scheduler.graph.checks import IntegrityError, check_output_schema, verify_task_set
+from partita.scheduler.graph.graph import JobGraph
 from partita.scheduler.graph.task_set import TaskSet
 from partita.scheduler.recovery.stall import Stall
 from partita.scheduler.recovery.storage_requests import StorageRequests
 from partita.scheduler.reporting.status import build_job_status
 from partita.scheduler.run import JobRun, stop_attempt
-from partita.scheduler.sizing.compaction import list_output_files
 
 _STALL_GRACE_SECONDS = 2.0
 
@@ -26,7 +27,7 @@ class Job:
         self._history: JobHistory | None = None
         self._final_timeline: list[AttemptStatus] = []
         self._context = context
-        self._requests = StorageRequests(context.outbox, context.config)
+        self._requests = StorageRequests(job_id, context.outbox, context.config)
         self._history_read_at = context.now
         self._is_history_outdated = False
         self._stall: Stall | None = None
@@ -56,10 +57,9 @@ class Job:
                 self._requests.submission_id = self._requests.submission_id or event.submission_id
                 self._apply_history(event.history)
             case events.JobLoaded(), None:
-                self._start_run(event)
+                self._load_graph(event)
             case events.LayoutCommitted(), JobRun() as run:
-                run.handle_layout(event)
-                self._adopt_attempts(run)
+                run.planner.handle_layout(event)
             case events.SplitCommitted(), JobRun() as run:
                 run.handle_record(event.record)
             case events.FilesChecked(command=commands.CommitJob()), JobRun(phase="committing") as run:
@@ -69,6 +69,9 @@ class Job:
                 run.handle_file_check(event)
         if self._is_history_outdated:
             self.read_history()
+
+    def handle_computation(self, event: events.Computed) -> None:
+        self._requests.complete_computation(event.command, event.result)
 
     def handle_timer(self) -> None:
         now = self._context.now
@@ -131,9 +134,10 @@ class Job:
         if self.run is not None:
             self._stop_attempts(self.run)
             if history.state in ("publishing", "committed") and not self.run.graph.is_complete:
-                self.run = None  # Another driver finished the job, and its stored status has the complete figures.
+                self._drop_run()  # Another driver finished the job, and its stored status has the complete figures.
         if history.state == "running":
-            self.run = self.final_status = None
+            self._drop_run()
+            self.final_status = None
             self._issue(commands.LoadJob(self.job_id))
         elif history.state == "publishing":
             if self.run is not None:
@@ -148,7 +152,7 @@ class Job:
             self._final_timeline = self.get_timeline()
             status = build_job_status(self.run, history.job_state, now)
             self.final_status = msgspec.structs.replace(status, finished_at=now)
-            self.run = None
+            self._drop_run()
         if self.final_status is not None:
             self.final_status = history.correct_status(self.final_status)
         if self.final_status is not None or history.is_final:
@@ -157,29 +161,25 @@ class Job:
             stop_attempt(running, self._context)
         self._context.outbox.append(commands.NotifyJobFinished(self.job_id))
 
-    def _start_run(self, event: events.JobLoaded) -> None:
+    def _load_graph(self, event: events.JobLoaded) -> None:
         self._requests.submission_id = event.spec.submission_id
-        self.run = JobRun(event, self._requests, self._context)
-        self.run.advance()  # This plans the compaction tasks, whose attempts may be running too.
-        self._adopt_attempts(self.run)
+        build_graph = partial(JobGraph, event.plan, event.listings, event.saved_work, self._requests)
+        self._requests.compute(build_graph, partial(self._start_run, event.spec))
 
-    def _adopt_attempts(self, run: JobRun) -> None:
-        for running in self._context.pool.list_attempts(self.job_id):
-            if self._context.pool.workers[running.worker_id].unhealthy_reason is None:
-                run.adopt_attempt(running)
+    def _start_run(self, spec: JobSpec, graph: JobGraph) -> None:
+        self.run = JobRun(spec, graph, self._requests, self._context)
+        self.run.adopt_attempts()
+
+    def _drop_run(self) -> None:
+        if self.run is not None:
+            self._context.outbox.append(commands.Compute(self.job_id, self.run.graph.free_memory))
+            self.run = None
 
     def _stop_attempts(self, run: JobRun) -> None:
         run.stop_attempts(run.running_tasks.values())
 
     def _commit(self, run: JobRun, history: JobHistory) -> None:
         graph = run.graph
-        try:
-            for task_set in graph.task_sets:
-                verify_task_set(task_set, graph.plan)
-            check_output_schema(output_files := list_output_files(graph.compaction_set))
-        except IntegrityError as error:
-            run.fail(JobError(f"integrity check failed: {error}"))
-            return
         run.phase = "committing"
         command = commands.CommitJob(
             self.job_id,
@@ -187,9 +187,9 @@ class Job:
             self._context.epoch,
             run.spec,
             graph.plan,
-            output_files,
+            graph.compaction_set.get_result().output_files,
             tuple(map(_build_stage_ledger, graph.stage_sets)),
-            tuple(task_set.get_source_index().files for task_set in graph.snapshot_sets),
+            tuple(task_set.get_result().source_index.files for task_set in graph.snapshot_sets),
             self.get_status(),
         )
         self._issue(command)
@@ -203,7 +203,8 @@ class Job:
                 self._stop_attempts(self.run)
             self._requests.abandon_all()
             self._requests.submission_id = ""
-            self.run = self._history = self.final_status = None
+            self._drop_run()
+            self._history = self.final_status = None
             self._is_history_outdated = False
         elif self.run is not None:
             self.run.fail(JobError(event.message))
@@ -227,12 +228,7 @@ class Job:
 
 
 def _build_stage_ledger(task_set: TaskSet) -> StageLedger:
-    input_row_counts: dict[str, int] = {}
-    for manifest in task_set.list_manifests():
-        for relation, row_count in manifest.result.input_row_counts.items():
-            input_row_counts[relation] = input_row_counts.get(relation, 0) + row_count
-    input_row_counts.update((entry.relation, entry.read_row_count) for entry in task_set.ledger)
-    statistics = task_set.statistics
+    result = task_set.get_result()
     return StageLedger(
-        task_set.plan_index, task_set.description, len(task_set.tasks), input_row_counts, statistics.output_row_count
+        task_set.plan_index, task_set.description, len(task_set.tasks), result.input_row_counts, result.output_row_count
     )

@@ -5,32 +5,30 @@ from collections.abc import Iterable
 from typing import Literal
 
 from partita.model.assignment import AttemptFailure, BlockedRead
-from partita.model.job import TaskManifest, TaskRecord, TaskSplit
+from partita.model.job import JobSpec, TaskManifest, TaskRecord
 from partita.model.status import JobError
-from partita.scheduler.commands import CommitLayout, CommitSplit, DeleteFiles, StopAttempt, WriteCheckpoint
+from partita.scheduler.commands import DeleteFiles, StopAttempt, WriteCheckpoint
 from partita.scheduler.context import SchedulerContext
 from partita.scheduler.dispatch.speculation import is_on_slow_worker
-from partita.scheduler.events import FilesChecked, JobLoaded, LayoutCommitted
-from partita.scheduler.graph.checks import IntegrityError, verify_task_set
+from partita.scheduler.events import FilesChecked
 from partita.scheduler.graph.graph import JobGraph
-from partita.scheduler.graph.layout import decode_layout, encode_decision
+from partita.scheduler.graph.results import list_file_sizes
 from partita.scheduler.graph.task_builder import find_readers
-from partita.scheduler.graph.task_set import RunningAttempt, TaskSet, TaskState, list_file_sizes, list_sink_files
+from partita.scheduler.graph.task_set import RunningAttempt, TaskState
+from partita.scheduler.planning import TaskPlanner
 from partita.scheduler.recovery import retry_policy
 from partita.scheduler.recovery.checkpoints import CheckpointBuilder
 from partita.scheduler.recovery.lost_files import LossDetector
 from partita.scheduler.recovery.stall import Stall, StorageFailureTracker
 from partita.scheduler.recovery.storage_requests import StorageRequests
 from partita.scheduler.reporting.timeline import Outcome, Timeline
-from partita.scheduler.sizing.compaction import plan_compaction_tasks
-from partita.scheduler.sizing.stage_planner import StagePlanner
 
 
 class JobRun:
-    def __init__(self, loaded: JobLoaded, requests: StorageRequests, context: SchedulerContext) -> None:
-        self.spec = loaded.spec
-        self.listings = loaded.listings
-        self.graph = JobGraph(loaded.plan, list(map(len, loaded.listings)), loaded.saved_work.task_records)
+    def __init__(self, spec: JobSpec, graph: JobGraph, requests: StorageRequests, context: SchedulerContext) -> None:
+        self.spec = spec
+        self.graph = graph
+        self.planner = TaskPlanner(spec, graph, requests, context, self._handle_new_tasks)
         self.phase: Literal["running", "committing", "failing"] = "running"
         self.error: JobError | None = None
         self.started_at = context.now
@@ -49,20 +47,17 @@ class JobRun:
         self._checkpoint = CheckpointBuilder()
         self._slots_missing_since: float | None = None
         self._backoff_queue: list[tuple[float, str]] = []
-        for task_set in self.graph.stage_sets:
-            if (content := loaded.saved_work.adaptive_records.get(task_set.name)) is not None:
-                self.graph.apply_layout(task_set, decode_layout(content))
+        self._unsampled_tasks: list[TaskState] = []
 
     @property
     def is_dispatching(self) -> bool:
         return self.phase == "running" and self.error is None
 
-    def pop_ready_task(self) -> TaskState | None:
-        """Upstream sets come first, because more work waits for them."""
-        for task_set in self.graph.task_sets:
-            if (task := task_set.pop_ready_task()) is not None:
-                return task
-        return None
+    def sample_running_tasks(self, max_count: int) -> list[TaskState]:
+        """Successive calls go through all running tasks."""
+        self._unsampled_tasks = self._unsampled_tasks or list(self.running_tasks.values())
+        tasks, self._unsampled_tasks = self._unsampled_tasks[:max_count], self._unsampled_tasks[max_count:]
+        return [task for task in tasks if task.attempts]
 
     def attach_attempt(self, task: TaskState, running: RunningAttempt) -> None:
         statistics = task.task_set.statistics
@@ -78,6 +73,12 @@ class JobRun:
         running.task = task
         self.running_tasks[task.task_id] = task
         self.busy_slot_count += running.attempt.slot_count
+
+    def adopt_attempts(self) -> None:
+        for running in self._context.pool.list_attempts(self.spec.job_id):
+            is_healthy = self._context.pool.workers[running.worker_id].unhealthy_reason is None
+            if running.task is None and is_healthy and running.attempt.submission_id == self.spec.submission_id:
+                self.adopt_attempt(running)
 
     def adopt_attempt(self, running: RunningAttempt) -> None:
         """Rely on an attempt that an earlier driver started, or whose worker was lost or unhealthy for a while."""
@@ -102,7 +103,7 @@ class JobRun:
             del self.running_tasks[task.task_id]
         if outcome is not None:
             self.timeline.record_attempt(task, running, outcome, self._context.now, message)
-        task.task_set.enqueue(task)
+        self.graph.enqueue(task)
 
     def handle_record(self, record: TaskRecord, reporter: RunningAttempt | None = None) -> None:
         """Accept the record that holds a task's name, whichever attempt or driver wrote it."""
@@ -121,7 +122,7 @@ class JobRun:
                 stop_attempt(running, self._context)
                 if winner is not None and is_on_slow_worker(running, winner, now):
                     self._context.pool.workers[running.worker_id].record_slow_attempt(now)
-        self.progressed_at = now
+        self.progressed_at = task.task_set.statistics.finished_at = now
         self.storage_failures.record_progress()
         histogram = task.task_set.histogram
         self._checkpoint.add_record(record, task.task_set.name, histogram.bucket_count if histogram else 0)
@@ -152,11 +153,6 @@ class JobRun:
             self.detach_attempt(running, "failed", reason)
             reaction = retry_policy.react_to_worker_loss(task, self._context.now, self._context.config)
             self._apply_reaction(reaction, task, running.worker_id)
-
-    def handle_layout(self, event: LayoutCommitted) -> None:
-        task_set = self.graph.stage_sets[event.stage_index]
-        self.graph.apply_layout(task_set, event.layout)
-        self.progressed_at = self._context.now
 
     def handle_file_check(self, event: FilesChecked) -> None:
         paths = self.loss_detector.find_lost_paths(event)
@@ -190,7 +186,7 @@ class JobRun:
             task = self.graph.tasks.get(heapq.heappop(self._backoff_queue)[1])
             if task is not None and task.wait_reason == "backoff":
                 task.wait_reason = None
-                task.task_set.enqueue(task)
+                self.graph.enqueue(task)
 
     def find_storage_stall(self) -> Stall | None:
         """The check of a suspect file does not count towards the stall timeout: a short one would always end it."""
@@ -201,14 +197,9 @@ class JobRun:
         """Nothing runs, because a task needs more slots than any active worker has."""
         pool, now = self._context.pool, self._context.now
         active_count = max((worker.slot_count for worker in pool.active_workers.values()), default=0)
-        slot_counts = (
-            max(task.slot_count, task.task_set.slot_count) for task in self.graph.tasks.values() if task.needs_attempt
-        )
-        if (
-            self.running_tasks
-            or not 0 < active_count < pool.get_max_slot_count()
-            or max(slot_counts, default=0) <= active_count
-        ):
+        task = None if self.running_tasks else self.graph.peek_ready_task()
+        slot_count = max(task.slot_count, task.task_set.slot_count) if task else 0
+        if not 0 < active_count < min(slot_count, pool.get_max_slot_count()):
             self._slots_missing_since = None
             return None
         if self._slots_missing_since is None:
@@ -220,39 +211,22 @@ class JobRun:
         self.error = self.error or error
 
     def advance(self) -> None:
-        """Verify the sets that became complete, release files and decide the stages that became ready."""
-        completed_sets = self.graph.refresh() + self._plan_compaction()
-        try:
-            for task_set in completed_sets:
-                task_set.ledger = verify_task_set(task_set, self.graph.plan)
-                if task_set.statistics.started_at is not None:
-                    task_set.statistics.finished_at = self._context.now
-        except IntegrityError as error:
-            self.fail(JobError(f"integrity check failed: {error}"))
-            return
-        if completed_sets and not self.graph.is_complete and (paths := self.graph.release_unneeded_files()):
-            self._requests.issue(DeleteFiles(self.spec.job_id, tuple(paths)), self._context.now)
-        for task_set in self.graph.stage_sets:
-            if not task_set.tasks and task_set.lineage is not None and not task_set.is_layout_requested:
-                self._request_layout(task_set)
-
-    def _plan_compaction(self) -> list[TaskSet]:
-        """Return the compaction set if saved records complete it at once."""
+        """Start the next step of each set that has changed, and release the files that are no longer needed."""
         graph = self.graph
-        if not graph.compaction_set.tasks and graph.is_complete:
-            files = list_sink_files(graph.sink_sets)
-            if specs := plan_compaction_tasks(files, graph.plan.sink, self._context.config):
-                graph.add_compaction_tasks(specs)
-        return graph.refresh()
+        if graph.integrity_error is not None:
+            self.fail(JobError(f"integrity check failed: {graph.integrity_error}"))
+            return
+        while graph.completed_sets:
+            task_set = graph.completed_sets.popleft()
+            if task_set.kind != "compaction" and (paths := graph.release_unneeded_files(task_set)):
+                self._requests.issue(DeleteFiles(self.spec.job_id, tuple(paths)), self._context.now)
+        if graph.needs_refresh:
+            graph.refresh()
+        self.planner.plan_resolved_sets()
 
-    def _request_layout(self, task_set: TaskSet) -> None:
-        if (capacity := self._context.pool.get_capacity()) is not None:
-            task_set.is_layout_requested = True
-            layout = StagePlanner(self.graph.plan, self.spec.settings, capacity, self._context.config).plan_stage(
-                task_set
-            )
-            command = CommitLayout(self.spec.job_id, task_set.plan_index, task_set.name, layout)
-            self._requests.issue(command, self._context.now)
+    def _handle_new_tasks(self) -> None:
+        self.progressed_at = self._context.now
+        self.adopt_attempts()
 
     def _react_to_failure(self, task: TaskState, running: RunningAttempt, failure: AttemptFailure) -> None:
         self.detach_attempt(running, "failed", failure.message)
@@ -274,9 +248,7 @@ class JobRun:
                 task.wait_reason = "backoff"
                 heapq.heappush(self._backoff_queue, (now + delay_seconds, task.task_id))
             case retry_policy.Split(children):
-                task.wait_reason = "split"
-                record = TaskSplit(task.task_id, task.generation, encode_decision(children))
-                self._requests.issue(CommitSplit(self.spec.job_id, record), now)
+                self.planner.commit_split(task, children)
             case retry_policy.Fail(message):
                 self.fail(JobError(message, task.task_id, worker_id, log))
 

@@ -6,7 +6,7 @@ from partita.model.assignment import Attempt, AttemptFailure
 from partita.model.job import TaskManifest, TaskRecord
 from partita.model.status import AttemptStatus, JobStatus, WorkerStatus
 from partita.scheduler import events
-from partita.scheduler.commands import Command, ConfirmRecord, DisconnectWorker
+from partita.scheduler.commands import Command, ConfirmRecord, ContinueWork, DisconnectWorker
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.context import SchedulerContext
 from partita.scheduler.dispatch.dispatch import Dispatcher
@@ -27,6 +27,7 @@ class Scheduler:
         self._jobs: dict[str, Job] = {}
         self._finished_jobs: dict[str, Job] = {}
         self._timer_fired_at: float | None = None
+        self._is_continuation_pending = False
 
     def handle(self, event: events.Event, now: float) -> list[Command]:
         """now is a Unix time that never decreases."""
@@ -36,17 +37,17 @@ class Scheduler:
             job.advance()
             if job.is_idle:
                 self._retire_job(job)
-        runs = [job.run for job in self._jobs.values() if job.run is not None]
+        runs = [job.run for job in self._jobs.values() if job.run is not None and job.run.is_dispatching]
         if isinstance(event, events.TimerFired):
             self._dispatcher.detect_stragglers(runs)
-        self._dispatcher.fill_free_slots(runs)
-        return self._take_commands()
-
-    def apply_report(self, event: events.AttemptFinished | events.HeartbeatReceived, now: float) -> list[Command]:
-        """Like handle, but leaves dispatch to the next call of handle, so that a batch of reports shares one round."""
-        self._context.now = now
-        self._apply_event(event)
-        return self._take_commands()
+        if not self._is_continuation_pending:
+            is_dispatch_complete = self._dispatcher.fill_free_slots(runs)
+            if not is_dispatch_complete or any(run.graph.needs_refresh for run in runs):
+                self._is_continuation_pending = True
+                self._context.outbox.append(ContinueWork())
+        commands = self._context.outbox.copy()
+        self._context.outbox.clear()
+        return commands
 
     def get_job_status(self, job_id: str) -> JobStatus | None:
         """Return None unless the job is unfinished or this scheduler ran it recently. Storage knows all jobs."""
@@ -59,14 +60,12 @@ class Scheduler:
     def list_worker_statuses(self) -> list[WorkerStatus]:
         return [worker.get_status() for worker in self._pool.workers.values()]
 
+    def count_tasks(self) -> int:
+        return sum(len(job.run.graph.tasks) for job in self._jobs.values() if job.run is not None)
+
     def get_timeline(self, job_id: str) -> list[AttemptStatus]:
         job = self._find_job(job_id)
         return [] if job is None else job.get_timeline()
-
-    def _take_commands(self) -> list[Command]:
-        commands = self._context.outbox.copy()
-        self._context.outbox.clear()
-        return commands
 
     def _apply_event(self, event: events.Event) -> None:
         match event:
@@ -82,6 +81,10 @@ class Scheduler:
                 self._handle_heartbeat(event)
             case events.StorageEvent() if event.command.job_id in self._jobs:
                 self._jobs[event.command.job_id].handle_storage_event(event)
+            case events.Computed() if event.command.job_id in self._jobs:
+                self._jobs[event.command.job_id].handle_computation(event)
+            case events.WorkContinued():
+                self._is_continuation_pending = False
             case events.TimerFired():
                 self._handle_timer()
             case events.JobChanged():

@@ -7,11 +7,12 @@ from typing import Literal
 
 from partita.model.assignment import Assignment, Attempt
 from partita.model.job import MAX_PRIORITY
+from partita.model.task import Task
 from partita.scheduler.commands import StartAttempt
 from partita.scheduler.context import SchedulerContext
 from partita.scheduler.dispatch.speculation import find_stragglers
 from partita.scheduler.dispatch.workers import Worker
-from partita.scheduler.graph.task_builder import build_task
+from partita.scheduler.graph.task_builder import build_task, count_files, list_intermediate_files
 from partita.scheduler.graph.task_set import RunningAttempt, TaskState
 from partita.scheduler.run import JobRun
 
@@ -19,6 +20,11 @@ _MAX_URGENT_SHARE = 0.25
 _ASSUMED_SLOWDOWN_FACTOR = 10
 _MAX_DEFERRED_TASK_COUNT = 16
 """Bounds the work per event when the tasks at the head of the queues fit no free worker."""
+_MAX_INSPECTED_TASK_COUNT = 2048
+"""Running tasks that one timer event looks at."""
+_EVENT_BUDGET_FILE_COUNT = 8192
+"""One event builds assignments until they list this many files."""
+_ATTEMPT_COST_FILE_COUNT = 256
 
 
 class Dispatcher:
@@ -26,12 +32,14 @@ class Dispatcher:
         self._attempt_id_prefix = attempt_id_prefix
         self._context = context
         self._attempt_numbers = itertools.count()
+        self._remaining_budget = 0
 
     def detect_stragglers(self, runs: Sequence[JobRun]) -> None:
         context = self._context
         unresponsive_ids = {worker.worker_id for worker in context.pool.workers.values() if worker.is_unresponsive}
         for run in runs:
-            stragglers = find_stragglers(run.running_tasks.values(), unresponsive_ids, context.now, context.config)
+            tasks = run.sample_running_tasks(math.ceil(_MAX_INSPECTED_TASK_COUNT / len(runs)))
+            stragglers = find_stragglers(tasks, unresponsive_ids, context.now, context.config)
             # Tasks whose rows are merely expensive look like stragglers too, so their duplicates are rationed.
             duplicate_count = sum(len(task.attempts) - 1 for task in run.running_tasks.values())
             urgent_count = math.ceil(len(run.running_tasks) * _MAX_URGENT_SHARE) - duplicate_count
@@ -39,22 +47,24 @@ class Dispatcher:
             run.urgent_stragglers = {task: task.attempts for task in urgent_tasks}
             run.stragglers = {task: task.attempts for task, _ in stragglers}
 
-    def fill_free_slots(self, runs: Sequence[JobRun]) -> None:
-        runs = [run for run in runs if run.is_dispatching]
+    def fill_free_slots(self, runs: Sequence[JobRun]) -> bool:
+        """Return False if the event's budget ran out first."""
+        self._remaining_budget = _EVENT_BUDGET_FILE_COUNT
         for run in runs:
             self._start_duplicates(run, run.urgent_stragglers)
-        reserved_ids = self._start_queued_tasks(runs.copy())
+        reserved_ids = self._start_queued_tasks(list(runs))
         for run in runs if not reserved_ids else ():
             self._start_duplicates(run, run.stragglers)
+        return self._remaining_budget > 0
 
     def _start_queued_tasks(self, runs: list[JobRun]) -> list[str]:
         """Return the workers whose free slots are reserved for a task that needs more of them."""
         pool, now = self._context.pool, self._context.now
         reserved_ids: list[str] = []
-        deferred_tasks: list[TaskState] = []
-        while runs and pool.has_free_slot:
+        deferred_tasks: list[tuple[JobRun, TaskState]] = []
+        while runs and pool.has_free_slot and self._remaining_budget > 0:
             run = min(runs, key=_compute_share)
-            task = run.pop_ready_task()
+            task = run.graph.pop_ready_task()
             if task is None:
                 runs.remove(run)
                 continue
@@ -66,17 +76,19 @@ class Dispatcher:
                     self._start_attempt(run, task, worker, slot_count, "retry" if task.attempt_count else "first")
                     continue
                 reserved_ids.append(worker.worker_id)
-            deferred_tasks.append(task)
+            deferred_tasks.append((run, task))
             if is_too_slow or len(deferred_tasks) % _MAX_DEFERRED_TASK_COUNT == 0:
                 runs.remove(run)
-        for task in deferred_tasks:
-            task.task_set.enqueue(task)
+        for run, task in deferred_tasks:
+            run.graph.enqueue(task)
         return reserved_ids
 
     def _start_duplicates(self, run: JobRun, stragglers: dict[TaskState, tuple[RunningAttempt, ...]]) -> None:
         pool, now = self._context.pool, self._context.now
         for task in list(itertools.islice(stragglers, _MAX_DEFERRED_TASK_COUNT if pool.has_free_slot else 0)):
-            if task.attempts != stragglers[task] or task.wait_reason or task.task_set.lineage is None:
+            if self._remaining_budget <= 0:
+                return
+            if task.attempts != stragglers[task] or task.wait_reason or not task.task_set.has_current_inputs:
                 del stragglers[task]
                 continue
             slot_count = self._get_slot_count(task)
@@ -120,18 +132,25 @@ class Dispatcher:
         slot_count: int,
         kind: Literal["first", "retry", "speculative"],
     ) -> None:
-        now, lineage = self._context.now, task.task_set.lineage
-        assert lineage is not None
+        now, description = self._context.now, build_task(task, run.graph.listings)
+        self._remaining_budget -= _ATTEMPT_COST_FILE_COUNT + count_files(description)
+        if not task.task_set.has_current_inputs and _reads_lost_file(run, description):
+            run.graph.park_task(task)
+            return
         run.last_dispatch_number = next(self._attempt_numbers)
         attempt_id = f"{self._attempt_id_prefix}-{run.last_dispatch_number}"
         attempt = Attempt(
             run.spec.job_id, task.task_id, task.generation, attempt_id, slot_count, run.spec.submission_id
         )
-        assignment = Assignment(attempt, build_task(task, run.listings), lineage)
+        assignment = Assignment(attempt, description, task.task_set.get_resolved().get_lineage(task.spec))
         running = RunningAttempt(attempt, worker.worker_id, kind, now, now, now)
         self._context.pool.add_attempt(worker, running)
         run.attach_attempt(task, running)
         self._context.outbox.append(StartAttempt(worker.worker_id, assignment))
+
+
+def _reads_lost_file(run: JobRun, description: Task) -> bool:
+    return any(file.path not in run.graph.tasks_by_path for file in list_intermediate_files(description))
 
 
 def _compute_share(run: JobRun) -> tuple[float, int]:

@@ -33,14 +33,14 @@ def find_stragglers(
     stragglers = []
     for task in tasks:
         task_set = task.task_set
-        if task_set.lineage is None or task.wait_reason or len(task.attempts) >= _MAX_CONCURRENT_ATTEMPTS:
+        if not task_set.has_current_inputs or task.wait_reason or len(task.attempts) >= _MAX_CONCURRENT_ATTEMPTS:
             continue
         attempts = [running for running in task.attempts if running.worker_id not in unresponsive_ids]
-        is_alone = len(task.attempts) == 1
+        has_single_attempt = len(task.attempts) == 1
         if not attempts:
             stragglers.append(Straggler(task, is_urgent=True))
         elif not task_set.statistics.timings:
-            if is_alone and now - attempts[0].progressed_at >= _NO_PROGRESS_SECONDS:
+            if has_single_attempt and now - attempts[0].progressed_at >= _NO_PROGRESS_SECONDS:
                 stragglers.append(Straggler(task, is_urgent=False))
         elif now - max(running.started_at for running in attempts) >= config.min_speculation_seconds:
             if task_set not in rates:
@@ -49,7 +49,7 @@ def find_stragglers(
             expected_seconds = max(seconds_per_byte * task.spec.size_bytes, min_seconds)
             if all(_is_slow(running, expected_seconds, now) for running in attempts):
                 is_overdue = _project_duration(attempts[0], now) > _OVERDUE_FACTOR * expected_seconds
-                stragglers.append(Straggler(task, is_alone and is_overdue))
+                stragglers.append(Straggler(task, has_single_attempt and is_overdue))
     return sorted(stragglers, key=lambda straggler: -straggler.task.spec.size_bytes)
 
 

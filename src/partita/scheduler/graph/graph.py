@@ -1,82 +1,97 @@
-"""A job's task sets and their dependencies: which tasks can start, and which saved results are still valid."""
+"""A job's task sets and their dependencies: which tasks can start, and which saved results are still valid.
 
+A set passes through three steps: its inputs are resolved, its tasks are planned, and its result is verified. Each takes
+time in proportion to the set, so it runs as a computation outside the scheduler's events.
+"""
+
+import heapq
 import math
-from collections.abc import Iterable, Sequence
+from collections import deque
+from collections.abc import Callable, Iterable
+from functools import partial
+from typing import Any
 
 from partita.model.job import TaskManifest, TaskRecord, TaskSplit
-from partita.model.plan import ROUTING_KEY_COUNT, ExchangeInput, FetchInput, KeyRange, Plan, Stage, StageInput
-from partita.scheduler.graph.layout import StageLayout, TaskSpec, decode_children
-from partita.scheduler.graph.task_set import SetInput, TaskSet, TaskState, compute_digest, list_file_sizes
-from partita.scheduler.sizing.profile import BucketHistogram
+from partita.model.plan import ROUTING_KEY_COUNT, InputFile, KeyRange, Plan
+from partita.scheduler.graph import topology, transitions
+from partita.scheduler.graph.checks import IntegrityError
+from partita.scheduler.graph.layout import TaskSpec, decode_children, decode_layout
+from partita.scheduler.graph.results import CommittedTask, ResolvedSet, SetResult, list_file_sizes
+from partita.scheduler.graph.task_set import TaskBatch, TaskSet, TaskState
+from partita.scheduler.recovery.storage_requests import Result, StorageRequests
+from partita.storage.job_store import SavedWork
 
 _MIN_SNAPSHOT_FILE_COUNT = 8
 _MAX_SNAPSHOT_FILE_COUNT = 500
+_MAX_INVALIDATIONS_PER_EVENT = 2048
+_MAX_PARKED_TASK_COUNT = 4096
 
 
 class JobGraph:
-    def __init__(self, plan: Plan, file_counts: Sequence[int], saved_records: Iterable[TaskRecord] = ()) -> None:
-        """saved_records are ordered by generation. Each is applied when its task is created."""
+    def __init__(
+        self, plan: Plan, listings: Iterable[Iterable[InputFile]], saved_work: SavedWork, requests: StorageRequests
+    ) -> None:
+        """Takes time in proportion to saved_work, and does not use requests yet, so it may run as a computation."""
         self.plan = plan
-        self.task_sets: list[TaskSet] = []
+        self.listings = [list(listing) for listing in listings]
+        self.snapshot_sets, self.stage_sets, self.compaction_set = topology.create_task_sets(plan)
+        self.task_sets = [*self.snapshot_sets, *self.stage_sets, self.compaction_set]
         """In topological order."""
         self.tasks: dict[str, TaskState] = {}
         self.tasks_by_path: dict[str, TaskState] = {}
-        self.needs_refresh = True
+        self.unplanned_sets: deque[TaskSet] = deque()
+        """Their inputs were resolved, and the caller must now plan their tasks."""
+        self.completed_sets: deque[TaskSet] = deque()
+        """Their results were verified since the caller last emptied this."""
+        self.integrity_error: IntegrityError | None = None
         self.recovered_task_count = 0
         self.recomputed_task_count = 0
         self.split_task_count = 0
-        self._saved_records = {record.task_id: record for record in saved_records}
-
-        self.snapshot_sets = [
-            TaskSet(f"snapshot{index}", "snapshot", index, f"Read the footers of {source.description}", [])
-            for index, source in enumerate(plan.sources)
-        ]
-        self.task_sets += self.snapshot_sets
-        for task_set, file_count in zip(self.snapshot_sets, file_counts, strict=True):
-            self._add_tasks(task_set, _plan_snapshot_tasks(file_count))
-        self.stage_sets: list[TaskSet] = []
-        for index, stage in enumerate(plan.stages):
-            self.stage_sets.append(self._create_stage_set(index, stage))
-        self.task_sets += self.stage_sets
-        self.sink_sets = [
-            item for item in self.stage_sets if plan.stages[item.plan_index].output_exchange_index is None
-        ]
-        self.compaction_set = TaskSet(
-            "compaction", "compaction", 0, "Concatenate small output files", [], sink_sets=self.sink_sets
-        )
-        """In task_sets only if it has tasks."""
+        self._requests = requests
+        self._saved_records = {record.task_id: record for record in saved_work.task_records}
+        self._changed_sets = deque(self.task_sets)
+        self._outdated_manifests: deque[TaskManifest] = deque()
+        self._ready_sets: list[tuple[tuple[int, ...], TaskSet]] = []
+        for task_set, listing in zip(self.snapshot_sets, self.listings, strict=True):
+            self.add_tasks(TaskBatch(task_set, _plan_snapshot_tasks(len(listing))))
+        for task_set in self.stage_sets:
+            if (content := saved_work.adaptive_records.get(task_set.name)) is not None:
+                self.apply_layout(topology.prepare_layout(task_set, decode_layout(content)))
+        for task_set in self.task_sets:
+            task_set.drop_finished_tasks_from_queue()
 
     @property
     def is_complete(self) -> bool:
-        return all(task_set.is_complete for task_set in self.task_sets)
+        return self.compaction_set.is_complete and all(task_set.is_complete for task_set in self.task_sets)
 
-    def apply_layout(self, stage_set: TaskSet, layout: StageLayout) -> None:
-        for level in layout.merge_levels:
-            stage_input = stage_set.inputs[level.input_index]
-            declaration = stage_input.declaration
-            assert isinstance(declaration, ExchangeInput | FetchInput)
-            prefix = f"{stage_set.name}-merge{level.input_index}-"
-            depth = 1 + sum(task_set.name.startswith(prefix) for task_set in self.task_sets)
-            exchange_input = ExchangeInput(declaration.relation, declaration.exchange_index, is_divisible=True)
-            merge_set = TaskSet(
-                f"{prefix}{depth}",
-                "merge",
-                declaration.exchange_index,
-                f"Merge the files of exchange {declaration.exchange_index}, level {depth}",
-                [SetInput(exchange_input, None, stage_input.producer_sets, stage_input.file_sets)],
-            )
-            self.task_sets.insert(self.task_sets.index(stage_set), merge_set)
-            self._add_tasks(merge_set, level.tasks)
-            stage_input.file_sets = [merge_set]
-            stage_set.lineage = None
+    @property
+    def needs_refresh(self) -> bool:
+        return bool(self._changed_sets or self._outdated_manifests)
+
+    def apply_layout(self, layout: topology.PreparedLayout) -> None:
+        stage_set = layout.tasks.task_set
+        for input_index, batch in layout.merge_levels:
+            topology.insert_merge_set(batch.task_set, stage_set, input_index)
+            self.task_sets.insert(self.task_sets.index(stage_set), batch.task_set)
+            stage_set.resolved, stage_set.has_current_inputs, stage_set.computation = None, False, None
+            self.add_tasks(batch)
         stage_set.buckets = layout.buckets
-        self._add_tasks(stage_set, layout.tasks)
-        self.needs_refresh = True
+        self.add_tasks(layout.tasks)
 
-    def add_compaction_tasks(self, specs: Sequence[TaskSpec]) -> None:
-        self.task_sets.append(self.compaction_set)
-        self._add_tasks(self.compaction_set, specs)
-        self.needs_refresh = True
+    def add_tasks(self, batch: TaskBatch) -> None:
+        task_set = batch.task_set
+        task_set.add_tasks(batch)
+        self.tasks.update(batch.tasks)
+        for task_id in sorted(self._saved_records.keys() & batch.tasks.keys()):
+            task, record = batch.tasks[task_id], self._saved_records.pop(task_id)
+            task.generation = record.generation
+            self.apply_record(task, record)
+            if task.manifest is not None:
+                self.recovered_task_count += 1
+                task_set.statistics.attempt_count += 1
+                task_set.statistics.recovered_bytes += task.spec.size_bytes
+        self._changed_sets.append(task_set)
+        self._mark_ready(task_set)
 
     def apply_record(self, task: TaskState, record: TaskRecord) -> None:
         """Accept the record that holds the name of the task's current generation."""
@@ -86,123 +101,196 @@ class JobGraph:
             task_set.remove_task(task)
             del self.tasks[task.task_id]
             self.split_task_count += 1
-            for child in self._add_tasks(task_set, decode_children(record.content)):
-                child.slot_count = task.slot_count
-        elif isinstance(record, TaskManifest) and task_set.lineage in (None, record.lineage_digest):
+            self.add_tasks(TaskBatch(task_set, decode_children(record.content), task.slot_count))
+        elif isinstance(record, TaskManifest) and not task_set.is_outdated(task, record):
             task_set.commit_task(task, record)
             for path, _ in list_file_sizes(record):
                 self.tasks_by_path[path] = task
+            if not task_set.has_unfinished_tasks:
+                self._changed_sets.append(task_set)
         else:
             self.invalidate_task(task)
-        self.needs_refresh |= not task_set.has_unfinished_tasks
 
     def invalidate_task(self, task: TaskState) -> None:
+        """Discard the task's manifest, if it has one. Its next attempt competes for a new name."""
         if task.manifest is not None:
             for path, _ in list_file_sizes(task.manifest):
                 del self.tasks_by_path[path]
         task.task_set.start_next_generation(task)
         self.recomputed_task_count += 1
-        self.needs_refresh = True
+        self.enqueue(task)
+        self._withdraw_result(task.task_set)
 
-    def refresh(self) -> list[TaskSet]:
-        """Propagate completion and loss along the dependencies. Return the sets that have just become complete."""
-        completed_sets = []
-        while self.needs_refresh:
-            self.needs_refresh = False
-            for task_set in self.task_sets:
-                self._update_lineage(task_set)
-                if task_set.lineage is not None and not task_set.has_unfinished_tasks and not task_set.is_complete:
-                    task_set.content_digest = task_set.compute_content_digest()
-                    completed_sets.append(task_set)
-            self._restore_deleted_inputs()
-        return [task_set for task_set in completed_sets if task_set.is_complete]
+    def enqueue(self, task: TaskState) -> None:
+        if task.needs_attempt:
+            task.task_set.enqueue(task)
+            self._mark_ready(task.task_set)
 
-    def release_unneeded_files(self) -> list[str]:
+    def peek_ready_task(self) -> TaskState | None:
+        """Upstream sets come first, because more work waits for them."""
+        while self._ready_sets:
+            if (task := self._ready_sets[0][1].peek_ready_task()) is not None:
+                return task
+            heapq.heappop(self._ready_sets)[1].is_marked_ready = False
+        return None
+
+    def pop_ready_task(self) -> TaskState | None:
+        if (task := self.peek_ready_task()) is not None:
+            task.task_set.dequeue()
+        return task
+
+    def park_task(self, task: TaskState) -> None:
+        """Hold a task that would read a lost file until its set's inputs are complete again."""
+        task_set = task.task_set
+        task_set.parked_tasks.append(task)
+        if len(task_set.parked_tasks) >= _MAX_PARKED_TASK_COUNT:
+            task_set.resolved = None
+
+    def refresh(self) -> None:
+        """Propagate completion and loss along the dependencies. A call is bounded, so needs_refresh may stay set."""
+        for _ in range(min(len(self._outdated_manifests), _MAX_INVALIDATIONS_PER_EVENT)):
+            manifest = self._outdated_manifests.popleft()
+            if (task := self.tasks.get(manifest.task_id)) is not None and task.manifest is manifest:
+                self.invalidate_task(task)
+        while self._changed_sets and not self._outdated_manifests:
+            self._start_next_step(self._changed_sets.popleft())
+
+    def release_unneeded_files(self, completed_set: TaskSet) -> list[str]:
         """Mark as deleted, and return, the files whose consumers' own files have been consumed.
 
         Until then, the loss of a consumer's file would need them. A restored set is kept to the end of the job, so that
         recomputation cannot cycle.
         """
         paths = []
-        for task_set in self.task_sets:
-            if task_set.kind != "snapshot" and task_set.file_state == "present" and self._is_consumed(task_set, 2):
-                task_set.file_state = "deleted"
-                paths += [path for manifest in task_set.list_manifests() for path, _ in list_file_sizes(manifest)]
+        for consumer in completed_set.list_upstream_sets():
+            for task_set in consumer.list_upstream_sets():
+                result = task_set.result
+                if result and result.exchange_files and task_set.file_state == "present" and task_set.is_consumed(2):
+                    task_set.file_state = "deleted"
+                    paths += [file.path for file in result.exchange_files]
         return paths
 
     def list_needed_paths(self) -> list[str]:
-        """The files that an unfinished consumer or the output needs."""
-        needed_sets = set(filter(self._is_needed, self.task_sets))
+        needed_sets = {task_set for task_set in self.task_sets if task_set.is_needed}
         return [path for path, task in self.tasks_by_path.items() if task.task_set in needed_sets]
 
     def find_needed_file_size(self, path: str) -> int | None:
         task = self.tasks_by_path.get(path)
-        if task is None or task.manifest is None or not self._is_needed(task.task_set):
+        if task is None or task.manifest is None or not task.task_set.is_needed:
             return None
         return dict(list_file_sizes(task.manifest))[path]
 
-    def _is_needed(self, task_set: TaskSet) -> bool:
-        consumers = (*self.task_sets, self.compaction_set)
-        return any(other.has_unfinished_tasks and task_set in other.list_upstream_sets() for other in consumers)
+    def free_memory(self) -> None:
+        """A computation for a graph that is no longer used. Freeing millions of objects at once would hold the GIL."""
+        containers: list[Any] = [*self.listings, self.tasks, self.tasks_by_path, self._saved_records]
+        for task_set in self.task_sets:
+            task_set.resolved = task_set.result = None
+            containers += [task_set.queue, task_set.tasks, task_set.manifests]
+        for container in containers:
+            remove_item = container.popitem if isinstance(container, dict) else container.pop
+            while container:
+                remove_item()
+            container.clear()
 
-    def _is_consumed(self, task_set: TaskSet, depth: int) -> bool:
-        if depth == 0 or not task_set.is_complete:
-            return task_set.is_complete
-        consumers = [other for other in self.task_sets if task_set in other.list_upstream_sets()]
-        return bool(consumers) and all(self._is_consumed(consumer, depth - 1) for consumer in consumers)
-
-    def _update_lineage(self, task_set: TaskSet) -> None:
-        digests = [upstream_set.content_digest for upstream_set in task_set.list_upstream_sets()]
-        lineage = None if None in digests else compute_digest(digests)
-        if lineage == task_set.lineage:
+    def _start_next_step(self, task_set: TaskSet) -> None:
+        if task_set.has_unfinished_tasks:
+            self._restore_deleted_inputs(task_set)
+        if task_set.computation is not None or task_set.is_complete:
             return
-        task_set.set_lineage(lineage)
-        if lineage is not None:
-            for task in task_set.tasks.values():
-                if task.manifest is not None and task.manifest.lineage_digest != lineage:
-                    self.invalidate_task(task)
+        if not task_set.has_current_inputs:
+            if all(upstream_set.is_complete for upstream_set in task_set.list_upstream_sets()):
+                self._resolve_inputs(task_set)
+        elif not task_set.has_unfinished_tasks:
+            self._verify_result(task_set)
 
-    def _restore_deleted_inputs(self) -> None:
-        for task_set in reversed(self.task_sets):
-            for upstream_set in task_set.list_upstream_sets() if task_set.has_unfinished_tasks else ():
-                if upstream_set.file_state == "deleted":
-                    upstream_set.file_state = "restored"
-                    for task in upstream_set.tasks.values():
-                        if task.manifest is not None and list_file_sizes(task.manifest):
-                            self.invalidate_task(task)
+    def _resolve_inputs(self, task_set: TaskSet) -> None:
+        inputs = [set_input.get_results() for set_input in task_set.inputs]
+        sinks = [sink_set.get_result() for sink_set in task_set.sink_sets]
+        manifests = task_set.manifests.copy()
+        task_set.unchecked_tasks.clear()
 
-    def _add_tasks(self, task_set: TaskSet, specs: Iterable[TaskSpec]) -> list[TaskState]:
-        tasks = [task_set.add_task(spec) for spec in specs]
-        for task in tasks:
-            self.tasks[task.task_id] = task
-            if (record := self._saved_records.pop(task.task_id, None)) is not None:
-                task.generation = record.generation
-                self.apply_record(task, record)
-            if task.manifest is not None:
-                self.recovered_task_count += 1
-                task_set.statistics.attempt_count += 1
-                task_set.statistics.recovered_bytes += task.spec.size_bytes
-            task_set.enqueue(task)
-        return tasks
+        def resolve() -> tuple[ResolvedSet, list[TaskManifest]]:
+            resolved = transitions.resolve_set(
+                task_set.name, task_set.kind, task_set.plan_index, inputs, sinks, self.plan
+            )
+            items = manifests.items()
+            return resolved, [item for task, item in items if item.lineage_digest != resolved.get_lineage(task.spec)]
 
-    def _create_stage_set(self, index: int, stage: Stage) -> TaskSet:
-        task_set = TaskSet(
-            f"stage{index}", "query", index, stage.description, list(map(self._bind_input, stage.inputs))
-        )
-        if stage.output_exchange_index is not None:
-            task_set.histogram = BucketHistogram(self.plan.exchanges[stage.output_exchange_index].bucket_count)
-        return task_set
+        self._compute(task_set, resolve, lambda outcome: self._apply_inputs(task_set, *outcome))
 
-    def _bind_input(self, declaration: StageInput) -> SetInput:
-        snapshot_set = None if isinstance(declaration, ExchangeInput) else self.snapshot_sets[declaration.source_index]
-        producer_sets = []
-        if isinstance(declaration, ExchangeInput | FetchInput):
-            producer_sets = [
-                task_set
-                for task_set in self.stage_sets
-                if self.plan.stages[task_set.plan_index].output_exchange_index == declaration.exchange_index
-            ]
-        return SetInput(declaration, snapshot_set, producer_sets, producer_sets)
+    def _apply_inputs(self, task_set: TaskSet, resolved: ResolvedSet, outdated_manifests: list[TaskManifest]) -> None:
+        task_set.resolved, task_set.has_current_inputs = resolved, True
+        self._outdated_manifests += outdated_manifests
+        for task in task_set.unchecked_tasks:
+            if task.manifest is not None and task_set.is_outdated(task, task.manifest):
+                self._outdated_manifests.append(task.manifest)
+        while task_set.parked_tasks:
+            self.enqueue(task_set.parked_tasks.pop())
+        self._mark_ready(task_set)
+        if not task_set.is_planned:
+            self.unplanned_sets.append(task_set)
+
+    def _verify_result(self, task_set: TaskSet) -> None:
+        resolved, manifests = task_set.get_resolved(), task_set.manifests.copy()
+
+        def verify() -> SetResult | IntegrityError:
+            tasks = [CommittedTask(task.spec, manifest) for task, manifest in manifests.items()]
+            try:
+                return transitions.build_set_result(resolved, tasks, histogram, self.plan)
+            except IntegrityError as error:
+                return error
+
+        histogram = task_set.histogram and task_set.histogram.copy()
+        self._compute(task_set, verify, partial(self._apply_result, task_set))
+
+    def _apply_result(self, task_set: TaskSet, result: SetResult | IntegrityError) -> None:
+        if isinstance(result, IntegrityError):
+            self.integrity_error = result
+        else:
+            task_set.result = result
+            self.completed_sets.append(task_set)
+            self._changed_sets += task_set.consumer_sets
+
+    def _compute(self, task_set: TaskSet, function: Callable[[], Result], apply: Callable[[Result], None]) -> None:
+        """The result is discarded if the set's computation is reset before it arrives."""
+
+        def apply_if_current(result: Result) -> None:
+            if task_set.computation is token:
+                task_set.computation = None
+                self._changed_sets.append(task_set)
+                apply(result)
+
+        task_set.computation = token = object()
+        self._requests.compute(function, apply_if_current)
+
+    def _withdraw_result(self, task_set: TaskSet) -> None:
+        """Each set downstream keeps its manifests, which stay valid if the new result has the same content."""
+        if task_set.has_current_inputs:
+            task_set.computation = None
+        if not self._changed_sets or self._changed_sets[-1] is not task_set:
+            self._changed_sets.append(task_set)
+        incomplete_sets = [task_set]
+        while incomplete_sets:
+            incomplete_set = incomplete_sets.pop()
+            for consumer in incomplete_set.consumer_sets if incomplete_set.is_complete else ():
+                consumer.has_current_inputs, consumer.computation = False, None
+                incomplete_sets.append(consumer)
+            incomplete_set.result = None
+        if not self.compaction_set.has_current_inputs and not self.compaction_set.tasks:
+            self.compaction_set.is_planned = False
+
+    def _restore_deleted_inputs(self, task_set: TaskSet) -> None:
+        for upstream_set in task_set.list_upstream_sets():
+            if upstream_set.file_state == "deleted":
+                upstream_set.file_state = "restored"
+                self._outdated_manifests += upstream_set.manifests.values()
+                self._withdraw_result(upstream_set)
+                task_set.resolved = None
+
+    def _mark_ready(self, task_set: TaskSet) -> None:
+        if not task_set.is_marked_ready:
+            task_set.is_marked_ready = True
+            heapq.heappush(self._ready_sets, (task_set.order, task_set))
 
 
 def _plan_snapshot_tasks(file_count: int) -> list[TaskSpec]:

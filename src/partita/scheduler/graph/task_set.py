@@ -3,24 +3,25 @@
 from __future__ import annotations
 
 import heapq
+import sys
 from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Literal
 
 import msgspec
-import xxhash
 
 from partita.model.assignment import Attempt
 from partita.model.job import TaskManifest
-from partita.model.plan import ALL_KEYS, ExchangeInput, KeyRange, StageInput
-from partita.model.status import BucketSummary, LedgerEntry
-from partita.model.task import OutputFile, TaskMetrics, merge_geometry_columns
-from partita.scheduler.graph.indexes import ExchangeIndex, SourceIndex
+from partita.model.plan import ExchangeInput, StageInput
+from partita.model.status import BucketSummary
+from partita.model.task import TaskMetrics
 from partita.scheduler.graph.layout import TaskSpec, format_task_id
+from partita.scheduler.graph.results import ResolvedSet, SetKind, SetResult
+from partita.scheduler.graph.transitions import InputResults
 from partita.scheduler.sizing.profile import BucketHistogram
-from partita.storage.staging import select_output_files
 
+_NO_METRICS = TaskMetrics()
 _TIMING_SAMPLE_COUNT = 64
 
 
@@ -52,7 +53,6 @@ class TaskState:
     task_id: str
     spec: TaskSpec
     generation: int = 0
-    manifest: TaskManifest | None = None
     attempts: tuple[RunningAttempt, ...] = ()
     wait_reason: Literal["backoff", "split"] | None = None
     is_queued: bool = False
@@ -69,12 +69,40 @@ class TaskState:
     failed_worker_ids: tuple[str, ...] = ()
 
     @property
+    def manifest(self) -> TaskManifest | None:
+        return self.task_set.manifests.get(self)
+
+    @property
     def is_finished(self) -> bool:
-        return self.manifest is not None or self.is_replaced
+        return self in self.task_set.manifests or self.is_replaced
 
     @property
     def needs_attempt(self) -> bool:
         return not (self.is_finished or self.attempts or self.wait_reason)
+
+
+QueueEntry = tuple[int, int, str, TaskState]
+
+
+class TaskBatch:
+    """New tasks of one set. The constructor changes nothing in the set, so it may run as a computation."""
+
+    def __init__(self, task_set: TaskSet, specs: Iterable[TaskSpec], slot_count: int = 1) -> None:
+        self.task_set = task_set
+        self.tasks: dict[str, TaskState] = {}
+        self.queue: list[QueueEntry] = []
+        self.total_bytes = 0
+        for spec in specs:
+            task = TaskState(task_set, format_task_id(task_set.name, spec), spec, slot_count=slot_count)
+            self.tasks[task.task_id] = task
+            self.total_bytes += spec.size_bytes
+            _push_task(self.queue, task)
+
+
+def _push_task(queue: list[QueueEntry], task: TaskState) -> None:
+    """The largest task comes first, after the children of splits: they show whether splitting helps."""
+    task.is_queued = True
+    heapq.heappush(queue, (-task.spec.split_depth, -task.spec.size_bytes, task.task_id, task))
 
 
 @dataclass(eq=False)
@@ -83,27 +111,16 @@ class SetInput:
 
     declaration: StageInput
     snapshot_set: TaskSet | None
-    producer_sets: list[TaskSet]
-    """The stages that write the exchange."""
     file_sets: list[TaskSet]
     """The sets whose files the tasks open: the producers, or the last merge level."""
-    cached_index: ExchangeIndex | None = None
 
     @property
     def is_broadcast(self) -> bool:
         return isinstance(self.declaration, ExchangeInput) and self.declaration.is_broadcast
 
-    def get_exchange_index(self) -> ExchangeIndex:
-        """The file sets must be complete."""
-        if self.cached_index is None:
-            manifests = [manifest for task_set in self.file_sets for manifest in task_set.list_manifests()]
-            files = [manifest.result.exchange_file for manifest in manifests]
-            self.cached_index = ExchangeIndex([file for file in files if file is not None])
-        return self.cached_index
-
-    def get_source_index(self) -> SourceIndex:
-        assert self.snapshot_set is not None
-        return self.snapshot_set.get_source_index()
+    def get_results(self) -> InputResults:
+        snapshot = self.snapshot_set.get_result() if self.snapshot_set else None
+        return InputResults(self.declaration, snapshot, [task_set.get_result() for task_set in self.file_sets])
 
 
 @dataclass
@@ -129,73 +146,86 @@ class SetStatistics:
 @dataclass(eq=False)
 class TaskSet:
     name: str
-    kind: Literal["snapshot", "merge", "query", "compaction"]
+    kind: SetKind
     plan_index: int
     """The index of the source, exchange or stage, by kind."""
     description: str
-    inputs: list[SetInput]
+    order: tuple[int, ...]
+    """Unique in the job, and greater than that of each upstream set."""
+    inputs: list[SetInput] = field(default_factory=list)
+    sink_sets: list[TaskSet] = field(default_factory=list)
+    """The inputs of the compaction set: the stages that write output files."""
+    consumer_sets: list[TaskSet] = field(default_factory=list)
     histogram: BucketHistogram | None = None
-    sink_sets: Sequence[TaskSet] = ()
-    """The inputs of a compaction set: the stages that write output files."""
+    resolved: ResolvedSet | None = None
+    """Tasks can start while this is set. It outlasts the loss of an input file, for the tasks that do not read that."""
+    has_current_inputs: bool = False
+    """All upstream sets are complete, and resolved describes their results."""
+    result: SetResult | None = None
+    computation: object = None
+    """Identifies the running computation of resolved or result."""
+    is_planned: bool = False
+    is_being_planned: bool = False
     tasks: dict[str, TaskState] = field(default_factory=dict)
-    """Empty until the layout is committed. A split task is replaced by its children."""
-    committed_count: int = 0
-    lineage: str | None = None
-    """The digest of the inputs' content, or None while an input is incomplete and no task can start."""
-    content_digest: str | None = None
-    """Set while every task has a manifest of the current lineage."""
+    """A split task is replaced by its children."""
+    manifests: dict[TaskState, TaskManifest] = field(default_factory=dict)
+    queue: list[QueueEntry] = field(default_factory=list)
+    is_marked_ready: bool = False
+    parked_tasks: list[TaskState] = field(default_factory=list)
+    unchecked_tasks: list[TaskState] = field(default_factory=list)
+    """They committed while the inputs were not current, so their lineage may be outdated."""
     file_state: Literal["present", "deleted", "restored"] = "present"
-    is_layout_requested: bool = False
     slot_count: int = 1
     """The slots that each attempt gets at least."""
     buckets: BucketSummary | None = None
-    ledger: tuple[LedgerEntry, ...] = ()
     statistics: SetStatistics = field(default_factory=SetStatistics)
-    _queue: list[tuple[int, int, str, TaskState]] = field(default_factory=list)
-    _source_index: SourceIndex | None = None
-    _sink_files: tuple[OutputFile, ...] | None = None
 
     @property
     def is_complete(self) -> bool:
-        return self.content_digest is not None
+        return self.result is not None
+
+    @property
+    def committed_count(self) -> int:
+        return len(self.manifests)
 
     @property
     def has_unfinished_tasks(self) -> bool:
-        return not self.tasks or self.committed_count < len(self.tasks)
+        return not self.is_planned or len(self.manifests) < len(self.tasks)
+
+    @property
+    def is_needed(self) -> bool:
+        """Whether an unfinished consumer, or the output, needs the set's files."""
+        return any(consumer.has_unfinished_tasks or not consumer.tasks for consumer in self.consumer_sets)
+
+    def is_consumed(self, depth: int) -> bool:
+        """Whether the set is complete, and so are depth levels of consumers."""
+        if depth == 0 or not self.is_complete:
+            return self.is_complete
+        return bool(self.consumer_sets) and all(consumer.is_consumed(depth - 1) for consumer in self.consumer_sets)
+
+    def is_outdated(self, task: TaskState, manifest: TaskManifest) -> bool:
+        return self.has_current_inputs and manifest.lineage_digest != self.get_resolved().get_lineage(task.spec)
+
+    def get_resolved(self) -> ResolvedSet:
+        assert self.resolved is not None
+        return self.resolved
+
+    def get_result(self) -> SetResult:
+        assert self.result is not None
+        return self.result
 
     def list_upstream_sets(self) -> list[TaskSet]:
         snapshot_sets = [set_input.snapshot_set for set_input in self.inputs if set_input.snapshot_set]
         file_sets = [task_set for set_input in self.inputs for task_set in set_input.file_sets]
         return [*snapshot_sets, *file_sets, *self.sink_sets]
 
-    def set_lineage(self, lineage: str | None) -> None:
-        self.lineage = lineage
-        self.content_digest = self._sink_files = None
-        for set_input in self.inputs:
-            set_input.cached_index = None
-
-    def list_manifests(self) -> list[TaskManifest]:
-        """In task id order, which is key order."""
-        return [manifest for task_id in sorted(self.tasks) if (manifest := self.tasks[task_id].manifest)]
-
-    def get_source_index(self) -> SourceIndex:
-        """For a complete snapshot set."""
-        if self._source_index is None:
-            files = [file for manifest in self.list_manifests() for file in manifest.result.snapshots]
-            self._source_index = SourceIndex(files)
-        return self._source_index
-
-    def get_sink_files(self, indexes: KeyRange = ALL_KEYS) -> tuple[OutputFile, ...]:
-        """For a compaction set whose inputs are complete."""
-        if self._sink_files is None:
-            self._sink_files = list_sink_files(self.sink_sets)
-        return self._sink_files[indexes.start : indexes.end]
-
-    def add_task(self, spec: TaskSpec) -> TaskState:
-        task = TaskState(self, format_task_id(self.name, spec), spec)
-        self.tasks[task.task_id] = task
-        self.statistics.total_bytes += spec.size_bytes
-        return task
+    def add_tasks(self, batch: TaskBatch) -> None:
+        self.is_planned = True
+        self.tasks.update(batch.tasks)
+        self.statistics.total_bytes += batch.total_bytes
+        shorter_queue, self.queue = sorted((self.queue, batch.queue), key=len)
+        for entry in shorter_queue:
+            heapq.heappush(self.queue, entry)
 
     def remove_task(self, task: TaskState) -> None:
         task.is_replaced = True
@@ -203,85 +233,51 @@ class TaskSet:
         self.statistics.total_bytes -= task.spec.size_bytes
 
     def commit_task(self, task: TaskState, manifest: TaskManifest) -> None:
+        """Keeps only the parts of the manifest that the running totals do not cover."""
         result = manifest.result
-        if result.histogram is not None:
-            if self.histogram is not None and not task.is_in_histogram:
-                self.histogram.add(result.histogram)
-            manifest = msgspec.structs.replace(manifest, result=msgspec.structs.replace(result, histogram=None))
+        if result.histogram is not None and self.histogram is not None and not task.is_in_histogram:
+            self.histogram.add(result.histogram)
         task.is_in_histogram = True
-        task.manifest = manifest
-        self._count_task(task, manifest, 1)
         self.statistics.metrics = add_metrics(self.statistics.metrics, result.metrics)
+        self._count_task(task, manifest, 1)
+        result = msgspec.structs.replace(result, histogram=None, metrics=_NO_METRICS)
+        lineage = sys.intern(manifest.lineage_digest)
+        self.manifests[task] = TaskManifest(task.task_id, manifest.generation, "", lineage, result)
+        if not self.has_current_inputs:
+            self.unchecked_tasks.append(task)
 
     def start_next_generation(self, task: TaskState) -> None:
-        """Discard the task's manifest, if it has one. Its next attempt competes for a new name."""
-        if task.manifest is not None:
-            self._count_task(task, task.manifest, -1)
-        task.manifest = None
+        if (manifest := self.manifests.pop(task, None)) is not None:
+            self._count_task(task, manifest, -1)
         task.generation += 1
-        self.content_digest = None
-        self._source_index = None
-        self.enqueue(task)
 
     def enqueue(self, task: TaskState) -> None:
-        if task.needs_attempt and not task.is_queued:
-            task.is_queued = True
-            heapq.heappush(self._queue, (-task.spec.split_depth, -task.spec.size_bytes, task.task_id, task))
+        if not task.is_queued:
+            _push_task(self.queue, task)
 
-    def pop_ready_task(self) -> TaskState | None:
-        """Return the largest task that can start. Children of a split come first: they show whether splitting helps."""
-        while self._queue and self.lineage is not None:
-            task = heapq.heappop(self._queue)[-1]
-            task.is_queued = False
-            if task.needs_attempt:
+    def peek_ready_task(self) -> TaskState | None:
+        while self.queue and self.resolved is not None:
+            if (task := self.queue[0][-1]).needs_attempt:
                 return task
+            self.dequeue()
         return None
 
-    def compute_content_digest(self) -> str:
-        """Paths are left out, so a recomputed file with the same checksum leaves the digest unchanged."""
-        return compute_digest(
-            (
-                manifest.task_id,
-                manifest.result.snapshots,
-                (file := manifest.result.exchange_file) and file.checksum,
-                *((output.partition_directory, output.checksum) for output in manifest.result.output_files),
-            )
-            for manifest in self.list_manifests()
-        )
+    def dequeue(self) -> None:
+        heapq.heappop(self.queue)[-1].is_queued = False
+
+    def drop_finished_tasks_from_queue(self) -> None:
+        entries, self.queue = self.queue, []
+        for *_, task in entries:
+            task.is_queued = False
+            if task.needs_attempt:
+                self.enqueue(task)
 
     def _count_task(self, task: TaskState, manifest: TaskManifest, sign: int) -> None:
-        self.committed_count += sign
         self.statistics.committed_bytes += sign * task.spec.size_bytes
         self.statistics.input_row_count += sign * sum(manifest.result.input_row_counts.values())
         self.statistics.output_row_count += sign * manifest.result.output_row_count
 
 
-def compute_digest(items: Iterable[object]) -> str:
-    digest = xxhash.xxh3_128()
-    for item in items:
-        digest.update(msgspec.msgpack.encode(item))
-    return digest.hexdigest()
-
-
 def add_metrics(first: TaskMetrics, second: TaskMetrics) -> TaskMetrics:
     total = TaskMetrics(*map(sum, zip(msgspec.structs.astuple(first), msgspec.structs.astuple(second), strict=True)))
     return msgspec.structs.replace(total, peak_memory_bytes=max(first.peak_memory_bytes, second.peak_memory_bytes))
-
-
-def list_sink_files(sink_sets: Iterable[TaskSet]) -> tuple[OutputFile, ...]:
-    """The files that belong in the output, by partition directory and then in row order."""
-    manifests = [manifest for task_set in sink_sets for manifest in task_set.list_manifests()]
-    files = select_output_files([file for manifest in manifests for file in manifest.result.output_files])
-    if geometry_columns := merge_geometry_columns(file.geometry_columns for file in files):
-        for index, file in enumerate(files):
-            if any(file.geometry_columns.get(name, "") != entry for name, entry in geometry_columns.items()):
-                files[index] = msgspec.structs.replace(
-                    file, geometry_columns=geometry_columns, has_outdated_footer=True
-                )
-    return tuple(sorted(files, key=lambda file: file.partition_directory))
-
-
-def list_file_sizes(manifest: TaskManifest) -> list[tuple[str, int]]:
-    """The path and size of each file that the attempt wrote."""
-    files = [manifest.result.exchange_file, *manifest.result.output_files]
-    return [(file.path, file.size_bytes) for file in files if file is not None]

@@ -9,6 +9,9 @@ from numpy.typing import NDArray
 from partita.model.histogram import decode_bucket_sizes, encode_histogram
 from partita.model.job import TaskManifest, TaskRecord
 
+_MAX_SNAPSHOT_COUNT = 100
+"""Larger records are not copied: reading them takes longer than opening them."""
+
 
 class CheckpointBuilder:
     """Gives one manifest of each stage the sum of that stage's histograms, and the others none.
@@ -23,6 +26,8 @@ class CheckpointBuilder:
         self._sums: dict[str, tuple[TaskManifest, NDArray[np.uint64], Counter[int]]] = {}
 
     def add_record(self, record: TaskRecord, set_name: str, bucket_count: int) -> None:
+        if isinstance(record, TaskManifest) and len(record.result.snapshots) > _MAX_SNAPSHOT_COUNT:
+            return
         self.record_count += 1
         if not isinstance(record, TaskManifest) or (histogram := record.result.histogram) is None or not bucket_count:
             self._records.append(record)

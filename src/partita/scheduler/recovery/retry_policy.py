@@ -68,7 +68,7 @@ def react_to_memory_failure(
 ) -> Reaction:
     """Split first, which keeps all slots in use. If that does not help, double the memory, then split further."""
     task_set, slot_count = task.task_set, running.attempt.slot_count
-    if task_set.lineage is None:
+    if task_set.resolved is None:
         return Retry()
     if slot_count < min(task_set.slot_count, max_slot_count):
         return Retry()

@@ -1,13 +1,16 @@
-"""Tracks a job's storage commands until they succeed, and repeats failed ones with backoff."""
+"""Tracks a job's storage commands and computations until they succeed, and repeats failed commands with backoff."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from partita.scheduler.commands import Command, DeleteFiles, ReadHistory, StorageCommand
+from partita.scheduler.commands import Command, Compute, DeleteFiles, ReadHistory, StorageCommand
 from partita.scheduler.config import SchedulerConfig, compute_backoff_seconds
 from partita.scheduler.recovery.stall import Stall
 
+Result = TypeVar("Result")
 _HUNG_READ_SECONDS = 10.0
 
 
@@ -21,19 +24,31 @@ class _Request:
 
 
 class StorageRequests:
-    def __init__(self, outbox: list[Command], config: SchedulerConfig) -> None:
+    def __init__(self, job_id: str, outbox: list[Command], config: SchedulerConfig) -> None:
         self.submission_id = ""
+        self._job_id = job_id
         self._outbox = outbox
         self._config = config
         self._requests: dict[int, _Request] = {}
+        self._callbacks: dict[Compute, Callable[[Any], None]] = {}
 
     def __bool__(self) -> bool:
-        return bool(self._requests)
+        return bool(self._requests or self._callbacks)
 
     def issue(self, command: StorageCommand, now: float) -> None:
         command = replace(command, submission_id=self.submission_id)
         self._requests[id(command)] = _Request(command, now)
         self._outbox.append(command)
+
+    def compute(self, function: Callable[[], Result], callback: Callable[[Result], None]) -> None:
+        """Have function called outside the scheduler's events, and give its result to callback in a later event."""
+        command = Compute(self._job_id, function)
+        self._callbacks[command] = callback
+        self._outbox.append(command)
+
+    def complete_computation(self, command: Compute, result: object) -> None:
+        if (callback := self._callbacks.pop(command, None)) is not None:
+            callback(result)
 
     def is_pending(self, command_type: type[StorageCommand]) -> bool:
         return any(isinstance(request.command, command_type) for request in self._requests.values())
@@ -56,6 +71,7 @@ class StorageRequests:
 
     def abandon_all(self) -> None:
         self._requests.clear()
+        self._callbacks.clear()
 
     def find_stall(self, now: float) -> Stall | None:
         """Only a history read is known to be short, so only its duration shows a hung mount."""

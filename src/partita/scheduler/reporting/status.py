@@ -11,7 +11,12 @@ from partita.scheduler.run import JobRun
 
 def build_job_status(run: JobRun, state: JobState, now: float) -> JobStatus:
     graph = run.graph
-    stages = tuple(_build_stage_status(task_set, now) for task_set in graph.task_sets)
+    stages = tuple(
+        _build_stage_status(task_set, now)
+        for task_set in graph.task_sets
+        if task_set.tasks or task_set.kind != "compaction"
+    )
+    sink_sets = graph.compaction_set.sink_sets
     metrics = functools.reduce(add_metrics, (task_set.statistics.metrics for task_set in graph.task_sets))
     return JobStatus(
         job_id=run.spec.job_id,
@@ -33,14 +38,14 @@ def build_job_status(run: JobRun, state: JobState, now: float) -> JobStatus:
         input_bytes=metrics.input_bytes,
         shuffle_bytes=metrics.shuffle_write_bytes,
         shuffle_read_bytes=metrics.shuffle_read_bytes,
-        output_bytes=sum(task_set.statistics.metrics.output_bytes for task_set in graph.sink_sets),
-        output_row_count=sum(task_set.statistics.output_row_count for task_set in graph.sink_sets),
+        output_bytes=sum(task_set.statistics.metrics.output_bytes for task_set in sink_sets),
+        output_row_count=sum(task_set.statistics.output_row_count for task_set in sink_sets),
         files_created=metrics.files_created,
         files_opened=metrics.files_opened,
         peak_task_memory_bytes=metrics.peak_memory_bytes,
         cpu_seconds=metrics.cpu_seconds,
         stages=stages,
-        ledger=tuple(entry for task_set in graph.task_sets if task_set.is_complete for entry in task_set.ledger),
+        ledger=tuple(entry for task_set in graph.task_sets if task_set.result for entry in task_set.result.ledger),
     )
 
 
@@ -49,7 +54,7 @@ def _build_stage_status(task_set: TaskSet, now: float) -> StageStatus:
     state: Literal["waiting", "running", "complete"] = "waiting"
     if not task_set.has_unfinished_tasks:
         state = "complete"
-    elif statistics.running_task_count or (task_set.tasks and task_set.lineage is not None):
+    elif statistics.running_task_count or (task_set.tasks and task_set.has_current_inputs):
         state = "running"
     finished_at = statistics.finished_at if state == "complete" else None
     wall_seconds = 0.0 if statistics.started_at is None else (finished_at or now) - statistics.started_at
@@ -85,7 +90,7 @@ def _estimate_remaining_seconds(run: JobRun, now: float) -> float | None:
     started_at = now
     for task_set in run.graph.task_sets:
         statistics = task_set.statistics
-        if task_set.kind == "snapshot":
+        if task_set.kind == "snapshot" or (task_set.kind == "compaction" and not task_set.tasks):
             continue
         processed_bytes += statistics.committed_bytes - statistics.recovered_bytes
         total_bytes = statistics.total_bytes if task_set.tasks else _estimate_stage_bytes(task_set, run.graph.plan)

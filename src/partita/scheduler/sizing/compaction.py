@@ -1,6 +1,6 @@
 """Decides which small output files are concatenated before the job commits.
 
-The keys of a compaction task are indexes in list_sink_files, and the task replaces exactly those files. It is therefore
+The keys of a compaction task are indexes in the sink files, and the task replaces exactly those files. It is therefore
 correct for any content of the sink stages, and needs no decision record. Files outside all tasks stay as they are.
 """
 
@@ -12,7 +12,7 @@ from partita.model.table import CHANGES_DIRECTORY
 from partita.model.task import OutputFile
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.graph.layout import TaskSpec
-from partita.scheduler.graph.task_set import TaskSet, list_sink_files
+from partita.scheduler.graph.results import CommittedTask
 
 
 def plan_compaction_tasks(files: Sequence[OutputFile], sink: Sink, config: SchedulerConfig) -> list[TaskSpec]:
@@ -37,16 +37,14 @@ def _plan_concatenations(files: Sequence[OutputFile], sink: Sink, config: Schedu
     return [spec for spec in groups if spec.key_range.end - spec.key_range.start > 1]
 
 
-def list_output_files(compaction_set: TaskSet) -> tuple[OutputFile, ...]:
-    """Return the files to publish, in order. The set is complete or has no tasks."""
-    sink_files = list_sink_files(compaction_set.sink_sets)
+def list_output_files(sink_files: Sequence[OutputFile], tasks: Sequence[CommittedTask]) -> list[OutputFile]:
+    """Return the files to publish, in order. tasks are the compaction tasks, in key order."""
     files: list[OutputFile] = []
     next_index = 0
-    for manifest in compaction_set.list_manifests():
-        indexes = compaction_set.tasks[manifest.task_id].spec.key_range
-        files += sink_files[next_index : indexes.start] + manifest.result.output_files
-        next_index = indexes.end
-    return (*files, *sink_files[next_index:])
+    for spec, manifest in tasks:
+        files += (*sink_files[next_index : spec.key_range.start], *manifest.result.output_files)
+        next_index = spec.key_range.end
+    return [*files, *sink_files[next_index:]]
 
 
 def _choose_target_size(sizes: Sequence[int], sink: Sink, config: SchedulerConfig) -> int | None:

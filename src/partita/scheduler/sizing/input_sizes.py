@@ -4,8 +4,8 @@ import numpy as np
 
 from partita.model.plan import BucketedInput, ExchangeInput, FetchInput, Plan, ScanInput, Source
 from partita.scheduler.graph.indexes import SourceIndex
-from partita.scheduler.graph.task_set import SetInput, TaskSet
-from partita.scheduler.sizing.profile import SizeProfile, Sizes, add_profiles, build_profile, build_range_profile
+from partita.scheduler.graph.results import ResolvedInput, ResolvedSet
+from partita.scheduler.sizing.profile import SizeProfile, Sizes, build_profile, build_range_profile
 
 _FILE_COST_BYTES = 64 << 10
 """Opening an input file and parsing its footer takes about as long as processing this many bytes."""
@@ -13,20 +13,11 @@ _MIN_FETCHED_SHARE = 0.1
 """A row group is decoded whole, even for one row."""
 
 
-def build_input_profiles(task_set: TaskSet, plan: Plan) -> dict[int, SizeProfile]:
-    """The profile of each partitioned input, by input index. The set's inputs must be complete."""
-    return {
-        index: _build_input_profile(set_input, plan)
-        for index, set_input in enumerate(task_set.inputs)
-        if not set_input.is_broadcast
-    }
-
-
-def _build_input_profile(set_input: SetInput, plan: Plan) -> SizeProfile:
+def build_input_profile(set_input: ResolvedInput, plan: Plan) -> SizeProfile:
     declaration = set_input.declaration
     if isinstance(declaration, ExchangeInput):
-        return build_exchange_profile(set_input)
-    index = set_input.get_source_index()
+        return get_exchange_profile(set_input)
+    index = set_input.source_index
     expansion = _estimate_expansion(plan.sources[declaration.source_index], index, declaration.column_names)
     if isinstance(declaration, BucketedInput):
         return build_range_profile(index.bucket_ranges, [file.size_bytes * expansion for file in index.files])
@@ -37,26 +28,30 @@ def _build_input_profile(set_input: SetInput, plan: Plan) -> SizeProfile:
     return build_profile(np.arange(len(sizes) + 1, dtype=np.int64), sizes)
 
 
-def _estimate_fetched_shares(set_input: SetInput, index: SourceIndex) -> Sizes:
+def _estimate_fetched_shares(set_input: ResolvedInput, index: SourceIndex) -> Sizes:
     """By row group, if the positions of each exchange file are spread evenly over its key range."""
     shares = np.zeros(len(index.row_group_sizes))
-    for file in set_input.get_exchange_index().files:
+    for file in set_input.exchange_index.files:
         covered_shares = shares[file.key_range.start : file.key_range.end]
         covered_shares += max(file.row_count / len(covered_shares) * len(shares) / index.row_count, _MIN_FETCHED_SHARE)
     return shares
 
 
-def build_exchange_profile(set_input: SetInput) -> SizeProfile:
-    histograms = [task_set.histogram for task_set in set_input.producer_sets if task_set.histogram is not None]
-    return add_profiles([histogram.build_profile() for histogram in histograms])
+def get_exchange_profile(set_input: ResolvedInput) -> SizeProfile:
+    assert set_input.exchange_profile is not None
+    return set_input.exchange_profile
 
 
-def find_scanned_input(task_set: TaskSet) -> SetInput | None:
+def count_broadcast_bytes(task_set: ResolvedSet) -> float:
+    return sum(get_exchange_profile(item).total_bytes for item in task_set.inputs if item.is_broadcast)
+
+
+def find_scanned_input(task_set: ResolvedSet) -> ResolvedInput | None:
     """The input whose row groups are the stage's routing keys, if there is one."""
     return next((item for item in task_set.inputs if isinstance(item.declaration, ScanInput | FetchInput)), None)
 
 
-def requires_single_task(task_set: TaskSet, plan: Plan) -> bool:
+def requires_single_task(task_set: ResolvedSet, plan: Plan) -> bool:
     """A second task would repeat rows: an aggregate without groups returns one row even for no input."""
     declarations = [set_input.declaration for set_input in task_set.inputs if not set_input.is_broadcast]
     return not declarations or any(
@@ -65,7 +60,7 @@ def requires_single_task(task_set: TaskSet, plan: Plan) -> bool:
     )
 
 
-def list_divisible_inputs(task_set: TaskSet, plan: Plan) -> list[int]:
+def list_divisible_inputs(task_set: ResolvedSet, plan: Plan) -> list[int]:
     if (
         task_set.kind == "query"
         and plan.sink.is_ordered

@@ -93,6 +93,11 @@ class BucketHistogram:
         if len(self._hot_keys) > 4 * _MAX_HOT_KEY_COUNT:
             self._hot_keys = self._select_hot_keys()
 
+    def copy(self) -> "BucketHistogram":
+        histogram = BucketHistogram(self.bucket_count)
+        histogram._sizes, histogram._hot_keys = self._sizes.copy(), self._hot_keys.copy()
+        return histogram
+
     def build_profile(self) -> SizeProfile:
         bucket_count = len(self._sizes)
         hot_keys = self._select_hot_keys()

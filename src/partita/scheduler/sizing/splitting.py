@@ -7,7 +7,7 @@ from partita.model.plan import Plan
 from partita.scheduler.graph.layout import TaskSpec, divide_task
 from partita.scheduler.graph.task_builder import select_exchange_files
 from partita.scheduler.graph.task_set import TaskState
-from partita.scheduler.sizing.input_sizes import build_input_profiles, list_divisible_inputs, requires_single_task
+from partita.scheduler.sizing.input_sizes import list_divisible_inputs, requires_single_task
 from partita.scheduler.sizing.profile import add_profiles
 from partita.scheduler.sizing.sizing import build_task_specs, cut_evenly
 from partita.scheduler.sizing.skew import isolate_hot_keys
@@ -18,18 +18,18 @@ _CHILD_COUNT = 4
 def split_task(task: TaskState, plan: Plan) -> tuple[TaskSpec, ...]:
     """Return tasks that together cover what the task covers, or none if it cannot be split.
 
-    The inputs of the task's set must be complete.
+    The inputs of the task's set must be resolved.
     """
-    task_set, spec = task.task_set, task.spec
+    task_set, spec = task.task_set.get_resolved(), task.spec
     if task_set.kind == "snapshot" or (task_set.kind == "query" and requires_single_task(task_set, plan)):
         return ()
-    children = (_split_by_key(task, plan) if task_set.kind == "query" else []) or _divide_files(task, plan)
+    children = (_split_by_key(task) if task_set.kind == "query" else []) or _divide_files(task, plan)
     return tuple(msgspec.structs.replace(child, split_depth=spec.split_depth + 1) for child in children)
 
 
-def _split_by_key(task: TaskState, plan: Plan) -> list[TaskSpec]:
+def _split_by_key(task: TaskState) -> list[TaskSpec]:
     spec = task.spec
-    profile = add_profiles(list(build_input_profiles(task.task_set, plan).values()))
+    profile = add_profiles(list(task.task_set.get_resolved().profiles.values()))
     range_bytes = float(profile.get_range_sizes([spec.key_range.start, spec.key_range.end])[0])
     cuts = [cut_evenly(profile, spec.key_range, _CHILD_COUNT), isolate_hot_keys(profile, range_bytes / _CHILD_COUNT)]
     pieces = build_task_specs(profile, np.concatenate(cuts), spec.key_range)
@@ -43,7 +43,9 @@ def _split_by_key(task: TaskState, plan: Plan) -> list[TaskSpec]:
 
 def _divide_files(task: TaskState, plan: Plan) -> list[TaskSpec]:
     spec = task.spec
-    candidates = [spec.divided_input_index] if spec.part_count > 1 else list_divisible_inputs(task.task_set, plan)
+    candidates = (
+        [spec.divided_input_index] if spec.part_count > 1 else list_divisible_inputs(task.task_set.get_resolved(), plan)
+    )
     if not candidates:
         return []
     file_count, input_index = max((len(select_exchange_files(task, index)), index) for index in candidates)

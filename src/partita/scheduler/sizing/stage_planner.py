@@ -12,12 +12,12 @@ from partita.model.settings import JobSettings
 from partita.model.status import BucketSummary
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.graph.layout import MergeLevel, StageLayout, TaskSpec
-from partita.scheduler.graph.task_set import SetInput, TaskSet
+from partita.scheduler.graph.results import ResolvedInput, ResolvedSet
 from partita.scheduler.sizing import sizing, skew
 from partita.scheduler.sizing.input_sizes import (
-    build_exchange_profile,
-    build_input_profiles,
+    count_broadcast_bytes,
     find_scanned_input,
+    get_exchange_profile,
     list_divisible_inputs,
     requires_single_task,
 )
@@ -45,9 +45,8 @@ class StagePlanner:
     capacity: Capacity
     config: SchedulerConfig
 
-    def plan_stage(self, task_set: TaskSet) -> StageLayout:
-        """The stage's inputs must be complete."""
-        profiles = build_input_profiles(task_set, self.plan)
+    def plan_stage(self, task_set: ResolvedSet) -> StageLayout:
+        profiles = task_set.profiles
         buckets = None
         if requires_single_task(task_set, self.plan):
             specs = [TaskSpec(ALL_KEYS, round(sum(profile.total_bytes for profile in profiles.values())))]
@@ -58,21 +57,23 @@ class StagePlanner:
         merge_levels = [
             MergeLevel(input_index, tuple(level))
             for input_index, set_input in enumerate(task_set.inputs)
-            if set_input.file_sets
+            if set_input.exchange_profile is not None
             for level in self._plan_merges(set_input, input_index, profiles.get(input_index), specs)
         ]
         return StageLayout(tuple(specs), tuple(merge_levels), buckets)
 
-    def _plan_scan_tasks(self, task_set: TaskSet, scanned_input: SetInput, profile: SizeProfile) -> list[TaskSpec]:
+    def _plan_scan_tasks(
+        self, task_set: ResolvedSet, scanned_input: ResolvedInput, profile: SizeProfile
+    ) -> list[TaskSpec]:
         if self.settings.task_size_bytes is not None:
-            row_group_sizes = scanned_input.get_source_index().row_group_sizes
+            row_group_sizes = scanned_input.source_index.row_group_sizes
             cuts = sizing.pack_row_groups(row_group_sizes, self.settings.task_size_bytes)
         else:
             cuts = sizing.cut_by_sizes(profile, self._choose_sizes(task_set, profile))
         return sizing.build_task_specs(profile, cuts)
 
     def _plan_exchange_tasks(
-        self, task_set: TaskSet, profiles: dict[int, SizeProfile]
+        self, task_set: ResolvedSet, profiles: dict[int, SizeProfile]
     ) -> tuple[list[TaskSpec], BucketSummary | None]:
         profile = add_profiles(list(profiles.values()))
         min_task_bytes = min(self.config.min_task_bytes, self.settings.task_size_bytes or self.config.min_task_bytes)
@@ -85,7 +86,7 @@ class StagePlanner:
             cuts = self._align_with_bucketed_files(task_set, profile, sizing.cut_by_sizes(profile, sizes), task_bytes)
         specs = sizing.build_task_specs(profile, np.concatenate((cuts, skew.isolate_hot_keys(profile, hot_key_bytes))))
         divisible_inputs = {
-            index: (profiles[index], len(task_set.inputs[index].get_exchange_index().files))
+            index: (profiles[index], len(task_set.inputs[index].exchange_index.files))
             for index in list_divisible_inputs(task_set, self.plan)
         }
         specs = skew.divide_hot_keys(specs, divisible_inputs, task_bytes)
@@ -98,7 +99,7 @@ class StagePlanner:
             profile, max(bucket_counts), specs, hot_key_bytes
         ) if bucket_counts else None
 
-    def _choose_sizes(self, task_set: TaskSet, profile: SizeProfile) -> list[float]:
+    def _choose_sizes(self, task_set: ResolvedSet, profile: SizeProfile) -> list[float]:
         stage, memory_bytes = self.plan.stages[task_set.plan_index], self.capacity.task_memory_bytes
         max_bytes = float(self.config.max_task_bytes)
         if stage.output_exchange_index is not None:
@@ -107,29 +108,27 @@ class StagePlanner:
         elif not stage.is_row_wise:
             max_bytes = min(max_bytes, memory_bytes / _MEMORY_PER_TASK_BYTE)
         max_bytes = max(max_bytes, profile.total_bytes / self.config.max_stage_task_count, self.config.min_task_bytes)
-        broadcast_inputs = [set_input for set_input in task_set.inputs if set_input.is_broadcast]
-        broadcast_bytes = sum(build_exchange_profile(set_input).total_bytes for set_input in broadcast_inputs)
         return sizing.choose_task_sizes(
-            profile.total_bytes, self.capacity.slot_count, max_bytes, self.config, broadcast_bytes
+            profile.total_bytes, self.capacity.slot_count, max_bytes, self.config, count_broadcast_bytes(task_set)
         )
 
     def _align_with_bucketed_files(
-        self, task_set: TaskSet, profile: SizeProfile, cuts: Keys, task_bytes: float
+        self, task_set: ResolvedSet, profile: SizeProfile, cuts: Keys, task_bytes: float
     ) -> Keys:
         """A bucketed file that a cut crosses is read by both tasks."""
         bucketed_inputs = [item for item in task_set.inputs if isinstance(item.declaration, BucketedInput)]
         if not bucketed_inputs:
             return cuts
-        largest_index = max((item.get_source_index() for item in bucketed_inputs), key=lambda index: index.row_count)
+        largest_index = max((item.source_index for item in bucketed_inputs), key=lambda index: index.row_count)
         file_boundaries = np.unique([0, ALL_KEYS.end, *(key_range.start for key_range in largest_index.bucket_ranges)])
         return sizing.snap_cuts(profile, cuts, file_boundaries, task_bytes / 2)
 
     def _plan_merges(
-        self, set_input: SetInput, input_index: int, profile: SizeProfile | None, specs: Sequence[TaskSpec]
+        self, set_input: ResolvedInput, input_index: int, profile: SizeProfile | None, specs: Sequence[TaskSpec]
     ) -> list[list[TaskSpec]]:
-        exchange_index = set_input.get_exchange_index()
+        exchange_index = set_input.exchange_index
         # A merge decodes and encodes every row, so its cost follows the decoded size, not the stored one.
-        decoded_bytes = round(build_exchange_profile(set_input).total_bytes)
+        decoded_bytes = round(get_exchange_profile(set_input).total_bytes)
         if profile is None or not profile.total_bytes:
             profile = build_range_profile([ALL_KEYS], [1.0])
         readers = [

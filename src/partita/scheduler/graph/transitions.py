@@ -1,0 +1,122 @@
+"""The computations before a task set starts and after it ends. They take time in proportion to its tasks and files."""
+
+import itertools
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from partita.model.plan import Plan, StageInput
+from partita.model.task import OutputFile, merge_geometry_columns
+from partita.scheduler.graph.checks import check_output_schema, verify_task_set
+from partita.scheduler.graph.indexes import ExchangeIndex, SourceIndex
+from partita.scheduler.graph.results import (
+    CommittedTask,
+    ResolvedInput,
+    ResolvedSet,
+    SetKind,
+    SetResult,
+    compute_digest,
+)
+from partita.scheduler.sizing.compaction import list_output_files
+from partita.scheduler.sizing.input_sizes import build_input_profile
+from partita.scheduler.sizing.profile import BucketHistogram, add_profiles
+from partita.storage.staging import select_output_files
+
+_NO_SOURCE = SourceIndex(())
+
+
+class InputResults(NamedTuple):
+    declaration: StageInput
+    snapshot: SetResult | None
+    producers: Sequence[SetResult]
+
+
+def resolve_set(
+    name: str, kind: SetKind, plan_index: int, inputs: Sequence[InputResults], sinks: Sequence[SetResult], plan: Plan
+) -> ResolvedSet:
+    results = [result for item in inputs for result in (item.snapshot, *item.producers) if result is not None]
+    lineage = compute_digest(result.content_digest for result in (*results, *sinks))
+    resolved_inputs = list(map(_resolve_input, inputs))
+    profiles = {
+        index: build_input_profile(item, plan) for index, item in enumerate(resolved_inputs) if not item.is_broadcast
+    }
+    return ResolvedSet(name, kind, plan_index, lineage, resolved_inputs, profiles, _list_sink_files(sinks))
+
+
+def build_set_result(
+    resolved: ResolvedSet, tasks: Sequence[CommittedTask], histogram: BucketHistogram | None, plan: Plan
+) -> SetResult:
+    """Raises IntegrityError."""
+    tasks = _sort_by_key(tasks)
+    ledger = verify_task_set(resolved, tasks, plan)
+    results = [task.manifest.result for task in tasks]
+    input_row_counts: Counter[str] = Counter()
+    for result in results:
+        input_row_counts.update(result.input_row_counts)
+    if resolved.kind == "compaction":
+        output_files = list_output_files(resolved.sink_files, tasks)
+        check_output_schema(output_files)
+    else:
+        output_files = [file for result in results for file in result.output_files]
+    profile = resolved.inputs[0].exchange_profile if resolved.kind == "merge" else None
+    return SetResult(
+        name=resolved.name,
+        content_digest=compute_content_digest(tasks),
+        ledger=ledger,
+        input_row_counts={**input_row_counts, **{entry.relation: entry.read_row_count for entry in ledger}},
+        output_row_count=sum(result.output_row_count for result in results),
+        source_index=SourceIndex([file for result in results for file in result.snapshots]),
+        exchange_files=[result.exchange_file for result in results if result.exchange_file is not None],
+        output_files=output_files,
+        profile=histogram.build_profile() if histogram else profile,
+    )
+
+
+def compute_content_digest(tasks: Iterable[CommittedTask]) -> str:
+    """Paths are left out, so a recomputed file with the same checksum leaves the digest unchanged."""
+    return compute_digest(
+        (
+            manifest.task_id,
+            manifest.result.snapshots,
+            (file := manifest.result.exchange_file) and file.checksum,
+            *((output.partition_directory, output.checksum) for output in manifest.result.output_files),
+        )
+        for _, manifest in tasks
+    )
+
+
+def _sort_by_key(tasks: Sequence[CommittedTask]) -> list[CommittedTask]:
+    """Unlike sorted(), NumPy releases the GIL."""
+    values = ((spec.part_index, spec.part_count, spec.key_range.end, spec.key_range.start) for spec, _ in tasks)
+    keys = np.fromiter(itertools.chain.from_iterable(values), np.int64).reshape(-1, 4)
+    return [tasks[index] for index in np.lexsort(keys.T).tolist()]
+
+
+def _resolve_input(results: InputResults) -> ResolvedInput:
+    declaration, snapshot, producers = results
+    source_index = snapshot.source_index if snapshot else _NO_SOURCE
+    exchange_index = ExchangeIndex([file for producer in producers for file in producer.exchange_files])
+    if snapshot is not None and not producers:
+        return ResolvedInput(declaration, source_index, exchange_index, None, snapshot.name, source_index.row_count)
+    return ResolvedInput(
+        declaration,
+        source_index,
+        exchange_index,
+        add_profiles([producer.profile for producer in producers if producer.profile is not None]),
+        "+".join(producer.name for producer in producers),
+        sum(producer.output_row_count for producer in producers),
+    )
+
+
+def _list_sink_files(sinks: Iterable[SetResult]) -> tuple[OutputFile, ...]:
+    files = select_output_files([file for sink in sinks for file in sink.output_files])
+    if geometry_columns := merge_geometry_columns(file.geometry_columns for file in files):
+        for index, file in enumerate(files):
+            if any(file.geometry_columns.get(name, "") != entry for name, entry in geometry_columns.items()):
+                files[index] = msgspec.structs.replace(
+                    file, geometry_columns=geometry_columns, has_outdated_footer=True
+                )
+    return tuple(sorted(files, key=lambda file: file.partition_directory))

@@ -1,0 +1,73 @@
+"""Plans the tasks of each set and the splits of tasks, and commits those decisions before any task uses them."""
+
+from collections.abc import Callable
+from functools import partial
+
+from partita.model.job import JobSpec, TaskSplit
+from partita.scheduler.commands import CommitLayout, CommitSplit
+from partita.scheduler.context import SchedulerContext
+from partita.scheduler.events import LayoutCommitted
+from partita.scheduler.graph.graph import JobGraph
+from partita.scheduler.graph.layout import StageLayout, TaskSpec, encode_decision
+from partita.scheduler.graph.task_set import TaskSet, TaskState
+from partita.scheduler.graph.topology import PreparedLayout, prepare_layout
+from partita.scheduler.recovery.storage_requests import StorageRequests
+from partita.scheduler.sizing.compaction import plan_compaction_tasks
+from partita.scheduler.sizing.stage_planner import StagePlanner
+
+
+class TaskPlanner:
+    def __init__(
+        self,
+        spec: JobSpec,
+        graph: JobGraph,
+        requests: StorageRequests,
+        context: SchedulerContext,
+        handle_new_tasks: Callable[[], None],
+    ) -> None:
+        self._spec = spec
+        self._graph = graph
+        self._requests = requests
+        self._context = context
+        self._handle_new_tasks = handle_new_tasks
+
+    def plan_resolved_sets(self) -> None:
+        """A stage waits until a worker is active, because its layout depends on the slots."""
+        unplanned_sets = self._graph.unplanned_sets
+        while unplanned_sets:
+            task_set = unplanned_sets[0]
+            if task_set.has_current_inputs and not task_set.is_planned and not task_set.is_being_planned:
+                if task_set.kind == "compaction":
+                    self._plan_compaction(task_set)
+                elif (capacity := self._context.pool.get_capacity()) is not None:
+                    planner = StagePlanner(self._graph.plan, self._spec.settings, capacity, self._context.config)
+                    plan_stage = partial(planner.plan_stage, task_set.get_resolved())
+                    self._requests.compute(plan_stage, partial(self._commit_layout, task_set))
+                else:
+                    return
+                task_set.is_being_planned = True
+            unplanned_sets.popleft()
+
+    def handle_layout(self, event: LayoutCommitted) -> None:
+        stage_set = self._graph.stage_sets[event.stage_index]
+        self._requests.compute(partial(prepare_layout, stage_set, event.layout), self._apply_layout)
+
+    def commit_split(self, task: TaskState, children: tuple[TaskSpec, ...]) -> None:
+        task.wait_reason = "split"
+        record = TaskSplit(task.task_id, task.generation, encode_decision(children))
+        self._requests.issue(CommitSplit(self._spec.job_id, record), self._context.now)
+
+    def _plan_compaction(self, task_set: TaskSet) -> None:
+        arguments = task_set.get_resolved().sink_files, self._graph.plan.sink, self._context.config
+        self._requests.compute(
+            lambda: prepare_layout(task_set, StageLayout(tuple(plan_compaction_tasks(*arguments)))), self._apply_layout
+        )
+
+    def _commit_layout(self, task_set: TaskSet, layout: StageLayout) -> None:
+        command = CommitLayout(self._spec.job_id, task_set.plan_index, task_set.name, layout)
+        self._requests.issue(command, self._context.now)
+
+    def _apply_layout(self, layout: PreparedLayout) -> None:
+        layout.tasks.task_set.is_being_planned = False
+        self._graph.apply_layout(layout)
+        self._handle_new_tasks()
