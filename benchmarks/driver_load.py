@@ -30,7 +30,7 @@ from partita.model.histogram import encode_histogram
 from partita.model.job import EpochRecord, TaskManifest
 from partita.model.plan import ALL_KEYS, InputFile, PlannedJob
 from partita.model.settings import JobSettings
-from partita.model.task import ExchangeFile, FileSnapshot, SnapshotTask, TaskMetrics, TaskResult
+from partita.model.task import ExchangeFile, FileSnapshot, RowGroups, SnapshotTask, TaskMetrics, TaskResult
 from partita.storage.cluster import load_secret, read_latest_epoch
 from partita.storage.submission import build_job_spec, submit_job
 from tests.scheduler.plans import build_shuffle_plan
@@ -97,7 +97,7 @@ class StandInWorker:
         attempt = assignment.attempt
         if isinstance(assignment.task, SnapshotTask):
             snapshots = tuple(
-                FileSnapshot(file.path, FILE_BYTES, 0, "0" * 16, (ROW_COUNT,), (FILE_BYTES,))
+                FileSnapshot(file.path, FILE_BYTES, 0, "0" * 16, RowGroups.pack([ROW_COUNT], [FILE_BYTES]))
                 for file in assignment.task.files
             )
             result = TaskResult(TaskMetrics(), snapshots=snapshots)

@@ -19,6 +19,7 @@ from partita.model.task import (
     MergeTask,
     OutputFile,
     QueryTask,
+    RowGroups,
     SnapshotTask,
     Task,
     TaskMetrics,
@@ -49,7 +50,9 @@ class FakeExecutor:
         if isinstance(task, SnapshotTask):
             counts = (ROWS_PER_ROW_GROUP,) * self.row_groups_per_file
             sizes = tuple(count * ROW_BYTES for count in counts)
-            snapshots = tuple(FileSnapshot(file.path, sum(sizes), 0, "footer", counts, sizes) for file in task.files)
+            snapshots = tuple(
+                FileSnapshot(file.path, sum(sizes), 0, "footer", RowGroups.pack(counts, sizes)) for file in task.files
+            )
             return TaskResult(TaskMetrics(), snapshots=snapshots)
         if isinstance(task, MergeTask):
             rows = self._read_rows(task.exchange_files, task.key_range)

@@ -19,6 +19,7 @@ from partita.model.task import (
     MergeTask,
     OutputFile,
     QueryTask,
+    RowGroups,
     SnapshotTask,
     Task,
     TaskMetrics,
@@ -92,7 +93,7 @@ class TaskExecutor:
     def _take_snapshot(self, source_index: int, path: str) -> FileSnapshot:
         row_counts = tuple(map(len, self._workload.sources[source_index][path]))
         sizes = tuple(row_count * ROW_BYTES for row_count in row_counts)
-        return FileSnapshot(path, sum(sizes), 0, "", row_counts, sizes)
+        return FileSnapshot(path, sum(sizes), 0, "", RowGroups.pack(row_counts, sizes))
 
     def _scan(self, source_index: int, splits: Iterable[FileSplit]) -> list[Row]:
         data = self._workload.sources[source_index]

@@ -1,11 +1,34 @@
 """What a task is asked to do, and what it produced. Intermediate paths are relative to the job directory."""
 
-from collections.abc import Iterable, Mapping
+import functools
+import zlib
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Literal
+
+import msgspec
 
 from partita.model.plan import FileVersion, InputFile, KeyRange
 from partita.model.record import Record
 from partita.model.table import FileChange, TableFile
+
+
+class RowGroups(Record, frozen=True, array_like=True):
+    """The row groups of one file. They are packed, because a driver holds up to a hundred million."""
+
+    count: int
+    row_count: int
+    size_bytes: int
+    packed: bytes
+
+    @classmethod
+    def pack(cls, row_counts: Sequence[int], sizes: Sequence[int]) -> "RowGroups":
+        """sizes are compressed bytes."""
+        return cls(len(sizes), sum(row_counts), sum(sizes), zlib.compress(msgspec.msgpack.encode((row_counts, sizes))))
+
+
+@functools.lru_cache(maxsize=16)
+def _unpack_row_groups(packed: bytes) -> tuple[tuple[int, ...], ...]:
+    return tuple(map(tuple, msgspec.msgpack.decode(zlib.decompress(packed))))
 
 
 class FileSnapshot(Record, frozen=True, array_like=True):
@@ -15,13 +38,19 @@ class FileSnapshot(Record, frozen=True, array_like=True):
     size_bytes: int
     modified_ns: int
     footer_hash: str
-    row_group_row_counts: tuple[int, ...]
-    row_group_sizes: tuple[int, ...]
-    """Compressed bytes of each row group."""
+    row_groups: RowGroups
     key_range: KeyRange | None = None
     defect: str = ""
     """Why the job skips the file. It keeps its routing keys, so that the positions of other files stay valid."""
     table_file: TableFile | None = None
+
+    @property
+    def row_group_row_counts(self) -> tuple[int, ...]:
+        return _unpack_row_groups(self.row_groups.packed)[0]
+
+    @property
+    def row_group_sizes(self) -> tuple[int, ...]:
+        return _unpack_row_groups(self.row_groups.packed)[1]
 
     @property
     def version(self) -> FileVersion:

@@ -17,7 +17,7 @@ from partita.execution.scan.content_check import ContentChecker
 from partita.execution.session import open_session
 from partita.model.errors import BadFileError, InputFileError, StorageUnavailableError
 from partita.model.plan import FileVersion, InputFile, Plan
-from partita.model.task import FileSnapshot, SnapshotTask
+from partita.model.task import FileSnapshot, RowGroups, SnapshotTask
 from partita.sources.versions import read_file_version
 from partita.storage.file_systems import is_on_network_mount
 
@@ -33,7 +33,7 @@ def snapshot_files(task: SnapshotTask, plan: Plan, context: TaskContext) -> tupl
     if source.format == "table":
         entries = ((file.path, file.table_file) for file in task.files if file.table_file)
         return tuple(
-            FileSnapshot(path, e.size_bytes, 0, "", (e.row_count,), (e.size_bytes,), table_file=e)
+            FileSnapshot(path, e.size_bytes, 0, "", RowGroups.pack([e.row_count], [e.size_bytes]), table_file=e)
             for path, e in entries
         )
     context.counters.files_opened += len(task.files)
@@ -42,7 +42,7 @@ def snapshot_files(task: SnapshotTask, plan: Plan, context: TaskContext) -> tupl
     def read_file(file: InputFile) -> tuple[FileSnapshot, Hashable]:
         with _collect_defects(defects):
             return _snapshot_file(file, source.format == "parquet", context)
-        return FileSnapshot(file.path, 0, 0, "", (), ()), None
+        return FileSnapshot(file.path, 0, 0, "", RowGroups.pack([], [])), None
 
     snapshots = []
     with open_session(plan, context) as session, ExitStack() as stack:
@@ -121,7 +121,7 @@ def _snapshot_file(file: InputFile, is_parquet: bool, context: TaskContext) -> t
         if not is_parquet:
             os.read(descriptor, 0)  # Fails for a directory, whose files DuckDB would read.
             return FileSnapshot(
-                file.path, version.size_bytes, version.modified_ns, "", (0,), (version.size_bytes,)
+                file.path, version.size_bytes, version.modified_ns, "", RowGroups.pack([0], [version.size_bytes])
             ), None
         footer = read_footer(descriptor, version.size_bytes)
         metadata = footer.parse_metadata()
@@ -135,8 +135,7 @@ def _snapshot_file(file: InputFile, is_parquet: bool, context: TaskContext) -> t
         size_bytes=version.size_bytes,
         modified_ns=version.modified_ns,
         footer_hash=footer_hash,
-        row_group_row_counts=tuple(row_group.num_rows for row_group in row_groups),
-        row_group_sizes=tuple(map(_sum_compressed_bytes, row_groups)),
+        row_groups=RowGroups.pack([item.num_rows for item in row_groups], list(map(_sum_compressed_bytes, row_groups))),
         key_range=file.key_range,
         table_file=file.table_file,
     ), footer.parse_schema().content.hex()

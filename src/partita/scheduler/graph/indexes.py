@@ -7,7 +7,7 @@ import numpy as np
 
 from partita.model.plan import ALL_KEYS, KeyRange
 from partita.model.task import ExchangeFile, FileSnapshot, FileSplit
-from partita.scheduler.sizing.profile import Keys, Sizes
+from partita.scheduler.sizing.profile import Keys
 
 
 class RangeIndex:
@@ -49,9 +49,9 @@ class SourceIndex:
 
     def __init__(self, files: Sequence[FileSnapshot]) -> None:
         self.files = files
-        self.row_group_sizes: Sizes = np.array([size for file in files for size in file.row_group_sizes], np.float64)
-        self.row_count = sum(sum(file.row_group_row_counts) for file in files)
-        self.first_keys: Keys = np.cumsum([0, *(len(file.row_group_sizes) for file in files)], dtype=np.int64)
+        self.size_bytes = sum(file.row_groups.size_bytes for file in files)
+        self.row_count = sum(file.row_groups.row_count for file in files)
+        self.first_keys: Keys = np.cumsum([0, *(file.row_groups.count for file in files)], dtype=np.int64)
         """The routing key of each file's first row group, then the number of row groups."""
 
     def select_row_groups(self, key_range: KeyRange) -> tuple[FileSplit, ...]:
@@ -61,7 +61,7 @@ class SourceIndex:
         first_keys = self.first_keys[first_index:last_index].tolist()
         for file, first_key in zip(self.files[first_index:last_index], first_keys, strict=True):
             start = max(key_range.start - first_key, 0)
-            end = min(key_range.end - first_key, len(file.row_group_sizes))
+            end = min(key_range.end - first_key, file.row_groups.count)
             if start < end:
                 splits.append(FileSplit(file, start, end, first_key))
         return tuple(splits)
@@ -69,9 +69,9 @@ class SourceIndex:
     def select_bucketed_files(self, key_range: KeyRange) -> tuple[FileSplit, ...]:
         """Whole files whose range of hashed keys overlaps key_range."""
         return tuple(
-            FileSplit(file, 0, len(file.row_group_sizes), int(self.first_keys[index]))
+            FileSplit(file, 0, file.row_groups.count, int(self.first_keys[index]))
             for index in self._bucket_index.find_overlapping(key_range).tolist()
-            if (file := self.files[index]).row_group_sizes
+            if (file := self.files[index]).row_groups.count
         )
 
     @cached_property

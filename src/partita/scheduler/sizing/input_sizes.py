@@ -1,14 +1,19 @@
 """Estimates the decoded bytes that a stage reads under each routing key."""
 
+import itertools
+from collections.abc import Iterator
+
 import numpy as np
 
 from partita.model.plan import BucketedInput, ExchangeInput, FetchInput, Plan, ScanInput, Source
 from partita.scheduler.graph.indexes import SourceIndex
 from partita.scheduler.graph.results import ResolvedInput, ResolvedSet
-from partita.scheduler.sizing.profile import SizeProfile, Sizes, build_profile, build_range_profile
+from partita.scheduler.sizing.profile import Keys, SizeProfile, Sizes, build_profile, build_range_profile
 
 _FILE_COST_BYTES = 64 << 10
 """Opening an input file and parsing its footer takes about as long as processing this many bytes."""
+_MAX_UNPACKED_FILE_COUNT = 16_384
+"""The row groups of a file that holds less than one part in this many of its source count as equal in size."""
 _MIN_FETCHED_SHARE = 0.1
 """A row group is decoded whole, even for one row."""
 
@@ -21,20 +26,35 @@ def build_input_profile(set_input: ResolvedInput, plan: Plan) -> SizeProfile:
     expansion = _estimate_expansion(plan.sources[declaration.source_index], index, declaration.column_names)
     if isinstance(declaration, BucketedInput):
         return build_range_profile(index.bucket_ranges, [file.size_bytes * expansion for file in index.files])
-    sizes = index.row_group_sizes * expansion
-    sizes[index.first_keys[index.first_keys < len(sizes)]] += _FILE_COST_BYTES
+    points = itertools.chain.from_iterable(_iterate_segments(index, expansion))
+    segments = np.fromiter(points, np.float64).reshape(-1, 2)
+    boundaries, sizes = np.concatenate(([0], np.cumsum(segments[:, 0]))).astype(np.int64), segments[:, 1]
     if isinstance(declaration, FetchInput) and declaration.is_sparse:
-        sizes *= _estimate_fetched_shares(set_input, index)
-    return build_profile(np.arange(len(sizes) + 1, dtype=np.int64), sizes)
+        sizes *= _estimate_fetched_shares(set_input, boundaries)
+    return build_profile(boundaries, sizes)
 
 
-def _estimate_fetched_shares(set_input: ResolvedInput, index: SourceIndex) -> Sizes:
-    """By row group, if the positions of each exchange file are spread evenly over its key range."""
-    shares = np.zeros(len(index.row_group_sizes))
-    for file in set_input.exchange_index.files:
-        covered_shares = shares[file.key_range.start : file.key_range.end]
-        covered_shares += max(file.row_count / len(covered_shares) * len(shares) / index.row_count, _MIN_FETCHED_SHARE)
-    return shares
+def _estimate_fetched_shares(set_input: ResolvedInput, boundaries: Keys) -> Sizes:
+    """Between adjacent boundaries, if the positions of each exchange file are spread evenly over its key range."""
+    files = set_input.exchange_index.files
+    row_groups_per_row = int(boundaries[-1]) / max(set_input.source_index.row_count, 1)
+    row_group_counts = [
+        max(file.row_count * row_groups_per_row, _MIN_FETCHED_SHARE * (file.key_range.end - file.key_range.start))
+        for file in files
+    ]
+    profile = build_range_profile([file.key_range for file in files], row_group_counts)
+    return profile.get_range_sizes(boundaries) / np.diff(boundaries)
+
+
+def _iterate_segments(index: SourceIndex, expansion: float) -> Iterator[tuple[int, float]]:
+    """Yield a number of consecutive row groups and their decoded bytes."""
+    for file in index.files:
+        count, size_bytes = file.row_groups.count, file.row_groups.size_bytes
+        if count > 1 and size_bytes * _MAX_UNPACKED_FILE_COUNT >= index.size_bytes:
+            for row_group_index, size in enumerate(file.row_group_sizes):
+                yield 1, size * expansion + (_FILE_COST_BYTES if row_group_index == 0 else 0)
+        elif count:
+            yield count, size_bytes * expansion + _FILE_COST_BYTES
 
 
 def get_exchange_profile(set_input: ResolvedInput) -> SizeProfile:
@@ -76,7 +96,7 @@ def list_divisible_inputs(task_set: ResolvedSet, plan: Plan) -> list[int]:
 
 def _estimate_expansion(source: Source, index: SourceIndex, column_names: tuple[str, ...]) -> float:
     """Decoded bytes of the columns per stored byte of all columns. Text formats are always read whole."""
-    stored_bytes = float(index.row_group_sizes.sum())
+    stored_bytes = index.size_bytes
     if not index.row_count or not stored_bytes:
         return 1.0
     return index.row_count * max(source.estimate_row_width(column_names), 1.0) / stored_bytes

@@ -54,14 +54,17 @@ def build_range_profile(ranges: Sequence[KeyRange], sizes: Sequence[float]) -> S
     starts = np.array([key_range.start for key_range in ranges], np.int64)
     ends = np.array([key_range.end for key_range in ranges], np.int64)
     boundaries = np.unique(np.concatenate(([0], starts, ends)))
-    segment_sizes = np.zeros(len(boundaries) - 1)
-    widths = np.diff(boundaries)
-    for first, last, size_bytes in zip(
-        boundaries.searchsorted(starts), boundaries.searchsorted(ends), sizes, strict=True
-    ):
-        if first < last:
-            segment_sizes[first:last] += size_bytes * widths[first:last] / (boundaries[last] - boundaries[first])
-    return build_profile(boundaries, segment_sizes)
+
+    def sum_over_segments(values: Sizes) -> Sizes:
+        """For each segment between boundaries, the sum of the values of the ranges that cover it."""
+        added, removed = (
+            np.bincount(boundaries.searchsorted(keys), values, len(boundaries)) for keys in (starts, ends)
+        )
+        return np.cumsum(added - removed, dtype=np.float64)[:-1]
+
+    densities = sum_over_segments(np.asarray(sizes, np.float64) / np.maximum(ends - starts, 1))
+    densities[sum_over_segments(np.ones(len(starts))) == 0] = 0  # Removes rounding errors.
+    return build_profile(boundaries, np.maximum(densities, 0) * np.diff(boundaries))
 
 
 def add_profiles(profiles: Sequence[SizeProfile]) -> SizeProfile:

@@ -8,7 +8,7 @@ import numpy as np
 from partita.model.plan import ROUTING_KEY_COUNT, KeyRange
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.graph.layout import TaskSpec
-from partita.scheduler.sizing.profile import Keys, SizeProfile, Sizes
+from partita.scheduler.sizing.profile import Keys, SizeProfile
 
 _TAIL_TASKS_PER_SLOT_SHARE = 32
 """The last tasks are 1/32 to 1/16 of a slot's share of the stage, which bounds the idle time at its end."""
@@ -47,14 +47,15 @@ def cut_evenly(profile: SizeProfile, key_range: KeyRange, piece_count: int) -> K
     return keys[(keys > key_range.start) & (keys < key_range.end)]
 
 
-def pack_row_groups(row_group_sizes: Sizes, task_size_bytes: int) -> Keys:
+def pack_row_groups(row_group_sizes: Iterable[int], task_size_bytes: int) -> Keys:
     """Give each task as many consecutive row groups as fit in task_size_bytes, and at least one."""
-    offsets = np.concatenate(([0.0], np.cumsum(row_group_sizes)))
-    cuts = [0]
-    while cuts[-1] < len(row_group_sizes):
-        last_fitting = int(offsets.searchsorted(offsets[cuts[-1]] + task_size_bytes, "right")) - 1
-        cuts.append(max(last_fitting, cuts[-1] + 1))
-    return np.array(cuts[1:-1], np.int64)
+    cuts, task_bytes = [], 0
+    for index, size_bytes in enumerate(row_group_sizes):
+        task_bytes += size_bytes
+        if index and task_bytes > task_size_bytes:
+            cuts.append(index)
+            task_bytes = size_bytes
+    return np.array(cuts, np.int64)
 
 
 def snap_cuts(profile: SizeProfile, cuts: Keys, boundaries: Keys, max_shift_bytes: float) -> Keys:

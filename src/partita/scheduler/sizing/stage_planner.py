@@ -66,7 +66,7 @@ class StagePlanner:
         self, task_set: ResolvedSet, scanned_input: ResolvedInput, profile: SizeProfile
     ) -> list[TaskSpec]:
         if self.settings.task_size_bytes is not None:
-            row_group_sizes = scanned_input.source_index.row_group_sizes
+            row_group_sizes = (size for file in scanned_input.source_index.files for size in file.row_group_sizes)
             cuts = sizing.pack_row_groups(row_group_sizes, self.settings.task_size_bytes)
         else:
             cuts = sizing.cut_by_sizes(profile, self._choose_sizes(task_set, profile))
