@@ -95,17 +95,20 @@ class InlineJob:
         output_directory = Path(self.plan.sink.path)
         output_directory.parent.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(prefix="job-", dir=output_directory.parent) as directory:
-            self._job_directory = Path(directory)
-            self._snapshots = [
-                self._execute_task(SnapshotTask(index, listing)).snapshots
-                for index, listing in enumerate(self.planned_job.listings)
-            ]
-            output_files = [file for index in range(len(self.plan.stages)) for file in self._run_stage(index)]
-            self.output_files = select_output_files(output_files)
+            self.run_tasks(Path(directory))
             for index, file in enumerate(self.output_files):
                 path = output_directory / file.partition_directory / f"part-{index:06d}.parquet"
                 path.parent.mkdir(parents=True, exist_ok=True)
                 (self._job_directory / file.path).rename(path)
+
+    def run_tasks(self, job_directory: Path) -> None:
+        self._job_directory = job_directory
+        self.snapshots = [
+            self._execute_task(SnapshotTask(index, listing)).snapshots
+            for index, listing in enumerate(self.planned_job.listings)
+        ]
+        output_files = [file for index in range(len(self.plan.stages)) for file in self._run_stage(index)]
+        self.output_files = select_output_files(output_files)
 
     def _execute_task(self, task: Task) -> TaskResult:
         context = TaskContext(
@@ -165,7 +168,7 @@ class InlineJob:
         boundaries: list[int] = []
         for item in stage.inputs:
             if isinstance(item, ScanInput | FetchInput):
-                boundaries += self._cut_scan(self._snapshots[item.source_index])
+                boundaries += self._cut_scan(self.snapshots[item.source_index])
             elif isinstance(item, BucketedInput):
                 boundaries += [ROUTING_KEY_COUNT * i // _DEFAULT_RANGE_COUNT for i in range(_DEFAULT_RANGE_COUNT)]
             elif not item.is_broadcast:
@@ -202,7 +205,7 @@ class InlineJob:
 
     def _list_splits(self, item: ScanInput | FetchInput | BucketedInput, key_range: KeyRange) -> Iterator[FileSplit]:
         first_key = 0
-        for file in self._snapshots[item.source_index]:
+        for file in self.snapshots[item.source_index]:
             row_group_count = len(file.row_group_sizes)
             if isinstance(item, BucketedInput):
                 file_range = file.key_range or ALL_KEYS
