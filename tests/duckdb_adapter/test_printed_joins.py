@@ -10,7 +10,7 @@ import re
 import duckdb
 
 from partita.duckdb_adapter.printer import build_select
-from partita.execution.session import _DATABASE_SETTINGS as TASK_SETTINGS
+from partita.duckdb_adapter.task_settings import TASK_SETTINGS
 from partita.ir.expressions import NULL_SAFE_EQUAL, Attribute, Call, build_formula, build_infix, format_list
 from partita.ir.operators import Constant, Join, JoinKey
 from partita.ir.types import (

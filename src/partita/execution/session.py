@@ -4,13 +4,14 @@ import itertools
 from collections import OrderedDict
 from collections.abc import Hashable, Iterator
 from contextlib import contextmanager
-from typing import Any, Literal
+from typing import Literal
 
 import duckdb
 import numpy.ma  # noqa: F401  PyArrow imports it on first use, which would be once per executor after the fork.
 
 from partita.duckdb_adapter.file_system import VirtualFileSystem
 from partita.duckdb_adapter.functions import register_functions
+from partita.duckdb_adapter.task_settings import CONNECTION_STATEMENTS, SINK_STATEMENTS, TASK_SETTINGS
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.arrow.transport import TRANSPORT_SETTINGS
 from partita.execution.context import TaskContext
@@ -21,29 +22,7 @@ from partita.model.plan import Plan
 
 CursorRole = Literal["stage", "scan", "exchange", "sink"]
 
-_DISABLED_OPTIMIZERS = (
-    # It has dropped rows and kept wrong ones when the ordering expression is NULL (duckdb#23677, #23678, #24363).
-    "top_n_window_elimination",
-    # parquet_can_have_nan makes NaN the upper bound of every float column, which it would return as max(x).
-    "statistics_propagation",
-)
-_DATABASE_SETTINGS: dict[str, Any] = {
-    "threads": 1,
-    "async_threads": 0,
-    "autoinstall_known_extensions": False,
-    "python_enable_replacements": False,
-    "enable_external_file_cache": False,
-    # PyArrow's statistics omit NaN. Trusting them drops NaN rows, depending on which files share a task.
-    "parquet_can_have_nan": True,
-    "disabled_optimizers": ",".join(_DISABLED_OPTIMIZERS),
-    **TRANSPORT_SETTINGS,
-}
-_CONNECTION_STATEMENTS = (
-    "SET enable_progress_bar = false",
-    "SET disable_parquet_prefetching = true",  # It would hold whole row groups. scan/read_ahead.py replaces it.
-)
-_SINK_STATEMENTS = ("SET SESSION TimeZone = 'UTC'", "SET SESSION Calendar = 'gregorian'")
-"""COPY names partition directories without regard to the script's settings."""
+_DATABASE_SETTINGS = TASK_SETTINGS | TRANSPORT_SETTINGS
 _MAX_SESSION_COUNT = 8
 
 _sessions: OrderedDict[Hashable, "Session"] = OrderedDict()
@@ -74,8 +53,8 @@ class Session:
         if role not in self._cursors:
             connection = self._database.cursor()
             for statement in (
-                *_CONNECTION_STATEMENTS,
-                *(_SINK_STATEMENTS if role == "sink" else self._setup_statements),
+                *CONNECTION_STATEMENTS,
+                *(SINK_STATEMENTS if role == "sink" else self._setup_statements),
             ):
                 connection.execute(statement)
             self._cursors[role] = Cursor(connection, self._stream_errors, self._map_directory)

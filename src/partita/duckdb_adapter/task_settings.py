@@ -1,0 +1,26 @@
+"""The DuckDB settings of a task."""
+
+from typing import Any
+
+_DISABLED_OPTIMIZERS = (
+    # It has dropped rows and kept wrong ones when the ordering expression is NULL (duckdb#23677, #23678, #24363).
+    "top_n_window_elimination",
+    # parquet_can_have_nan makes NaN the upper bound of every float column, which it would return as max(x).
+    "statistics_propagation",
+)
+TASK_SETTINGS: dict[str, Any] = {
+    "threads": 1,
+    "async_threads": 0,
+    "autoinstall_known_extensions": False,
+    "python_enable_replacements": False,
+    "enable_external_file_cache": False,
+    # PyArrow's statistics omit NaN. Trusting them drops NaN rows, depending on which files share a task.
+    "parquet_can_have_nan": True,
+    "disabled_optimizers": ",".join(_DISABLED_OPTIMIZERS),
+}
+CONNECTION_STATEMENTS = (
+    "SET enable_progress_bar = false",
+    "SET disable_parquet_prefetching = true",  # It would hold whole row groups. scan/read_ahead.py replaces it.
+)
+SINK_STATEMENTS = ("SET SESSION TimeZone = 'UTC'", "SET SESSION Calendar = 'gregorian'")
+"""COPY names partition directories without regard to the script's settings."""
