@@ -55,11 +55,11 @@ def test_mistake_in_the_script(workspace: Workspace, script: str, exit_code: int
     assert not workspace.output.exists() and not workspace.list_local_storage()
 
 
-@pytest.mark.parametrize(("file_name", "exit_code"), [("0.parquet", 3), ("1.parquet", 1)])
-def test_truncated_parquet_file(workspace: Workspace, file_name: str, exit_code: int) -> None:
+@pytest.mark.parametrize("file_name", ["0.parquet", "1.parquet"])
+def test_truncated_parquet_file(workspace: Workspace, file_name: str) -> None:
     path = workspace.directory / "pages" / file_name
     path.write_bytes(path.read_bytes()[:-100])
-    message = run_command(*workspace.get_arguments("--slots", 1), exit_code=exit_code).stderr
+    message = run_command(*workspace.get_arguments("--slots", 1), exit_code=1).stderr
     assert str(path) in message and "truncated" in message and "Traceback" not in message
     assert not workspace.output.exists() and not workspace.list_local_storage()
 

@@ -140,7 +140,7 @@ def test_failed_job_resumes_without_rerunning_a_task(cluster: Cluster, workspace
 
 def test_failed_job_is_not_repeated_on_changed_input_or_after_gc(cluster: Cluster, workspace: Workspace) -> None:
     fail_at_publication(cluster, workspace)
-    write_pages(workspace.directory / "pages" / "0.parquet", 9000)
+    write_pages(workspace.directory / "pages" / "new.parquet", 9000)
     assert "input has changed" in run_on(cluster, *workspace.get_arguments("--job-id", "night"), exit_code=2).stderr
     assert read_json(cluster, "gc", "--retention", "0s")["expired_job_ids"] == ["night"]
     assert "gc has removed" in run_on(cluster, "resume", "night", exit_code=2).stderr

@@ -116,7 +116,9 @@ def test_whole_files_share_a_reader(tmp_path, layouts, directory_format):
 
 @pytest.mark.parametrize(("extension", "header", "row_format"), [("csv", "x\n", "%d\n"), ("jsonl", "", '{"x": %d}\n')])
 def test_text_file_is_one_row_group(tmp_path, extension, header, row_format):
-    expected = [build_positions(*((file_index, row) for row in range(3))) for file_index in range(2)]
+    expected = [
+        build_positions(*((file_index, row) for row in range(count))) for file_index, count in enumerate([3, 5000, 1])
+    ]
     for file_index, positions in enumerate(expected):
         (tmp_path / f"{file_index}.{extension}").write_text(header + "".join(row_format % x for x in positions))
     rows = SnapshotSource(tmp_path, extension).scan([POSITION_COLUMN, "x"])

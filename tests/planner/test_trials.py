@@ -7,8 +7,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from partita.duckdb_adapter.script import parse_script
 from partita.ir import sampling
 from partita.model.settings import JobSettings
+from partita.planner.planner import plan_job
 from tests.support.inline import run_script
 from tests.support.oracle import assert_matches_duckdb
 
@@ -60,3 +62,10 @@ def test_system_sample_skips_row_groups(monkeypatch, min_file_count):
     assert 1300 < row_count == distinct_count < 2700 and row_group_count <= 20
     total_bytes = sum(path.stat().st_size for path in Path().glob("*.parquet"))
     assert sum(result.metrics.input_bytes for _, result in job.results) < total_bytes / 5
+
+
+def test_file_sample_restricts_every_scan_of_the_largest_input():
+    query = "FROM t a JOIN read_parquet('*.parquet', filename = true) b USING (id) JOIN 'blocked.csv' USING (id)"
+    job = plan_job(parse_script(format_script(query)), JobSettings(sampled_file_share=0.1))
+    names = sorted([Path(file.path).name for file in listing] for listing in job.listings)
+    assert names == [["05.parquet", "15.parquet"]] * 2 + [["blocked.csv"]]

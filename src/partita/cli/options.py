@@ -3,6 +3,7 @@
 import argparse
 import os
 from collections.abc import Callable
+from contextlib import suppress
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from partita.control.arguments import STORAGE_VARIABLE, parse_positive_integer, parse_storage_directory
@@ -64,6 +65,17 @@ def add_detach_option(parser: argparse._ActionsContainer) -> None:
     parser.add_argument("--detach", action="store_true", help="print the job id and return without waiting")
 
 
+def add_max_bad_files_option(parser: argparse.ArgumentParser, default: int | None) -> None:
+    parser.add_argument(
+        "--max-bad-files",
+        metavar="N",
+        type=int,
+        default=default,
+        help="skip up to N damaged or missing input files as a whole, and list them "
+        f"(default: {'as in the previous run' if default is None else default})",
+    )
+
+
 def add_script_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("script", metavar="JOB.sql", help="SET, CREATE MACRO and CREATE VIEW statements, then COPY")
     parser.add_argument(
@@ -89,6 +101,12 @@ def add_script_arguments(parser: argparse.ArgumentParser) -> None:
         "--purge-deleted": "rewrite every file of the Delta table that has deleted rows",
     }.items():
         group.add_argument(name, action="store_true", help=description)
+    parser.add_argument(
+        "--sample-files",
+        metavar="PERCENT",
+        type=_parse_percentage,
+        help="try the job on this share of the files of its largest input, such as 0.1%%",
+    )
     group = parser.add_argument_group("plan options (the defaults need no tuning)")
     group.add_argument("--buckets", metavar="N", type=int, help="buckets of each hash exchange, 1 to 65536")
     group.add_argument("--task-size", metavar="SIZE", type=parse_size_argument, help="input bytes of each scan task")
@@ -149,6 +167,7 @@ def read_request(arguments: argparse.Namespace, **fields: Any) -> "JobRequest":
         late_materialization=arguments.late_materialization,
         shuffle_compression=arguments.shuffle_compression,
         bucket_output_by=arguments.bucket_output_by,
+        sampled_file_share=arguments.sample_files,
         table=build_table_options(
             arguments.output_format,
             append=arguments.append,
@@ -170,6 +189,13 @@ def _parse_report_path(text: str) -> str:
     if os.path.isdir(text) or not os.access(text if os.path.exists(text) else directory, os.W_OK):
         raise argparse.ArgumentTypeError(f"cannot write {text}: name a file in an existing, writable directory")
     return text
+
+
+def _parse_percentage(text: str) -> float:
+    with suppress(ValueError):
+        if text.endswith("%"):
+            return float(text[:-1]) / 100
+    raise argparse.ArgumentTypeError(f"{text!r} is not a percentage: write a number and a percent sign")
 
 
 def _parse_variable(text: str) -> tuple[str, str]:

@@ -8,7 +8,7 @@ from partita.cli.exit_codes import JOB_EXIT_CODES, ExitCode
 from partita.cli.progress import open_progress_display
 from partita.cli.terminal import format_json, print_message, print_outcome
 from partita.client.job import JobClient
-from partita.model.status import JobStatus
+from partita.model.status import JobStatus, SampleStatus
 from partita.model.units import format_duration, format_size
 
 
@@ -49,11 +49,28 @@ def report_outcome(status: JobStatus, arguments: argparse.Namespace) -> ExitCode
         print_outcome(f"job {status.job_id} committed {status.output_path}{_describe_output(status)}")
         if status.table is not None:
             print_outcome(status.table.format_summary())
+    if status.state == "committed":
+        for path, defect in status.skipped_files.items():
+            print_message(f"warning: the output has no rows of the bad input file {path}: {defect}")
+        if status.sample is not None:
+            print_message(_describe_sample(status.sample))
     if status.error is not None:
         print_message(f"error: job {status.job_id} failed: {status.error.message}")
     elif status.state == "cancelled":
         print_message(f"job {status.job_id} was cancelled and wrote no output")
     return JOB_EXIT_CODES[status.state]
+
+
+def _describe_sample(sample: SampleStatus) -> str:
+    files = sample.files
+    share = f"{files.file_count:,} of the {files.total_file_count:,} files"
+    text = f"The output is a sample, from {share} of {files.description}."
+    if not sample.projected_wall_seconds:
+        return text
+    return (
+        f"{text}\nThe full job would read about {format_size(sample.projected_input_bytes)}, write "
+        f"{format_size(sample.projected_output_bytes)} and take {format_duration(sample.projected_wall_seconds)} here."
+    )
 
 
 def _describe_output(status: JobStatus) -> str:

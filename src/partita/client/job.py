@@ -11,12 +11,14 @@ from typing import Self
 from msgspec.structs import replace
 
 from partita.client.errors import OutcomeUnknownError
+from partita.client.request import check_max_bad_files
 from partita.control.client import DriverClient
 from partita.control.errors import DriverUnavailableError, VersionMismatchError
 from partita.control.threads import Result, start_daemon_call
 from partita.model.errors import CorruptRecordError, JobNotFoundError, PartitaError, StorageUnavailableError, UsageError
 from partita.model.job import Cancellation, JobHistory, JobSpec, OutputManifest, Resumption
-from partita.model.status import FINAL_JOB_STATES, JobState, JobStatus
+from partita.model.plan import FileVersion, PlannedJob
+from partita.model.status import FINAL_JOB_STATES, JobState, JobStatus, SampleStatus
 from partita.storage import layout
 from partita.storage.cleanup import remove_tree
 from partita.storage.interface import translate_storage_errors
@@ -116,15 +118,33 @@ class JobClient:
         self.notify_driver()
         return history.job_state
 
-    def resume(self, force: bool = False) -> None:
-        """Starts the next run of a failed job. Does nothing to a job that is running or committed."""
+    def resume(self, force: bool = False, max_bad_files: int | None = None) -> None:
+        """Starts the next run of a failed job, by default with the limit of the previous one.
+
+        Does nothing to a job that is running or committed.
+        """
         self._check_owner("resume", force)
-        with self._report_unknown_outcome():
-            history = self.store.commit_latest_decision(Resumption(get_user_name(), time.time()))
+        history = self.store.read_history()
+        current_limit = history.get_run_options(self.spec).max_bad_files
+        max_bad_files = current_limit if max_bad_files is None else max_bad_files
+        check_max_bad_files(max_bad_files, self.spec.settings)
+        if history.state == "failed":
+            resumption = Resumption(get_user_name(), time.time(), max_bad_files, self.find_replaced_files())
+            with self._report_unknown_outcome():
+                history = self.store.commit_latest_decision(resumption)
+        elif history.state == "running" and max_bad_files != current_limit:
+            raise UsageError(f"job {self.spec.job_id} is running with --max-bad-files {current_limit}")
         if history.state in ("cancelled", "expired"):
             reason = "it was cancelled" if history.state == "cancelled" else "gc has removed its saved work"
             raise UsageError(f"job {self.spec.job_id} cannot be resumed because {reason}. Run it as a new job.")
         self.notify_driver()
+
+    def find_replaced_files(self) -> dict[str, FileVersion]:
+        from partita.sources.changes import find_replaced_files  # Imports DuckDB, which other commands do not need.
+
+        if self.store.has_earlier_format():  # The migration checks such a job's input.
+            return {}
+        return find_replaced_files(PlannedJob(self.store.read_plan(), self.store.read_listings()))
 
     def mark_reported(self) -> None:
         """From now on, repeating an in-place update applies it again. A local run's marker goes with its storage."""
@@ -192,6 +212,9 @@ class JobClient:
 def add_output_size(status: JobStatus, manifest: OutputManifest) -> JobStatus:
     output_bytes = sum(file.size_bytes for file in manifest.files)
     change = manifest.table.change if manifest.table else None
+    status = replace(
+        status, skipped_files=manifest.skipped_files, sample=SampleStatus(manifest.sample) if manifest.sample else None
+    )
     return replace(status, output_row_count=manifest.row_count, output_bytes=output_bytes, table=change)
 
 

@@ -109,6 +109,8 @@ def _find_committed_output(storage: PosixStorage, request: JobRequest, output_pa
     manifest = committer.find_manifest(storage, output_path, request.job_id)
     if manifest is None or (manifest.job_id, manifest.script) != (request.job_id, request.script):
         return None
+    if (manifest.sample is None) != (request.settings.sampled_file_share is None):
+        return None
     committer.check_committed(storage, output_path, manifest.job_id, manifest.commit_id)
     return add_output_size(
         JobStatus(manifest.job_id, "committed", output_path, finished_at=manifest.created_at), manifest

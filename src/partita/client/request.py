@@ -4,7 +4,7 @@ import math
 
 from partita.model.errors import UsageError
 from partita.model.functions import PythonFunction
-from partita.model.job import DEFAULT_STALL_TIMEOUT_SECONDS, MAX_PRIORITY
+from partita.model.job import DEFAULT_STALL_TIMEOUT_SECONDS, MAX_BAD_FILE_COUNT, MAX_PRIORITY
 from partita.model.record import Record
 from partita.model.settings import MAX_BUCKET_COUNT, JobSettings
 from partita.storage.layout import validate_job_id
@@ -23,6 +23,7 @@ class JobRequest(Record, frozen=True):
     """Allows the job to replace another user's output, or to resume another user's job."""
     resume: bool = False
     """The user states that whatever the functions read, apart from their stored files, is unchanged."""
+    max_bad_files: int = 0
 
     def __post_init__(self) -> None:
         if self.job_id is not None:
@@ -32,6 +33,11 @@ class JobRequest(Record, frozen=True):
         _check_range("the bucket count", self.settings.bucket_count, 1, MAX_BUCKET_COUNT)
         _check_range("the task size in bytes", self.settings.task_size_bytes, 1)
         _check_range("the broadcast limit in bytes", self.settings.broadcast_limit_bytes, 0)
+        check_max_bad_files(self.max_bad_files, self.settings)
+        if (share := self.settings.sampled_file_share) is not None and not 0 < share <= 1:
+            raise UsageError(f"the share of sampled files is {share:%}: it must be above 0% and at most 100%")
+        if share and (self.settings.table or self.overwrite):
+            raise UsageError("a sample must not replace a full result: give --sample-files a new output directory")
         if (table := self.settings.table) is not None:
             if table.append and (self.overwrite or table.full_refresh or table.purge_deleted):
                 raise UsageError("--append cannot be combined with --overwrite, --full-refresh or --purge-deleted")
@@ -55,6 +61,12 @@ class JobRequest(Record, frozen=True):
                 "from an older model. Pass resume=True if nothing that the functions read has changed, or choose "
                 "another job_id."
             )
+
+
+def check_max_bad_files(max_bad_files: int, settings: JobSettings) -> None:
+    _check_range("the maximum number of bad files", max_bad_files, 0, MAX_BAD_FILE_COUNT)
+    if max_bad_files and settings.table is not None:
+        raise UsageError("--max-bad-files does not apply to a Delta table: move the bad files out of the input")
 
 
 def _check_range(name: str, value: float | None, minimum: int, maximum: float = math.inf) -> None:

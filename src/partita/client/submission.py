@@ -20,14 +20,12 @@ from partita.model.errors import (
     StorageUnavailableError,
     UsageError,
 )
-from partita.model.job import JobSpec, TaskManifest
+from partita.model.job import JobSpec
 from partita.model.plan import PlannedJob
 from partita.model.version import __version__
 from partita.planner.planner import plan_job
-from partita.sources.versions import read_file_version
+from partita.sources.changes import ChangedInputError
 from partita.storage.committer import check_output_path, get_committer
-from partita.storage.interface import translate_storage_errors
-from partita.storage.job_store import JobStore
 from partita.storage.posix import PosixStorage
 from partita.storage.submission import build_job_spec, generate_job_id, list_open_job_ids, submit_job
 
@@ -67,7 +65,7 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
         and request.may_reuse_saved_work
         and (job := _find_resumable_job(storage, spec)) is not None
     ):
-        return _continue_job(job, request.force)
+        return _continue_job(job, request)
     try:
         check_output_path(storage, spec)
     except PlanningError:
@@ -128,6 +126,7 @@ def _build_spec(job_id: str, request: JobRequest, planned_job: PlannedJob) -> Jo
         force=request.force,
         priority=request.priority,
         stall_timeout_seconds=request.stall_timeout_seconds,
+        max_bad_files=request.max_bad_files,
         input_identity=xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode((identity, table))),
     )
 
@@ -152,13 +151,18 @@ def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Su
         return Submission(job, state)
     if state == "expired":
         raise _build_job_id_error(spec, "belongs to a failed job whose saved work gc has removed")
+    if state == "running" and request.max_bad_files not in (
+        spec.max_bad_files,
+        history.get_run_options(spec).max_bad_files,
+    ):
+        raise _build_job_id_error(spec, "belongs to an unfinished job with another --max-bad-files")
     if state == "failed":
         request.check_named_job_may_resume()
     if state == "failed" and not job.store.has_earlier_format():  # The migration checks such a job's input.
         fresh_spec = _build_spec(spec.job_id, request, _plan_request(job.storage, request, script))
-        if fresh_spec.fingerprint != spec.fingerprint or _has_changed_input(job.store):
+        if fresh_spec.fingerprint != spec.fingerprint:
             raise _build_job_id_error(spec, "belongs to a failed job whose input has changed since")
-    return _continue_job(job, request.force)
+    return _continue_job(job, request)
 
 
 def _build_job_id_error(spec: JobSpec, reason: str) -> UsageError:
@@ -169,34 +173,27 @@ def _find_resumable_job(storage: PosixStorage, spec: JobSpec) -> JobClient | Non
     if spec.pins_clock:
         return None
     for job_id in reversed(list_open_job_ids(storage)):
-        with suppress(CorruptRecordError, FormatVersionError):  # Another job's damage must not block this one.
+        with suppress(ChangedInputError, CorruptRecordError, FormatVersionError):
             job = JobClient.open(storage, job_id)
-            is_identical = job.spec.fingerprint == spec.fingerprint
-            if is_identical and not job.store.read_history().is_final and not _has_changed_input(job.store):
+            if job.spec.fingerprint == spec.fingerprint and _can_continue(job, spec.max_bad_files):
                 return job
     return None
 
 
-def _continue_job(job: JobClient, force: bool) -> Submission:
+def _continue_job(job: JobClient, request: JobRequest) -> Submission:
     if job.store.read_history().state == "failed":
         check_output_path(job.storage, job.spec)
-        job.resume(force)
+        job.resume(request.force, request.max_bad_files)
     return Submission(job, "resumed")
 
 
-@translate_storage_errors()
-def _has_changed_input(store: JobStore) -> bool:
-    """Tasks detect a changed file when they read it, but a resumed job does not repeat its committed tasks."""
-
-    def is_changed(path: str) -> bool:
-        try:
-            return read_file_version(path) != versions[path]
-        except FileNotFoundError:
-            return True
-
-    files = [file for listing in store.read_listings() for file in listing]
-    versions = {file.path: file.planned_version for file in files if file.planned_version}
-    manifests = [record for record in store.load_saved_work().task_records if isinstance(record, TaskManifest)]
-    versions |= {snapshot.path: snapshot.version for manifest in manifests for snapshot in manifest.result.snapshots}
-    table_paths = {file.path for file in files if file.table_file}  # They never change.
-    return any(store.storage.run_parallel(is_changed, list(versions.keys() - table_paths)))
+def _can_continue(job: JobClient, max_bad_files: int) -> bool:
+    """Only the start of a run can accept replaced files or another limit."""
+    history = job.store.read_history()
+    if history.is_final:
+        return False
+    options, replaced_files = history.get_run_options(job.spec), job.find_replaced_files()
+    return history.state == "failed" or (options.max_bad_files, options.replaced_files) == (
+        max_bad_files,
+        replaced_files,
+    )

@@ -64,3 +64,5 @@ class AttemptFailure(Record, frozen=True, omit_defaults=True):
     """The traceback or the end of the executor's log."""
     byte_range: ByteRange | None = None
     """The part of path that was being read."""
+    defects: dict[str, str] = {}
+    """Of a BadFileError."""

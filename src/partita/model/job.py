@@ -5,7 +5,7 @@ from typing import Literal
 import xxhash
 from msgspec.structs import replace
 
-from partita.model.plan import Bucketing, Column, KeyRange
+from partita.model.plan import Bucketing, Column, FileSample, FileVersion, KeyRange
 from partita.model.record import Record
 from partita.model.settings import JobSettings
 from partita.model.status import FINAL_JOB_STATES, JobError, JobState, JobStatus
@@ -16,6 +16,7 @@ FORMAT_VERSION = 2
 """Version of every record and output manifest that is written. All earlier versions are read."""
 DEFAULT_STALL_TIMEOUT_SECONDS = 3600.0
 MAX_PRIORITY = 16
+MAX_BAD_FILE_COUNT = 10_000
 
 
 class JobSpec(Record, frozen=True):
@@ -38,6 +39,8 @@ class JobSpec(Record, frozen=True):
     pins_clock: bool
     force: bool = False
     """The job may replace another user's output."""
+    max_bad_files: int = 0
+    """The number of input files that the first run may skip."""
 
     @property
     def submission_id(self) -> str:
@@ -127,6 +130,9 @@ class Cancellation(Record, frozen=True, tag="cancel"):
 class Resumption(Record, frozen=True, tag="resume"):
     user: str = ""
     decided_at: float = 0.0
+    max_bad_files: int = 0
+    replaced_files: dict[str, FileVersion] = {}
+    """The input files that this run reads in another version than the listed one, by path."""
 
 
 class Expiration(Record, frozen=True, tag="gc"):
@@ -203,6 +209,11 @@ class JobHistory(Record, frozen=True):
             return None
         return next(decision.message for decision in reversed(self.decisions) if isinstance(decision, Failure))
 
+    def get_run_options(self, spec: JobSpec) -> Resumption:
+        """Returns the record that started the latest run, or its equivalent for the first run."""
+        resumptions = (decision for decision in reversed(self.decisions) if isinstance(decision, Resumption))
+        return next(resumptions, Resumption(max_bad_files=spec.max_bad_files))
+
     def allows(self, decision: RunDecision) -> bool:
         return isinstance(decision, _ALLOWED_DECISIONS[self.state])
 
@@ -271,3 +282,6 @@ class OutputManifest(Record, frozen=True):
     user: str = ""
     table: TableState | None = None
     """Set in the directory of a table version, which holds only the files that the version wrote."""
+    skipped_files: dict[str, str] = {}
+    """The defect of each bad input file, by path. The output is the query's result without them."""
+    sample: FileSample | None = None

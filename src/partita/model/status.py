@@ -5,6 +5,7 @@ Times named *_at are Unix times. Every collection is bounded, whatever the numbe
 
 from typing import Literal
 
+from partita.model.plan import FileSample
 from partita.model.record import Record
 from partita.model.table import TableChange
 
@@ -72,6 +73,16 @@ class LedgerEntry(Record, frozen=True):
     read_row_count: int
 
 
+class SampleStatus(Record, frozen=True):
+    """A trial on some files, and what it suggests for the job over all of them."""
+
+    files: FileSample
+    projected_input_bytes: int = 0
+    projected_output_bytes: int = 0
+    projected_wall_seconds: float = 0.0
+    """On the same slots."""
+
+
 class JobError(Record, frozen=True):
     message: str
     task_id: str | None = None
@@ -113,6 +124,9 @@ class JobStatus(Record, frozen=True):
     stages: tuple[StageStatus, ...] = ()
     ledger: tuple[LedgerEntry, ...] = ()
     """One entry for each input of each complete stage."""
+    skipped_files: dict[str, str] = {}
+    """The defect of each bad input file that the job skips, by path."""
+    sample: SampleStatus | None = None
     table: TableChange | None = None
     """Set once a version of a Delta table is committed."""
 

@@ -48,6 +48,7 @@ from partita.optimizer.logical.order_joins import order_joins
 from partita.optimizer.logical.prune_partitions import prune_partitions
 from partita.optimizer.logical.push_filters import push_filters
 from partita.optimizer.logical.remove_empty_inputs import remove_empty_inputs
+from partita.optimizer.logical.sample_files import sample_files
 from partita.optimizer.logical.split_distinct_aggregates import split_distinct_aggregates
 from partita.optimizer.pruning import prune_plan
 from partita.optimizer.validation.routing import check_operators
@@ -110,6 +111,7 @@ def plan_job(script: Script, settings: JobSettings, resolve: SourceResolver = re
 
 def _plan_job(script: Script, settings: JobSettings, resolve: SourceResolver) -> PlannedJob:
     with open_logical_plan(script, settings, resolve) as (root, bound, context):
+        root = sample_files(root, context)
         table = TablePlanner(script, bound.setting_statements, context) if settings.table else None
         root = table.extract_selection(prune_plan(root, context)) if table else root
         for rule in RULES:

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from partita.duckdb_adapter.databases import borrow_database
 from partita.model.errors import PlanningError
-from partita.model.plan import FileVersion, InputFile, Source
+from partita.model.plan import FileVersion, InputFile, PlannedJob, Source
 from partita.sources.resolve import resolve_source
 from partita.sources.versions import read_file_version
 from partita.storage.interface import translate_storage_errors
@@ -19,12 +19,16 @@ class ChangedInputError(PlanningError):
         super().__init__(f"input file {path} has changed, and {reason}. Run the script as a new job.")
 
 
-def find_replaced_files(sources: Sequence[Source], listings: Sequence[Sequence[InputFile]]) -> dict[str, FileVersion]:
+def find_replaced_files(job: PlannedJob) -> dict[str, FileVersion]:
     """Returns the current version of each listed file that has another one. Tasks report those that are missing."""
     replaced_files: dict[str, FileVersion] = {}
-    for source, listing in zip(sources, listings, strict=True):
+    for source, listing in zip(job.plan.sources, job.listings, strict=True):
+        if source.call is None or source.format == "table":  # The files of a table never change.
+            continue
         versions = zip(listing, PosixStorage(".").run_parallel(_read_current_version, listing), strict=True)
         changes = {file.path: version for file, version in versions if version and version != file.planned_version}
+        if changes and job.plan.sink:
+            raise ChangedInputError(min(changes), "the update of the table was planned for its earlier version")
         if changes:
             _check_source_unchanged(source, list(changes))
         replaced_files |= changes

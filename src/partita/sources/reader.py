@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from partita.duckdb_adapter.reader_sql import format_function_call, format_path_list
-from partita.ir.quoting import quote_identifier, quote_string
+from partita.ir.quoting import quote_identifier, quote_string, quote_string_list
 from partita.model.plan import Source
 
 FILENAME_COLUMN = "__partita_filename"
@@ -11,21 +11,23 @@ SCHEMA_PATH_PREFIX = "/./././."
 """Gives a file a second spelling, by which a filter tells a schema file from the same file as an input."""
 
 
-def format_reader_call(source: Source, paths: Sequence[str]) -> str:
+def format_reader_call(source: Source, paths: Sequence[str], file_number_column: str | None = None) -> str:
     """Returns a FROM item with the source's columns, to which source.column_expressions still have to be applied.
 
-    For Parquet it is the bare table function, so its virtual columns are available. DuckDB renumbers file_index when
-    a filter on a generated column removes files.
+    For Parquet it is the bare table function, so its virtual columns are available. For CSV and JSON,
+    file_number_column adds the number of each row's file in paths, counted from 1.
     """
-    if not source.schema_paths:
+    if not source.schema_paths and file_number_column is None:
         return format_function_call(source.format, format_path_list(paths), source.options)
     # No option pins all that DuckDB detects in CSV and JSON files. So the files that it would sample come first, and
     # a filter on the file name removes them before the scan starts.
     path_list = format_path_list([*(SCHEMA_PATH_PREFIX + path for path in source.schema_paths), *paths])
     options = {"filename": quote_string(FILENAME_COLUMN), **source.options}
-    filename_column = options["filename"][1:-1].replace("''", "'")
-    column_list = ", ".join(quote_identifier(column.name) for column in source.columns)
+    filename = quote_identifier(options["filename"][1:-1].replace("''", "'"))
+    columns = [quote_identifier(column.name) for column in source.columns]
+    if file_number_column is not None:
+        columns.append(f"list_position({quote_string_list(paths)}, {filename}) AS {file_number_column}")
     return (
-        f"(SELECT {column_list} FROM {format_function_call(source.format, path_list, options)} "
-        f"WHERE NOT starts_with({quote_identifier(filename_column)}, {quote_string(SCHEMA_PATH_PREFIX)}))"
+        f"(SELECT {', '.join(columns)} FROM {format_function_call(source.format, path_list, options)} "
+        f"WHERE NOT starts_with({filename}, {quote_string(SCHEMA_PATH_PREFIX)}))"
     )

@@ -97,12 +97,14 @@ def stage_directory(
         row_ledger=tuple(row_ledger),
         files=manifest_files,
         inputs=tuple(
-            ManifestInput(source.description, tuple(map(_describe_input_file, files)))
+            ManifestInput(source.description, tuple(_describe_input_file(f) for f in files if not f.defect))
             for source, files in zip(plan.sources, snapshots, strict=True)
             if source.format != "table"
         ),
         user=spec.user,
         table=content.table_state,
+        skipped_files={file.path: file.defect for files in snapshots for file in files if file.defect},
+        sample=next((source.file_sample for source in plan.sources if source.file_sample), None),
     )
     _assemble_directory(store, staging_directory, content, manifest, plan.sink.umask)
     return intent

@@ -39,6 +39,7 @@ def build_job_spec(
     force: bool = False,
     priority: int = 0,
     stall_timeout_seconds: float = DEFAULT_STALL_TIMEOUT_SECONDS,
+    max_bad_files: int = 0,
     input_identity: str = "",
 ) -> JobSpec:
     """input_identity enters the fingerprint, for what the listings lack, such as schemas and UDF code."""
@@ -48,7 +49,7 @@ def build_job_spec(
     listings = [
         [msgspec.structs.replace(file, planned_version=None) if file.planned_version else file for file in listing]
         for listing in planned_job.listings
-    ]  # Without the versions, which a job of Partita 0.1.0 lacks.
+    ]  # Without the versions, because a resumed job accepts a restored file.
     return JobSpec(
         job_id=job_id,
         script=script,
@@ -64,6 +65,7 @@ def build_job_spec(
         fingerprint=xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode((identity, listings))),
         pins_clock=plan.pins_clock,
         force=force,
+        max_bad_files=max_bad_files,
     )
 
 

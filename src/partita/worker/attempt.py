@@ -25,6 +25,7 @@ from partita.storage.mount import apply_shared_umask
 from partita.storage.posix import PosixStorage
 from partita.worker.pipe import FailureRaised, RecordCommitted, RunAttempt
 
+_MAX_DEFECT_LENGTH = 600
 _COMMIT_RETRY_DELAYS = (0.2, 1.0, 5.0)
 """Repeating a commit whose outcome is unknown is cheaper than repeating the task."""
 _FAILURE_KINDS: tuple[tuple[type[Exception] | tuple[type[Exception], ...], FailureKind], ...] = (
@@ -145,7 +146,10 @@ def _describe_failure(error: Exception, store: JobStore) -> AttemptFailure:
         kind, message = "storage", f"the storage directory is unreadable on this worker: {message}"
     path = error.path if isinstance(error, errors.IntermediateFileError | errors.UnreadableFileError) else None
     byte_range = error.byte_range if isinstance(error, errors.UnreadableFileError) else None
-    return AttemptFailure(kind, _make_encodable(message), path, _make_encodable(traceback.format_exc()), byte_range)
+    defects = error.defects if isinstance(error, errors.BadFileError) and kind == "input" else {}
+    defects = {path: _make_encodable(defect[:_MAX_DEFECT_LENGTH]) for path, defect in defects.items()}
+    log = _make_encodable(traceback.format_exc())
+    return AttemptFailure(kind, _make_encodable(message), path, log, byte_range, defects)
 
 
 def _is_storage_readable(store: JobStore) -> bool:

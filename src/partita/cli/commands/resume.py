@@ -13,6 +13,7 @@ from partita.client.job import JobClient
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_job_arguments(parser)
     parser.add_argument("--force", action="store_true", help="resume the job even if another user submitted it")
+    options.add_max_bad_files_option(parser, default=None)
     group = parser.add_mutually_exclusive_group()
     options.add_detach_option(group)
     options.add_report_option(group)
@@ -21,5 +22,5 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> ExitCode:
     with exit_when_blocked():
         job = JobClient.open(open_storage(arguments.storage), arguments.job_id)
-        job.resume(arguments.force)
+        job.resume(arguments.force, arguments.max_bad_files)
     return (report_detached_job if arguments.detach else follow_job)(job, arguments)

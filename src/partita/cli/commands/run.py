@@ -31,6 +31,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         type=options.parse_duration_argument,
         help="fail the job after this long without progress, as during a storage outage (default: 1h)",
     )
+    options.add_max_bad_files_option(parser, default=0)
     options.add_detach_option(parser)
     options.add_report_option(parser)
     options.add_json_option(parser)
@@ -119,6 +120,7 @@ def _read_request(arguments: argparse.Namespace) -> "JobRequest":
         job_id=arguments.job_id,
         force=arguments.force,
         priority=arguments.priority,
+        max_bad_files=arguments.max_bad_files,
         **optional_fields,
     )
 

@@ -24,7 +24,10 @@ def build_scan_sql(source: Source, column_names: Sequence[str], splits: Sequence
         types = {column.name: column.type for column in source.columns} | {POSITION_COLUMN: "UBIGINT"}
         nulls = ", ".join(f"CAST(NULL AS {types[name]}) AS {quote_identifier(name)}" for name in column_names)
         return f"SELECT {nulls} WHERE false"
-    groups = _group_splits(splits, POSITION_COLUMN not in column_names or _has_virtual_columns(source))
+    has_file_numbers = _has_virtual_columns(source) or (
+        source.format != "parquet" and len({split.file.path for split in splits}) == len(splits)
+    )
+    groups = _group_splits(splits, has_file_numbers or POSITION_COLUMN not in column_names)
     return _build_union([_build_group_sql(source, column_names, group) for group in groups])
 
 
@@ -55,6 +58,8 @@ def _build_group_sql(source: Source, column_names: Sequence[str], group: Sequenc
                 f"(SELECT *, {_build_file_number_sql(source, group)} AS {_FILE_NUMBER}, "
                 f"file_row_number AS {_ROW_NUMBER} FROM {rows_sql})"
             )
+        elif len(group) > 1:
+            rows_sql = _number_text_rows(format_reader_call(source, [s.file.path for s in group], _FILE_NUMBER))
         else:
             # The group is one file and the connection has one thread, so the window counts rows in file order.
             rows_sql = f"(SELECT *, 1 AS {_FILE_NUMBER}, row_number() OVER () - 1 AS {_ROW_NUMBER} FROM {rows_sql})"
@@ -82,6 +87,15 @@ def _build_file_number_sql(source: Source, group: Sequence[FileSplit]) -> str:
         return "CAST(file_index AS BIGINT) + 1"
     prefixes = quote_string_list(split.file.path[:PATH_PREFIX_LENGTH] for split in group)
     return f"list_position({prefixes}, left({quote_identifier(_get_filename_column(source))}, {PATH_PREFIX_LENGTH}))"
+
+
+def _number_text_rows(rows_sql: str) -> str:
+    """A window with PARTITION BY would hold all rows, whereas these stream."""
+    is_first_row = f"{_FILE_NUMBER} IS DISTINCT FROM lag({_FILE_NUMBER}) OVER ()"
+    first_row_number = f"CASE WHEN {is_first_row} THEN row_number() OVER () END"
+    rows_sql = f"(SELECT *, {first_row_number} AS {_ROW_NUMBER} FROM {rows_sql})"
+    row_number = f"row_number() OVER () - max({_ROW_NUMBER}) OVER (ROWS UNBOUNDED PRECEDING)"
+    return f"(SELECT * REPLACE ({row_number} AS {_ROW_NUMBER}) FROM {rows_sql})"
 
 
 def _add_positions(rows_sql: str, group: Sequence[FileSplit]) -> str:
