@@ -20,6 +20,8 @@ _AGGREGATE_MACROS = re.compile("geomean|geometric_mean|wavg|weighted_avg|(json|v
 # docs/sql.md leaves the results of these open: approximations, and the choice among tied rows.
 _APPROXIMATE_AGGREGATES = re.compile("approx_quantile|approx_top_k|reservoir_quantile")
 _TIE_BREAKING_AGGREGATES = re.compile("arg_?m(in|ax).*|m(in|ax)_by|mode")
+_FIRST_ROW_PARAMETERS = ("bins", "k", "n", "N")
+"""An aggregate reads these from whichever row comes first."""
 _COMMON_TYPES = ("INTEGER", "BIGINT", "DOUBLE", "VARCHAR", "INTEGER[]", "TIMESTAMP")
 _LAMBDAS = ("lambda e: e", "lambda e: e IS NULL OR k = 1", "lambda e, i: [i, id]", "lambda a, b: greatest(a, b)")
 _FRAMES = (
@@ -32,6 +34,14 @@ _FRAMES = (
     "RANGE BETWEEN 4 PRECEDING AND 4 FOLLOWING EXCLUDE CURRENT ROW",
     "GROUPS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING EXCLUDE TIES",
 )
+# Each with whether DuckDB passes the rows to the aggregate in their order.
+_GROUPINGS = (
+    *[("SELECT k, {} GROUP BY k", True)] * 4,
+    ("SELECT {}", True),
+    ("SELECT {} WHERE length(body) = k", True),
+    ("SELECT k, {} GROUP BY ROLLUP (k)", False),
+    ("FROM range(1, 5) AS keys(key), LATERAL (SELECT {} WHERE k = key)", False),
+)
 _SHUFFLED_ID = "id * 11 % 29"
 
 
@@ -40,7 +50,8 @@ class Overload:
     name: str
     kind: str
     """scalar, aggregate or window."""
-    parameter_types: tuple[str, ...]
+    parameters: tuple[tuple[str, str], ...]
+    """The name and type of each."""
     variadic_type: str | None
     example_literals: tuple[str, ...]
     is_volatile: bool
@@ -60,17 +71,17 @@ def load_functions() -> dict[str, list[Overload]]:
     """Returns the overloads by function name. The functions of all collations count as one."""
     with duckdb.connect(config={"threads": 1}) as connection:
         rows = connection.execute(
-            "SELECT function_name, function_type, parameter_types, varargs, examples, stability "
+            "SELECT function_name, function_type, parameters, parameter_types, varargs, examples, stability "
             "FROM duckdb_functions() WHERE function_type IN ('scalar', 'macro', 'aggregate', 'window') ORDER BY ALL"
         ).fetchall()
     functions = defaultdict(list)
-    for name, kind, parameter_types, variadic_type, examples, stability in rows:
+    for name, kind, parameter_names, parameter_types, variadic_type, examples, stability in rows:
         if kind == "macro":
             kind = "aggregate" if _AGGREGATE_MACROS.fullmatch(name) else "scalar"
-        types = tuple(type_name or "ANY" for type_name in parameter_types)
+        parameters = tuple(zip(parameter_names, (item or "ANY" for item in parameter_types), strict=True))
         literals = tuple(re.findall("'[^']*'", " ".join(examples or ())))
         if not _SKIPPED_FUNCTIONS.fullmatch(name):
-            overload = Overload(name, kind, types, variadic_type, literals, stability == "VOLATILE")
+            overload = Overload(name, kind, parameters, variadic_type, literals, stability == "VOLATILE")
             functions[re.sub("collate_.*", "collate", name)].append(overload)
     return dict(functions)
 
@@ -121,16 +132,14 @@ class CatalogGenerator:
         prefix, suffix = self._random.choice(
             [("", "")] * 3 + [("", f" ORDER BY {_SHUFFLED_ID}"), ("DISTINCT ", f" ORDER BY {columns}")]
         )
-        key, grouping = self._random.choice([("k", "GROUP BY k")] * 4 + [("k", "GROUP BY ROLLUP (k)"), ("0 AS k", "")])
-        # DuckDB may compute the total of a ROLLUP from its groups, in any order.
-        if "ROLLUP" in grouping or _TIE_BREAKING_AGGREGATES.fullmatch(call.overload.name):
+        template, is_order_kept = self._random.choice(_GROUPINGS)
+        if not is_order_kept or _TIE_BREAKING_AGGREGATES.fullmatch(call.overload.name):
             suffix = suffix or " ORDER BY id"
         value = _format_call(call.overload, call.arguments, prefix, suffix) + self._generate_filter()
         rows = call.table.write_files(self._connection, self._directory)
         order = self._random.choice(["", f" ORDER BY {_SHUFFLED_ID}"])
         other = self._random.choice(["", "", ", count(*) AS n", ", count(DISTINCT id % 5) AS n"])
-        value = self._remove_uncertainty(call, value)
-        sql = f"SELECT {key}, {value} AS x{other} FROM ({rows}{order}) {grouping}"
+        sql = template.format(f"{self._remove_uncertainty(call, value)} AS x{other} FROM ({rows}{order})")
         return Query("", sql, subjects=(f"aggregate {call.overload.name}",))
 
     def generate_window_query(self) -> Query:
@@ -177,23 +186,26 @@ class CatalogGenerator:
         def choose_any_type() -> str:
             return self._random.choice(_COMMON_TYPES) if self._random.random() < 0.5 else table.choose_type()
 
-        variadic_types = [overload.variadic_type] * self._random.randrange(3) if overload.variadic_type else []
+        variadic = [("", overload.variadic_type)] * self._random.randrange(3) if overload.variadic_type else []
         shared_type, has_names = choose_any_type(), self._random.random() < 0.2
         arguments = []
-        for index, parameter_type in enumerate([*overload.parameter_types, *variadic_types]):
+        for index, (name, parameter_type) in enumerate([*overload.parameters, *variadic]):
             if parameter_type in ("ANY", "T", "K", "V"):
                 type_name = self._random.choice([shared_type, choose_any_type()])
             else:
                 type_name = self._random.choice(_find_matching_types(parameter_type) or [shared_type])
             if parameter_type == "LAMBDA":
                 argument = self._random.choice(_LAMBDAS)
-            elif self._random.random() < (0.5 if index else 0.9):
-                argument = table.add_column(type_name)
+            elif overload.kind == "aggregate" and name in _FIRST_ROW_PARAMETERS:
+                argument = table.generate_constant(type_name)
+            elif self._random.random() < (0.55 if index else 0.9):
+                is_collated = type_name == "VARCHAR" and self._random.random() < 0.15
+                argument = table.add_column(type_name) + (" COLLATE nocase" if is_collated else "")
             elif type_name == "VARCHAR" and self._random.random() < 0.7:
                 argument = self._random.choice(overload.example_literals or ["'$.a'", "'a'", "'year'", "'\"JSON\"'"])
             else:
                 argument = table.generate_constant(type_name)
-            is_named = has_names and index >= len(overload.parameter_types)
+            is_named = has_names and index >= len(overload.parameters)
             arguments.append(f"name{index} := {argument}" if is_named else argument)
         return tuple(arguments)
 

@@ -1,14 +1,62 @@
+import random
 from pathlib import Path
 
+import duckdb
 import pytest
 
+from tests.fuzz.case import Query
+from tests.fuzz.catalog import CatalogGenerator, load_functions
+from tests.fuzz.comparison import describe_difference
 from tests.fuzz.differential import DifferentialCheck
-from tests.fuzz.generators import SEEDS_PER_DATASET
+from tests.fuzz.generators import GENERATOR_NAMES, SEEDS_PER_DATASET
+from tests.fuzz.scaling import find_definitions
+
+# Every other seed must match.
+REFUSED_SEEDS = {
+    "scalars": {0, 10, 12},
+    "aggregates": {3},
+    "windows": {17},
+    "joins": {0, 7, 12, 18},
+    "nesting": {8, 17},
+}
 
 
-@pytest.mark.parametrize("dataset_index", range(2))
-def test_random_queries_match_duckdb(tmp_path: Path, dataset_index: int) -> None:
-    check = DifferentialCheck("nesting", dataset_index, tmp_path)
-    first_seed = dataset_index * SEEDS_PER_DATASET
-    outcomes = [check.check_seed(seed) for seed in range(first_seed, first_seed + SEEDS_PER_DATASET)]
-    assert [outcome for outcome in outcomes if outcome.status == "failed"] == []
+@pytest.mark.parametrize("generator_name", GENERATOR_NAMES)
+def test_random_queries_match_duckdb(tmp_path: Path, generator_name: str) -> None:
+    check = DifferentialCheck(generator_name, 0, tmp_path)
+    for seed in range(SEEDS_PER_DATASET):
+        outcome = check.check_seed(seed)
+        is_known_refusal = outcome.status.startswith("refused") and seed in REFUSED_SEEDS.get(generator_name, ())
+        assert outcome.status == "matched" or is_known_refusal, f"{seed=}: {outcome.detail}\n{outcome.reproduction}"
+
+
+@pytest.mark.parametrize(
+    ("expected", "files", "difference"),
+    [
+        ("VALUES (1), (2)", ["VALUES (1)", "VALUES (2::BIGINT)"], "the columns of 1.parquet"),
+        ("VALUES (1), (1), (2)", ["VALUES (1), (2)", "VALUES (2)"], "1 missing rows"),
+        ("VALUES (1), (2)", ["VALUES (2)", "VALUES (1)"], "2 missing rows"),
+        ("SELECT INTERVAL 1 MONTH AS a", ["SELECT INTERVAL 30 DAY AS a"], "1 missing rows"),
+        ("SELECT ['NULL'] AS a", ["SELECT [NULL::VARCHAR] AS a"], "1 missing rows"),
+    ],
+)
+def test_comparison_detects_a_difference(tmp_path: Path, expected: str, files: list[str], difference: str) -> None:
+    with duckdb.connect() as connection:
+        connection.execute(f"COPY ({expected}) TO '{tmp_path}/expected' (FORMAT parquet)")
+        for index, rows in enumerate(files):
+            connection.execute(f"COPY ({rows}) TO '{tmp_path}/{index}.parquet'")
+        query = Query("", expected, is_ordered=True, is_exact=True)
+        assert describe_difference(connection, query, tmp_path / "expected", tmp_path).startswith(difference)
+
+
+def test_every_aggregate_and_window_function_gets_valid_arguments(tmp_path: Path) -> None:
+    functions = {name: overloads for name, overloads in load_functions().items() if overloads[0].kind != "scalar"}
+    with duckdb.connect(config={"threads": 1}) as connection:
+        generator = CatalogGenerator(connection, tmp_path, random.Random(0))
+        uncalled_names = [name for name, overloads in functions.items() if not generator.find_call(overloads)]
+    assert uncalled_names == ["combine_aggr", "variant_group_object"]  # They need an exported state, and unique keys.
+
+
+def test_patching_a_missing_constant_is_an_error() -> None:
+    with pytest.raises(LookupError, match="_ABSENT_BYTES"):
+        find_definitions(("_ABSENT_BYTES",))

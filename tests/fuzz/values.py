@@ -81,7 +81,10 @@ class TableBuilder:
         return self._random.choice(list(load_samples()))
 
     def generate_constant(self, type_name: str) -> str:
-        return f"CAST({_format_text(self._random.choice(self._list_texts(type_name)))} AS {type_name})"
+        literal = _format_text(
+            None if self._random.random() < 0.04 else self._random.choice(self._list_texts(type_name))
+        )
+        return f"({literal})" if self._random.random() < 0.15 else f"CAST({literal} AS {type_name})"
 
     def add_column(self, type_name: str) -> str:
         """Returns its name. The table's halves may have different values, and one of them only NULLs."""
