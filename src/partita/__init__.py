@@ -17,6 +17,7 @@ if TYPE_CHECKING:
     from partita.duckdb_adapter.functions import get_file_path
     from partita.model.errors import PartitaError, PlanningError, UsageError
     from partita.model.status import JobStatus
+    from partita.storage.delta.vacuum import vacuum_table
 
 __all__ = [
     "Dataset",
@@ -31,6 +32,7 @@ __all__ = [
     "UsageError",
     "connect",
     "get_file_path",
+    "vacuum_table",
 ]
 
 _NAMES_BY_MODULE = {
@@ -42,6 +44,7 @@ _NAMES_BY_MODULE = {
     "partita.duckdb_adapter.functions": ("get_file_path",),
     "partita.model.errors": ("PartitaError", "PlanningError", "UsageError"),
     "partita.model.status": ("JobStatus",),
+    "partita.storage.delta.vacuum": ("vacuum_table",),
 }
 
 if not TYPE_CHECKING:

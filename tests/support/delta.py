@@ -1,9 +1,79 @@
-"""Compares a Delta table, as other programs read it, with DuckDB's result."""
+"""Writes Delta tables in the calling process, and compares them, as other programs read them, with DuckDB's result."""
+
+import os
+from contextlib import suppress
+from pathlib import Path
+from unittest import mock
 
 import duckdb
 import polars as pl
 import pyarrow as pa
 from deltalake import DeltaTable, QueryBuilder
+
+from partita.duckdb_adapter.script import parse_script
+from partita.model.job import JobHistory, StageLedger
+from partita.model.settings import JobSettings
+from partita.model.table import TableChange, TableOptions
+from partita.model.task import QueryTask
+from partita.planner.planner import plan_job
+from partita.storage.committer import publish_output, stage_output
+from partita.storage.crash_points import CRASH_POINT_VARIABLE
+from partita.storage.job_store import JobStore
+from partita.storage.mount import initialize_storage
+from partita.storage.submission import build_job_spec, generate_job_id, submit_job
+from tests.support.inline import InlineJob
+
+
+class SimulatedCrash(BaseException):
+    pass
+
+
+class TableJob:
+    """The constructor plans the job and runs its tasks."""
+
+    def __init__(self, query, table_path, settings=None, options="", seed=None, setup="", **flags):
+        settings = settings or JobSettings(table=TableOptions(**flags))
+        script = f"{setup} COPY ({query}) TO '{table_path}' (FORMAT parquet{options})"
+        planned_job = plan_job(parse_script(script), settings)
+        storage = initialize_storage(Path(table_path).parent / "storage")
+        self.plan = planned_job.plan
+        self.spec = build_job_spec(generate_job_id(), script, settings, planned_job, partita_version="test")
+        self.store = JobStore(storage, submit_job(storage, self.spec, planned_job).job_id)
+        self.has_crashed = False
+        self.tasks = InlineJob(planned_job, settings, seed)
+        self.tasks.run_tasks(Path(storage.resolve_path(self.store.job_directory)))
+
+    def commit(self, crash_point=None) -> TableChange:
+        """With crash_point, a first attempt ends there."""
+        if crash_point:
+            with (
+                suppress(SimulatedCrash),
+                mock.patch.dict(os.environ, {CRASH_POINT_VARIABLE: crash_point}),
+                mock.patch("partita.storage.crash_points._hit_counter", iter([1])),
+                mock.patch("signal.raise_signal", side_effect=SimulatedCrash) as raise_signal,
+            ):
+                self.publish()
+            self.has_crashed = raise_signal.called
+        history = self.publish()
+        assert history.state == "committed", history
+        return history.intents[-1].table.change
+
+    def decide_commit(self) -> JobHistory:
+        history = self.store.read_history()
+        if history.decisions:
+            return history
+        ledger = [
+            StageLedger(task.stage_index, "", 1, {}, result.output_row_count)
+            for task, result in self.tasks.results
+            if isinstance(task, QueryTask)
+        ]
+        intent = stage_output(
+            self.store, 1, self.spec, self.plan, self.tasks.output_files, ledger, self.tasks.snapshots
+        )
+        return self.store.commit_decision(history, intent)
+
+    def publish(self) -> JobHistory:
+        return publish_output(self.store, self.spec, self.decide_commit())
 
 
 def read_with_deltalake(table_path, version=None) -> pa.Table:

@@ -14,6 +14,7 @@ from partita.ir.quoting import format_empty_relation
 from partita.model.errors import PlanningError, UsageError
 from partita.model.functions import PythonFunction
 from partita.model.plan import Column
+from partita.sources.delta_scan import define_delta_scan_macro
 
 
 class Catalog:
@@ -29,6 +30,7 @@ class Catalog:
         self._defined_names: set[tuple[bool, str]] = set()
 
     def add_statements(self, text: str) -> None:
+        self._define_delta_scan(text)
         for statement in parse_setup_statements(text):
             if statement.sql in self.statements and statement.kind in ("macro", "view"):
                 continue
@@ -61,6 +63,7 @@ class Catalog:
 
     def define_query(self, query: str, inputs: Sequence[Definition]) -> Definition:
         """Binds over empty views of the inputs, so that each reader lists its files only once."""
+        self._define_delta_scan(query)
         for item in inputs:
             relation = format_empty_relation((column.name, column.type) for column in item.columns)
             self._binder.run_statement(f"CREATE OR REPLACE VIEW {item.view_name} AS FROM {relation}")
@@ -74,6 +77,12 @@ class Catalog:
                 raise PlanningError(
                     f"the columns of this query have changed, so define the dataset again: {item.query}"
                 )
+
+    def _define_delta_scan(self, text: str) -> None:
+        """Only on first use, because registering a Python function imports NumPy."""
+        if "delta_scan" in text.lower() and (False, "delta_scan") not in self._defined_names:
+            define_delta_scan_macro(self.connection)
+            self._defined_names.add((False, "delta_scan"))
 
 
 @contextmanager

@@ -18,6 +18,7 @@ from partita.client.submission import parse_request
 from partita.ir.quoting import quote_identifier, quote_string_list
 from partita.model.errors import PlanningError, UsageError
 from partita.model.settings import MAX_BUCKET_COUNT, JobSettings
+from partita.model.table import TableOptions
 from partita.planner.explain import format_plan
 from partita.planner.planner import plan_job
 from partita.storage.output_manifest import read_output_manifest
@@ -95,6 +96,7 @@ class Dataset:
         overwrite: bool = False,
         priority: int = 0,
         resume: bool = False,
+        force: bool = False,
         **options: SqlValue,
     ) -> Job:
         """Commits the rows as the directory path. options are those of COPY, such as compression="zstd".
@@ -102,17 +104,27 @@ class Dataset:
         The result of repartition is written hash-bucketed, as with --bucket-output-by.
         An unfinished job that calls Python functions is continued only with resume=True.
         """
-        bucket_columns = self.partition_columns if self.is_repartitioned else ()
-        request = self._build_request(os.fspath(path), options, bucket_columns)
-        job = self.context.launcher.submit(
-            msgspec.structs.replace(request, job_id=job_id, overwrite=overwrite, priority=priority, resume=resume)
-        )
-        if wait:
-            try:
-                job.wait()
-            finally:
-                job.close()
-        return job
+        fields = {"job_id": job_id, "overwrite": overwrite, "priority": priority, "resume": resume, "force": force}
+        return self._write_output(path, options, None, wait, fields)
+
+    def write_delta(
+        self,
+        path: str | os.PathLike[str],
+        *,
+        wait: bool = True,
+        job_id: str | None = None,
+        overwrite: bool = False,
+        append: bool = False,
+        full_refresh: bool = False,
+        purge_deleted: bool = False,
+        priority: int = 0,
+        resume: bool = False,
+        force: bool = False,
+        **options: SqlValue,
+    ) -> Job:
+        """Like write_parquet, for a version of the Delta table at path. overwrite reuses the rows that it can."""
+        fields = {"job_id": job_id, "overwrite": overwrite, "priority": priority, "resume": resume, "force": force}
+        return self._write_output(path, options, TableOptions(append, full_refresh, purge_deleted), wait, fields)
 
     def count(self) -> int:
         return int(self.select("count(*)")._fetch_result(lambda relation: relation.fetchall()[0][0]))
@@ -134,6 +146,25 @@ class Dataset:
         """Returns the stages and exchanges of write_parquet, as `partita explain` prints them."""
         request = self._build_request("output", {}, self.partition_columns if self.is_repartitioned else ())
         return format_plan(plan_job(parse_request(request), request.settings).plan)
+
+    def _write_output(
+        self,
+        path: str | os.PathLike[str],
+        options: Mapping[str, SqlValue],
+        table: TableOptions | None,
+        wait: bool,
+        request_fields: Mapping[str, Any],
+    ) -> Job:
+        bucket_columns = self.partition_columns if self.is_repartitioned and table is None else ()
+        request = self._build_request(os.fspath(path), options, bucket_columns)
+        settings = msgspec.structs.replace(request.settings, table=table)
+        job = self.context.launcher.submit(msgspec.structs.replace(request, settings=settings, **request_fields))
+        if wait:
+            try:
+                job.wait()
+            finally:
+                job.close()
+        return job
 
     def _define(self, query: str) -> Definition:
         return self.context.catalog.define_query(query, [self.definition])

@@ -69,19 +69,19 @@ class Job:
             self.wait(timeout=0, on_progress=statuses.append)
         return self._get_local_outcome() or statuses[-1]
 
-    def cancel(self) -> bool:
-        """Returns False if the commit was decided first."""
+    def cancel(self, *, force: bool = False) -> bool:
+        """Returns False if the commit was decided first. Another user's job needs force."""
         if (status := self._get_local_outcome()) is not None:
             return status.state != "committed"
         client = self._require_client()
         with contextlib.closing(JobClient(client.storage, client.spec)) as own_client:
-            return call_unless_blocked(own_client.cancel) not in ("committing", "committed")
+            return call_unless_blocked(partial(own_client.cancel, force)) not in ("committing", "committed")
 
-    def resume(self) -> None:
+    def resume(self, *, force: bool = False) -> None:
         """Continues a failed job on a shared cluster from its committed tasks."""
         if self._local_run is not None:
             raise UsageError("a local job resumes when the same dataset is written again")
-        call_unless_blocked(self._require_client().resume)
+        call_unless_blocked(partial(self._require_client().resume, force))
 
     def close(self) -> None:
         """Stops the job's local cluster. A job on a shared cluster continues."""

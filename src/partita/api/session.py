@@ -5,6 +5,8 @@ from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import Any, Literal, Self
 
+import msgspec
+
 from partita.api.catalog import Catalog
 from partita.api.dataset import Dataset, DatasetContext
 from partita.api.definition import SqlValue, extract_query, format_reader_query, substitute_datasets
@@ -15,6 +17,7 @@ from partita.client.request import JobRequest
 from partita.duckdb_adapter.variables import substitute_variables
 from partita.model.errors import UsageError
 from partita.model.settings import JobSettings
+from partita.model.table import build_table_options
 
 Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
 
@@ -98,13 +101,22 @@ class Session:
         overwrite: bool = False,
         priority: int = 0,
         resume: bool = False,
+        force: bool = False,
+        output_format: Literal["parquet", "delta"] = "parquet",
+        append: bool = False,
+        full_refresh: bool = False,
+        purge_deleted: bool = False,
     ) -> Job:
         """Submits a script that ends with COPY, as `partita run` does, and returns without waiting."""
         catalog = self._context.catalog
         script = ";\n".join([*catalog.statements, _substitute_values(script, variables or {})])
         functions = catalog.capture_functions(script)
+        table = build_table_options(
+            output_format, append=append, full_refresh=full_refresh, purge_deleted=purge_deleted
+        )
+        settings = msgspec.structs.replace(self._context.settings, table=table)
         request = JobRequest(
-            script, self._context.settings, job_id, overwrite, priority, functions=functions, resume=resume
+            script, settings, job_id, overwrite, priority, functions=functions, resume=resume, force=force
         )
         return self._context.launcher.submit(request)
 

@@ -11,6 +11,7 @@ from partita.model.errors import PlanningError, UnsupportedQueryError
 READER_FORMATS: dict[str, Literal["parquet", "csv", "json"]] = {
     "read_parquet": "parquet",
     "parquet_scan": "parquet",
+    "delta_scan": "parquet",
     "read_csv": "csv",
     "read_csv_auto": "csv",
     "read_json": "json",

@@ -137,6 +137,8 @@ class Source(Record, frozen=True):
     """False if the script states the types, and so asks for the casts."""
     field_usage: FieldUsage = FieldUsage()
     call: SourceCall | None = None
+    table_path: str = ""
+    """The Delta table that the files belong to."""
     row_groups_per_file: float = 1.0
     """An estimate."""
     row_group_sample: RowGroupSample | None = None

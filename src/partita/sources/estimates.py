@@ -104,6 +104,8 @@ def estimate_source(
 ) -> SourceEstimate:
     sizes, size_bytes = dict(zip(paths, file_sizes, strict=True)), sum(file_sizes)
     widths = {column.name: _get_default_width(column) for column in columns}
+    if not paths:
+        return SourceEstimate(0, 0, widths, {}, {}, ())
     # The largest file shows typical rows even if the others are empty. The first and last show a sorted key's range.
     candidates = dict.fromkeys([max(sizes, key=sizes.__getitem__), *_sample_evenly(list(sizes), _FOOTER_SAMPLE_SIZE)])
     footer_paths, leaves = _read_footers(connection, tuple(candidates) if file_format == "parquet" else ())

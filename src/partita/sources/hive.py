@@ -3,7 +3,19 @@
 import re
 from collections.abc import Sequence
 
+from partita.model.plan import InputFile
+from partita.model.task import FileSnapshot
+from partita.storage.delta.schema import escape_partition_value
+
 _SEPARATOR = re.compile(r"[/\\]")
+
+
+def get_hive_path(file: InputFile | FileSnapshot) -> str:
+    """Returns a path whose key=value directories are the file's partition values, also those in a Delta log."""
+    if file.table_file is None or not (values := file.table_file.partition_values):
+        return file.path
+    directories = "".join(f"/{name}={escape_partition_value(value)}" for name, value in values.items())
+    return directories + file.path.replace("=", "%3D")
 
 
 def parse_partitions(path: str) -> dict[str, str]:

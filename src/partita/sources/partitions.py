@@ -9,7 +9,7 @@ from partita.ir.quoting import quote_string
 from partita.ir.sampling import select_files
 from partita.model.errors import PlanningError
 from partita.model.plan import InputFile, Source
-from partita.sources.hive import parse_partitions
+from partita.sources.hive import get_hive_path, parse_partitions
 
 _NULL_SPELLINGS = ("", "null", "__hive_default_partition__")
 """Whether these mean NULL depends on the type. Their partitions are kept, and the scan's own filter decides."""
@@ -17,7 +17,11 @@ _SAMPLE_FILE_COUNT = 3
 
 
 def list_partition_columns(source: Source, listing: Sequence[InputFile]) -> list[str]:
-    keys = {key.lower() for key in parse_partitions(listing[0].path)} if "hive_types" in source.options else set()
+    keys = (
+        {key.lower() for key in parse_partitions(get_hive_path(listing[0]))}
+        if "hive_types" in source.options
+        else set()
+    )
     return [name for name in source.generated_column_names if name.lower() in keys]
 
 
@@ -29,7 +33,7 @@ def select_partitions(
     condition: str,
 ) -> tuple[Source, tuple[InputFile, ...]]:
     """aliases maps the names in condition to partition columns. One file stays even if no partition matches."""
-    directories = {file.path.rpartition("/")[0] for file in listing}
+    directories = {get_hive_path(file).rpartition("/")[0] for file in listing}
     values = {directory: _read_values(directory, aliases) for directory in directories}
     candidates = [row for row in set(values.values()) if all(value.lower() not in _NULL_SPELLINGS for value in row)]
     types = {column.name: column.type for column in source.columns}
@@ -43,9 +47,13 @@ def select_partitions(
         excluded = {tuple(row) for (row,) in engine.run_statement(sql)}
     except PlanningError:
         excluded = set()  # The condition may fail only on rows that another one removes. A task finds that out.
-    indexes = [index for index, file in enumerate(listing) if values[file.path.rpartition("/")[0]] not in excluded]
+    indexes = [
+        index for index, file in enumerate(listing) if values[get_hive_path(file).rpartition("/")[0]] not in excluded
+    ]
     source, files = select_files(source, listing, indexes or [0])
-    return msgspec.structs.replace(source, sample_paths=tuple(file.path for file in files[:_SAMPLE_FILE_COUNT])), files
+    return msgspec.structs.replace(
+        source, sample_paths=tuple(file.path for file in files[:_SAMPLE_FILE_COUNT] if source.sample_paths)
+    ), files
 
 
 def _read_values(directory: str, aliases: Mapping[str, str]) -> tuple[str, ...]:

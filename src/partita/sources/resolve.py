@@ -9,6 +9,7 @@ import xxhash
 from partita.duckdb_adapter.reader_options import READER_FORMATS, evaluate_option, normalize_options
 from partita.model.errors import PlanningError
 from partita.model.plan import InputFile, Source, SourceCall
+from partita.sources.delta_scan import resolve_delta_scan
 from partita.sources.errors import translate_duckdb_error
 from partita.sources.estimates import estimate_source
 from partita.sources.input_files import list_input_files
@@ -21,6 +22,8 @@ def resolve_source(
     connection: duckdb.DuckDBPyConnection, function_name: str, paths: Sequence[str], options: Mapping[str, str]
 ) -> tuple[Source, tuple[InputFile, ...]]:
     """options maps each named argument to its SQL text. The listing has absolute paths, in DuckDB's order."""
+    if function_name == "delta_scan":
+        return resolve_delta_scan(connection, paths, options)
     file_format = READER_FORMATS[function_name]
     options = normalize_options(function_name, options)
     if not paths:

@@ -103,7 +103,7 @@ def _bind_schema(
     pinned_options["hive_partitioning"] = "true" if hive_columns else "false"
     if hive_columns:
         key_columns = (Column(key, column.type) for key, column in hive_columns.items())
-        pinned_options |= {"hive_types": _format_type_struct(key_columns), "hive_types_autocast": "false"}
+        pinned_options |= {"hive_types": format_type_struct(key_columns), "hive_types_autocast": "false"}
     if filename_column:
         pinned_options["filename"] = quote_string(filename_column)
     file_columns = [column for column in columns if column.name not in generated_names]
@@ -111,11 +111,11 @@ def _bind_schema(
     if "columns" in options:
         pass
     elif file_format == "json" and _can_state_json_types(connection, paths[:schema_file_count], options, file_columns):
-        pinned_options |= {"columns": _format_type_struct(file_columns), "union_by_name": "false"}
+        pinned_options |= {"columns": format_type_struct(file_columns), "union_by_name": "false"}
     elif file_format != "json" and is_union:
-        pinned_options |= {"schema": _format_schema_map(file_columns), "union_by_name": "false"}
+        pinned_options |= {"schema": format_schema_map(file_columns), "union_by_name": "false"}
     elif file_format == "parquet":
-        pinned_options["bound_schema"] = _format_type_struct(columns)
+        pinned_options["bound_schema"] = format_type_struct(columns)
     elif len(paths) > 1:
         _check_resampled_file_count(file_format, schema_file_count)
         pinned_options[_SAMPLE_OPTIONS[file_format][0]] = str(resampled_file_count := schema_file_count)
@@ -158,7 +158,7 @@ def _can_state_json_types(
     file_options = {name: value for name, value in options.items() if name in FILE_OPTIONS["json"]}
 
     def sample_texts(column: Column, pattern: str) -> list[str]:
-        text_options = {"columns": _format_type_struct([Column(column.name, "JSON")]), "hive_partitioning": "false"}
+        text_options = {"columns": format_type_struct([Column(column.name, "JSON")]), "hive_partitioning": "false"}
         call = format_function_call("json", format_path_list(paths), file_options | text_options)
         sql = f"FROM {call} AS t(text) WHERE regexp_matches(text, '{pattern}') LIMIT {_TEXT_SAMPLE_SIZE}"
         return [text for (text,) in connection.execute(sql).fetchall()]
@@ -236,11 +236,11 @@ def _build_filename_expressions(column_name: str | None, paths: Sequence[str]) -
     return {column_name: f"substr({quote_identifier(column_name)}, {len(os.path.join(os.getcwd(), '')) + 1})"}
 
 
-def _format_type_struct(columns: Iterable[Column]) -> str:
+def format_type_struct(columns: Iterable[Column]) -> str:
     return "{" + ", ".join(f"{quote_string(column.name)}: {quote_string(column.type)}" for column in columns) + "}"
 
 
-def _format_schema_map(columns: Iterable[Column]) -> str:
+def format_schema_map(columns: Iterable[Column]) -> str:
     """Returns the schema option, which matches columns by name and reads a missing column as NULL."""
     entries = (
         f"{quote_string(column.name)}: "

@@ -13,15 +13,17 @@ from partita.execution.context import TaskContext
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.exchange.sorting import merge_files
 from partita.execution.scan.decoder import Decoder, RowGroup
+from partita.execution.scan.deleted_rows import list_live_positions
 from partita.execution.scan.fetch import fetch_rows
 from partita.execution.scan.parquet_input import ParquetInput
 from partita.execution.scan.read_ahead import ReadAhead
-from partita.execution.scan.scan_sql import ROW_INDEX_BITS, build_scan_sql, list_partial_file_boundaries
+from partita.execution.scan.scan_sql import build_scan_sql, list_partial_file_boundaries
 from partita.execution.scan.snapshot import map_concurrently, verify_unchanged
 from partita.execution.session import Session
 from partita.model.memory import divide_memory
 from partita.model.plan import POSITION_COLUMN, BucketedInput, Column, FetchInput, KeyRange, Plan, ScanInput, Stage
 from partita.model.task import FileSplit
+from partita.sources.hive import get_hive_path
 
 _WIDE_ROW_BYTES = 1024
 """If the unchanged columns are this wide, passing them around DuckDB saves more than PyArrow's reader costs."""
@@ -90,6 +92,8 @@ class SourceRelation:
         """Whether to use read_batches instead of DuckDB's reader."""
         if not isinstance(self._input, ScanInput) or not self._row_groups:
             return isinstance(self._input, FetchInput)
+        if any(split.file.table_file and split.file.table_file.deletion_vector for split in self._splits):
+            return True
         if not self._session.get_cursor("stage").get_transport(self.columns).is_lossless:
             return False
         if not self._budget.can_hold_vector(self.max_row_bytes):
@@ -172,7 +176,7 @@ class SourceRelation:
         stack.enter_context(closing(self._read_ahead))
         virtual_splits = []
         for file, split in zip(files, splits, strict=True):
-            path = self._session.file_system.add_file(split.file.path, file.read_range, split.file.size_bytes)
+            path = self._session.file_system.add_file(get_hive_path(split.file), file.read_range, split.file.size_bytes)
             virtual_splits.append(msgspec.structs.replace(split, file=msgspec.structs.replace(split.file, path=path)))
             indexes = range(split.row_group_start, split.row_group_end)
             self._row_groups += [RowGroup(file, index, virtual_splits[-1]) for index in indexes]
@@ -195,6 +199,6 @@ class SourceRelation:
         self._position_count = row_count
 
     def _list_all_positions(self) -> Iterator[pa.RecordBatch]:
-        for row_group in self._row_groups:
-            first_position = np.uint64(row_group.routing_key << ROW_INDEX_BITS)
-            yield pa.record_batch([np.arange(row_group.row_count, dtype=np.uint64) + first_position], [POSITION_COLUMN])
+        for split in self._splits:
+            for positions in list_live_positions(split, self._source.table_path):
+                yield pa.record_batch([positions], [POSITION_COLUMN])

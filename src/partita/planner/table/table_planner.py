@@ -1,5 +1,8 @@
 """Decides between creating, appending to, refreshing and rewriting a table."""
 
+import os
+import re
+
 import duckdb
 import msgspec
 import xxhash
@@ -13,6 +16,7 @@ from partita.model.job import OutputManifest
 from partita.model.plan import FetchInput, FileVersion, InputFile, PlannedJob, Source
 from partita.model.table import ORIGIN_COLUMNS, SMALL_FILE_BYTES, TableFile, TableOperation, TableOptions, TableOutput
 from partita.model.version import __version__
+from partita.optimizer.logical.remove_empty_inputs import remove_empty_inputs
 from partita.planner.table.refresh_stages import REWRITTEN_COLUMN, add_refresh_stages
 from partita.planner.table.row_selection import RowSelection, find_row_selection
 from partita.storage.delta import features, log
@@ -30,6 +34,8 @@ _FILE_SIZES = (32 << 20, 1 << 30)
 _MIN_FILE_COUNT = 256
 """One task rewrites a file, which must take a small share of the time of a full run."""
 _TYPICAL_REWRITTEN_SHARE = 0.05
+_PLAIN_PATH = re.compile(r"[\w/.=+:,@~-]+", re.ASCII)
+"""If a table's URI has a percent escape, Polars 2.2 silently returns its deleted rows."""
 
 
 class TablePlanner:
@@ -40,6 +46,9 @@ class TablePlanner:
     def __init__(self, script: Script, setting_statements: tuple[str, ...], context: PlanContext) -> None:
         assert context.settings.table is not None
         self._options: TableOptions = context.settings.table
+        if not _PLAIN_PATH.fullmatch(os.path.realpath(script.output_path)):
+            self._options = replace(self._options, purge_deleted=True)
+            context.notes.append("Deleted rows are purged, because Polars would ignore deletion vectors at this path")
         self._script = script
         self._environment = (__version__, duckdb.__version__, setting_statements, script.functions, script.options)
         self._context = context
@@ -55,6 +64,7 @@ class TablePlanner:
 
     def extract_selection(self, output: Operator) -> Operator:
         """Returns the part of the query that the optimizer may rewrite."""
+        output = remove_empty_inputs(output, self._context)
         assert isinstance(output, Output)
         self._output = output
         if name := next((name for name in output.names if name.lower() in ORIGIN_COLUMNS), None):

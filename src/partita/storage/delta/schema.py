@@ -66,11 +66,12 @@ def parse_partition_directory(directory: str) -> dict[str, str | None]:
 
 
 def format_partition_directory(values: Mapping[str, str | None]) -> str:
-    """Escapes every byte of a value, so that DuckDB takes none for NULL."""
-    return "/".join(
-        f"{quote(name, safe='')}={_HIVE_NULL if value is None else '%' + value.encode().hex('%')}"
-        for name, value in values.items()
-    )
+    return "/".join(f"{quote(name, safe='')}={escape_partition_value(value)}" for name, value in values.items())
+
+
+def escape_partition_value(value: str | None) -> str:
+    """Escapes every byte, so that DuckDB takes no string for NULL."""
+    return _HIVE_NULL if value is None else "%" + value.encode().hex("%")
 
 
 def _build_type(name: str, data_type: DataType) -> Any:

@@ -52,6 +52,8 @@ def vacuum_table(path: str | os.PathLike[str], retention_seconds: float = DEFAUL
 def remove_unneeded_files(table: Storage, cutoff_time: float) -> VacuumReport:
     """Retain the version that was current at cutoff_time, and all later ones."""
     table_path = os.path.normpath(table.resolve_path(""))
+    # Listed first, so that none belongs to a table that later took this path.
+    directory_names = list_if_present(table, log.DATA_DIRECTORY)
     versions = log.list_versions(table, "")
     if not versions:
         raise UsageError(f"{table_path} is not a Delta table: it has no {log.LOG_DIRECTORY}")
@@ -66,7 +68,7 @@ def remove_unneeded_files(table: Storage, cutoff_time: float) -> VacuumReport:
     manifest = log.read_version_manifest(table, "", latest.version)
     needed_files += manifest.table.rejected_files if manifest and manifest.table else ()
     needed_paths = set(_list_paths(table_path, needed_files))
-    directories = _list_commit_directories(table, latest.version)
+    directories = _select_commit_directories(table_path, directory_names, latest.version)
     kept_directories = {os.path.dirname(path) for path in needed_paths}
     if manifest is not None:
         kept_directories.add(table.resolve_path(log.get_commit_directory(latest.version, manifest.commit_id)))
@@ -86,10 +88,10 @@ def remove_unneeded_files(table: Storage, cutoff_time: float) -> VacuumReport:
     return VacuumReport(versions[index], latest.version, len(sizes), sum(sizes))
 
 
-def _list_commit_directories(table: Storage, last_version: int) -> list[str]:
-    matches = map(log.COMMIT_DIRECTORY_PATTERN.fullmatch, list_if_present(table, log.DATA_DIRECTORY))
+def _select_commit_directories(table_path: str, names: Iterable[str], last_version: int) -> list[str]:
+    matches = map(log.COMMIT_DIRECTORY_PATTERN.fullmatch, names)
     names = [match[0] for match in matches if match and int(match[1]) <= last_version]
-    return [table.resolve_path(f"{log.DATA_DIRECTORY}/{name}") for name in names]
+    return [f"{table_path}/{log.DATA_DIRECTORY}/{name}" for name in names]
 
 
 def _read_removed_files(table: Storage, versions: Iterable[int]) -> Iterator[TableFile]:

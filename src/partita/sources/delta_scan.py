@@ -1,0 +1,97 @@
+"""Resolves a call of delta_scan to the files of one version of the table."""
+
+import os
+from collections.abc import Mapping, Sequence
+
+import duckdb
+
+from partita.duckdb_adapter.databases import borrow_database
+from partita.duckdb_adapter.reader_options import evaluate_option
+from partita.ir.quoting import format_empty_relation
+from partita.model.errors import PlanningError, UnsupportedQueryError
+from partita.model.plan import Column, InputFile, Source
+from partita.model.table import TableFile
+from partita.sources.errors import translate_os_error
+from partita.sources.estimates import estimate_source
+from partita.sources.schema import format_schema_map, format_type_struct
+from partita.sources.versions import read_file_version
+from partita.storage.delta.features import check_readable
+from partita.storage.delta.log import LOG_DIRECTORY, list_versions, resolve_log_path
+from partita.storage.delta.schema import parse_type
+from partita.storage.delta.snapshot import read_snapshot
+from partita.storage.posix import PosixStorage
+
+
+def resolve_delta_scan(
+    connection: duckdb.DuckDBPyConnection, paths: Sequence[str], options: Mapping[str, str]
+) -> tuple[Source, tuple[InputFile, ...]]:
+    """Tasks read the files as Parquet, under paths that have the log's partition values as hive directories."""
+    options = {name.lower(): value for name, value in options.items()}
+    if len(paths) != 1 or options.keys() - {"version"}:
+        raise PlanningError("delta_scan takes the path of one table, and optionally version = N")
+    storage = PosixStorage(os.path.expanduser(paths[0].removeprefix("file://")))
+    version = evaluate_option(connection, options, "version", "BIGINT")
+    try:
+        if not (versions := list_versions(storage, storage.directory)):
+            raise PlanningError(f"{paths[0]} is not a Delta table on a mounted file system: it has no {LOG_DIRECTORY}")
+        if version is not None and version not in versions:
+            raise PlanningError(f"{paths[0]} has the versions {versions[0]} to {versions[-1]}, and not {version}")
+        snapshot = read_snapshot(storage, storage.directory, versions[-1] if version is None else version)
+        check_readable(snapshot)
+        listing = tuple(storage.run_parallel(lambda file: _describe_file(snapshot.path, file), snapshot.files))
+    except OSError as error:
+        raise translate_os_error(paths[0], error) from error
+    columns = tuple(Column(f["name"], str(connection.sqltype(str(parse_type(f["type"]))))) for f in snapshot.fields)
+    partition_names = tuple(snapshot.metadata["partitionColumns"]) if listing else ()
+    sizes = [file.size_bytes for file in snapshot.files]
+    estimate = estimate_source(connection, "parquet", [file.path for file in listing], sizes, columns)
+    source = Source(
+        format="parquet",
+        description=f"{paths[0]} at version {snapshot.version}",
+        options=_build_reader_options(columns, partition_names),
+        columns=columns,
+        file_count=len(listing),
+        estimated_bytes=estimate.size_bytes,
+        estimated_row_count=estimate.row_count,
+        estimated_column_widths=estimate.column_widths,
+        estimated_distinct_counts=estimate.distinct_counts,
+        estimated_member_widths=estimate.member_widths,
+        sample_paths=() if partition_names else estimate.sample_paths,
+        generated_column_names=partition_names,
+        has_detected_types=False,
+        row_groups_per_file=estimate.row_groups_per_file,
+        table_path=snapshot.path,
+    )
+    return source, listing
+
+
+def define_delta_scan_macro(connection: duckdb.DuckDBPyConnection) -> None:
+    """Lets a connection without the delta extension bind delta_scan, as a relation without rows."""
+
+    def format_query(path: str, version: int) -> str:
+        with borrow_database() as database:
+            source, _ = resolve_delta_scan(database, [path], {"version": str(version)} if version >= 0 else {})
+        return f"FROM {format_empty_relation((column.name, column.type) for column in source.columns)}"
+
+    connection.create_function("__partita_delta_query", format_query)
+    connection.execute(
+        "CREATE MACRO delta_scan(path, version := -1) AS TABLE FROM query(__partita_delta_query(path, version))"
+    )
+
+
+def _describe_file(table_path: str, file: TableFile) -> InputFile:
+    path = resolve_log_path(table_path, file.log_path)
+    if (version := read_file_version(path)).size_bytes != file.size_bytes:
+        raise PlanningError(f"input file {path} has {version.size_bytes} bytes, but the log states {file.size_bytes}")
+    return InputFile(path, planned_version=version, table_file=file)
+
+
+def _build_reader_options(columns: Sequence[Column], partition_names: Sequence[str]) -> dict[str, str]:
+    for name in partition_names:
+        if set(name) & set("/\\=?\n"):
+            raise UnsupportedQueryError(f"The partition column {name}", "its name is no hive key", "rename it")
+    options = {"schema": format_schema_map(column for column in columns if column.name not in partition_names)}
+    if not partition_names:
+        return options | {"hive_partitioning": "false"}
+    types = format_type_struct(column for column in columns if column.name in partition_names)
+    return options | {"hive_partitioning": "true", "hive_types": types, "hive_types_autocast": "false"}
