@@ -26,6 +26,7 @@ from partita.model.plan import Bucketing, Plan, PlannedJob, Sink
 from partita.model.settings import JobSettings
 from partita.optimizer.distribution.bucket_output import bucket_output
 from partita.optimizer.distribution.exchanges import insert_exchanges, insert_shared_exchanges
+from partita.optimizer.distribution.group_output_partitions import group_output_partitions
 from partita.optimizer.distribution.partition_global_windows import partition_global_windows
 from partita.optimizer.distribution.partition_ordered_output import partition_ordered_output
 from partita.optimizer.distribution.rank_global_quantiles import rank_global_quantiles
@@ -121,6 +122,8 @@ def _plan_job(script: Script, settings: JobSettings, resolve: SourceResolver) ->
         insert_shared_exchanges(root, context)
         root = _apply_rules(PHYSICAL_RULES, insert_exchanges(root, context), context)
         assert isinstance(root, Output)
+        if not table:
+            root = group_output_partitions(root, _resolve_partition_columns(script, root.names), context)
         check_operators(root, context.shared)
         job = _assemble_job(root, script, bound, context)
         check_stages(job.plan, context.engine)
