@@ -30,6 +30,7 @@ _TRAVERSAL_NAMES = {
     "invoke",
     "list_transform",
     "row",
+    "struct_extract",
     "struct_extract_at",
     "struct_pack",
 }
