@@ -19,14 +19,13 @@ from partita.sources.estimates import SourceEstimate, estimate_source
 _PACKAGE_NAMES = ("partita.execution", "partita.optimizer", "partita.physical")
 _THRESHOLD_NAMES = (
     "NARROW_ROW_BYTES",
+    "WIDE_VALUE_BYTES",
     "_BATCH_BYTES",
     "_GROUP_BYTES",
     "_MAX_EXTENT_BYTES",
     "_MIN_BLOCK_BYTES",
-    "_MIN_KEY_WIDTH",
     "_MIN_OPAQUE_WIDTH",
     "_MIN_SAVED_BYTES",
-    "_MIN_SELECTED_WIDTH",
     "_MIN_SLICE_BYTES",
     "_MIN_STREAMED_BYTES",
     "_MIN_VIEW_WIDTH",

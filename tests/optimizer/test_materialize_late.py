@@ -145,7 +145,7 @@ def test_text_is_fetched(query: str, scan_count: int, fetch_count: int, data_dir
     plan = run_query(query, data_directory, tmp_path)
     assert (count_text_reads(plan, ScanInput), count_text_reads(plan, FetchInput)) == (scan_count, fetch_count)
     assert not is_text_exchanged(plan)
-    assert "Late materialization of" in format_plan(plan)
+    assert "Late materialization is used" in format_plan(plan)
 
 
 @pytest.mark.parametrize(
@@ -185,9 +185,10 @@ def test_unique_texts_bypass_the_exchange(
     def build_short_hash(name: str, keys: Sequence[Attribute], result_type: DataType) -> Call:
         return build_formula(f"{{0}} % {hash_count}", [build_call(name, keys, result_type)], result_type)
 
-    monkeypatch.setattr("partita.optimizer.late_materialization.bypass_unique_keys.build_call", build_short_hash)
+    monkeypatch.setattr("partita.optimizer.late_materialization.split_groups.build_call", build_short_hash)
     settings = msgspec.structs.replace(FORCED_EXCHANGES, late_materialization="on" if "JOIN" in query else "auto")
-    assert "unique key bypass the exchange" in format_plan(run_query(query, data_directory, tmp_path, settings))
+    plan = run_query(query, data_directory, tmp_path, settings)
+    assert any(column.name.startswith("is_repeated") for exchange in plan.exchanges for column in exchange.columns)
 
 
 @pytest.mark.parametrize(("member", "is_narrow"), [("url", True), ("text", False)])
@@ -204,10 +205,59 @@ def test_members_of_a_struct_have_their_own_widths(
     assert (largest_bytes < 100 * plan.sources[0].estimated_row_count) == is_narrow
 
 
+ORDER, KEY = "status DESC, id DESC", "(status, id)"
+DEDUPLICATIONS = [
+    f"SELECT DISTINCT ON (url) * FROM pages ORDER BY url, {ORDER}",
+    f"SELECT DISTINCT * FROM pages QUALIFY row_number() OVER (PARTITION BY url ORDER BY {ORDER}) = 1",
+    f"SELECT unnest(arg_max(p, {KEY})) FROM pages p GROUP BY url",
+    "SELECT unnest(arg_max(p, (nullif(id % 3, 1), -id))) FROM pages p GROUP BY url",
+    "SELECT unnest(arg_min(p, {'a': nullif(id % 3, 1), 'b': id})) FROM pages p GROUP BY url",
+    "SELECT unnest(arg_min(p, if(id % 3 > 0, id, NULL))) FROM pages p GROUP BY url",
+    f"SELECT best.*, n FROM (SELECT max_by(p, {KEY}) AS best, count(*) AS n FROM pages p GROUP BY url)",
+    "SELECT url, arg_max_null(COLUMNS(* EXCLUDE url), if(id % 3 > 0, id, NULL)) FROM pages GROUP BY url",
+    f"SELECT url, first(COLUMNS(* EXCLUDE url) ORDER BY {ORDER}) FROM pages GROUP BY url",
+    f"SELECT unnest(list(p ORDER BY {ORDER})[1]) FROM pages p GROUP BY url",
+    f"SELECT unnest(max_by(p, {KEY}, 1)[1]) FROM pages p GROUP BY url",
+    "FROM pages JOIN (SELECT url, max(id) AS id FROM pages GROUP BY url) USING (url, id)",
+    "WITH p AS MATERIALIZED (FROM pages) FROM p WHERE id IN (SELECT max(id) FROM p GROUP BY url)",
+    "FROM pages p WHERE id = (SELECT max(id) FROM pages q WHERE q.url = p.url)",
+    "FROM pages p WHERE NOT EXISTS (FROM pages q WHERE q.url = p.url AND q.id > p.id)",
+    "SELECT p.* FROM pages p LEFT JOIN pages q ON q.url = p.url AND q.id > p.id WHERE q.id IS NULL",
+    f"SELECT p.* FROM (SELECT DISTINCT url AS u FROM pages), (FROM pages WHERE url = u ORDER BY {ORDER} LIMIT 1) p",
+    "FROM newest WHERE NOT EXISTS (FROM unnest([url, code]) t(prefix) JOIN hosts ON prefix = score::VARCHAR)",
+    "FROM newest WHERE (SELECT count(*) FROM hosts WHERE score = id) = 0",
+]
+
+
+@pytest.mark.parametrize("deduplication", DEDUPLICATIONS)
+def test_every_phrasing_decodes_the_text_once_and_never_exchanges_it(deduplication, data_directory, tmp_path) -> None:
+    query = f"FROM ({deduplication}) ANTI JOIN hosts ON host = name WHERE status = 200 AND strlen(text) > 1400"
+    plan = run_query(query, data_directory, tmp_path)
+    assert (count_text_reads(plan, ScanInput), count_text_reads(plan, FetchInput)) == (0, 1)
+    assert not is_text_exchanged(plan)
+
+
+PLAIN_ORDER, CHOICE_ORDER = "(FROM pages ORDER BY -id)", "(SELECT DISTINCT ON (url) * FROM pages ORDER BY url, id)"
+
+
+@pytest.mark.parametrize(
+    ("query", "is_ordered"),
+    [
+        (f"FROM {PLAIN_ORDER} WHERE host NOT IN (SELECT name FROM hosts)", True),
+        (f"WITH t AS {CHOICE_ORDER} FROM t WHERE status = 200", True),
+        (f"FROM {CHOICE_ORDER} ANTI JOIN hosts ON host = name ORDER BY id", True),
+        (f"FROM {PLAIN_ORDER} ANTI JOIN hosts ON host = name", False),
+        (f"WITH t AS {CHOICE_ORDER} FROM t WHERE host NOT IN (SELECT name FROM hosts)", False),
+    ],
+)
+def test_output_is_sorted_only_for_a_promised_order(query, is_ordered, data_directory, tmp_path) -> None:
+    assert run_query(query, data_directory, tmp_path).sink.is_ordered == is_ordered
+
+
 def test_sorted_deduplication_exchanges_the_text_once(data_directory: Path, tmp_path: Path) -> None:
-    plan = run_query("FROM newest ORDER BY hash(id)", data_directory, tmp_path)
+    plan = run_query("FROM newest WHERE strlen(text) > 9 ORDER BY hash(id)", data_directory, tmp_path)
     kinds = [e.kind for e in plan.exchanges if any(column.name.startswith("text_") for column in e.columns)]
-    assert kinds == ["range"]
+    assert kinds == ["range"] and count_text_reads(plan, FetchInput) == 1
 
 
 def test_setting_overrides_the_cost(data_directory: Path, tmp_path: Path) -> None:
@@ -248,8 +298,8 @@ def test_checker_accepts_only_positions_of_the_fetched_source() -> None:
         rows = op.Shuffle(branches[0], "broadcast")
         return op.Aggregate(rows, keys, {position: AggregateCall(name, (first,), UBIGINT)})
 
-    check_fetch(aggregate_positions("min", (first_branch,)), position, 0)
-    for name, keys in [("min", ()), ("sum", (first_branch,)), ("any_value", (first_branch,))]:
+    check_fetch(aggregate_positions("first", (first_branch,)), position, 0)
+    for name, keys in [("first", ()), ("sum", (first_branch,)), ("any_value", (first_branch,))]:
         invalid.append((aggregate_positions(name, keys), position, 0))
     for arguments in invalid:
         with pytest.raises(InvalidPlanError, match="fetch position"):

@@ -264,3 +264,10 @@ def test_range_boundaries_are_not_repeated_in_the_rows_of_an_exchange(query, tab
     scale_sources(monkeypatch, lambda source: 10**12)
     plan = plan_query(query, table_directory, JobSettings(late_materialization="on"))
     assert {e.kind for e in plan.exchanges if any(column.type == "BLOB[]" for column in e.columns)} == {"single"}
+
+
+def test_only_the_views_that_the_query_uses_are_bound(tmp_path: Path) -> None:
+    text = f"""CREATE VIEW unused AS FROM '{tmp_path}/absent/*.parquet'; CREATE VIEW a AS SELECT 1 AS n;
+        CREATE VIEW "B b" AS FROM 'a'; CREATE MACRO m() AS TABLE FROM "b B";
+        COPY (FROM m()) TO 'out' (FORMAT parquet)"""
+    assert plan_job(parse_script(text), JobSettings()).plan.sources == ()

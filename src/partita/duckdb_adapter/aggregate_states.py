@@ -40,7 +40,7 @@ def build_unordered_call(call: AggregateCall, definitions: Definitions) -> Aggre
     """Turns a decomposable call with ORDER BY into one that selects by a sort key."""
     value, *keys = call.arguments
     orders = (*(SortKey(definitions.define(key), is_descending="max" in call.name) for key in keys), *call.orders)
-    is_by_position = [key.attribute.name for key in orders] == [POSITION_COLUMN]
+    is_by_position = [(key.attribute.name, key.is_descending) for key in orders] == [(POSITION_COLUMN, False)]
     # For a UBIGINT key, DuckDB would encode the values too, which turns -0.0 into 0.0.
     sort_key = build_cast(orders[0].attribute, BIGINT) if is_by_position else build_sort_key(orders)
     if keys:

@@ -5,6 +5,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 import duckdb
+import msgspec
 
 from partita.duckdb_adapter import bound_plan
 from partita.duckdb_adapter.binder import Binder
@@ -62,6 +63,7 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
     settings = [statement.name for statement in script.setup_statements if statement.kind == "setting"]
     ignored_settings = [name for name in settings if not is_semantic_setting(name)]
     _check_variables(script.setup_statements)
+    script = _remove_unused_views(script)
     for statement in script.setup_statements:
         if statement.kind != "setting" or statement.name not in ignored_settings:
             binder.run_statement(replacer.replace_in_statement(statement))
@@ -121,6 +123,23 @@ class _SourceTables:
             columns = ", ".join(f"{quote_identifier(column.name)} {column.type}" for column in source.columns)
             self._binder.run_statement(f"CREATE TABLE {self._table_names[call]} ({columns})")
         return self._table_names[call]
+
+
+def _remove_unused_views(script: Script) -> Script:
+    """Binding a view lists its files. A string can name a view too, and query() can compute a name."""
+    unused = [statement for statement in script.setup_statements if statement.kind == "view"]
+    texts = [script.query, *(statement.body for statement in script.setup_statements if statement.kind != "view")]
+    while texts and unused:
+        text = texts.pop()
+        names = _list_names(text)
+        if names & {"query", "query_table"}:
+            return script
+        names |= {token.text.strip("'").lower() for token in tokenize(text)}
+        used = [view for view in unused if view.name.lower() in names]
+        texts += [view.body for view in used]
+        unused = [view for view in unused if view not in used]
+    statements = tuple(statement for statement in script.setup_statements if statement not in unused)
+    return msgspec.structs.replace(script, setup_statements=statements)
 
 
 def _check_variables(statements: Sequence[SetupStatement]) -> None:

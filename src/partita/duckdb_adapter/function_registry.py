@@ -107,7 +107,8 @@ _GROUPS = (
         _TOTAL,
         """AND BETWEEN CASE COALESCE IN IS_DISTINCT_FROM IS_NOT_DISTINCT_FROM IS_NOT_NULL IS_NULL OR ||
         concat day hash instr isfinite isnan lcase list_contains list_value md5 md5_number month
-        octet_length prefix replace reverse sha1 sha256 string_split strpos struct_pack suffix ucase""",
+        octet_length prefix replace reverse sha1 sha256 row string_split strpos struct_extract_at
+        struct_pack suffix ucase""",
     ),
     (replace(_TOTAL, reads_collation=True), "greatest least"),
     (replace(_SCALAR, reads_collation=True), "create_sort_key"),
@@ -145,11 +146,11 @@ _GROUPS = (
         multiply nanosecond nextafter nfc_normalize normalized_interval not_ilike_escape not_like_escape ord overlay
         parse_dirname parse_dirpath parse_duckdb_log_message parse_filename parse_formatted_bytes parse_path
         path_join pi position pow power printf quarter radians range reduce regexp_escape regexp_extract_all
-        regexp_split_to_array remap_struct repeat replace_type right_grapheme round round_even roundbankers row
+        regexp_split_to_array remap_struct repeat replace_type right_grapheme round round_even roundbankers
         row_to_json rpad second set_bit sign signbit sin sinh split sqrt st_asbinary st_asgeojson st_astext st_aswkb
         st_aswkt st_crs st_geomfromgeojson st_geomfromwkb st_intersects_extent st_setcrs str_split str_split_regex
         strftime string_split_regex string_to_array strip_accents strptime struct_concat struct_contains
-        struct_extract_at struct_has struct_indexof struct_insert struct_keys struct_position struct_update
+        struct_has struct_indexof struct_insert struct_keys struct_position struct_update
         struct_values substring_grapheme subtract switch tan tanh time_bucket timetz_byte_comparable timezone
         timezone_hour timezone_minute to_aggregate_state to_base to_base64 to_binary to_centuries to_days to_decades
         to_hex to_hours to_json to_microseconds to_millennia to_milliseconds to_minutes to_months to_quarters

@@ -26,6 +26,7 @@ class PlanContext:
     """Optimizer decisions that explain prints."""
     row_count_cache: dict[Operator, float] = field(default_factory=dict)
     sampled_selectivities: dict[Expression, float] = field(default_factory=dict)
+    min_guessed_selectivity: float = 0.0
     reserved_ids: set[int] = field(default_factory=set)
     """Ids with which an attribute's SQL name could equal the name of a source or output column."""
     _last_id: int = 0
@@ -44,7 +45,9 @@ class PlanContext:
         """Returns a new attribute for the result of value, with estimates derived from the attributes that it reads."""
         if isinstance(value, AggregateCall | WindowCall):
             arguments = (value.function if isinstance(value, WindowCall) else value).arguments
-            width = get_fixed_width(value.type) or sum(map(estimate_value_width, arguments)) or DEFAULT_VARIABLE_WIDTH
+            width = (
+                get_fixed_width(value.type) or sum(map(estimate_value_width, arguments[:1])) or DEFAULT_VARIABLE_WIDTH
+            )
             return Attribute(self.allocate_id(), name, value.type, width)
         distinct_count = max((attribute.distinct_count for attribute in find_attributes(value)), default=1.0)
         return Attribute(self.allocate_id(), name, value.type, estimate_value_width(value), distinct_count)

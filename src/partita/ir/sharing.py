@@ -1,11 +1,12 @@
 """Lets several operators read one subplan: by repeating it if it only scans, and by computing it once otherwise."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import fields, is_dataclass, replace
 from typing import Any
 
 from partita.ir.context import PlanContext
-from partita.ir.expressions import Attribute, Call, walk_expression
+from partita.ir.expressions import Attribute, Call, Expression, walk_expression
 from partita.ir.operators import (
     Constant,
     DomainScan,
@@ -15,6 +16,7 @@ from partita.ir.operators import (
     Project,
     Scan,
     SharedScan,
+    map_children,
     walk_operators,
 )
 
@@ -48,12 +50,14 @@ def copy_operator(operator: Operator, context: PlanContext) -> tuple[Operator, M
     """Returns the same subplan with new attribute ids, and the new attribute for each old one."""
     mapping: dict[Attribute, Attribute] = {}
 
-    def get_copy(attribute: Attribute) -> Attribute:
+    def get_copy(attribute: Expression) -> Expression:
+        if not isinstance(attribute, Attribute):
+            return attribute
         if attribute not in mapping:
             mapping[attribute] = context.copy_attribute(attribute)
         return mapping[attribute]
 
-    return _rename_attributes(operator, get_copy), mapping
+    return replace_expressions(operator, get_copy), mapping
 
 
 def has_free_domain(operator: Operator) -> bool:
@@ -77,21 +81,52 @@ def list_shared_ids(root: Operator, context: PlanContext) -> list[int]:
     return shared_ids
 
 
+@contextmanager
+def isolate_shared_subplans(context: PlanContext) -> Iterator[None]:
+    """Undoes all changes to context.shared on exit."""
+    original, context.shared = context.shared, dict(context.shared)
+    yield
+    context.shared = original
+
+
+def list_subplans(root: Operator, context: PlanContext) -> list[Operator]:
+    return [root, *(context.shared[shared_id] for shared_id in list_shared_ids(root, context))]
+
+
+def walk_plan(root: Operator, context: PlanContext) -> Iterator[Operator]:
+    """Yields the operators of root and of the shared subplans that it reads."""
+    return (operator for subplan in list_subplans(root, context) for operator in walk_operators(subplan))
+
+
+def replace_in_plan(root: Operator, target: Operator, replacement: Operator, context: PlanContext) -> Operator:
+    """Replaces target in root and in the shared subplans, and returns the new root."""
+
+    def replace_target(operator: Operator) -> Operator:
+        return replacement if operator is target else map_children(operator, replace_target)
+
+    for shared_id in list_shared_ids(root, context):
+        context.shared[shared_id] = replace_target(context.shared[shared_id])
+    return replace_target(root)
+
+
 def calls_python(operator: Operator) -> bool:
     nodes = (node for operand in operator.operands for node in walk_expression(operand))
     return any(isinstance(node, Call) and node.is_python for node in nodes)
 
 
-def _rename_attributes(value: Any, rename: Callable[[Attribute], Attribute]) -> Any:
+def replace_expressions(value: Any, transform: Callable[[Expression], Expression]) -> Any:
+    """Applies transform to every expression and attribute in an operator tree, outer ones first."""
+    if isinstance(value, Attribute | Call) and (result := transform(value)) is not value:
+        return result
     match value:
         case Attribute():
-            return rename(value)
+            return value
         case SharedScan():
-            return replace(value, outputs=tuple(map(rename, value.outputs)))
+            return replace(value, outputs=replace_expressions(value.outputs, transform))
         case tuple():
-            return tuple(_rename_attributes(item, rename) for item in value)
+            return tuple(replace_expressions(item, transform) for item in value)
         case dict():
-            return {rename(key): _rename_attributes(item, rename) for key, item in value.items()}
+            return {transform(key): replace_expressions(item, transform) for key, item in value.items()}
     if is_dataclass(value) and not isinstance(value, type):
-        return replace(value, **{f.name: _rename_attributes(getattr(value, f.name), rename) for f in fields(value)})
+        return replace(value, **{f.name: replace_expressions(getattr(value, f.name), transform) for f in fields(value)})
     return value

@@ -26,3 +26,10 @@ def estimate_value_width(expression: Expression) -> float:
     if length_index < len(expression.arguments) and (length := get_integer_value(expression.arguments[length_index])):
         return min(width, length + 4) if length > 0 else width
     return min(width, _WIDTH_LIMITS.get(expression.name, width))
+
+
+def estimate_input_width(expression: Expression) -> float:
+    """Returns the width of the widest attribute or struct member that the expression reads."""
+    if isinstance(expression, Call) and expression.name != "struct_extract":
+        return max(map(estimate_input_width, expression.arguments), default=0)
+    return 0 if isinstance(expression, Literal) else estimate_value_width(expression)

@@ -3,17 +3,16 @@
 The unit is the CPU time to decode one byte of Parquet. journal/late-materialization.md has the measurements.
 """
 
-from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, replace
 
 from partita.ir.context import PlanContext
-from partita.ir.expressions import Attribute, Call, walk_expression
-from partita.ir.operators import Fetch, Join, Operator, Output, Scan, Shuffle, walk_operators
-from partita.ir.sharing import list_shared_ids
+from partita.ir.expressions import Call, walk_expression
+from partita.ir.operators import Fetch, Join, Operator, Output, Scan, SharedScan, Shuffle
+from partita.ir.sharing import isolate_shared_subplans, walk_plan
+from partita.ir.types import ScalarType, contains_type
 from partita.ir.widths import estimate_value_width
 from partita.model.errors import UnsupportedQueryError
-from partita.model.units import format_size
 from partita.optimizer.distribution.exchanges import insert_exchanges, insert_shared_exchanges
 from partita.optimizer.estimates import estimate_bytes, estimate_row_count, estimate_width
 from partita.optimizer.pruning import prune_plan
@@ -23,6 +22,8 @@ _SHUFFLE_COST_PER_ROW = 100
 _FETCH_COST_PER_ROW = 100
 _FUNCTION_COST_PER_BYTE = 1
 _PYTHON_COST_PER_BYTE = 20
+_MIN_GUESSED_SELECTIVITY = 0.7
+"""A plan for too many rows wastes a few bytes on each. One for too few exchanges their text."""
 _ROWS_PER_ROW_GROUP = 20_000
 _MAX_TASK_BYTES = 512 << 20
 _CONSTANT_TIME_FUNCTIONS = {"strlen", "octet_length", "left", "array_slice", "prefix", "starts_with", "struct_extract"}
@@ -33,7 +34,34 @@ _CONSTANT_TIME_FUNCTIONS |= {"CASE", "COALESCE", "=", "<>", "IS NULL", "IS NOT N
 class PlanCost:
     total: float
     shuffle_bytes: float
-    decoded_twice: frozenset[Attribute] = frozenset()
+
+
+@dataclass(frozen=True)
+class Alternative:
+    """A pruned plan with its own shared subplans. Alternatives are ordered by cost."""
+
+    root: Operator
+    shared: Mapping[int, Operator]
+    cost: PlanCost
+    has_fetch: bool
+
+    def __lt__(self, other: "Alternative") -> bool:
+        return self.cost.total < other.cost.total
+
+    def adopt(self, context: PlanContext) -> Operator:
+        """Makes it the context's plan, and returns its root."""
+        context.shared = dict(self.shared)
+        return self.root
+
+
+def build_alternative(
+    root: Operator, context: PlanContext, rewrite: Callable[[Operator, PlanContext], Operator] | None = None
+) -> Alternative:
+    """Applies rewrite without changing the context's shared subplans."""
+    with isolate_shared_subplans(context):
+        root = prune_plan(rewrite(root, context) if rewrite else root, context)
+        has_fetch = any(isinstance(operator, Fetch) for operator in walk_plan(root, context))
+        return Alternative(root, context.shared, estimate_cost(root, context), has_fetch)
 
 
 def estimate_cost(root: Operator, context: PlanContext) -> PlanCost:
@@ -47,32 +75,12 @@ def estimate_cost(root: Operator, context: PlanContext) -> PlanCost:
         root = insert_exchanges(root, trial)
     except UnsupportedQueryError:
         return PlanCost(float("inf"), float("inf"))
-    subplans = [root, *(trial.shared[shared_id] for shared_id in list_shared_ids(root, trial))]
-    operators = [operator for subplan in subplans for operator in walk_operators(subplan)]
-    decode_counts = Counter(a for operator in operators if isinstance(operator, Scan) for a in operator.outputs)
-    decode_counts.update(a for operator in operators if isinstance(operator, Fetch) for a in operator.fetched)
+    trial = replace(trial, row_count_cache={}, min_guessed_selectivity=_MIN_GUESSED_SELECTIVITY)
+    operators = list(walk_plan(root, trial))
     return PlanCost(
         sum(_estimate_operator_cost(operator, trial) for operator in operators),
         sum(estimate_bytes(operator, trial) for operator in operators if isinstance(operator, Shuffle)),
-        frozenset(attribute for attribute, count in decode_counts.items() if count > 1),
     )
-
-
-def is_preferred(cost: PlanCost, current_cost: PlanCost, *, is_forced: bool) -> bool:
-    """A forced plan replaces the current one unless it would be refused."""
-    return cost.total < (float("inf") if is_forced else current_cost.total)
-
-
-def accept_late_plan(description: str, cost: PlanCost, current_cost: PlanCost, context: PlanContext) -> bool:
-    """Whether a plan with a new Fetch costs less or is forced by the settings. If so, adds a note for explain."""
-    if not is_preferred(cost, current_cost, is_forced=context.settings.late_materialization == "on"):
-        return False
-    context.notes.append(f"{description}: the job shuffles {format_shuffle_change(cost, current_cost)}")
-    return True
-
-
-def format_shuffle_change(cost: PlanCost, current_cost: PlanCost) -> str:
-    return f"about {format_size(cost.shuffle_bytes)} instead of {format_size(current_cost.shuffle_bytes)}"
 
 
 def _estimate_operator_cost(operator: Operator, context: PlanContext) -> float:
@@ -83,7 +91,11 @@ def _estimate_operator_cost(operator: Operator, context: PlanContext) -> float:
         case Fetch():
             decoded_row_count = min(operator.source.estimated_row_count, row_count * _ROWS_PER_ROW_GROUP)
             return decoded_row_count * estimate_width(operator.fetched) + row_count * _FETCH_COST_PER_ROW
-        case Shuffle():
+        case Shuffle() if any(contains_type(a.type, ScalarType.VARIANT) for a in operator.attributes):
+            return float("inf")
+        case Shuffle() if operator in context.shared.values():
+            return 0  # Each reader pays for its own attributes, so it gains from a fetch whatever the others do.
+        case Shuffle() | SharedScan():
             return row_count * (estimate_width(operator.attributes) * _SHUFFLE_COST_PER_BYTE + _SHUFFLE_COST_PER_ROW)
         case Join():
             return _estimate_bucket_rereads(operator, context)

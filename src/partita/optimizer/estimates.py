@@ -82,6 +82,11 @@ def estimate_selectivity(predicate: Expression) -> float:
     return _DEFAULT_SELECTIVITY
 
 
+def _get_selectivity(predicate: Expression, context: PlanContext) -> float:
+    guess = max(estimate_selectivity(predicate), context.min_guessed_selectivity)
+    return context.sampled_selectivities.get(predicate, guess)
+
+
 def _compute_row_count(operator: Operator, context: PlanContext) -> float:
     match operator:
         case Scan():
@@ -112,7 +117,7 @@ def _compute_row_count(operator: Operator, context: PlanContext) -> float:
 
 def _estimate_filter(predicates: Sequence[Expression], context: PlanContext) -> float:
     """A lower and an upper bound on a date or an integer keep the share of its distinct values that lies between."""
-    shares = {p: context.sampled_selectivities.get(p) or estimate_selectivity(p) for p in predicates}
+    shares = {p: _get_selectivity(p, context) for p in predicates}
     bounds: dict[tuple[Attribute, str], tuple[Expression, int]] = {}
     for predicate in predicates:
         match predicate:
@@ -147,7 +152,7 @@ def _estimate_join(join: Join, context: PlanContext) -> float:
         if pair := split_equality(condition, left, right):
             pairs.append(pair)
         else:
-            selectivity *= estimate_selectivity(condition)
+            selectivity *= _get_selectivity(condition, context)
     if pairs:
         key_counts = [min(max(a.distinct_count for a in find_attributes(side)) for side in pair) for pair in pairs]
         table_rows = min(_count_largest_source_rows(child, context) for child in join.children)

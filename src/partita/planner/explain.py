@@ -15,6 +15,8 @@ def format_plan(plan: Plan) -> str:
             exchange = plan.exchanges[stage.output_exchange_index]
             lines += [f"  output: exchange {stage.output_exchange_index}, {_describe_exchange(exchange)}"]
         lines += [f"  sql: {stage.sql}", ""] if stage.sql else [""]
+    if plan.exchanges:
+        lines += [f"The job exchanges about {format_size(sum(item.estimated_bytes for item in plan.exchanges))}"]
     lines += [f"Note: {note}" for note in plan.notes]
     return "\n".join(lines).rstrip()
 

@@ -33,11 +33,10 @@ from partita.optimizer.distribution.rank_global_quantiles import rank_global_qua
 from partita.optimizer.distribution.reduce_hot_keys import reduce_hot_keys
 from partita.optimizer.distribution.reduce_join_inputs import reduce_join_inputs
 from partita.optimizer.distribution.use_bucketed_inputs import use_bucketed_inputs
-from partita.optimizer.late_materialization.bypass_unique_keys import bypass_unique_keys
-from partita.optimizer.late_materialization.compute_early import compute_early
 from partita.optimizer.late_materialization.materialize_late import materialize_late
-from partita.optimizer.late_materialization.repeat_fetches import repeat_fetches
-from partita.optimizer.late_materialization.select_positions import select_positions
+from partita.optimizer.late_materialization.push_expressions import unpack_structs
+from partita.optimizer.late_materialization.sampling import sample_narrow_filters
+from partita.optimizer.late_materialization.select_rows import select_rows
 from partita.optimizer.logical.break_ties import break_ties
 from partita.optimizer.logical.decorrelate_subqueries import decorrelate_subqueries
 from partita.optimizer.logical.defer_projections import defer_projections
@@ -50,6 +49,7 @@ from partita.optimizer.logical.prune_partitions import prune_partitions
 from partita.optimizer.logical.push_filters import push_filters
 from partita.optimizer.logical.remove_empty_inputs import remove_empty_inputs
 from partita.optimizer.logical.sample_files import sample_files
+from partita.optimizer.logical.simplify_aggregates import simplify_aggregates
 from partita.optimizer.logical.split_distinct_aggregates import split_distinct_aggregates
 from partita.optimizer.pruning import prune_plan
 from partita.optimizer.validation.routing import check_operators
@@ -66,6 +66,7 @@ Rule = Callable[[Operator, PlanContext], Operator]
 NORMALIZING_RULES: tuple[Rule, ...] = (
     inline_correlations,
     push_filters,
+    sample_narrow_filters,
     decorrelate_subqueries,
     expand_in_subqueries,
     push_filters,
@@ -84,15 +85,15 @@ RULES: tuple[Rule, ...] = (
     remove_empty_inputs,
     rank_global_quantiles,
     partition_global_windows,
-    compute_early,
+    simplify_aggregates,
+    select_rows,
+    unpack_structs,
+    sample_narrow_filters,
     bucket_output,
     use_bucketed_inputs,
-    select_positions,
-    bypass_unique_keys,
     materialize_late,
     use_bucketed_inputs,
     partition_ordered_output,
-    repeat_fetches,
 )
 """Choices that depend on sizes. The plan is pruned before each one."""
 PHYSICAL_RULES: tuple[Rule, ...] = (reduce_hot_keys, reduce_join_inputs)

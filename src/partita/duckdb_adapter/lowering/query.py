@@ -12,6 +12,7 @@ from partita.duckdb_adapter.bound_expressions import ROW_IDENTITY_NAME, Expressi
 from partita.duckdb_adapter.constants import read_constant
 from partita.duckdb_adapter.lowering.aggregates import lower_aggregate, lower_distinct, lower_window
 from partita.duckdb_adapter.lowering.joins import lower_join, lower_set_operation
+from partita.duckdb_adapter.lowering.output_order import is_order_promised
 from partita.duckdb_adapter.lowering.relation import Relation, select_columns
 from partita.duckdb_adapter.randomness import RANDOM_FUNCTIONS
 from partita.duckdb_adapter.readers import SOURCE_TABLE_PREFIX
@@ -59,7 +60,8 @@ def lower_plan(
     plan: bound.Operator, column_names: tuple[str, ...], reader: ExpressionReader, context: PlanContext
 ) -> Output:
     relation = _Lowering(plan, reader, context).lower(plan)
-    return Output(relation.operator, relation.attributes, column_names, relation.orders)
+    orders = relation.orders if relation.orders and is_order_promised(plan) else ()
+    return Output(relation.operator, relation.attributes, column_names, orders)
 
 
 class _Lowering:

@@ -14,7 +14,9 @@ from partita.model.plan import ROUTING_KEY_COUNT
 from partita.optimizer.costs import estimate_cost
 from partita.optimizer.distribution.ranges import assign_ranges
 from partita.optimizer.estimates import bound_row_count, estimate_bytes
-from partita.optimizer.late_materialization.chains import rebuild_step
+from partita.optimizer.late_materialization.lift_filters import apply_steps, lift_filters
+from partita.optimizer.late_materialization.materialize_late import materialize_late
+from partita.optimizer.thresholds import WIDE_VALUE_BYTES
 
 _SINGLE_SORT_BYTES = 32 << 20
 
@@ -23,8 +25,11 @@ def partition_ordered_output(root: Operator, context: PlanContext) -> Operator:
     """The ranges are spread evenly over the routing keys, and file names sort by routing key."""
     if not isinstance(root, Output) or not root.orders or _is_sorted_by_one_task(root, context):
         return root
-    operator, range_key = _add_range_key(root.child, root.orders, context)
-    separate = replace(root, child=operator, range_key=range_key)
+    # The sample may hold rows that a filter on a wide column removes, so that it needs only the keys.
+    rows, steps = lift_filters(root.child, WIDE_VALUE_BYTES, {key.attribute for key in root.orders})
+    operator, range_key = _add_range_key(rows, root.orders, context)
+    separate: Operator = replace(root, child=apply_steps(operator, steps), range_key=range_key)
+    separate = materialize_late(separate, context)  # Otherwise the rows that the sample shares would be wide.
     combined = _group_within_ranges(root, context)
     return min(combined, separate, key=lambda plan: estimate_cost(plan, context).total) if combined else separate
 
@@ -43,7 +48,7 @@ def _group_within_ranges(output: Output, context: PlanContext) -> Output | None:
     The range key is then a function of the grouping keys, so adding it to them changes no group. An Aggregate keeps its
     hash exchange, because its partial aggregate may leave far fewer rows to sample and route.
     """
-    steps: list[Operator] = []
+    steps: list[Filter | Project] = []
     grouping, orders = output.child, output.orders
     while isinstance(grouping, Filter | Project):
         if isinstance(grouping, Project):
@@ -61,9 +66,7 @@ def _group_within_ranges(output: Output, context: PlanContext) -> Output | None:
         return None
     operator, range_key = _add_range_key(grouping.child, orders, context)
     operator = replace(grouping, child=Shuffle(operator, "range", (range_key,)), keys=(range_key, *keys))
-    for step in steps:
-        operator = rebuild_step(step, operator)
-    return replace(output, child=operator, range_key=range_key)
+    return replace(output, child=apply_steps(operator, steps), range_key=range_key)
 
 
 def _is_sorted_by_one_task(output: Output, context: PlanContext) -> bool:

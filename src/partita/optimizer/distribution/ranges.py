@@ -77,6 +77,6 @@ def _build_boundaries(
     boundary = Attribute(context.allocate_id(), "boundary", BLOB, min(key.width, _BOUNDARY_LENGTH))
     sample = extend_operator(sample, {boundary: build_formula(f"{{0}}[1:{_BOUNDARY_LENGTH}]", [key], BLOB)})
     call = AggregateCall("list", (boundary,), ListType(BLOB), orders=(SortKey(boundary),))
-    boundaries = context.create_attribute("boundaries", call)
+    boundaries = Attribute(context.allocate_id(), "boundaries", call.type, count * boundary.width)
     sample = TopK(sample, (), (SortKey(key_hash), SortKey(boundary)), count)
     return Aggregate(sample, (), {boundaries: call}), boundaries

@@ -1,102 +1,100 @@
-"""Shuffles keys and row positions instead of wide columns, and reads those columns only for the surviving rows."""
+"""Exchanges keys and row positions instead of wide values, and reads those values only for the surviving rows."""
 
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
-from itertools import pairwise
+import math
+from collections.abc import Iterator
+from dataclasses import replace
+from functools import partial
 
 from partita.ir.context import PlanContext
-from partita.ir.expressions import Attribute
-from partita.ir.operators import Fetch, Join, Operator, Scan, UnionAll, find_path, walk_operators
-from partita.model.plan import POSITION_COLUMN
-from partita.optimizer.costs import PlanCost, estimate_cost, format_shuffle_change, is_preferred
+from partita.ir.operators import Fetch, Filter, Operator, Output, Project, Scan, SharedScan, walk_operators
+from partita.ir.sharing import replace_in_plan, walk_plan
+from partita.model.units import format_size
+from partita.optimizer.costs import Alternative, build_alternative
 from partita.optimizer.estimates import estimate_width
-from partita.optimizer.late_materialization.chains import is_row_wise, keeps_source_rows, replace_operator
-from partita.optimizer.late_materialization.deferral import Chain, FetchBase, can_fetch_from, defer_columns
-from partita.optimizer.late_materialization.selectivity_sampling import sample_selectivities
-from partita.optimizer.pruning import prune_attributes
-
-_MIN_ROW_WIDTH = 64
-"""Narrower rows cost less to shuffle than their positions do, so no alternative is worth costing."""
-_MIN_SAMPLED_WIDTH = 256
-"""A plan that decodes a column this wide twice pays off only if the filters keep many rows, so they are sampled."""
-
-
-@dataclass(frozen=True)
-class _Candidate:
-    plan: Operator
-    fetches: tuple[Fetch, ...]
-    """The new ones, with only the columns that the plan needs."""
+from partita.optimizer.late_materialization.lift_filters import Steps, apply_steps, lift_filters
+from partita.optimizer.late_materialization.lineage import fetch_derived_attributes, trace_lineage
+from partita.optimizer.late_materialization.push_expressions import compute_summaries_early
+from partita.optimizer.late_materialization.row_flow import is_row_wise, list_row_inputs
+from partita.optimizer.late_materialization.sampling import sample_filters
+from partita.optimizer.late_materialization.split_groups import find_wide_groupings, split_groups
+from partita.optimizer.thresholds import NARROW_VALUE_BYTES, POSITION_COST_BYTES, WIDE_VALUE_BYTES
 
 
 def materialize_late(root: Operator, context: PlanContext) -> Operator:
-    """Applies above a Parquet scan, or a union of them, to any chain of operators that keeps their rows unchanged.
+    """A value that comes from a Parquet row can be fetched above any operator that keeps the row's position.
 
         TopK(Scan(key, text))  becomes  Fetch(text, TopK(Scan(key, position)))
 
-    It costs a fetch after each operator of the chain, and takes the cheapest plan. With late_materialization="on" the
-    plan without a fetch does not compete.
+    It costs a fetch above each operator of the plan, takes the cheapest, and repeats that while the cost falls.
     """
-    mode = context.settings.late_materialization
-    if mode == "off":
+    if not isinstance(root, Output):  # Only the whole plan has all readers of a shared subplan.
         return root
-    visited: set[Attribute] = set()  # A rewrite replaces operators, but keeps their attributes.
-    while base := next((node for node in _iterate_bases(root) if visited.isdisjoint(node.attributes)), None):
-        visited.update(base.attributes)
-        if mode == "on" or estimate_width(base.attributes) >= _MIN_ROW_WIDTH:
-            root = _choose_plan(root, base, context, is_forced=mode == "on")
-    return root
+    current = build_alternative(root, context)
+    best = _choose_plan(current, context)
+    if context.settings.late_materialization == "auto" and _decodes_wide_column_twice(best, context):
+        # That pays off only if the filters keep many rows, which must not be a guess.
+        sample_filters(current.adopt(context), context)
+        current = build_alternative(current.root, context)
+        best = _choose_plan(current, context)
+    if best.has_fetch and not current.has_fetch:
+        size = format_size(current.cost.shuffle_bytes)
+        context.notes.append(f"Late materialization is used. Without it, the job would exchange about {size}")
+    return best.adopt(context)
 
 
-def _iterate_bases(root: Operator) -> Iterator[Scan | UnionAll]:
-    for node in walk_operators(root):
-        if isinstance(node, Scan | UnionAll) and can_fetch_from(node) and _has_stored_columns(node):
-            yield node
+def _choose_plan(current: Alternative, context: PlanContext) -> Alternative:
+    narrowed = build_alternative(current.adopt(context), context, compute_summaries_early)
+    if context.settings.late_materialization == "off":
+        return min(current, narrowed)
+    plans = [current]
+    for grouping in find_wide_groupings(current.root, context):
+        plans.append(build_alternative(current.root, context, partial(split_groups, grouping)))
+    plans = [_add_fetches(plan, context) for plan in plans]
+    if context.settings.late_materialization == "on":
+        return next((plan for plan in reversed(plans) if plan.has_fetch), current)
+    return min(*plans, narrowed)
 
 
-def _has_stored_columns(base: Operator) -> bool:
-    return any(attribute.name != POSITION_COLUMN for attribute in base.attributes)
+def _add_fetches(plan: Alternative, context: PlanContext) -> Alternative:
+    best = min(_generate_alternatives(plan.adopt(context), context), default=plan)
+    is_forced = context.settings.late_materialization == "on" and best.has_fetch and not plan.has_fetch
+    return _add_fetches(best, context) if best.cost.total < (math.inf if is_forced else plan.cost.total) else plan
 
 
-def _choose_plan(root: Operator, base: FetchBase, context: PlanContext, *, is_forced: bool) -> Operator:
-    candidates = list(_generate_candidates(root, base, context))
-    if not candidates:
-        return root
-    cost, best = _find_cheapest(candidates, context)
-    if not is_forced and any(attribute.width >= _MIN_SAMPLED_WIDTH for attribute in cost.decoded_twice):
-        for reader in [base] if isinstance(base, Fetch) else walk_operators(base):
-            if isinstance(reader, Scan | Fetch):
-                sample_selectivities(reader, find_path(root, reader), context)
-        cost, best = _find_cheapest(candidates, context)
-    current_cost = estimate_cost(root, context)
-    sources = ", ".join(dict.fromkeys(fetch.source.description for fetch in best.fetches))
-    sizes = format_shuffle_change(cost, current_cost)
-    if not is_preferred(cost, current_cost, is_forced=is_forced):
-        if not isinstance(base, Fetch) and cost.total < float("inf") and current_cost.shuffle_bytes:
-            context.notes.append(f"No late materialization of {sources}: it would shuffle {sizes}, and cost more")
-        return root
-    names = ", ".join(dict.fromkeys(attribute.name for fetch in best.fetches for attribute in fetch.fetched))
-    context.notes.append(f"Late materialization of {names} from {sources}: the job shuffles {sizes}")
-    # A later key may need a fetched column but not be computable early. Then a second fetch can follow its exchange.
-    return _choose_plan(best.plan, best.fetches[0], context, is_forced=False)
-
-
-def _find_cheapest(candidates: Sequence[_Candidate], context: PlanContext) -> tuple[PlanCost, _Candidate]:
-    return min(((estimate_cost(c.plan, context), c) for c in candidates), key=lambda pair: pair[0].total)
-
-
-def _generate_candidates(root: Operator, base: FetchBase, context: PlanContext) -> Iterator[_Candidate]:
-    path = find_path(root, base)
-    old_positions = {node.position for node in walk_operators(root) if isinstance(node, Fetch)}
-    for index, (child, step) in enumerate(pairwise(path), start=1):
-        if not keeps_source_rows(step, child):
-            return
-        # A cross join exchanges none of these rows, and a fetch would carry its other side in each of them.
-        if is_row_wise(step) or (isinstance(step, Join) and not step.operands):
+def _generate_alternatives(root: Operator, context: PlanContext) -> Iterator[Alternative]:
+    min_width = 0 if context.settings.late_materialization == "on" else POSITION_COST_BYTES
+    for operator in list(walk_plan(root, context)):
+        if estimate_width(operator.attributes) < min_width or not _may_end_stage(operator):
             continue
-        for replacement in defer_columns(Chain(base, path[1 : index + 1]), context):
-            plan = prune_attributes(replace_operator(path[index:], replacement), set(root.attributes))
-            fetches = tuple(
-                node for node in walk_operators(plan) if isinstance(node, Fetch) and node.position not in old_positions
-            )
-            if fetches:
-                yield _Candidate(plan, fetches)
+        rows, steps = lift_filters(operator, NARROW_VALUE_BYTES)
+        for split in dict.fromkeys([(rows, steps), (operator, ())]):
+            alternative = build_alternative(root, context, partial(_fetch_above, operator, *split))
+            if alternative.has_fetch:
+                yield alternative
+
+
+def _may_end_stage(operator: Operator) -> bool:
+    """Whether operator may follow an exchange, and be the last one after it that removes rows."""
+    if isinstance(operator, Filter):
+        return any(_may_end_stage(node) for node in walk_operators(operator) if not is_row_wise(node))
+    return isinstance(operator, SharedScan) or (bool(list_row_inputs(operator)) and not is_row_wise(operator))
+
+
+def _fetch_above(operator: Operator, rows: Operator, steps: Steps, root: Operator, context: PlanContext) -> Operator:
+    """operator is equivalent to steps over rows."""
+    if (lineage := trace_lineage(rows, context)) is None:
+        return root
+    lineage = replace(lineage, operator=compute_summaries_early(lineage.operator, context))
+    fetched = apply_steps(fetch_derived_attributes(lineage, context), steps)
+    return replace_in_plan(root, operator, Project(fetched, operator.attributes, {}), context)
+
+
+def _decodes_wide_column_twice(plan: Alternative, context: PlanContext) -> bool:
+    columns = [
+        (node.source_index, attribute.name)
+        for node in walk_plan(plan.adopt(context), context)
+        if isinstance(node, Scan | Fetch)
+        for attribute in (node.outputs if isinstance(node, Scan) else node.fetched)
+        if attribute.width >= WIDE_VALUE_BYTES
+    ]
+    return len(set(columns)) < len(columns)

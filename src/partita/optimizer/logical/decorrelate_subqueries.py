@@ -5,7 +5,15 @@ from dataclasses import replace
 
 from partita.duckdb_adapter.function_properties import can_fail
 from partita.ir.context import PlanContext
-from partita.ir.expressions import NULL_SAFE_EQUAL, Attribute, Call, Expression, build_cast, build_infix
+from partita.ir.expressions import (
+    NULL_SAFE_EQUAL,
+    Attribute,
+    Call,
+    Expression,
+    build_cast,
+    build_infix,
+    find_attributes,
+)
 from partita.ir.operators import (
     Aggregate,
     DomainScan,
@@ -25,6 +33,8 @@ from partita.ir.sharing import copy_operator, has_free_domain, make_repeatable
 from partita.ir.types import is_integer_widening
 from partita.ir.uniqueness import split_equality
 from partita.optimizer.estimates import estimate_row_count
+from partita.optimizer.late_materialization.lift_filters import Steps, apply_steps, lift_filters
+from partita.optimizer.thresholds import WIDE_VALUE_BYTES
 
 _SELECTIVE_DOMAIN_RATIO = 10
 """A domain this many times smaller than the rows that it is joined with is worth computing, to filter them."""
@@ -57,9 +67,15 @@ def decorrelate_subqueries(root: Operator, context: PlanContext) -> Operator:
     scans = [n for n in walk_operators(join.right) if isinstance(n, DomainScan) and n.domain_id == join.domain_id]
     if len(scans) == 1 and (result := _feed_outer_rows(join, scans[0])):
         return decorrelate_subqueries(result, context)
+    steps: Steps = ()
     if scans:
+        if not any(can_fail(value) for node in (join, *walk_operators(join.right)) for value in node.operands):
+            # The domain may hold the values of rows that a filter on a wide column removes.
+            left, steps = lift_filters(join.left, WIDE_VALUE_BYTES, find_attributes(*join.operands))
+            join = replace(join, left=left)
         join = _compute_domain(join, scans, context)
-    return replace(join, right=decorrelate_subqueries(join.right, context), domain_id=None, domain=())
+    join = replace(join, right=decorrelate_subqueries(join.right, context), domain_id=None, domain=())
+    return apply_steps(join, steps)
 
 
 def _can_fail_above(scan: DomainScan, subquery: Operator) -> bool:

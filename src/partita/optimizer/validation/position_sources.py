@@ -2,20 +2,18 @@
 
 from collections.abc import Mapping
 
-from partita.duckdb_adapter.function_registry import get_properties
 from partita.ir import operators as op
-from partita.ir.expressions import Attribute, Call, Expression, Literal
+from partita.ir.expressions import AggregateCall, Attribute, Call, Expression, Literal
 from partita.ir.types import ScalarType
 from partita.model.plan import POSITION_COLUMN
 
 Constants = Mapping[Attribute, Literal]
-_NULL, _OTHER_VALUE = "NULL", "other value"
 
 
 def find_position_sources(
     operator: op.Operator, position: Attribute, shared: Mapping[int, op.Operator], constants: Constants
-) -> set[int | str]:
-    """Returns source indexes, and _NULL or _OTHER_VALUE if the attribute may hold no position.
+) -> set[int | None]:
+    """Returns source indexes, and None if the attribute may hold no position.
 
     Only rows in which the attributes have the given constants count. That tells the branches of a union apart.
     """
@@ -40,15 +38,14 @@ def find_position_sources(
             return find_position_sources(operator.child, position, shared, {**constants, **_find_constants(operator)})
         case op.Join(kind="inner") if position in operator.right.attributes:
             return find_position_sources(operator.right, position, shared, constants)
-        case op.Aggregate() if position in operator.keys:
-            key_constants = {key: constant for key, constant in constants.items() if key in operator.keys}
-            return find_position_sources(operator.child, position, shared, key_constants)
-        case op.Aggregate() if position in operator.calls:
-            return _follow_call(operator, position, shared)
+        case op.Aggregate() if operator.keys:
+            values = {a: origin for a, call in operator.calls.items() if (origin := _get_selected_attribute(call))}
+            values |= {key: key for key in operator.keys}
+            return _follow_values(operator.child, values, position, shared, constants)
         case op.Join(kind="full") | op.Aggregate() | op.Leaf():
-            return {_OTHER_VALUE}
+            return {None}
     child = operator.children[0]
-    return find_position_sources(child, position, shared, constants) if position in child.attributes else {_OTHER_VALUE}
+    return find_position_sources(child, position, shared, constants) if position in child.attributes else {None}
 
 
 def _follow_values(
@@ -57,7 +54,7 @@ def _follow_values(
     position: Attribute,
     shared: Mapping[int, op.Operator],
     constants: Constants,
-) -> set[int | str]:
+) -> set[int | None]:
     child_constants = {}
     for attribute, constant in constants.items():
         value = values.get(attribute)
@@ -65,25 +62,18 @@ def _follow_values(
             child_constants[value] = constant
         elif isinstance(value, Literal) and value.sql.isdigit() and constant.sql.isdigit() and value != constant:
             return set()
-    match values.get(position):
-        case Attribute() as origin:
-            return find_position_sources(child, origin, shared, child_constants)
-        case Call(name="COALESCE", arguments=(Attribute() as first, Attribute() as second)):
-            first_sources = find_position_sources(child, first, shared, child_constants)
-            return first_sources - {_NULL} | find_position_sources(child, second, shared, child_constants)
-    return {_OTHER_VALUE}
+    origin = values.get(position)
+    return find_position_sources(child, origin, shared, child_constants) if isinstance(origin, Attribute) else {None}
 
 
-def _follow_call(aggregate: op.Aggregate, result: Attribute, shared: Mapping[int, op.Operator]) -> set[int | str]:
-    call = aggregate.calls[result]
-    match call.name, call.arguments:
-        case "min", (Attribute() as origin,) if aggregate.keys and call.filter is None:
-            return find_position_sources(aggregate.child, origin, shared, {})
-        case _, (Attribute() as origin, *_) if get_properties(call).selection:
-            return {_NULL, *find_position_sources(aggregate.child, origin, shared, {})}
-        case "combine_aggr", (Call(name="to_aggregate_state", arguments=(Attribute() as origin,)),):
-            return {_NULL, *find_position_sources(aggregate.child, origin, shared, {})}
-    return {_OTHER_VALUE}
+def _get_selected_attribute(call: AggregateCall) -> Attribute | None:
+    """These calls choose a row of every group. arg_min_null is the partial form of an ordered first."""
+    match call:
+        case AggregateCall(name="first" | "arg_min_null", arguments=(Attribute() as origin, *_), filter=None):
+            return origin
+        case AggregateCall(name="combine_aggr", arguments=(Call(arguments=(Attribute() as origin,)),)):
+            return origin
+    return None
 
 
 def _find_constants(operator: op.Filter) -> Constants:

@@ -18,7 +18,7 @@ from partita.ir.positions import add_scan_position
 from partita.ir.types import BIGINT
 from partita.model.plan import POSITION_COLUMN
 from partita.model.table import ORIGIN_COLUMNS
-from partita.optimizer.late_materialization.chains import keeps_source_rows
+from partita.optimizer.late_materialization.row_flow import list_row_inputs
 
 _MIN_POSTPONED_WIDTH = 128
 """A filter on a column this wide runs after the fetch. Changing it rewrites the table, unlike any other filter."""
@@ -108,7 +108,7 @@ def _iterate_paths(output: op.Output) -> Iterator[tuple[op.Scan, tuple[op.Operat
     for scan in reversed(list(op.walk_operators(output))):
         if isinstance(scan, op.Scan) and scan.source.format == "parquet":
             path = op.find_path(output.child, scan)
-            if all(keeps_source_rows(step, child) for child, step in pairwise(path)):
+            if all(child in list_row_inputs(step) for child, step in pairwise(path)):
                 yield scan, path[1:]
 
 

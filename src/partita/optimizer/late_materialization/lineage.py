@@ -1,0 +1,159 @@
+"""Traces attributes to the source rows that they come from, and computes them again from those rows' positions."""
+
+from collections.abc import Mapping, Set
+from dataclasses import dataclass, replace
+
+from partita.ir.context import PlanContext
+from partita.ir.expressions import Attribute, Expression, build_infix, build_integer, find_attributes
+from partita.ir.operators import Fetch, Filter, Operator, Project, Scan, SharedScan, UnionAll, extend_operator
+from partita.ir.positions import add_scan_position
+from partita.ir.sharing import calls_python, copy_operator, share_operator
+from partita.ir.types import INTEGER, ScalarType, contains_type
+from partita.ir.widths import estimate_input_width
+from partita.optimizer.estimates import estimate_width
+from partita.optimizer.late_materialization.row_flow import list_row_inputs, read_shared_attribute, replace_row_input
+from partita.optimizer.thresholds import WIDE_VALUE_BYTES
+
+
+@dataclass(frozen=True)
+class Lineage:
+    operator: Operator
+    """The traced operator, with position and branch added."""
+    position: Attribute
+    derived: Set[Attribute]
+    """The attributes that the recipes compute."""
+    recipes: tuple[Operator, ...]
+    """Projections over a Scan, one for each branch of a union. They may read attributes that are not derived."""
+    branch: Attribute | None = None
+    """With several recipes: the index of each row's recipe."""
+
+
+def trace_lineage(operator: Operator, context: PlanContext, *, is_self_contained: bool = False) -> Lineage | None:
+    """Follows the widest input of each join, through shared subplans and unions, down to Parquet sources."""
+    return _Tracer(context, is_self_contained).trace_operator(operator, frozenset())
+
+
+def fetch_derived_attributes(lineage: Lineage, context: PlanContext) -> Operator:
+    """Returns the rows of lineage.operator without reading a derived attribute from it."""
+    carried = tuple(attribute for attribute in lineage.operator.attributes if attribute not in lineage.derived)
+    rows = Project(lineage.operator, carried, {})
+    if lineage.branch is None:
+        return _apply_recipe(lineage.recipes[0], rows, lineage.position)
+    shared_rows, outputs = share_operator(rows, context), lineage.operator.attributes
+    branches, origins = [], []
+    for index, recipe in enumerate(lineage.recipes):
+        branch_rows = Filter(shared_rows, (build_infix("=", [lineage.branch, build_integer(index)]),))
+        branch, copies = copy_operator(_apply_recipe(recipe, branch_rows, lineage.position), context)
+        branches.append(branch)
+        origins.append(tuple(copies[attribute] for attribute in outputs))
+    return UnionAll(tuple(branches), outputs, tuple(origins))
+
+
+def _apply_recipe(recipe: Operator, rows: Operator, position: Attribute) -> Operator:
+    if isinstance(recipe, Scan):
+        return Fetch(rows, position, recipe.outputs, recipe.source_index, recipe.source)
+    assert isinstance(recipe, Project)
+    return extend_operator(_apply_recipe(recipe.child, rows, position), recipe.definitions)
+
+
+@dataclass(frozen=True)
+class _Tracer:
+    context: PlanContext
+    is_self_contained: bool = False
+    """The recipes may read only derived attributes."""
+
+    def trace_operator(self, operator: Operator, used: Set[Attribute]) -> Lineage | None:
+        """used holds the attributes that decide on rows above operator, and so are computed before the fetch."""
+        match operator:
+            case Scan() if operator.source.format == "parquet":
+                scan, position = add_scan_position(operator, self.context)
+                return _start_lineage(scan, position, tuple(a for a in scan.outputs if a != position))
+            case Fetch():
+                return _start_lineage(operator, operator.position, operator.fetched)
+            case Project():
+                return self._trace_projection(operator, used)
+            case SharedScan():
+                return self._trace_shared_scan(operator, used)
+            case UnionAll():
+                return self._trace_union(operator, used)
+        lineages = [
+            replace(lineage, operator=replace_row_input(operator, child, lineage.operator))
+            for child in list_row_inputs(operator)
+            if (lineage := self.trace_operator(child, used | find_attributes(*operator.operands)))
+        ]
+        return max(lineages, key=lambda item: estimate_width(item.derived & {*operator.attributes}), default=None)
+
+    def _trace_projection(self, project: Project, used: Set[Attribute]) -> Lineage | None:
+        used_inputs = find_attributes(*(value for result, value in project.definitions.items() if result in used))
+        if not (lineage := self.trace_operator(project.child, used | used_inputs)):
+            return None
+        definitions = {
+            result: value
+            for result, value in project.definitions.items()
+            if self._is_derived(result, value, lineage.derived, result in used)
+        }
+        return replace(
+            lineage,
+            operator=extend_operator(lineage.operator, project.definitions),
+            derived=lineage.derived | definitions.keys(),
+            recipes=tuple(extend_operator(recipe, definitions) for recipe in lineage.recipes),
+        )
+
+    def _is_derived(self, result: Attribute, value: Expression, derived: Set[Attribute], is_used: bool) -> bool:
+        """A value is computed a second time only if that is cheap, or if it is too wide to carry."""
+        inputs = find_attributes(value)
+        is_summary = result.width < WIDE_VALUE_BYTES <= estimate_input_width(value)
+        if is_used and (is_summary or calls_python(Filter(Operator(), (value,)))):
+            return False
+        return inputs <= derived or (
+            not self.is_self_contained and estimate_width(inputs & derived) >= WIDE_VALUE_BYTES
+        )
+
+    def _trace_renamed(
+        self, operator: Operator, origins: Mapping[Attribute, Attribute], used: Set[Attribute]
+    ) -> Lineage | None:
+        """Returns a lineage whose recipes compute the keys of origins, and otherwise have new attributes."""
+        used_origins = {origin for output, origin in origins.items() if output in used}
+        if not (lineage := replace(self, is_self_contained=True).trace_operator(operator, used_origins)):
+            return None
+        derived = {output: origin for output, origin in origins.items() if origin in lineage.derived}
+        recipes = tuple(
+            Project(recipe, tuple(derived), {output: copies[origin] for output, origin in derived.items()})
+            for recipe, copies in (copy_operator(original, self.context) for original in lineage.recipes)
+        )
+        return replace(lineage, derived=derived.keys(), recipes=recipes)
+
+    def _trace_shared_scan(self, scan: SharedScan, used: Set[Attribute]) -> Lineage | None:
+        origins = dict(zip(scan.outputs, scan.origins, strict=True))
+        if not (lineage := self._trace_renamed(self.context.shared[scan.shared_id], origins, used)):
+            return None
+        self.context.shared[scan.shared_id] = lineage.operator
+        scan, position = read_shared_attribute(scan, lineage.position, self.context)
+        scan, branch = read_shared_attribute(scan, lineage.branch, self.context) if lineage.branch else (scan, None)
+        return replace(lineage, operator=scan, position=position, branch=branch)
+
+    def _trace_union(self, union: UnionAll, used: Set[Attribute]) -> Lineage | None:
+        branch = Attribute(self.context.allocate_id(), "branch", INTEGER, 4, len(union.branches))
+        operators, origins, recipes, derived = [], [], [], set(union.outputs)
+        for index, (operator, columns) in enumerate(zip(union.branches, union.origins, strict=True)):
+            lineage = self._trace_renamed(operator, dict(zip(union.outputs, columns, strict=True)), used)
+            if not lineage or lineage.branch:
+                return None
+            operator, branch_index = self.context.define_attribute(lineage.operator, "branch", build_integer(index))
+            operators.append(operator)
+            origins.append((*columns, lineage.position, branch_index))
+            recipes += [recipe for recipe in lineage.recipes if isinstance(recipe, Project)]
+            derived &= lineage.derived
+        position = self.context.copy_attribute(origins[0][-2])
+        return Lineage(
+            UnionAll(tuple(operators), (*union.outputs, position, branch), tuple(origins)),
+            position,
+            derived,
+            tuple(extend_operator(r.child, {a: v for a, v in r.definitions.items() if a in derived}) for r in recipes),
+            branch,
+        )
+
+
+def _start_lineage(reader: Scan | Fetch, position: Attribute, columns: tuple[Attribute, ...]) -> Lineage:
+    columns = tuple(a for a in columns if not contains_type(a.type, ScalarType.VARIANT))  # Arrow would change them.
+    return Lineage(reader, position, frozenset(columns), (Scan(columns, reader.source_index, reader.source),))

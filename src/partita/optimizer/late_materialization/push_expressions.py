@@ -1,0 +1,160 @@
+"""Computes parts of wide values where those values arise, so that the operators in between need only the parts.
+
+A moved expression is evaluated for more rows, so it must be unable to fail. It never moves below a join that pads its
+side with NULL, since it might not map NULL to NULL.
+"""
+
+from collections.abc import Callable
+from dataclasses import replace
+
+from partita.duckdb_adapter.function_properties import can_fail
+from partita.ir.context import PlanContext
+from partita.ir.expressions import Attribute, Call, Expression, find_attributes, substitute_attributes, walk_expression
+from partita.ir.operators import (
+    Filter,
+    Join,
+    Operator,
+    Project,
+    SharedScan,
+    UnionAll,
+    Window,
+    extend_operator,
+    transform_bottom_up,
+    walk_operators,
+)
+from partita.ir.sharing import list_shared_ids, replace_expressions, walk_plan
+from partita.ir.structs import MEMBER_FUNCTIONS, PACKING_FUNCTIONS, fold_members
+from partita.ir.widths import estimate_value_width
+from partita.optimizer.estimates import estimate_width
+from partita.optimizer.late_materialization.row_flow import (
+    is_row_wise,
+    list_row_inputs,
+    read_shared_attribute,
+    replace_row_input,
+)
+from partita.optimizer.thresholds import NARROW_VALUE_BYTES
+
+_MAX_INLINED_NODE_COUNT = 100
+_Computed = tuple[Operator, Attribute]
+
+
+def compute_summaries_early(root: Operator, context: PlanContext) -> Operator:
+    """Moves each expression that is much narrower than its inputs, such as md5(text), in shared subplans too."""
+
+    def is_summary(call: Call) -> bool:
+        return estimate_value_width(call) + NARROW_VALUE_BYTES < estimate_width(find_attributes(call))
+
+    return _push_expressions(root, is_summary, context)
+
+
+def unpack_structs(root: Operator, context: PlanContext) -> Operator:
+    """Replaces each member of a struct that the query packs by the value that it packed, in shared subplans too."""
+    nodes = (node for item in walk_plan(root, context) for value in item.operands for node in walk_expression(value))
+    types = {node.type for node in nodes if isinstance(node, Call) and node.name in PACKING_FUNCTIONS}
+    if not types:
+        return root
+    root = _push_expressions(
+        root, lambda call: call.name in MEMBER_FUNCTIONS and call.arguments[0].type in types, context
+    )
+    updated: dict[Expression, Attribute] = {}
+    for shared_id in list_shared_ids(root, context):
+        context.shared[shared_id] = _update_estimates(context.shared[shared_id], updated, context)
+    return _update_estimates(root, updated, context)
+
+
+def _update_estimates(root: Operator, updated: dict[Expression, Attribute], context: PlanContext) -> Operator:
+    """A member was estimated to be as wide as its struct."""
+    for operator in reversed(list(walk_operators(root))):
+        definitions = dict(operator.definitions) if isinstance(operator, Project) else {}
+        definitions.update(
+            zip(operator.outputs, operator.origins, strict=True) if isinstance(operator, SharedScan) else ()
+        )
+        for result, value in definitions.items():
+            value = replace_expressions(value, lambda node: updated.get(node, node))
+            estimate = value if isinstance(value, Attribute) else context.create_attribute(result.name, value)
+            if estimate.width < result.width:
+                updated[result] = replace(estimate, id=result.id, name=result.name)
+    result_root: Operator = replace_expressions(root, lambda node: updated.get(node, node))
+    return result_root
+
+
+def _push_expressions(root: Operator, is_moved: Callable[[Call], bool], context: PlanContext) -> Operator:
+    def rewrite_operator(operator: Operator) -> Operator:
+        children = list(operator.children)
+
+        def rewrite_value(value: Expression) -> Expression:
+            if not isinstance(value, Call) or value.name == "LAMBDA":
+                return value
+            for index, child in enumerate(children if is_moved(value) and not can_fail(value) else ()):
+                if find_attributes(value) <= set(child.attributes) and (moved := _move_into(child, value, context)):
+                    children[index], attribute = moved
+                    return attribute
+            return replace(value, arguments=tuple(map(rewrite_value, value.arguments)))
+
+        return _map_operands(operator, rewrite_value).replace_children(children)
+
+    for shared_id in list_shared_ids(root, context):
+        context.shared[shared_id] = transform_bottom_up(context.shared[shared_id], rewrite_operator)
+    return transform_bottom_up(root, rewrite_operator)
+
+
+def _map_operands(operator: Operator, transform: Callable[[Expression], Expression]) -> Operator:
+    match operator:
+        case Filter():
+            return replace(operator, predicates=tuple(map(transform, operator.predicates)))
+        case Join():
+            return replace(operator, conditions=tuple(map(transform, operator.conditions)))
+        case Project():
+            return replace(operator, definitions={a: transform(value) for a, value in operator.definitions.items()})
+        case Window():
+            calls = {
+                result: replace(call, function=replace(call.function, arguments=arguments))
+                for result, call in operator.calls.items()
+                for arguments in [tuple(map(transform, call.function.arguments))]
+            }
+            return replace(operator, calls=calls)
+    return operator
+
+
+def _compute_value(operator: Operator, value: Expression, context: PlanContext) -> _Computed:
+    if isinstance(value, Attribute):
+        return operator, value
+    name = value.name if isinstance(value, Call) else "value"
+    return _move_into(operator, value, context) or context.define_attribute(operator, name, value)
+
+
+def _move_into(operator: Operator, value: Expression, context: PlanContext) -> _Computed | None:
+    """Returns None if value would only pass row-wise operators, and unpack no struct."""
+    match operator:
+        case Project():
+            return _move_into_projection(operator, value, context)
+        case SharedScan():
+            value = substitute_attributes(value, dict(zip(operator.outputs, operator.origins, strict=True)))
+            shared_id = operator.shared_id
+            context.shared[shared_id], origin = _compute_value(context.shared[shared_id], value, context)
+            return read_shared_attribute(operator, origin, context)
+        case UnionAll():
+            branches, origins = [], []
+            for branch, columns in zip(operator.branches, operator.origins, strict=True):
+                branch_value = substitute_attributes(value, dict(zip(operator.outputs, columns, strict=True)))
+                branch, origin = _compute_value(branch, branch_value, context)
+                branches.append(branch)
+                origins.append((*columns, origin))
+            output = context.copy_attribute(origin)
+            return UnionAll(tuple(branches), (*operator.outputs, output), tuple(origins)), output
+    move_value = _move_into if is_row_wise(operator) else _compute_value
+    for child in list_row_inputs(operator):
+        if find_attributes(value) <= set(child.attributes) and (moved := move_value(child, value, context)):
+            return replace_row_input(operator, child, moved[0]), moved[1]
+    return None
+
+
+def _move_into_projection(project: Project, value: Expression, context: PlanContext) -> _Computed | None:
+    inlined = substitute_attributes(value, project.definitions)
+    folded = fold_members(inlined)
+    is_simplified = folded != inlined
+    if can_fail(folded) or sum(1 for _ in walk_expression(folded)) > _MAX_INLINED_NODE_COUNT:
+        moved = context.define_attribute(project.child, "member", folded) if is_simplified else None
+    else:
+        moved = (_compute_value if is_simplified else _move_into)(project.child, folded, context)
+    return moved and (extend_operator(moved[0], project.definitions), moved[1])
