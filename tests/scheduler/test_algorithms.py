@@ -7,15 +7,17 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from partita.model.plan import ALL_KEYS, ROUTING_KEY_COUNT, KeyRange
+from partita.model.task import MAX_EXCHANGE_BLOCK_BYTES
 from partita.scheduler.config import MEBIBYTE, SchedulerConfig
 from partita.scheduler.graph.checks import IntegrityError, check_coverage
 from partita.scheduler.graph.indexes import RangeIndex
 from partita.scheduler.graph.layout import TaskSpec, divide_task
 from partita.scheduler.sizing.merging import Reader, plan_merge_levels
 from partita.scheduler.sizing.profile import build_range_profile, get_bucket_boundaries
-from partita.scheduler.sizing.sizing import choose_task_sizes
+from partita.scheduler.sizing.sizing import choose_task_sizes, limit_producer_count, limit_reader_count
 
 CONFIG = SchedulerConfig()
+SUB_RANGE_BYTES = 400 * MEBIBYTE
 WHOLE = TaskSpec(ALL_KEYS, 0)
 LOW, HIGH = TaskSpec(KeyRange(0, 10), 0), TaskSpec(KeyRange(10, ROUTING_KEY_COUNT), 0)
 HALVES = divide_task(WHOLE, 0, 2)
@@ -73,12 +75,14 @@ def test_task_sizes_decrease_and_sum_to_the_total(total_bytes, slot_count):
     assert len(sizes) >= min(slot_count, total_bytes // CONFIG.min_task_bytes)
 
 
-def count_opens(producer_count: int, reader_count: int, total_bytes: float) -> tuple[int, float]:
-    """Return the merge depth, and the opens of all merge tasks and readers."""
+def count_opens(producer_count: int, reader_count: int, total_bytes: float) -> tuple[int, float, int]:
+    """Return the merge depth, the opens of all merge tasks and readers, and the most files of one reader."""
     boundaries = get_bucket_boundaries(reader_count).tolist()
     readers = [Reader(KeyRange(start, end), 1) for start, end in itertools.pairwise(boundaries)]
     files = RangeIndex([ALL_KEYS] * producer_count)
-    levels = plan_merge_levels(files, build_range_profile([ALL_KEYS], [total_bytes]), readers, 8, CONFIG)
+    levels = plan_merge_levels(
+        files, build_range_profile([ALL_KEYS], [total_bytes]), readers, 8, SUB_RANGE_BYTES, CONFIG
+    )
     open_count = 0.0
     for level in levels:
         check_coverage("merge", level)
@@ -86,16 +90,38 @@ def count_opens(producer_count: int, reader_count: int, total_bytes: float) -> t
         assert fan_ins.max() <= CONFIG.max_merge_fan_in
         open_count += fan_ins.sum()
         files = RangeIndex([spec.key_range for spec in level])
-    return len(levels), open_count + files.count_overlapping([reader.key_range for reader in readers]).sum()
+    file_counts = files.count_overlapping([reader.key_range for reader in readers])
+    return len(levels), open_count + file_counts.sum(), file_counts.max()
 
 
 @pytest.mark.parametrize("total_bytes", [1e8, 1e10, 2e12])
 def test_small_slices_of_8000_by_8000_need_under_two_million_opens(total_bytes):
-    depth, open_count = count_opens(8000, 8000, total_bytes)
+    depth, open_count, _ = count_opens(8000, 8000, total_bytes)
     assert depth > 0
     assert open_count < 2_000_000
 
 
-@pytest.mark.parametrize(("task_count", "total_bytes"), [(50, 1e6), (8000, 2e14)])
+@pytest.mark.parametrize(("task_count", "total_bytes"), [(50, 1e6), (400, 1e12)])
 def test_few_or_large_slices_are_not_merged(task_count, total_bytes):
-    assert count_opens(task_count, task_count, total_bytes) == (0, task_count**2)
+    assert count_opens(task_count, task_count, total_bytes) == (0, task_count**2, task_count)
+
+
+def test_whole_rows_of_200_tb_are_merged_until_readers_decode_few_extra_blocks():
+    _, open_count, file_count = count_opens(76_800, 8000, 4.4e14)
+    assert open_count < 20_000_000
+    assert file_count * MAX_EXCHANGE_BLOCK_BYTES < 0.3 * SUB_RANGE_BYTES
+
+
+def test_keys_of_a_short_job_are_read_by_few_tasks_without_a_merge():
+    sizes = choose_task_sizes(14e9, 400, 512 * MEBIBYTE, CONFIG)
+    limited_sizes = limit_reader_count(sizes, 500, 400, 512 * MEBIBYTE, CONFIG)
+    assert sum(limited_sizes) == pytest.approx(14e9)
+    assert 50 < len(limited_sizes) < 100
+    assert count_opens(500, len(limited_sizes), 14e9)[0] == 0
+    assert limit_reader_count(sizes, 5, 400, 512 * MEBIBYTE, CONFIG) == sizes
+
+
+def test_only_many_small_producers_are_combined():
+    assert limit_producer_count([MEBIBYTE] * 400, 512 * MEBIBYTE, CONFIG) == [4 * MEBIBYTE] * 100
+    for sizes in ([MEBIBYTE] * 32, [64 * MEBIBYTE] * 400):
+        assert limit_producer_count(sizes, 512 * MEBIBYTE, CONFIG) == sizes

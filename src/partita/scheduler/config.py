@@ -48,6 +48,10 @@ class SchedulerConfig(Record, frozen=True):
     """An exchange that its consumers can read with fewer opens is never merged."""
     open_cost_bytes: int = MEBIBYTE // 2
     """The merge planner prices one open and its first reads as the transfer of this many bytes."""
+    opens_per_second: int = 12_000
+    """What one metadata server sustains (journal/exchange-pricing.md)."""
+    key_bytes_per_second: int = 64 * MEBIBYTE
+    """What one task deduplicates or joins."""
     task_cost_open_count: int = 16
     """It prices the file and the manifest of one merge task as this many opens."""
     max_merge_fan_in: int = 256

@@ -1,6 +1,5 @@
 """Writes a task's rows as one exchange file, through sorted runs on local disk if they exceed the memory budget."""
 
-import math
 import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack
@@ -23,10 +22,12 @@ from partita.execution.spill import translate_spill_errors
 from partita.execution.write_verifier import WriteVerifier
 from partita.model.memory import divide_memory
 from partita.model.plan import ALL_KEYS, Compression, Exchange, KeyRange
-from partita.model.task import ExchangeFile, KeyHistogram
+from partita.model.task import MAX_EXCHANGE_BLOCK_BYTES, ExchangeFile, KeyHistogram
 
 _MIN_BLOCK_BYTES = 16 << 10
-_MAX_BLOCK_BYTES = 1 << 20
+_BLOCKS_PER_READER = 4
+_READER_COUNTS = (16, 128)
+"""The bounds on the assumed readers of a file. The scheduler merges files rather than let many more tasks read them."""
 _MIN_SERVER_RESTART_SECONDS = 0.25
 """A file that was written and fsynced in less time cannot have been damaged by a restart of its servers."""
 _SORT_BYTES_PER_ROW = 48
@@ -90,7 +91,7 @@ def write_sorted_rows(
                 verifier, opened_at = WriteVerifier(context.job_directory / path), time.monotonic()
                 output = stack.enter_context(DurableFileWriter(context.job_directory / path, verifier.observe_buffer))
                 blocks = _BlockWriter(
-                    output.write, _choose_block_size(total_bytes), exchange.compression, context.counters
+                    output.write, _choose_block_size(total_bytes, exchange), exchange.compression, context.counters
                 )
             blocks.add_rows(rows)
             histogram.add_rows(rows.keys, rows.row_sizes)
@@ -106,9 +107,11 @@ def write_sorted_rows(
     return WrittenExchange(file, histogram.build_histogram())
 
 
-def _choose_block_size(total_bytes: int) -> int:
+def _choose_block_size(total_bytes: int, exchange: Exchange) -> int:
     """Balances the fixed cost of a block against the bytes that consumers read beyond their key ranges."""
-    return min(max(math.isqrt(1024 * total_bytes), _MIN_BLOCK_BYTES), _MAX_BLOCK_BYTES)
+    producer_count = exchange.estimated_bytes // max(total_bytes, 1)
+    reader_count = min(max(producer_count, _READER_COUNTS[0]), _READER_COUNTS[1])
+    return min(max(total_bytes // (_BLOCKS_PER_READER * reader_count), _MIN_BLOCK_BYTES), MAX_EXCHANGE_BLOCK_BYTES)
 
 
 class _BlockWriter:
@@ -175,7 +178,7 @@ class _SortedRuns:
         path = self._spill_directory / f"{len(self.files)}.run"
         self._stack.callback(path.unlink, missing_ok=True)
         with translate_spill_errors(self._spill_directory), path.open("wb") as file:
-            blocks = _BlockWriter(file.write, _MAX_BLOCK_BYTES // 4, "none", TaskCounters())
+            blocks = _BlockWriter(file.write, MAX_EXCHANGE_BLOCK_BYTES, "none", TaskCounters())
             blocks.add_rows(rows)
             self.files.append(blocks.finish(path.name))
 

@@ -2,6 +2,9 @@
 
 P files read by C tasks cost P * C opens. A merge level cuts the keys into R ranges and the files into G groups, and
 runs one task for each pair: P * R opens for the level and G * C for its readers, at the price of rewriting every byte.
+
+A task that exceeds its memory reads its key range in sub-ranges, and for each of them decodes one block too many of
+every file. That cost also grows with the number of files per task, so it is priced in opens too.
 """
 
 import math
@@ -9,6 +12,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from partita.model.plan import KeyRange
+from partita.model.task import MAX_EXCHANGE_BLOCK_BYTES
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.graph.indexes import RangeIndex
 from partita.scheduler.graph.layout import TaskSpec, divide_task
@@ -34,6 +38,7 @@ def plan_merge_levels(
     profile: SizeProfile,
     readers: Sequence[Reader],
     min_task_count: int,
+    sub_range_bytes: int,
     config: SchedulerConfig,
 ) -> list[list[TaskSpec]]:
     """Return the tasks of each level, or no level if direct reads are cheaper. readers are in key order."""
@@ -48,6 +53,7 @@ def plan_merge_levels(
         len(part_counts),
         profile.total_bytes,
         min_task_count,
+        sub_range_bytes,
         config,
     )
     levels = []
@@ -63,26 +69,31 @@ def choose_level_shapes(
     max_range_count: int,
     total_bytes: float,
     min_task_count: int,
+    sub_range_bytes: int,
     config: SchedulerConfig,
 ) -> list[LevelShape]:
     """Return the cheapest sequence of up to _MAX_DEPTH levels. Each reader overlaps file_count files."""
     task_count = max(min(math.ceil(total_bytes / config.max_task_bytes), config.max_stage_task_count), min_task_count)
+    # Each weight is what a step costs for every file that one of its tasks reads.
+    block_cost = total_bytes / sub_range_bytes * MAX_EXCHANGE_BLOCK_BYTES / config.open_cost_bytes
+    reader_weight, level_weight = reader_count + block_cost, task_count + block_cost
     best_shapes: list[LevelShape] = []
-    best_cost = float(file_count * reader_count)
+    best_cost = file_count * reader_weight
     for depth in range(1, _MAX_DEPTH + 1):
         shapes = []
         cost = depth * 2 * total_bytes / config.open_cost_bytes
         range_count, group_count = 1, file_count
         for remaining_depth in range(depth, 0, -1):
-            # The product of the remaining steps' opens is fixed, so their sum is least when they are equal.
-            step_opens = (group_count * reader_count * task_count**remaining_depth) ** (1 / (remaining_depth + 1))
-            range_count = min(max(round(step_opens / group_count), range_count), max_range_count)
-            cost += group_count * range_count
+            # The product of the remaining steps' costs is fixed, so their sum is least when they are equal.
+            step_cost = (group_count * reader_weight * level_weight**remaining_depth) ** (1 / (remaining_depth + 1))
+            range_cost = group_count / task_count * level_weight
+            range_count = min(max(round(step_cost / range_cost), range_count), max_range_count)
+            cost += range_count * range_cost
             min_group_count = math.ceil(group_count / config.max_merge_fan_in)
             group_count = min(max(math.ceil(task_count / range_count), min_group_count), group_count)
             cost += range_count * group_count * config.task_cost_open_count
             shapes.append(LevelShape(range_count, group_count))
-        cost += group_count * reader_count
+        cost += group_count * reader_weight
         if cost < best_cost:
             best_shapes, best_cost = shapes, cost
     return best_shapes

@@ -36,6 +36,28 @@ def choose_task_sizes(
     return sizes + [remaining_bytes] * slot_count
 
 
+def limit_reader_count(
+    sizes: list[float], file_count: int, slot_count: int, max_bytes: float, config: SchedulerConfig
+) -> list[float]:
+    """Each task opens file_count files. Return fewer tasks if their opens take longer than their computation."""
+    total_bytes = sum(sizes)
+    best_count = math.sqrt(total_bytes / config.key_bytes_per_second * config.opens_per_second / max(file_count, 1))
+    task_count = math.ceil(max(best_count, total_bytes / max_bytes, config.min_merge_open_count / max(file_count, 1)))
+    if task_count > slot_count:
+        task_count += -task_count % slot_count
+    return _reduce_task_count(sizes, max(task_count, 1))
+
+
+def limit_producer_count(sizes: list[float], max_bytes: float, config: SchedulerConfig) -> list[float]:
+    """Every reader opens each task's file. Return fewer tasks if there are many that are small."""
+    min_bytes = min(config.tail_task_bytes, max_bytes) / 2
+    return _reduce_task_count(sizes, max(math.isqrt(config.min_merge_open_count), math.ceil(sum(sizes) / min_bytes), 1))
+
+
+def _reduce_task_count(sizes: list[float], task_count: int) -> list[float]:
+    return sizes if len(sizes) <= task_count else [sum(sizes) / task_count] * task_count
+
+
 def cut_by_sizes(profile: SizeProfile, sizes: Iterable[float]) -> Keys:
     return profile.find_keys(np.cumsum(list(sizes))[:-1])
 

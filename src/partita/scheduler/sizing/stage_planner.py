@@ -108,8 +108,14 @@ class StagePlanner:
         elif not stage.is_row_wise:
             max_bytes = min(max_bytes, memory_bytes / _MEMORY_PER_TASK_BYTE)
         max_bytes = max(max_bytes, profile.total_bytes / self.config.max_stage_task_count, self.config.min_task_bytes)
-        return sizing.choose_task_sizes(
-            profile.total_bytes, self.capacity.slot_count, max_bytes, self.config, count_broadcast_bytes(task_set)
+        broadcast_bytes = count_broadcast_bytes(task_set)
+        slot_count = self.capacity.slot_count
+        sizes = sizing.choose_task_sizes(profile.total_bytes, slot_count, max_bytes, self.config, broadcast_bytes)
+        if find_scanned_input(task_set) is None:
+            file_count = sum(len(item.exchange_index.files) for item in task_set.inputs if item.file_sets)
+            sizes = sizing.limit_reader_count(sizes, file_count, slot_count, max_bytes, self.config)
+        return (
+            sizes if stage.output_exchange_index is None else sizing.limit_producer_count(sizes, max_bytes, self.config)
         )
 
     def _align_with_bucketed_files(
@@ -139,6 +145,12 @@ class StagePlanner:
             for spec in specs
         ]
         min_task_count = max(min(self.capacity.slot_count, decoded_bytes // self.config.min_task_bytes), 1)
+        sub_range_bytes = divide_memory(self.capacity.task_memory_bytes).query_input_bytes
         return plan_merge_levels(
-            exchange_index.ranges, profile.scale_to(decoded_bytes), readers, min_task_count, self.config
+            exchange_index.ranges,
+            profile.scale_to(decoded_bytes),
+            readers,
+            min_task_count,
+            sub_range_bytes,
+            self.config,
         )
