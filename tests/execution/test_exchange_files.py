@@ -175,7 +175,7 @@ def test_many_files_of_one_block_are_divided_by_size(context: TaskContext) -> No
 
 
 def test_index_larger_than_the_first_read(context: TaskContext, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(exchange_writer, "_choose_block_size", lambda _: 500)
+    monkeypatch.setattr(exchange_writer, "_choose_block_size", lambda *_: 500)
     rows = generate_rows(5)
     assert read_rows([write_rows(rows, context)], ALL_KEYS, context).equals(select_rows(rows, ALL_KEYS))
 
