@@ -33,8 +33,8 @@ SCALED_DRIVER_PROGRAM = f"""
 import runpy, msgspec
 from partita.driver import node
 
-def build_scaled_config(lookup_seconds, build_config=node.build_config):
-    config = build_config(lookup_seconds)
+def build_scaled_config(lookup_seconds, is_storage_remote, build_config=node.build_config):
+    config = build_config(lookup_seconds, is_storage_remote)
     sizes = {{name: size for name, size in msgspec.structs.asdict(config).items() if name.endswith("_bytes")}}
     return msgspec.structs.replace(config, **{{name: size // {SCALE_DIVISOR} for name, size in sizes.items()}})
 

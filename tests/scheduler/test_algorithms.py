@@ -107,8 +107,8 @@ def test_few_or_large_slices_are_not_merged(task_count, total_bytes):
 
 
 def test_whole_rows_of_200_tb_are_merged_until_readers_decode_few_extra_blocks():
-    _, open_count, file_count = count_opens(76_800, 8000, 4.4e14)
-    assert open_count < 20_000_000
+    _, open_count, file_count = count_opens(110_000, 104_000, 4.4e14)
+    assert open_count < 80_000_000
     assert file_count * MAX_EXCHANGE_BLOCK_BYTES < 0.3 * SUB_RANGE_BYTES
 
 

@@ -8,6 +8,7 @@ from partita.model.assignment import Assignment, Attempt, AttemptFailure, Blocke
 from partita.model.job import TaskRecord
 from partita.model.record import Record
 from partita.model.status import JobStatus, WorkerStatus
+from partita.model.task import FileSplit
 
 HEARTBEAT_SECONDS = 1.0
 MAX_WAIT_SECONDS = 60.0
@@ -79,7 +80,13 @@ class StopOrder(Record, frozen=True, tag=True):
     attempt_id: str
 
 
-DriverMessage = HeartbeatReply | StartOrder | StopOrder
+class PrefetchOrder(Record, frozen=True, tag=True):
+    job_id: str
+    splits: tuple[FileSplit, ...]
+
+
+Order = StartOrder | StopOrder | PrefetchOrder
+DriverMessage = HeartbeatReply | Order
 
 
 class NotifyJobRequest(Record, frozen=True, tag=True):

@@ -12,7 +12,7 @@ from collections.abc import Iterator
 import msgspec
 
 from partita.control.channel import Channel
-from partita.control.messages import StartOrder, StopOrder, WorkerHello
+from partita.control.messages import Order, PrefetchOrder, StartOrder, StopOrder, WorkerHello
 from partita.control.process import run_in_thread, run_until_first_exits
 from partita.driver.activity import ActivityPublisher
 from partita.driver.effects import run_storage_command
@@ -27,6 +27,7 @@ from partita.scheduler.commands import (
     ContinueWork,
     DisconnectWorker,
     NotifyJobFinished,
+    PrefetchInput,
     StartAttempt,
     StopAttempt,
     StorageCommand,
@@ -179,6 +180,8 @@ class ActiveDriver:
                 self._send_order(worker_id, StartOrder(assignment))
             case StopAttempt(worker_id, attempt_id):
                 self._send_order(worker_id, StopOrder(attempt_id))
+            case PrefetchInput(worker_id, job_id, splits):
+                self._send_order(worker_id, PrefetchOrder(job_id, splits))
             case DisconnectWorker(worker_id, reason):
                 _logger.warning("worker disconnected", extra={"worker_id": worker_id, "reason": reason})
                 if channel := self._worker_channels.pop(worker_id, None):
@@ -192,7 +195,7 @@ class ActiveDriver:
             case StorageCommand():
                 self._track_storage_call(run_in_thread(run_storage_command, self.storage, command))
 
-    def _send_order(self, worker_id: str, order: StartOrder | StopOrder) -> None:
+    def _send_order(self, worker_id: str, order: Order) -> None:
         if channel := self._worker_channels.get(worker_id):
             self._orders.add_order(channel, order)
 

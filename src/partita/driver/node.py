@@ -24,7 +24,7 @@ from partita.driver.election import Election
 from partita.driver.server import ControlServer
 from partita.model.job import EpochRecord
 from partita.scheduler.config import build_config
-from partita.storage.file_systems import is_network_mounted
+from partita.storage.file_systems import is_network_mounted, is_on_network_mount
 from partita.storage.mount import initialize_storage, measure_lookup_seconds, probe_mount
 from partita.storage.mount_points import remember_mount_point
 from partita.storage.posix import PosixStorage
@@ -80,7 +80,8 @@ class DriverNode:
         await retry_storage_call(initialize_storage, self._storage.directory, is_mounted)
         await retry_storage_call(probe_mount, self._storage)
         await run_in_thread(remember_mount_point, self._storage.directory)
-        config = build_config(await retry_storage_call(measure_lookup_seconds, self._storage))
+        lookup_seconds = await retry_storage_call(measure_lookup_seconds, self._storage)
+        config = build_config(lookup_seconds, await retry_storage_call(is_on_network_mount, self._storage.directory))
         while True:
             epoch = await self._election.wait_until_active()
             _logger.info(

@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Callable, Collection
 
 from partita.control.channel import Channel
-from partita.control.messages import StartOrder, StopOrder
+from partita.control.messages import Order
 
 TIME_SLICE_SECONDS = 0.005
 """A series of sent or received messages yields to the event loop after this long."""
@@ -16,9 +16,9 @@ _MAX_UNSENT_BYTES = 128 << 20
 class OrderQueue:
     def __init__(self, channels: Collection[Channel]) -> None:
         self._channels = channels
-        self._orders: deque[tuple[Channel, StartOrder | StopOrder]] = deque()
+        self._orders: deque[tuple[Channel, Order]] = deque()
 
-    def add_order(self, channel: Channel, order: StartOrder | StopOrder) -> None:
+    def add_order(self, channel: Channel, order: Order) -> None:
         if not self._orders:
             asyncio.get_running_loop().call_soon(self._send_orders)
         self._orders.append((channel, order))

@@ -7,7 +7,7 @@ from partita.model.job import JobHistory, JobSpec, StageLedger, TaskRecord, Task
 from partita.model.plan import Plan
 from partita.model.record import Record
 from partita.model.status import JobStatus
-from partita.model.task import FileSnapshot, OutputFile
+from partita.model.task import FileSnapshot, FileSplit, OutputFile
 from partita.scheduler.graph.layout import StageLayout
 
 
@@ -23,6 +23,14 @@ class StopAttempt(Record, frozen=True):
 
     worker_id: str
     attempt_id: str
+
+
+class PrefetchInput(Record, frozen=True):
+    """Ask the worker to copy these splits to its local disk while a slot is idle. There is no answer."""
+
+    worker_id: str
+    job_id: str
+    splits: tuple[FileSplit, ...]
 
 
 class DisconnectWorker(Record, frozen=True):
@@ -147,4 +155,13 @@ class FinalizeJob(StorageCommand, frozen=True):
     status: JobStatus | None
 
 
-Command = StartAttempt | StopAttempt | DisconnectWorker | Compute | ContinueWork | NotifyJobFinished | StorageCommand
+Command = (
+    StartAttempt
+    | StopAttempt
+    | PrefetchInput
+    | DisconnectWorker
+    | Compute
+    | ContinueWork
+    | NotifyJobFinished
+    | StorageCommand
+)

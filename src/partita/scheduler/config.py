@@ -11,6 +11,7 @@ _DECODED_BYTES_PER_SECOND = 128 * MEBIBYTE
 class SchedulerConfig(Record, frozen=True):
     """Task sizes are in decoded bytes of the columns that a task reads."""
 
+    is_storage_remote: bool = False
     heartbeat_timeout_seconds: float = 10.0
     unresponsive_seconds: float = 2.5
     """A worker that is silent for this long gets no new task, and its attempts are duplicated."""
@@ -43,6 +44,8 @@ class SchedulerConfig(Record, frozen=True):
     max_task_bytes: int = 512 * MEBIBYTE
     max_stage_task_count: int = 32_768
     """Tasks grow beyond max_task_bytes rather than exceed this count."""
+    max_grown_task_bytes: int = 4096 * MEBIBYTE
+    """But not beyond this size, so that a failure loses little work."""
 
     min_merge_open_count: int = 10_000
     """An exchange that its consumers can read with fewer opens is never merged."""
@@ -64,10 +67,12 @@ class SchedulerConfig(Record, frozen=True):
     compacted_file_bytes: int = 64 * MEBIBYTE
 
 
-def build_config(lookup_seconds: float) -> SchedulerConfig:
+def build_config(lookup_seconds: float, is_storage_remote: bool) -> SchedulerConfig:
     """On storage with high latency, a stage's last tasks grow until they compute for as long as they wait."""
     tail_task_bytes = round(lookup_seconds * _TASK_COST_LOOKUP_COUNT * _DECODED_BYTES_PER_SECOND)
-    return SchedulerConfig(tail_task_bytes=max(tail_task_bytes, SchedulerConfig().tail_task_bytes))
+    return SchedulerConfig(
+        is_storage_remote=is_storage_remote, tail_task_bytes=max(tail_task_bytes, SchedulerConfig().tail_task_bytes)
+    )
 
 
 def compute_backoff_seconds(failure_count: int, config: SchedulerConfig) -> float:

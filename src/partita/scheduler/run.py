@@ -9,6 +9,7 @@ from partita.model.job import JobSpec, TaskManifest, TaskRecord
 from partita.model.status import JobError
 from partita.scheduler.commands import DeleteFiles, StopAttempt, WriteCheckpoint
 from partita.scheduler.context import SchedulerContext
+from partita.scheduler.dispatch.prefetching import Prefetcher
 from partita.scheduler.dispatch.speculation import is_on_slow_worker
 from partita.scheduler.events import FilesChecked
 from partita.scheduler.graph.graph import JobGraph
@@ -29,6 +30,7 @@ class JobRun:
         self.spec = spec
         self.graph = graph
         self.planner = TaskPlanner(spec, graph, requests, context, self._handle_new_tasks)
+        self.prefetcher = Prefetcher(spec, graph, requests, context)
         self.phase: Literal["running", "committing", "failing"] = "running"
         self.error: JobError | None = None
         self.started_at = context.now

@@ -45,6 +45,8 @@ class Scheduler:
             if not is_dispatch_complete or any(run.graph.needs_refresh for run in runs):
                 self._is_continuation_pending = True
                 self._context.outbox.append(ContinueWork())
+        if len(runs) == 1:
+            runs[0].prefetcher.send_hints()
         commands = self._context.outbox.copy()
         self._context.outbox.clear()
         return commands

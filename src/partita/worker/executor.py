@@ -8,8 +8,16 @@ import time
 from pathlib import Path
 
 from partita.execution.read_errors import list_blocked_reads
+from partita.execution.scan.prefetch import InputPrefetcher
 from partita.worker.attempt import AttemptRunner
-from partita.worker.pipe import ExecutorReport, ExecutorStarted, ProgressMade, encode_message, receive_request
+from partita.worker.pipe import (
+    ExecutorReport,
+    ExecutorStarted,
+    ProgressMade,
+    StartPrefetch,
+    encode_message,
+    receive_request,
+)
 
 _PROGRESS_SECONDS = 0.5
 
@@ -18,13 +26,18 @@ class _Executor:
     def __init__(self, connection: socket.socket, spill_directory: Path) -> None:
         self._connection = connection
         self._runner = AttemptRunner(spill_directory)
+        self._prefetcher = InputPrefetcher(spill_directory)
         self._send_lock = threading.Lock()
 
     def serve_requests(self) -> None:
         self._send_report(ExecutorStarted(os.getpid()))
         threading.Thread(target=self._report_progress, daemon=True).start()
         while (request := receive_request(self._connection)) is not None:
-            self._send_report(self._runner.run_attempt(request))
+            if isinstance(request, StartPrefetch):
+                self._prefetcher.start_copies(request.job_id, request.splits, request.limit_bytes)
+            else:
+                with self._prefetcher.pause_copies():
+                    self._send_report(self._runner.run_attempt(request))
 
     def _report_progress(self) -> None:
         while True:

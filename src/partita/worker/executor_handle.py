@@ -12,7 +12,7 @@ import msgspec
 import psutil
 
 from partita.worker.launcher import ExecutorLauncher
-from partita.worker.pipe import SIZE_PREFIX, ExecutorReport, ExecutorStarted, RunAttempt, encode_message
+from partita.worker.pipe import SIZE_PREFIX, ExecutorReport, ExecutorRequest, ExecutorStarted, encode_message
 
 _LOG_TAIL_BYTES = 8 << 10
 _MFD_CLOEXEC = 1
@@ -27,6 +27,7 @@ class ExecutorHandle:
         self._log_descriptor = _create_log_file()
         with executor_socket:
             launcher.launch_executor(executor_socket, self._log_descriptor)
+        self.prefetch_started_at = 0.0
         self._log_tail = b""
         self._process: psutil.Process | None = None
         self._writer: asyncio.StreamWriter | None = None
@@ -37,7 +38,7 @@ class ExecutorHandle:
     def has_started(self) -> bool:
         return self._process is not None
 
-    def send_request(self, request: RunAttempt) -> None:
+    def send_request(self, request: ExecutorRequest) -> None:
         if self._writer is None:
             self._unsent_request = encode_message(request)
         else:

@@ -8,15 +8,25 @@ import msgspec
 from partita.model.assignment import Assignment, AttemptFailure, BlockedRead
 from partita.model.job import TaskRecord
 from partita.model.record import Record
+from partita.model.task import FileSplit
 
 SIZE_PREFIX = struct.Struct("<I")
 
 
-class RunAttempt(Record, frozen=True):
+class RunAttempt(Record, frozen=True, tag=True):
     storage_directory: str
     worker_id: str
     assignment: Assignment
     memory_limit_bytes: int
+
+
+class StartPrefetch(Record, frozen=True, tag=True):
+    job_id: str
+    splits: tuple[FileSplit, ...]
+    limit_bytes: int
+
+
+ExecutorRequest = RunAttempt | StartPrefetch
 
 
 class ExecutorStarted(Record, frozen=True, tag=True):
@@ -47,15 +57,16 @@ class ExecutorExited(Record, frozen=True, tag=True):
 ExecutorReport = ExecutorStarted | ProgressMade | RecordCommitted | FailureRaised | ExecutorExited
 
 
-def encode_message(message: RunAttempt | ExecutorReport) -> bytes:
+def encode_message(message: ExecutorRequest | ExecutorReport) -> bytes:
     payload = msgspec.msgpack.encode(message)
     return SIZE_PREFIX.pack(len(payload)) + payload
 
 
-def receive_request(connection: socket.socket) -> RunAttempt | None:
+def receive_request(connection: socket.socket) -> ExecutorRequest | None:
     """Blocks until a request arrives. Returns None when the supervisor has closed the socket."""
     prefix = connection.recv(SIZE_PREFIX.size, socket.MSG_WAITALL)
     if not prefix:
         return None
     payload = connection.recv(SIZE_PREFIX.unpack(prefix)[0], socket.MSG_WAITALL)
-    return msgspec.msgpack.decode(payload, type=RunAttempt)
+    request: ExecutorRequest = msgspec.msgpack.decode(payload, type=ExecutorRequest)
+    return request

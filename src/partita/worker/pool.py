@@ -10,13 +10,13 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from partita.control.messages import AttemptReport
+from partita.control.messages import AttemptReport, PrefetchOrder
 from partita.model.assignment import Assignment, Attempt, AttemptFailure
 from partita.model.errors import PartitaError
 from partita.worker.blocked_reads import BlockedReads
 from partita.worker.executor_handle import ExecutorHandle
 from partita.worker.launcher import ExecutorLauncher
-from partita.worker.pipe import ExecutorExited, FailureRaised, ProgressMade, RecordCommitted, RunAttempt
+from partita.worker.pipe import ExecutorExited, FailureRaised, ProgressMade, RecordCommitted, RunAttempt, StartPrefetch
 from partita.worker.resources import read_oom_kill_count
 
 _MEMORY_CHECK_SECONDS = 0.05
@@ -98,6 +98,13 @@ class ExecutorPool:
         memory_limit_bytes = self._task_memory_bytes * assignment.attempt.slot_count
         self._running[executor] = _RunningAttempt(assignment.attempt, memory_limit_bytes)
         executor.send_request(RunAttempt(storage_directory, worker_id, assignment, memory_limit_bytes))
+
+    def start_prefetch(self, order: PrefetchOrder) -> None:
+        """An executor holds the copies of one order, so each order goes to the one with the oldest."""
+        if executors := [executor for executor in (*self._idle, *self._running) if executor.has_started]:
+            executor = min(executors, key=lambda executor: executor.prefetch_started_at)
+            executor.prefetch_started_at = time.monotonic()
+            executor.send_request(StartPrefetch(order.job_id, order.splits, self._task_memory_bytes // 4))
 
     def abort_attempt(self, attempt_id: str, reason: str) -> None:
         for executor, running in list(self._running.items()):

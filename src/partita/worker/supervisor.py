@@ -17,6 +17,7 @@ from partita.control.messages import (
     DriverMessage,
     Heartbeat,
     HelloReply,
+    PrefetchOrder,
     Refusal,
     StartOrder,
     StopOrder,
@@ -177,6 +178,8 @@ class Supervisor:
             self._last_contact_at = time.monotonic()
             if isinstance(message, StopOrder):
                 self._pool.abort_attempt(message.attempt_id, "the driver stopped the attempt")
+            elif isinstance(message, PrefetchOrder):
+                self._pool.start_prefetch(message)
             elif isinstance(message, StartOrder) and self._is_draining:
                 failure = AttemptFailure("aborted", "the worker is draining")
                 self._report_attempt(AttemptReport(message.assignment.attempt, failure=failure))

@@ -176,6 +176,8 @@ class ExchangeReader:
                 unread_files.append(file)
             else:
                 file.set_tail(tail)
+        # Tasks start at different files, which spreads their reads over the servers and finds lost files sooner.
+        unread_files.rotate(hash(self.key_range))
         deadline = time.monotonic() + 2 * _SLOW_READ_SECONDS
         while unread_files and time.monotonic() < deadline:
             file = unread_files.popleft()

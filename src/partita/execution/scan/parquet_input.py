@@ -16,6 +16,7 @@ from partita.execution.parquet import text_reader
 from partita.execution.parquet.footer import ParquetFooter
 from partita.execution.parquet.pages import DICTIONARY_PAGE, read_page_header
 from partita.execution.parquet.schema import OPTIONAL, REPETITION
+from partita.execution.scan.prefetch import take_local_copy
 from partita.execution.scan.read_ahead import ReadAhead
 from partita.execution.scan.snapshot import open_unchanged
 from partita.model.errors import BadFileError, StorageUnavailableError
@@ -74,6 +75,8 @@ class ParquetInput:
             get_column = metadata.row_group(index).column
             self._row_groups[index] = [self._describe_chunk(name, i, get_column(i)) for name, i in leaves if name]
         self._chunks = sorted((c for chunks in self._row_groups.values() for c in chunks), key=attrgetter("start"))
+        read_bytes = sum(chunk.end - chunk.start for chunk in self._chunks)
+        self._local_copy = take_local_copy(split, footer, read_bytes, context, stack) if stack else None
 
     def estimate_decoded_bytes(self, row_group_index: int, column_names: Container[str] | None = None) -> float:
         """By default, of all columns that the task reads."""
@@ -148,6 +151,8 @@ class ParquetInput:
         )
 
     def read_pages(self, start: int, end: int, pages: pa.Buffer) -> pa.Buffer:
+        if self._local_copy and (content := self._local_copy.read_range(start, end, pages)):
+            return content
         try:
             if self._descriptor is not None:
                 return read_pages(self._descriptor, start, end, pages)

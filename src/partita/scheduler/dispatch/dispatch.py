@@ -69,7 +69,10 @@ class Dispatcher:
                 runs.remove(run)
                 continue
             slot_count = self._get_slot_count(task)
-            worker = pool.choose_worker(slot_count, [*reserved_ids, *self._list_avoided_ids(task)], now)
+            excluded_ids = [*reserved_ids, *self._list_avoided_ids(task)]
+            worker = pool.active_workers.get(run.prefetcher.get_worker_id(task) or "")
+            if worker is None or worker.free_slot_count < slot_count or worker.worker_id in excluded_ids:
+                worker = pool.choose_worker(slot_count, excluded_ids, now)
             is_too_slow = worker is not None and worker.slow_until > now and self._is_faster_to_wait(run, task)
             if worker is not None and not is_too_slow:
                 if worker.free_slot_count >= slot_count:

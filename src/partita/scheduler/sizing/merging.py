@@ -17,6 +17,7 @@ from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.graph.indexes import RangeIndex
 from partita.scheduler.graph.layout import TaskSpec, divide_task
 from partita.scheduler.sizing.profile import SizeProfile
+from partita.scheduler.sizing.sizing import grow_task_limit
 
 _MAX_DEPTH = 3
 
@@ -73,7 +74,9 @@ def choose_level_shapes(
     config: SchedulerConfig,
 ) -> list[LevelShape]:
     """Return the cheapest sequence of up to _MAX_DEPTH levels. Each reader overlaps file_count files."""
-    task_count = max(min(math.ceil(total_bytes / config.max_task_bytes), config.max_stage_task_count), min_task_count)
+    task_count = max(
+        math.ceil(total_bytes / grow_task_limit(config.max_task_bytes, total_bytes, config)), min_task_count
+    )
     # Each weight is what a step costs for every file that one of its tasks reads.
     block_cost = total_bytes / sub_range_bytes * MAX_EXCHANGE_BLOCK_BYTES / config.open_cost_bytes
     reader_weight, level_weight = reader_count + block_cost, task_count + block_cost

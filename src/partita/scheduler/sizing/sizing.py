@@ -36,6 +36,11 @@ def choose_task_sizes(
     return sizes + [remaining_bytes] * slot_count
 
 
+def grow_task_limit(max_bytes: float, total_bytes: float, config: SchedulerConfig) -> float:
+    grown_bytes = min(total_bytes / config.max_stage_task_count, config.max_grown_task_bytes)
+    return max(max_bytes, grown_bytes, config.min_task_bytes)
+
+
 def limit_reader_count(
     sizes: list[float], file_count: int, slot_count: int, max_bytes: float, config: SchedulerConfig
 ) -> list[float]:

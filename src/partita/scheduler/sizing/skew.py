@@ -18,13 +18,16 @@ _MAX_REPORTED_ACTION_COUNT = 16
 _MAX_REPORTED_SIZE_COUNT = 256
 
 
-def cut_buckets(profile: SizeProfile, bucket_count: int, min_task_bytes: int) -> tuple[Keys, float]:
+def cut_buckets(
+    profile: SizeProfile, bucket_count: int, min_task_bytes: int, max_task_bytes: int
+) -> tuple[Keys, float]:
     """Cut at each bucket and inside oversized ones. Return the cuts and the size of an ordinary task."""
     boundaries = get_bucket_boundaries(bucket_count)
     sizes = profile.get_range_sizes(boundaries)
     task_bytes = max(profile.total_bytes / max(int(np.count_nonzero(sizes)), 1), min_task_bytes)
+    task_bytes = min(task_bytes, max_task_bytes)
     cuts = [boundaries]
-    for index in np.flatnonzero(sizes > SKEW_FACTOR * task_bytes).tolist():
+    for index in np.flatnonzero(sizes > min(SKEW_FACTOR * task_bytes, max_task_bytes)).tolist():
         key_range = KeyRange(int(boundaries[index]), int(boundaries[index + 1]))
         cuts.append(cut_evenly(profile, key_range, math.ceil(sizes[index] / task_bytes)))
     return np.concatenate(cuts), task_bytes

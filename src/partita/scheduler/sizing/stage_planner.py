@@ -51,7 +51,7 @@ class StagePlanner:
         if requires_single_task(task_set, self.plan):
             specs = [TaskSpec(ALL_KEYS, round(sum(profile.total_bytes for profile in profiles.values())))]
         elif (scanned_input := find_scanned_input(task_set)) is not None:
-            specs = self._plan_scan_tasks(task_set, scanned_input, add_profiles(list(profiles.values())))
+            specs = self.plan_scan_tasks(task_set, scanned_input, add_profiles(list(profiles.values())))
         else:
             specs, buckets = self._plan_exchange_tasks(task_set, profiles)
         merge_levels = [
@@ -62,7 +62,7 @@ class StagePlanner:
         ]
         return StageLayout(tuple(specs), tuple(merge_levels), buckets)
 
-    def _plan_scan_tasks(
+    def plan_scan_tasks(
         self, task_set: ResolvedSet, scanned_input: ResolvedInput, profile: SizeProfile
     ) -> list[TaskSpec]:
         if self.settings.task_size_bytes is not None:
@@ -78,7 +78,9 @@ class StagePlanner:
         profile = add_profiles(list(profiles.values()))
         min_task_bytes = min(self.config.min_task_bytes, self.settings.task_size_bytes or self.config.min_task_bytes)
         if self.settings.bucket_count is not None:
-            cuts, task_bytes = skew.cut_buckets(profile, self.settings.bucket_count, min_task_bytes)
+            cuts, task_bytes = skew.cut_buckets(
+                profile, self.settings.bucket_count, min_task_bytes, self.config.max_grown_task_bytes
+            )
             hot_key_bytes = task_bytes
         else:
             sizes = self._choose_sizes(task_set, profile)
@@ -107,12 +109,12 @@ class StagePlanner:
             max_bytes = min(max_bytes, max(sorted_bytes, _MIN_PRODUCER_LIMIT_BYTES))
         elif not stage.is_row_wise:
             max_bytes = min(max_bytes, memory_bytes / _MEMORY_PER_TASK_BYTE)
-        max_bytes = max(max_bytes, profile.total_bytes / self.config.max_stage_task_count, self.config.min_task_bytes)
+        max_bytes = sizing.grow_task_limit(max_bytes, profile.total_bytes, self.config)
         broadcast_bytes = count_broadcast_bytes(task_set)
         slot_count = self.capacity.slot_count
         sizes = sizing.choose_task_sizes(profile.total_bytes, slot_count, max_bytes, self.config, broadcast_bytes)
         if find_scanned_input(task_set) is None:
-            file_count = sum(len(item.exchange_index.files) for item in task_set.inputs if item.file_sets)
+            file_count = sum(len(item.exchange_index.files) for item in task_set.inputs)
             sizes = sizing.limit_reader_count(sizes, file_count, slot_count, max_bytes, self.config)
         return (
             sizes if stage.output_exchange_index is None else sizing.limit_producer_count(sizes, max_bytes, self.config)

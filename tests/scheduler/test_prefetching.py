@@ -1,0 +1,35 @@
+"""The hints with which idle slots copy the input of a fetch stage."""
+
+import pytest
+from msgspec.structs import replace
+
+from partita.scheduler.commands import PrefetchInput, StartAttempt
+from tests.scheduler import plans
+from tests.scheduler.fake_cluster import TEST_CONFIG, FakeCluster
+
+
+def run_fetch_job(directory, is_storage_remote=True, position_bytes=1 << 20):
+    plan = plans.build_fetch_plan()
+    cluster = FakeCluster(directory, replace(TEST_CONFIG, is_storage_remote=is_storage_remote))
+    for worker_id, slot_count in (("a", 1), ("b", 3), ("c", 2)):
+        cluster.add_worker(worker_id, slot_count)
+    cluster.submit_job(
+        replace(plan, exchanges=(replace(plan.exchanges[0], estimated_bytes=position_bytes),)), file_count=37
+    )
+    cluster.run_to_commit()
+    return cluster.commands
+
+
+def test_each_slot_runs_the_fetch_task_whose_input_it_was_asked_to_copy(tmp_path):
+    commands = run_fetch_job(tmp_path)
+    hints = {item.splits: item.worker_id for item in commands if isinstance(item, PrefetchInput)}
+    starts = [
+        item for item in commands if isinstance(item, StartAttempt) and "stage1" in item.assignment.attempt.task_id
+    ]
+    assert sorted(hints.values()) == list("abbbcc")
+    assert {item.assignment.task.file_splits["rows"]: item.worker_id for item in starts[:6]} == hints
+
+
+@pytest.mark.parametrize("options", [{"is_storage_remote": False}, {"position_bytes": 100}])
+def test_local_disk_or_sparse_fetch_gets_no_hints(tmp_path, options):
+    assert not any(isinstance(item, PrefetchInput) for item in run_fetch_job(tmp_path, **options))
