@@ -11,8 +11,6 @@ from partita.model.plan import FileVersion, InputFile, KeyRange
 from partita.model.record import Record
 from partita.model.table import FileChange, TableFile
 
-MAX_EXCHANGE_BLOCK_BYTES = 256 << 10
-
 
 class RowGroups(Record, frozen=True, array_like=True):
     """The row groups of one file. They are packed, because a driver holds up to a hundred million."""

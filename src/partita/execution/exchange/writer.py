@@ -20,9 +20,9 @@ from partita.execution.exchange.sorting import SortedRows, merge_files
 from partita.execution.file_writer import DurableFileWriter
 from partita.execution.spill import translate_spill_errors
 from partita.execution.write_verifier import WriteVerifier
-from partita.model.memory import divide_memory
+from partita.model.memory import MAX_EXCHANGE_BLOCK_BYTES, divide_memory
 from partita.model.plan import ALL_KEYS, Compression, Exchange, KeyRange
-from partita.model.task import MAX_EXCHANGE_BLOCK_BYTES, ExchangeFile, KeyHistogram
+from partita.model.task import ExchangeFile, KeyHistogram
 
 _MIN_BLOCK_BYTES = 16 << 10
 _BLOCKS_PER_READER = 4

@@ -11,8 +11,8 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from partita.model.memory import MAX_EXCHANGE_BLOCK_BYTES
 from partita.model.plan import KeyRange
-from partita.model.task import MAX_EXCHANGE_BLOCK_BYTES
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.graph.indexes import RangeIndex
 from partita.scheduler.graph.layout import TaskSpec, divide_task
