@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from functools import cache
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from partita.duckdb_adapter.script import parse_script
@@ -30,6 +31,7 @@ from partita.model.plan import (
 )
 from partita.model.settings import MAX_BUCKET_COUNT, JobSettings
 from partita.model.task import (
+    CompactionTask,
     ExchangeFile,
     FileSnapshot,
     FileSplit,
@@ -39,6 +41,7 @@ from partita.model.task import (
     SnapshotTask,
     Task,
     TaskResult,
+    merge_geometry_columns,
 )
 from partita.planner import planner
 from partita.planner.planner import plan_job
@@ -108,7 +111,14 @@ class InlineJob:
             for index, listing in enumerate(self.planned_job.listings)
         ]
         output_files = [file for index in range(len(self.plan.stages)) for file in self._run_stage(index)]
-        self.output_files = select_output_files(output_files)
+        self.output_files = self._unify_footers(select_output_files(output_files))
+
+    def _unify_footers(self, files: list[OutputFile]) -> list[OutputFile]:
+        """The type of a GEOMETRY column depends on the values of the whole output."""
+        if not (columns := merge_geometry_columns(file.geometry_columns for file in files)):
+            return files
+        tasks = [CompactionTask((msgspec.structs.replace(file, geometry_columns=columns),)) for file in files]
+        return [file for task in tasks for file in self._execute_task(task).output_files]
 
     def _execute_task(self, task: Task) -> TaskResult:
         context = TaskContext(
