@@ -9,6 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import duckdb
+import polars
 import pyarrow.dataset
 import pytest
 
@@ -20,7 +21,7 @@ from partita.storage.posix import PosixStorage
 from partita.storage.replaced_outputs import GRACE_SECONDS, remove_queued_outputs
 from tests.support.command import Workspace, run_command, write_pages
 from tests.support.jobs import commit_intent, create_job, stage_files, write_output_file
-from tests.support.local_job import SMALL_CLUSTER, find_commit_directory, interrupt_job, run_job
+from tests.support.local_job import find_commit_directory, interrupt_job, run_job
 
 OTHER_ROW_COUNT, OUTPUT_ROW_COUNT = 1000, 700
 
@@ -108,31 +109,35 @@ def test_output_inherits_the_group_of_its_parent(workspace, lake):
     assert {path.stat().st_gid for path in (workspace.output, *workspace.output.iterdir())} == {group_id}
 
 
-def test_staged_files_of_a_cluster_are_refused_as_input(workspace):
+def test_staged_files_of_a_cluster_are_no_input(workspace):
     commit_intent(create_job(initialize_storage(workspace.directory / "storage"), "job", workspace.output), [1])
     workspace.script.write_text(workspace.script.read_text().replace("pages/*", "**/*"))
-    assert "working files of another job" in run_command(*workspace.get_arguments(*SMALL_CLUSTER), exit_code=3).stderr
+    assert run_job(workspace)["output_row_count"] == OUTPUT_ROW_COUNT
 
 
-def test_glob_over_the_storage_of_a_cluster_fails_or_is_exact(tmp_path, monkeypatch):
-    """Reads after each change to storage, during a commit, an overwrite and their cleanups."""
-    storage, output_path = initialize_storage(tmp_path / "storage"), tmp_path / "output"
+@pytest.mark.parametrize("partition", ["", "day=1"])
+def test_glob_over_the_storage_of_a_cluster_returns_no_unpublished_row(tmp_path, monkeypatch, partition):
+    """Reads after each change to storage, during two commits and their cleanups. Only Polars may fail."""
+    storage = initialize_storage(tmp_path / "storage")
+    pattern = str(tmp_path / "**" / partition.replace("1", "*") / "*.parquet")
 
     def add_check(method):
         def call_and_check(*arguments):
             method(*arguments)
-            with suppress(duckdb.InvalidInputException, duckdb.IOException):
-                assert count_rows(tmp_path) == output_path.exists()
+            expected_count = len(list(tmp_path.glob("output*")))
+            assert len(duckdb.sql(f"FROM glob('{pattern}')").fetchall()) == expected_count
+            with suppress(polars.exceptions.ComputeError):
+                assert polars.read_parquet(pattern).height == expected_count
 
         return call_and_check
 
     for name in ("link", "rename", "remove_file"):
         monkeypatch.setattr(PosixStorage, name, add_check(getattr(PosixStorage, name)))
     for job_id in ("first", "second"):
-        store = create_job(storage, job_id, output_path, overwrite=True)
-        files = [write_output_file(store, "a.part", [1])]
+        store = create_job(storage, job_id, tmp_path / f"output{job_id if partition else ''}", overwrite=True)
+        files = [write_output_file(store, "a.part", [1], partition_directory=partition)]
         stage_files(store, files)  # By a driver that dies before its intent.
         history = store.commit_decision(store.read_history(), stage_files(store, files))
         clean_up_job(store, publish_output(store, store.read_spec(), history))
         remove_queued_outputs(storage, time.time() + GRACE_SECONDS)
-        assert count_rows(tmp_path) == 1
+        assert polars.read_parquet(pattern).height == len(list(tmp_path.glob("output*")))

@@ -77,6 +77,9 @@ class FaultyStorage:
             raise self._inject("no space", "write", (path,), errno.ENOSPC)
         self._call("write", lambda entry: self._file_system.write_file(entry, data), path)
 
+    def create_empty_file(self, path: str) -> None:
+        self.write_file(path, b"")
+
     def read_file(self, path: str, offset: int = 0, max_bytes: int | None = None, *, use_cache: bool = True) -> bytes:
         return self._call("read", self._file_system.read_file, path)[offset:][:max_bytes]
 

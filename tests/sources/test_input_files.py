@@ -10,7 +10,7 @@ from partita.duckdb_adapter.reader_options import FILE_OPTIONS, LISTING_OPTIONS,
 from partita.model.errors import PlanningError, StorageUnavailableError
 from partita.sources import input_files
 from partita.sources.input_files import list_input_files
-from partita.storage.layout import SEAL_NAME
+from partita.storage.layout import TOMBSTONE_NAME
 
 
 @pytest.fixture(autouse=True)
@@ -96,7 +96,7 @@ def test_directory_that_disappears_is_not_taken_for_empty(monkeypatch, pattern, 
 
 
 def test_stale_view_of_a_replaced_output_is_not_taken_for_empty():
-    create_files("in/a/1.parquet", f"in/b/{SEAL_NAME}")
+    create_files("in/a/1.parquet", f"in/b/{TOMBSTONE_NAME}")
     with pytest.raises(StorageUnavailableError, match="in/b/ was replaced"):
         list_paths("in/*/*.parquet")
 

@@ -33,15 +33,16 @@ def test_replaced_output_stays_whole_for_the_grace_period(storage, new_store, co
     collect(storage, time.time() + GRACE_SECONDS / 2)
     assert read_values(find_backup_directory(storage)) == [1, 2]
     collect(storage, time.time() + GRACE_SECONDS)
-    assert os.listdir(find_backup_directory(storage)) == [layout.SEAL_NAME]
+    assert os.listdir(find_backup_directory(storage)) == [layout.TOMBSTONE_NAME]
     assert storage.list_directory("trash") == []
 
 
-def test_reader_of_a_partly_removed_output_fails(storage, new_store):
+def test_reader_of_a_partly_removed_output_fails(storage, new_store, tmp_path):
     def remove_and_read(call):
         call()
+        (tmp_path / "cached").symlink_to(find_backup_directory(storage))
         with pytest.raises(duckdb.InvalidInputException, match="too small"):
-            duckdb.sql(f"FROM '{find_backup_directory(storage)}/*.parquet'").fetchall()
+            duckdb.sql(f"FROM '{tmp_path}/cached/*.parquet'").fetchall()
         raise KeyboardInterrupt
 
     clean_up_job(new_store, commit_job(new_store, [3]))
@@ -64,4 +65,4 @@ def test_file_added_after_the_last_check_is_kept_and_reported(storage, new_store
     clean_up_job(new_store, commit_job(JobStore(client, "new"), [3]))
     (problem,) = collect_garbage(storage, time.time() + GRACE_SECONDS).problems
     assert "notes.txt" in problem
-    assert sorted(os.listdir(find_backup_directory(storage))) == ["notes.txt", layout.SEAL_NAME]
+    assert sorted(os.listdir(find_backup_directory(storage))) == ["notes.txt", layout.TOMBSTONE_NAME]

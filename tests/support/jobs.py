@@ -55,7 +55,7 @@ def stage_files(store: JobStore, output_files: Sequence[OutputFile]) -> CommitIn
 
 def commit_intent(store: JobStore, values: Sequence[int]) -> JobHistory:
     """Stage one file per value and commit the intent, without publishing it."""
-    files = [write_output_file(store, f"{store.storage.generate_token()}.parquet", [value]) for value in values]
+    files = [write_output_file(store, f"{store.storage.generate_token()}.part", [value]) for value in values]
     return store.commit_decision(store.read_history(), stage_files(store, files))
 
 

@@ -41,7 +41,7 @@ class LocalRun:
             request.check_named_job_may_resume()
         if not earlier_job_ids:  # Otherwise the driver would continue a job that this run may replace.
             self._cluster.serve_storage(storage.directory)
-        prepare_commit_directory(storage, script.output_path)
+        prepare_commit_directory(storage)
         submission = submit_request(storage, request, script)
         self._job = submission.job
         for job_id in set(earlier_job_ids) - {self._job.spec.job_id}:

@@ -16,7 +16,7 @@ from partita.storage.committer import publish_output
 from partita.storage.interface import OUTAGE_ERRNOS, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.mount import create_directories, initialize_storage
-from partita.storage.submission import get_user_name, list_open_job_ids
+from partita.storage.submission import get_user_name, list_job_ids, list_open_job_ids
 
 
 class LocalStorage:
@@ -70,7 +70,8 @@ class LocalStorage:
         """
         try:
             job_ids = self.finish_commits()
-            remove_commit_directory(self.storage)
+            histories = [JobStore(self.storage, job_id).read_history() for job_id in list_job_ids(self.storage)]
+            remove_commit_directory(self.storage, {history.published_commit_id for history in histories})
             if not job_ids:
                 self._remove_directory()
             return bool(job_ids)

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.sources.errors import UnstableListingError, translate_os_error
 from partita.storage.file_systems import is_on_network_mount
-from partita.storage.layout import LOCAL_STORAGE_PREFIX, SEAL_NAME
+from partita.storage.layout import HIDDEN_SUFFIX, LOCAL_STORAGE_PREFIX, TOMBSTONE_NAME
 from partita.storage.revalidation import revalidate_entry
 
 _FILE_URL_PREFIX = re.compile(r"\Afile:(//(localhost)?)?(?=/[^/])")
@@ -150,7 +150,7 @@ class _Walker:
             for directory, iterator in zip(group, iterators, strict=True):
                 if iterator is None:
                     self._confirm_absence(directory)
-                elif SEAL_NAME in self.entries[directory].file_names:
+                elif TOMBSTONE_NAME in self.entries[directory].file_names:
                     raise UnstableListingError(directory, "was replaced")
         return [self.entries[directory] for directory in directories]
 
@@ -243,7 +243,8 @@ def _classify_entries(iterator: Iterator[os.DirEntry[str]] | None) -> _Directory
         if entry.is_file():
             entries.file_names.append(entry.name)
         elif entry.is_dir():
-            if not entry.name.startswith(LOCAL_STORAGE_PREFIX):  # DuckDB finds no input there.
+            # DuckDB finds no input in the others.
+            if not entry.name.startswith(LOCAL_STORAGE_PREFIX) and HIDDEN_SUFFIX not in entry.name:
                 entries.directory_names.append(entry.name)
         else:
             if entry.is_symlink():

@@ -45,18 +45,13 @@ def discard_directory(storage: Storage, path: str) -> int:
 def remove_tree(storage: Storage, path: str) -> int:
     """Remove a directory tree, which others may be removing too. Return the number of files that this call removed."""
     names = list_if_present(storage, path)
-    file_count = remove_entries(storage, path, [name for name in names if name != layout.GLOB_GUARD_NAME])
-    remove_glob_guard(storage, path, names)
+    guard_names = [name for name in names if name in (layout.GLOB_GUARD_NAME, layout.GUARD_DIRECTORY)]
+    file_count = remove_entries(storage, path, [name for name in names if name not in guard_names])
+    if guard_names:
+        remove_entries(storage, path, guard_names)
     with suppress(FileNotFoundError):
         storage.remove_directory(path)
     return file_count
-
-
-def remove_glob_guard(storage: Storage, directory_path: str, names: Sequence[str]) -> None:
-    """Call after removing the Parquet files below the directory."""
-    if layout.GLOB_GUARD_NAME in names:
-        with suppress(FileNotFoundError):
-            storage.remove_file(f"{directory_path}/{layout.GLOB_GUARD_NAME}")
 
 
 def remove_entries(storage: Storage, directory_path: str, names: Sequence[str]) -> int:

@@ -48,6 +48,9 @@ class Storage(Protocol):
     def write_file(self, path: str, data: bytes, *, is_secret: bool = False) -> None:
         """Create a file under a name that no other process uses, fsync it and verify that it is readable."""
 
+    def create_empty_file(self, path: str) -> None:
+        """Create a file if it is absent. Only its name matters, so it is not fsynced."""
+
     def read_file(self, path: str, offset: int = 0, max_bytes: int = sys.maxsize, *, use_cache: bool = True) -> bytes:
         """Read max_bytes from offset, or fewer at the end of the file. The page cache can hide a lost file."""
 

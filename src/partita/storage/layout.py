@@ -36,7 +36,7 @@ DECISION_PREFIX = "decision-"
 STATUS_PREFIX = "status-"
 LOG_PREFIX = "log-"
 REPLACED_PREFIX = "replaced-"
-SEAL_NAME = "partita-seal"
+TOMBSTONE_NAME = "partita-seal"
 """Not hidden: a reader that lists a replaced directory after its cleanup must get an error, not an empty table."""
 
 # In a job directory.
@@ -48,14 +48,15 @@ FENCE_SUFFIX = ".fence"
 
 TEMPORARY_SUFFIX = ".tmp"
 OUTPUT_MANIFEST_NAME = "_manifest.json"
-GLOB_GUARD_NAME = "part-exclude-the-partita-storage-directory-from-this-glob.parquet"
-"""An empty file above unpublished Parquet files, so that a recursive glob fails instead of returning their rows."""
+HIDDEN_SUFFIX = ".partita\\unpublished"
+"""DuckDB takes a backslash for a separator, so its globs find nothing in a directory that has one in its name."""
+GUARD_DIRECTORY = f"guard{HIDDEN_SUFFIX}"
+GLOB_GUARD_NAME = "part-00000-exclude-the-partita-storage-directory-from-this-glob.parquet"
+"""A file beside unpublished Parquet files, so that a recursive glob fails instead of returning their rows."""
+GLOB_GUARD_CONTENT = b"guard\n"
+"""Polars skips an empty file."""
 OUTPUT_FILE_PATTERN = re.compile(r"part-\d{5,}-\w+\.parquet")
-UNPUBLISHED_DIRECTORY_PATTERN = re.compile(
-    rf"/({JOB_DIRECTORY_PREFIX}[^/]+/{STAGING_PREFIX}\d+-|{JOBS_DIRECTORY}/[^/]+/{REPLACED_PREFIX}"
-    rf"|{TRASH_DIRECTORY}/[^/]+/{STAGING_PREFIX}\d+-|{RESULT_PREFIX})[0-9a-f]{{16}}\b"
-)
-"""Occurs in the path of a Parquet file in a storage directory."""
+UNPUBLISHED_DIRECTORY_PATTERN = re.compile(rf"/{RESULT_PREFIX}[0-9a-f]{{16}}\b")
 
 _JOB_ID_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.:+-]{0,127}")
 

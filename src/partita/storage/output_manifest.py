@@ -23,6 +23,10 @@ def encode_output_manifest(manifest: OutputManifest) -> bytes:
     return msgspec.json.encode(manifest) + b"\n"
 
 
+def list_output_names(manifest: OutputManifest) -> set[str]:
+    return {OUTPUT_MANIFEST_NAME, *(file.path for file in manifest.files)}
+
+
 def find_output_manifest(storage: Storage, output_path: str) -> OutputManifest | None:
     """Return None unless output_path has a manifest that can be decoded. Raises OSError."""
     try:

@@ -8,9 +8,9 @@ from pathlib import PurePath
 from partita.model.errors import PlanningError, UsageError
 from partita.model.job import JobSpec, ManifestFile
 from partita.storage import layout
-from partita.storage.commit_directory import find_table_root, read_commit_directory
+from partita.storage.commit_directory import read_commit_directory
 from partita.storage.interface import Storage, is_present, translate_storage_errors
-from partita.storage.output_manifest import find_output_manifest
+from partita.storage.output_manifest import find_output_manifest, list_output_names
 from partita.storage.posix import PosixStorage
 
 
@@ -123,7 +123,7 @@ def check_replaceable(parent: Storage, name: str, spec: JobSpec) -> bool:
             "it already exists and has partition directories, so a reader that lists it during the replacement could "
             "get part of the rows. Write to a new path, such as one with the date, or remove it while nothing reads it."
         )
-    elif added_names := set(names) - {layout.OUTPUT_MANIFEST_NAME, *(file.path for file in manifest.files)}:
+    elif added_names := set(names) - list_output_names(manifest):
         reason = f"it already exists and holds {min(added_names)}, which is not in its manifest. Move or remove that."
     elif not spec.force and manifest.user not in ("", spec.user):
         reason = f"it belongs to {manifest.user}. Use --force to replace it."
@@ -160,7 +160,7 @@ def _open_ancestor(parent: Storage, name: str, output_path: str) -> Iterator[Sto
 
 def _check_storage_outside_table(storage: PosixStorage, output_path: str) -> None:
     """A table of key=value directories is read with a ** glob, which would find staged and replaced files."""
-    table_root = find_table_root(output_path)
+    table_root = next(parent for parent in PurePath(output_path).parents if "=" not in parent.name)
     is_partition = "=" in os.path.relpath(output_path, table_root)
     is_storage_inside = PurePath(os.path.realpath(storage.directory)).is_relative_to(table_root)
     if is_partition and is_storage_inside and read_commit_directory(storage) is None:

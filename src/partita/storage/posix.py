@@ -78,6 +78,11 @@ class PosixStorage:
             if os.pread(descriptor, len(data), 0) != data:
                 raise OSError(errno.EIO, "the file differs from what was written", self.resolve_path(path))
 
+    def create_empty_file(self, path: str) -> None:
+        with suppress(FileExistsError), self._open(path, os.O_RDONLY | os.O_CREAT, 0o666) as descriptor:
+            if (group_id := self._root.shared_group_id) is not None:
+                _share_with_group(descriptor, group_id, stat.S_IRGRP | stat.S_IWGRP)
+
     def read_file(self, path: str, offset: int = 0, max_bytes: int = sys.maxsize, *, use_cache: bool = True) -> bytes:
         # The built-in open() adds two fstat calls, each a round trip on a mount without an attribute cache.
         with self._open(path, os.O_RDONLY) as descriptor:
@@ -166,7 +171,7 @@ class PosixStorage:
 
     @contextmanager
     def _locate(self, path: str) -> Iterator[tuple[int | None, str]]:
-        """Yield the dir_fd and path arguments of a system call. A path that exceeds PATH_MAX is resolved in parts."""
+        """Yield the dir_fd and path arguments of a system call. An intent of format version 1 can exceed PATH_MAX."""
         path = self.resolve_path(path) if self._descriptor is None else path or "."
         split_index = path.find("/", len(path) // 2) if len(os.fsencode(path)) >= _PATH_MAX else -1
         if split_index < 0:

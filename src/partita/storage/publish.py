@@ -55,7 +55,7 @@ class _Publication:
         self._staging_parent = posixpath.dirname(self._staged_path)
         backup_parent = store.record_directory if self._staging_parent == store.job_directory else self._staging_parent
         self._backup_paths = [
-            f"{backup_parent}/{layout.REPLACED_PREFIX}{intent.commit_id}-{index}"
+            f"{backup_parent}/{layout.REPLACED_PREFIX}{intent.commit_id}-{index}{layout.HIDDEN_SUFFIX}"
             for index in range(sum(other.commit_id == intent.commit_id for other in history.intents))
         ]
         self._backup_refusal: _Refusal | None = None

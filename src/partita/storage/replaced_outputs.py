@@ -5,15 +5,18 @@ a grace period. An empty directory in the trash, named after the job, queues the
 """
 
 import errno
+import posixpath
+from collections.abc import Collection
 from contextlib import suppress
 
 from partita.model.errors import CorruptRecordError, FormatVersionError
 from partita.model.job import JobHistory
 from partita.storage import layout
-from partita.storage.cleanup import remove_entries, remove_glob_guard, remove_tree
+from partita.storage.cleanup import remove_entries, remove_tree
 from partita.storage.interface import Storage, list_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
-from partita.storage.output_manifest import read_output_manifest
+from partita.storage.output_manifest import find_output_manifest, list_output_names, read_output_manifest
+from partita.storage.reserve import ignore_full_storage
 
 GRACE_SECONDS = 600.0
 """Ten times the longest default cache timeout of NFS."""
@@ -22,8 +25,7 @@ GRACE_SECONDS = 600.0
 def create_tombstone(storage: Storage, backup_path: str) -> None:
     """Keep the backup directory non-empty, so that no later rename can target it."""
     storage.create_directory(backup_path)
-    with suppress(FileExistsError):  # A resent create.
-        storage.write_file(f"{backup_path}/{layout.SEAL_NAME}", b"")
+    storage.create_empty_file(f"{backup_path}/{layout.TOMBSTONE_NAME}")
     storage.sync_directory(backup_path)
 
 
@@ -43,43 +45,50 @@ def remove_replaced_output(store: JobStore, history: JobHistory, now: float) -> 
 
     Raises PermissionError if files must stay.
     """
-    storage, commit_id = store.storage, history.published_commit_id
     if not history.is_final:
         return 0
-    names = storage.list_directory(store.record_directory)
-    paths = [f"{store.record_directory}/{name}" for name in names if name.startswith(layout.REPLACED_PREFIX)]
-    backup_paths = [path for path in paths if _list_backup(storage, path)]
+    storage, directory = store.storage, store.record_directory
+    paths = [f"{directory}/{name}" for name in storage.list_directory(directory)]
+    backup_paths = [path for path in paths if holds_backup(storage, path)]
     if backup_paths and now < store.read_decision_time(history) + GRACE_SECONDS:
         return 0
-    file_count = 0
-    for path in backup_paths:
-        if f"/{layout.REPLACED_PREFIX}{commit_id}-" in path:
-            file_count += empty_backup_directory(storage, path)
+    replaced_paths = [path for path in backup_paths if _parse_commit_id(path) == history.published_commit_id]
+    file_count = sum(_empty_backup_directory(storage, path) for path in replaced_paths)
     for path in backup_paths:
         if kept_names := _list_backup(storage, path):
             raise PermissionError(errno.EPERM, "it is not part of a replaced output", f"{path}/{min(kept_names)}")
-    remove_glob_guard(storage, store.record_directory, names)
+    remove_tree(storage, f"{directory}/{layout.GUARD_DIRECTORY}")
     remove_tree(storage, f"{layout.TRASH_DIRECTORY}/{layout.REPLACED_PREFIX}{store.job_id}")
     return file_count
 
 
-def empty_backup_directory(storage: Storage, backup_path: str) -> int:
+def holds_backup(storage: Storage, path: str) -> bool:
+    return posixpath.basename(path).startswith(layout.REPLACED_PREFIX) and bool(_list_backup(storage, path))
+
+
+def is_disposable(storage: Storage, backup_path: str, published_commit_ids: Collection[str | None]) -> bool:
+    """Return whether one of these commits replaced the output in backup_path, and it has no other files."""
+    manifest = find_output_manifest(storage, backup_path)
+    is_replaced = _parse_commit_id(backup_path) in published_commit_ids
+    return is_replaced and manifest is not None and _list_backup(storage, backup_path) <= list_output_names(manifest)
+
+
+def _parse_commit_id(backup_path: str) -> str:
+    return posixpath.basename(backup_path).split("-")[1]
+
+
+def _empty_backup_directory(storage: Storage, backup_path: str) -> int:
     """Remove only the manifest and the files that it lists. Return their number."""
     manifest = read_output_manifest(storage, backup_path)
-    if manifest is None:
-        return 0
+    paths = [file.path for file in manifest.files] if manifest else []
     with storage.open_directory(backup_path) as directory:
-        # The guard makes a reader that lists the directory meanwhile fail.
-        for name in (layout.SEAL_NAME, layout.GLOB_GUARD_NAME):
-            with suppress(FileExistsError, FileNotFoundError):
-                directory.write_file(name, b"")
-        file_count = remove_entries(directory, "", [file.path for file in manifest.files])
+        directory.create_empty_file(layout.TOMBSTONE_NAME)
+        with ignore_full_storage(), suppress(FileExistsError):  # A reader that lists the directory meanwhile must fail.
+            directory.write_file(layout.GLOB_GUARD_NAME, layout.GLOB_GUARD_CONTENT)
+        file_count = remove_entries(directory, "", paths)
         remove_entries(directory, "", [layout.GLOB_GUARD_NAME])
-        return file_count + remove_entries(directory, "", [layout.OUTPUT_MANIFEST_NAME])
+        return file_count + remove_entries(directory, "", [layout.OUTPUT_MANIFEST_NAME] if manifest else [])
 
 
 def _list_backup(storage: Storage, backup_path: str) -> set[str]:
-    try:
-        return set(storage.list_directory(backup_path)) - {layout.SEAL_NAME}
-    except NotADirectoryError:  # A fence; see publish.py.
-        return set()
+    return set(storage.list_directory(backup_path)) - {layout.TOMBSTONE_NAME}

@@ -27,7 +27,7 @@ from partita.model.table import TableIntent, TableState
 from partita.model.task import FileSnapshot, OutputFile
 from partita.storage import layout
 from partita.storage.cleanup import remove_tree
-from partita.storage.commit_directory import create_staging_directory
+from partita.storage.commit_directory import create_glob_guard, create_staging_directory
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.interface import Storage
 from partita.storage.job_store import JobStore
@@ -124,7 +124,7 @@ def restage_output(store: JobStore, intent: CommitIntent, aborted_path: str) -> 
         for file in manifest.files
     }
     prefix = intent.staging_directory.rpartition(intent.commit_id)[0]
-    staging_directory = f"{prefix}{intent.commit_id}.{storage.generate_token()}"
+    staging_directory = f"{prefix}{intent.commit_id}.{storage.generate_token()}{layout.HIDDEN_SUFFIX}"
     storage.create_directory(posixpath.join(store.job_directory, staging_directory))
     try:
         _assemble_directory(store, staging_directory, StagedContent(files), manifest, store.read_plan().sink.umask)
@@ -149,13 +149,15 @@ def _fill_directory(
     job_directory: Storage, staging_path: str, content: StagedContent, manifest: OutputManifest, umask: int
 ) -> None:
     directories = _list_directories(staging_path, manifest.files)
+    guard_path = posixpath.join(posixpath.dirname(staging_path), layout.GUARD_DIRECTORY)
     for directory in directories[1:]:
+        create_glob_guard(job_directory, guard_path + directory.removeprefix(staging_path))
         job_directory.create_directory(directory)
     links = [(file, f"{staging_path}/{path}") for path, file in content.files.items()]
     results = job_directory.run_parallel(lambda link: _link_output_file(job_directory, *link), links)
     if lost_paths := tuple(file.path for (file, _), is_intact in zip(links, results, strict=True) if not is_intact):
         raise LostOutputFilesError(lost_paths)
-    job_directory.write_file(f"{staging_path}{layout.FENCE_SUFFIX}", b"")
+    job_directory.create_empty_file(f"{staging_path}{layout.FENCE_SUFFIX}")
     reach_crash_point(CrashPoint.STAGING_BEFORE_MANIFEST)
     for name, data in (
         *content.generated_files.items(),
