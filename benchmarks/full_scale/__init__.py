@@ -1,0 +1,1 @@
+"""The main job at its full size, on real drivers with synthetic tasks."""

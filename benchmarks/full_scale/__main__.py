@@ -1,0 +1,67 @@
+"""Runs the main job at 200 TB and more on a real driver and standby. Exits with 1 if a limit is broken.
+
+The plans, scheduler, sockets, supervisors and commit are real. Tasks only wait and commit invented results.
+"""
+
+import argparse
+import sys
+import tempfile
+from dataclasses import replace
+from pathlib import Path
+
+from benchmarks.full_scale.measurement import Measurement, measure_scenario
+from benchmarks.full_scale.scenarios import SCENARIOS, Scenario
+from benchmarks.scale_support import format_stages, print_table
+
+_MAX_EVENT_SECONDS = 0.25
+_MAX_STATUS_SECONDS = 1.0
+_MAX_DRIVER_GB_PER_INPUT_BYTE = 2 / 200e12
+
+
+def list_figures(scenario: Scenario, measurement: Measurement) -> dict[str, tuple[float, float | None]]:
+    """Returns each figure with its upper limit, if it has one."""
+    jobs = measurement.jobs
+    input_bytes = scenario.job_count * scenario.file_count * scenario.file_bytes
+    return {
+        "Uncommitted jobs": (scenario.job_count - sum(job.state == "committed" for job in jobs), 0),
+        "Takeovers": (measurement.takeover_count, 0),
+        "Longest event, s": (measurement.max_event_seconds, _MAX_EVENT_SECONDS),
+        "Slowest status, s": (measurement.max_status_seconds, _MAX_STATUS_SECONDS),
+        "Driver GB": (measurement.driver_memory_bytes / 1e9, input_bytes * _MAX_DRIVER_GB_PER_INPUT_BYTE),
+        "Opens per job": (max((job.files_opened for job in jobs), default=0), scenario.max_open_count),
+        "Tasks": (sum(job.task_count for job in jobs), None),
+        "Attempts": (sum(job.attempt_count for job in jobs), None),
+        "Driver CPU, s": (round(measurement.driver_cpu_seconds), None),
+        "Wall, s": (round(measurement.wall_seconds), None),
+    }
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
+    parser.add_argument("--task-seconds", type=float, default=Scenario.task_seconds)
+    parser.add_argument("--processes", type=int, default=4, help="that host the workers")
+    arguments = parser.parse_args()
+    figures = {}
+    for name in arguments.scenarios:
+        print(f"scenario {name}", flush=True)
+        scenario = replace(SCENARIOS[name], task_seconds=arguments.task_seconds)
+        with tempfile.TemporaryDirectory() as directory:
+            measurement = measure_scenario(scenario, Path(directory), arguments.processes)
+        for job in measurement.jobs:
+            print(f"{job.job_id} is {job.state}:", job.error.message if job.error else format_stages(job))
+        figures[name] = list_figures(scenario, measurement)
+    rows = [[name, *(round(value, 2) for value, _ in row.values())] for name, row in figures.items()]
+    print_table(["Scenario", *figures[name]], rows)
+    violations = [
+        f"{name}: {label} is {value:g}, and the limit is {limit:g}"
+        for name, row in figures.items()
+        for label, (value, limit) in row.items()
+        if limit is not None and value > limit
+    ]
+    print("\n".join(violations) or "No limit is broken.")
+    return int(bool(violations))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

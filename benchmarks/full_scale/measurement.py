@@ -1,0 +1,91 @@
+"""Runs one scenario on a driver, a standby and synthetic workers, over loopback sockets."""
+
+import multiprocessing
+import re
+import sys
+import time
+from contextlib import ExitStack
+from pathlib import Path
+from typing import NamedTuple
+
+import psutil
+
+from benchmarks.full_scale import timed_driver
+from benchmarks.full_scale.scenarios import Scenario, generate_sample, plan_scaled_job
+from benchmarks.full_scale.workers import run_workers
+from partita.model.status import FINAL_JOB_STATES, JobStatus
+from partita.storage.submission import submit_job
+from tests.support.cluster import Cluster, Node
+
+_POLL_SECONDS = 0.1
+_PRINT_SECONDS = 10.0
+_TIMEOUT_SECONDS_PER_JOB = 900.0
+
+
+class Measurement(NamedTuple):
+    jobs: tuple[JobStatus, ...]
+    wall_seconds: float
+    takeover_count: int
+    max_event_seconds: float
+    max_status_seconds: float
+    driver_memory_bytes: int
+    driver_cpu_seconds: float
+
+
+def measure_scenario(scenario: Scenario, directory: Path, process_count: int) -> Measurement:
+    generate_sample(directory / "sample")
+    with Cluster(directory, log_level="info") as cluster, ExitStack() as stack:
+        cluster.python_command = [sys.executable, timed_driver.__file__]
+        cluster.start_driver().wait_for_log("became the active driver")
+        cluster.start_driver().wait_for_log("standing by")
+        jobs = [plan_scaled_job(scenario, directory / "sample", f"job{index}") for index in range(scenario.job_count)]
+        for index in range(process_count):
+            worker_indexes = range(index, scenario.worker_count, process_count)
+            arguments = (cluster.storage.directory, jobs[0][1].plan, scenario, worker_indexes)
+            process = multiprocessing.get_context("spawn").Process(target=run_workers, args=arguments)
+            process.start()
+            stack.callback(process.kill)
+        cluster.wait_for_workers(scenario.worker_count)
+        started_at = time.monotonic()
+        while jobs:
+            submit_job(cluster.storage, *jobs.pop())
+        statuses, max_status_seconds = _poll_status(cluster, scenario.job_count)
+        delays = [entry["seconds"] for node in cluster.drivers for entry in node.read_log(timed_driver.DELAY_MESSAGE)]
+        return Measurement(
+            statuses,
+            time.monotonic() - started_at,
+            sum(len(node.read_log("became the active driver")) for node in cluster.drivers) - 1,
+            max(delays),
+            max_status_seconds,
+            max(map(_read_peak_memory, cluster.drivers)),
+            sum(sum(psutil.Process(node.process.pid).cpu_times()[:2]) for node in cluster.drivers),
+        )
+
+
+def _poll_status(cluster: Cluster, job_count: int) -> tuple[tuple[JobStatus, ...], float]:
+    """Returns the last statuses, and the longest wait for one. Each request makes a new connection."""
+    jobs: tuple[JobStatus, ...] = ()
+    max_seconds = 0.0
+    started_at = printed_at = requested_at = time.monotonic()
+    while sum(job.state in FINAL_JOB_STATES for job in jobs) < job_count:
+        cluster.client.close()
+        status, now = cluster.get_status(), time.monotonic()
+        max_seconds = max(max_seconds, now - requested_at)
+        if now - started_at > job_count * _TIMEOUT_SECONDS_PER_JOB:
+            break
+        if now - printed_at > _PRINT_SECONDS:
+            printed_at = now
+            print(f"{now - started_at:4.0f} s:", " | ".join(map(_format_progress, jobs)), flush=True)
+        time.sleep(_POLL_SECONDS)
+        if status is not None:
+            jobs, requested_at = status.jobs, time.monotonic()
+    return jobs, max_seconds
+
+
+def _format_progress(job: JobStatus) -> str:
+    stages = [stage for stage in job.stages if stage.state == "running"]
+    return " ".join(f"{stage.name} {stage.committed_task_count}/{stage.task_count}" for stage in stages) or job.state
+
+
+def _read_peak_memory(node: Node) -> int:
+    return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node.process.pid}/status").read_text())[1]) << 10

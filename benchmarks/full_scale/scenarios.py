@@ -1,0 +1,77 @@
+"""The sizes and settings to measure, and the real planner's plan for each."""
+
+import subprocess
+import sys
+from dataclasses import dataclass, field, replace
+from pathlib import Path
+
+import msgspec
+
+from partita import __version__
+from partita.duckdb_adapter.script import parse_script
+from partita.model.job import JobSpec
+from partita.model.plan import PlannedJob
+from partita.model.settings import JobSettings
+from partita.planner.planner import plan_job
+from partita.sources.resolve import resolve_source
+from partita.storage.submission import build_job_spec
+
+_PAGE_FILES_PER_BLOCKLIST_FILE = 100
+_EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
+
+
+@dataclass(frozen=True)
+class Scenario:
+    settings: JobSettings = field(default_factory=JobSettings)
+    max_open_count: int | None = None
+    file_count: int = 600_000
+    file_bytes: int = 333_333_333
+    row_groups_per_file: int = 17
+    job_count: int = 1
+    worker_count: int = 400
+    slot_count: int = 32
+    task_memory_bytes: int = 3276 << 20
+    task_seconds: float = 4.0
+    """Real tasks take about a minute, so the driver gets 15 times its real load."""
+
+
+_KEYS = Scenario(max_open_count=15_000_000)
+_ROWS = Scenario(JobSettings(late_materialization="off"), 80_000_000)
+_BUCKETED = Scenario(JobSettings(bucket_output_by=("url_key",)), 80_000_000)
+_PLANS = {"keys": _KEYS, "rows": _ROWS, "bucketed": _BUCKETED}
+SCENARIOS = {
+    **_PLANS,
+    **{
+        f"{name}-8000": replace(scenario, settings=msgspec.structs.replace(scenario.settings, bucket_count=8000))
+        for name, scenario in _PLANS.items()
+    },
+    "row-groups": replace(_KEYS, row_groups_per_file=167),
+    "five-jobs": replace(_KEYS, job_count=5),
+    "500-tb": Scenario(file_count=1_000_000, file_bytes=500_000_000),
+}
+
+
+def generate_sample(directory: Path) -> None:
+    """Writes the small crawl from which the planner takes schemas and column widths."""
+    options = ["--files=1", "--rows-per-file=20000", "--processes=1"]
+    subprocess.run([sys.executable, _EXAMPLES_DIRECTORY / "generate_crawl.py", directory, *options], check=True)
+
+
+def plan_scaled_job(scenario: Scenario, sample_directory: Path, job_id: str) -> tuple[JobSpec, PlannedJob]:
+    def resolve_scaled_source(*arguments):
+        source, (sample_file, *_) = resolve_source(*arguments)
+        name = Path(sample_file.path).parent.name
+        file_count = scenario.file_count // (1 if name == "pages" else _PAGE_FILES_PER_BLOCKLIST_FILE)
+        size_bytes = file_count * scenario.file_bytes
+        row_count = source.estimated_row_count * size_bytes // source.estimated_bytes
+        source = msgspec.structs.replace(
+            source, file_count=file_count, estimated_bytes=size_bytes, estimated_row_count=row_count
+        )
+        paths = (f"/shared/crawl/2027-01-08/{name}/part-{index:07}.parquet" for index in range(file_count))
+        return source, tuple(msgspec.structs.replace(sample_file, path=path) for path in paths)
+
+    script = (_EXAMPLES_DIRECTORY / "clean.sql").read_text().replace("{data}", str(sample_directory))
+    script = script.replace("{output}", str(sample_directory.with_name(f"output-{job_id}")))
+    settings = msgspec.structs.replace(scenario.settings, shuffle_compression="zstd")
+    planned_job = plan_job(parse_script(script), settings, resolve_scaled_source)
+    return build_job_spec(job_id, script, settings, planned_job, partita_version=__version__), planned_job

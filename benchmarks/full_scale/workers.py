@@ -1,0 +1,112 @@
+"""Real supervisors, many in one process, whose attempts wait and then commit an invented result."""
+
+import asyncio
+import random
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import NamedTuple
+from unittest import mock
+
+from msgspec.structs import replace
+
+from benchmarks.full_scale.results import ResultModel
+from benchmarks.full_scale.scenarios import Scenario
+from partita.control.messages import AttemptReport
+from partita.model.assignment import Assignment, Attempt, AttemptFailure
+from partita.model.job import TaskManifest, TaskRecord
+from partita.model.plan import Plan
+from partita.storage import layout
+from partita.storage.job_store import JobStore
+from partita.storage.posix import PosixStorage
+from partita.storage.records import encode_record
+from partita.worker import supervisor
+from partita.worker.blocked_reads import BlockedReads
+
+
+class _RunningAttempt(NamedTuple):
+    attempt: Attempt
+    timer: asyncio.TimerHandle
+    duration_seconds: float
+
+
+class SyntheticPool:
+    """Has the interface of ExecutorPool."""
+
+    def __init__(self, model: ResultModel, task_seconds: float, report_attempt: Callable[[AttemptReport], None]):
+        self.blocked_reads = BlockedReads()
+        self._model = model
+        self._task_seconds = task_seconds
+        self._report_attempt = report_attempt
+        self._running: dict[str, _RunningAttempt] = {}
+
+    async def supervise_executors(self) -> None:
+        await asyncio.Event().wait()
+
+    def check_storage_suspect(self) -> bool:
+        return False
+
+    def get_attempts(self) -> tuple[Attempt, ...]:
+        return tuple(running.attempt for running in self._running.values())
+
+    def get_progress(self) -> dict[str, float]:
+        now = time.monotonic()
+        return {key: 1 - max(item.timer.when() - now, 0) / item.duration_seconds for key, item in self._running.items()}
+
+    def start_attempt(self, storage_directory: str, worker_id: str, assignment: Assignment) -> None:
+        seconds = self._task_seconds * random.uniform(0.7, 1.3)
+        arguments = (storage_directory, worker_id, assignment)
+        timer = asyncio.get_running_loop().call_later(seconds, self._finish_attempt, *arguments)
+        self._running[assignment.attempt.attempt_id] = _RunningAttempt(assignment.attempt, timer, seconds)
+
+    def abort_attempt(self, attempt_id: str, reason: str) -> None:
+        if running := self._running.pop(attempt_id, None):
+            running.timer.cancel()
+            self._report_attempt(AttemptReport(running.attempt, failure=AttemptFailure("aborted", reason)))
+
+    def _finish_attempt(self, storage_directory: str, worker_id: str, assignment: Assignment) -> None:
+        attempt, now, result = assignment.attempt, time.time(), self._model.build_result(assignment)
+        del self._running[attempt.attempt_id]
+        manifest = TaskManifest(
+            attempt.task_id, attempt.generation, attempt.attempt_id, assignment.lineage, result, worker_id, now, now
+        )
+        store = JobStore(PosixStorage(storage_directory), attempt.job_id, attempt.submission_id)
+        try:
+            self._report_attempt(AttemptReport(attempt, _commit_manifest(store, manifest)))
+        except FileNotFoundError as error:  # The job has ended.
+            self._report_attempt(AttemptReport(attempt, failure=AttemptFailure("storage", str(error))))
+
+
+def _commit_manifest(store: JobStore, manifest: TaskManifest) -> TaskRecord:
+    """Leaves out fsync and the stored histogram, which one local disk could not take from 12,800 slots."""
+    directory = Path(store.storage.resolve_path(store.job_directory))
+    for file in manifest.result.output_files:
+        with (directory / file.path).open("wb", buffering=0) as stream:
+            stream.truncate(file.size_bytes)
+    temporary_path = directory / f"{manifest.attempt_id}{layout.TEMPORARY_SUFFIX}"
+    temporary_path.write_bytes(encode_record(replace(manifest, result=replace(manifest.result, histogram=None))))
+    try:
+        name = layout.format_record_name(manifest.task_id, store.submission_id, manifest.generation, layout.TASK_SUFFIX)
+        (directory / name).hardlink_to(temporary_path)
+    except FileExistsError:
+        return store.read_task_record(manifest.task_id, manifest.generation)
+    finally:
+        temporary_path.unlink()
+    return manifest
+
+
+def run_workers(storage_directory: str, plan: Plan, scenario: Scenario, worker_indexes: range) -> None:
+    model = ResultModel(plan, scenario)
+
+    def create_supervisor(index: int) -> supervisor.Supervisor:
+        with mock.patch.multiple(
+            supervisor,
+            ExecutorPool=lambda *arguments: SyntheticPool(model, scenario.task_seconds, arguments[-1]),
+            generate_node_id=lambda: f"compute{index:03}.example.org-4242-0a1b",
+        ):
+            return supervisor.Supervisor(None, storage_directory, scenario.slot_count, scenario.task_memory_bytes)
+
+    async def run_supervisors() -> None:
+        await asyncio.gather(*(create_supervisor(index).run() for index in worker_indexes))
+
+    asyncio.run(run_supervisors())
