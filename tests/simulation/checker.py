@@ -57,13 +57,15 @@ class Checker:
         attempt = assignment.attempt
         if attempt.attempt_id in self._dispatches:
             raise Violation(f"F3: attempt id {attempt.attempt_id} was used twice")
-        if attempt.generation and not self.allows_recomputation:
+        has_damaged_input = bool(self._world.jobs[attempt.job_id].workload.damaged_files)
+        if attempt.generation and not self.allows_recomputation and not has_damaged_input:
             raise Violation(f"P3: {attempt} recomputes a task although nothing was lost")
         self._dispatches[attempt.attempt_id] = driver_started_at, self._world.kernel.now
         self._world.counters["attempt"] += 1
         self._world.counters["merge attempt"] += "merge" in attempt.task_id
         self._world.counters["compaction attempt"] += "compaction" in attempt.task_id
         self._world.counters["recomputation"] += attempt.generation > 0
+        self._world.counters["reused output"] += bool(getattr(assignment.task, "superseded", None))
 
     def check_execution(self, assignment: Assignment) -> None:
         """A driver cannot know what a concurrent driver's attempts commit, but must find what was there before it."""

@@ -42,7 +42,8 @@ class Clients:
         self._decide(job_id, Cancellation(decided_at=self._world.kernel.now))
 
     def resume_job(self, job_id: str) -> None:
-        self._decide(job_id, Resumption(decided_at=self._world.kernel.now))
+        max_bad_files = len(self._world.jobs[job_id].workload.damaged_files)
+        self._decide(job_id, Resumption(decided_at=self._world.kernel.now, max_bad_files=max_bad_files))
 
     def collect_garbage(self, retention_seconds: float, clock_offset: float = 0.0) -> Process:
         now = self._world.kernel.now + clock_offset

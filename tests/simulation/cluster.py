@@ -48,6 +48,7 @@ class Cluster:
             overwrite=overwrite,
             priority=random.randint(0, 1),
             stall_timeout_seconds=random.choice([8.0, 3600.0]),
+            max_bad_files=random.choice([0, len(workload.damaged_files)]) if workload.damaged_files else 0,
         )
         self.world.jobs[job_id] = SimulatedJob(spec, workload)
         self.world.counters[f"{workload.shape} plan"] += 1

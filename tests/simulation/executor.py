@@ -4,11 +4,12 @@ import random
 import struct
 from collections import Counter
 from collections.abc import Iterable
+from contextlib import suppress
 
 import msgspec
 import xxhash
 
-from partita.model.errors import IntermediateFileError
+from partita.model.errors import BadFileError, IntermediateFileError
 from partita.model.plan import ALL_KEYS, ROUTING_KEY_COUNT, ExchangeInput, FetchInput, KeyRange
 from partita.model.task import (
     CompactionTask,
@@ -42,9 +43,10 @@ class TaskExecutor:
         self._generator = generator
 
     def execute_task(self, task: Task) -> TaskResult:
-        """Raises IntermediateFileError or OSError."""
+        """Raises BadFileError, IntermediateFileError or OSError."""
         if isinstance(task, SnapshotTask):
-            snapshots = tuple(self._take_snapshot(task.source_index, file.path) for file in task.files)
+            self._check_damage([file.path for file in task.files if file.path not in task.defects], SnapshotTask)
+            snapshots = tuple(self._take_snapshot(task, file.path) for file in task.files)
             return TaskResult(TaskMetrics(), snapshots=snapshots)
         if isinstance(task, MergeTask):
             routed_rows = self._read_exchange(task.exchange_files, task.key_range)
@@ -59,16 +61,18 @@ class TaskExecutor:
     def _execute_query(self, task: QueryTask) -> TaskResult:
         stage = self._plan.stages[task.stage_index]
         relations = self._read_inputs(task)
+        input_row_counts = {name: len(rows) for name, rows in relations.items()}
+        kept_files = self._omit_written_rows(task, relations) if task.superseded else ()
         rows = list(self._workload.stage_functions[task.stage_index](relations))
         if not self._workload.has_stable_row_order:
             self._generator.shuffle(rows)
-        result = TaskResult(TaskMetrics(), {name: len(rows) for name, rows in relations.items()}, len(rows))
+        result = TaskResult(TaskMetrics(), input_row_counts, len(rows) + sum(file.row_count for file in kept_files))
         if stage.output_exchange_index is None:
             # Without a stable order, the attempts of a task also differ in their number of files.
             cut = 0 if self._workload.has_stable_row_order else self._generator.choice([0, len(rows) // 2])
             parts = list(filter(None, (rows[:cut], rows[cut:]))) or ([[]] if task.key_range.start == 0 else [])
             files = tuple(self._write_output(part, task.key_range, index) for index, part in enumerate(parts))
-            return msgspec.structs.replace(result, output_files=files)
+            return msgspec.structs.replace(result, output_files=kept_files + files)
         route = self._workload.routing_functions[stage.output_exchange_index]
         routed_rows = [(route(row, self._generator), row) for row in rows]
         histogram = _build_histogram(routed_rows, self._plan.exchanges[stage.output_exchange_index].bucket_count)
@@ -83,6 +87,7 @@ class TaskExecutor:
                 key_range = ALL_KEYS if is_broadcast else task.key_range
                 relations[name] = [row for _, row in self._read_exchange(task.exchange_files[name], key_range)]
             if not isinstance(declaration, ExchangeInput):
+                self._check_damage([split.file.path for split in task.file_splits[name]], type(declaration))
                 rows = self._scan(declaration.source_index, task.file_splits[name])
                 if isinstance(declaration, FetchInput):
                     rows_by_position = {row[1]: row for row in rows}
@@ -90,10 +95,26 @@ class TaskExecutor:
                 relations[name] = rows
         return relations
 
-    def _take_snapshot(self, source_index: int, path: str) -> FileSnapshot:
-        row_counts = tuple(map(len, self._workload.sources[source_index][path]))
+    def _take_snapshot(self, task: SnapshotTask, path: str) -> FileSnapshot:
+        row_counts = tuple(map(len, self._workload.sources[task.source_index][path]))
         sizes = tuple(row_count * ROW_BYTES for row_count in row_counts)
-        return FileSnapshot(path, sum(sizes), 0, "", RowGroups.pack(row_counts, sizes))
+        return FileSnapshot(
+            path, sum(sizes), 0, "", RowGroups.pack(row_counts, sizes), defect=task.defects.get(path, "")
+        )
+
+    def _check_damage(self, paths: list[str], reader: type) -> None:
+        for path in paths:
+            if self._workload.damaged_files.get(path) is reader:
+                raise BadFileError({path: "it is damaged"})
+
+    def _omit_written_rows(self, task: QueryTask, relations: Relations) -> tuple[OutputFile, ...]:
+        """Return the files that hold them."""
+        with suppress(IntermediateFileError, OSError):
+            written_rows = {row for _, row in self._read_exchange(task.superseded.exchange_files, task.key_range)}
+            if written_rows <= set(relations["rows"]):
+                relations["rows"] = [row for row in relations["rows"] if row not in written_rows]
+                return task.superseded.output_files
+        return ()
 
     def _scan(self, source_index: int, splits: Iterable[FileSplit]) -> list[Row]:
         data = self._workload.sources[source_index]

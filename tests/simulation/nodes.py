@@ -7,7 +7,7 @@ from contextlib import suppress
 
 from partita.driver import effects
 from partita.model.assignment import Assignment, Attempt, AttemptFailure
-from partita.model.errors import IntermediateFileError, StorageUnavailableError
+from partita.model.errors import BadFileError, IntermediateFileError, StorageUnavailableError
 from partita.model.job import EpochRecord, TaskManifest, TaskRecord
 from partita.scheduler import commands, events
 from partita.scheduler.scheduler import Scheduler
@@ -215,6 +215,8 @@ class Worker:
         attempt_id = assignment.attempt.attempt_id
         try:
             outcome = self._find_or_commit_record(assignment)
+        except BadFileError as error:
+            outcome = AttemptFailure("input", str(error), defects=error.defects)
         except IntermediateFileError as error:
             is_mounted = self._world.kernel.now >= self.storage.mount.unmounted_until
             outcome = AttemptFailure("intermediate" if is_mounted else "storage", str(error), error.path)

@@ -3,6 +3,7 @@
 import random
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 from partita.model.plan import (
     ROUTING_KEY_COUNT,
@@ -20,6 +21,7 @@ from partita.model.plan import (
     Stage,
     StageInput,
 )
+from partita.model.task import SnapshotTask
 
 Row = tuple[int, int]
 """A key, and the row's position in its source: row group index * ROWS_PER_GROUP + row index."""
@@ -54,6 +56,10 @@ def remove_blocked_rows(relations: Relations) -> list[Row]:
     return [row for row in relations["rows"] if row[0] not in blocked_keys]
 
 
+def take_leading_rows(row_count: int, relations: Relations) -> list[Row]:
+    return sorted(remove_blocked_rows(relations), key=lambda row: row[1])[:row_count]
+
+
 def deduplicate_rows(relations: Relations) -> list[Row]:
     rows = remove_blocked_rows(relations) if "blocklist" in relations else relations["rows"]
     return list(dict(sorted(rows)).items())
@@ -69,20 +75,29 @@ class Workload:
     expected_rows: list[Row]
     has_stable_row_order: bool
     """If false, a recomputed file has another checksum."""
+    damaged_files: dict[str, type]
+    """By path: the kind of task or input that cannot read the file."""
 
 
-SHAPES = ("payload", "broadcast", "late_materialization", "divisible_join", "random_routing", "union")
+SHAPES = ("payload", "broadcast", "late_materialization", "divisible_join", "random_routing", "union", "limit")
 
 
 def generate_workload(generator: random.Random, output_path: str, shape: str | None = None) -> Workload:
-    shape = shape or generator.choice(SHAPES)
     key_count, hot_share = generator.choice([3, 20, 1000]), generator.choice([0.0, 0.0, 0.7])
     sources = [
         _generate_source(generator, "pages", generator.choice([1, 3, 5, 9]), key_count, hot_share),
         _generate_source(generator, "blocklist", 1, 2 * key_count, 0.0),
     ]
     builder = _PlanBuilder(generator.choice([1, 4, 16]))
-    pages, blocklist = ([row for groups in data.values() for group in groups for row in group] for data in sources)
+    is_damaged = shape is None and generator.random() < 0.3
+    shape = shape or generator.choice(SHAPES)
+    readers = [SnapshotTask, ScanInput, *[FetchInput] * 4 * (shape in ("late_materialization", "divisible_join"))]
+    damaged_paths = [path for path in sources[0] if is_damaged and generator.random() < 0.3]
+    damaged_files = {path: generator.choice(readers) for path in damaged_paths}
+    pages, blocklist = (
+        [row for path, groups in data.items() if path not in damaged_files for group in groups for row in group]
+        for data in sources
+    )
     expected_rows = deduplicate_rows({"rows": pages, "blocklist": blocklist})
     scan_pages, scan_blocklist = ScanInput("rows", 0, ("key",)), ScanInput("rows", 1, ("key",))
 
@@ -92,6 +107,13 @@ def generate_workload(generator: random.Random, output_path: str, shape: str | N
         builder.add_stage([ExchangeInput("rows", exchange, is_divisible=True)], copy_rows)
         builder.add_stage([scan_blocklist], copy_rows)
         expected_rows = deduplicate_rows({"rows": pages}) + pages + blocklist
+    elif shape == "limit":
+        row_limit = generator.choice([1, 5, 20])
+        blocked = ExchangeInput("blocklist", builder.add_stage([scan_blocklist], copy_rows, route_by_key), True)
+        inputs = [scan_pages, blocked]
+        exchange = builder.add_stage(inputs, partial(take_leading_rows, row_limit), route_by_key, row_limit)
+        builder.add_stage([ExchangeInput("rows", exchange, True), blocked], partial(take_leading_rows, row_limit))
+        expected_rows = take_leading_rows(row_limit, {"rows": pages, "blocklist": blocklist})
     elif shape == "random_routing":
         exchange = builder.add_stage([scan_pages], copy_rows, route_randomly)
         exchange = builder.add_stage([ExchangeInput("rows", exchange, is_divisible=True)], copy_rows, route_randomly)
@@ -130,6 +152,7 @@ def generate_workload(generator: random.Random, output_path: str, shape: str | N
         builder.routing_functions,
         sorted(expected_rows),
         has_stable_row_order=generator.random() < 0.5,
+        damaged_files=damaged_files,
     )
 
 
@@ -146,6 +169,7 @@ class _PlanBuilder:
         inputs: list[StageInput],
         function: Callable[[Relations], list[Row]],
         route: Callable[[Row, random.Random], int] | None = None,
+        row_limit: int | None = None,
     ) -> int:
         """Without route the stage writes the sink. Return the index of the last exchange."""
         if route is not None:
@@ -153,7 +177,9 @@ class _PlanBuilder:
             self.exchanges.append(Exchange(kind, (), route.__name__, self._bucket_count, 0))
             self.routing_functions.append(route)
         exchange_index = len(self.exchanges) - 1
-        self.stages.append(Stage(function.__name__, tuple(inputs), "", exchange_index if route else None))
+        self.stages.append(
+            Stage("simulated", tuple(inputs), "", exchange_index if route else None, row_limit=row_limit)
+        )
         self.stage_functions.append(function)
         return exchange_index
 

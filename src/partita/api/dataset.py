@@ -97,6 +97,7 @@ class Dataset:
         priority: int = 0,
         resume: bool = False,
         force: bool = False,
+        max_bad_files: int = 0,
         **options: SqlValue,
     ) -> Job:
         """Commits the rows as the directory path. options are those of COPY, such as compression="zstd".
@@ -105,7 +106,7 @@ class Dataset:
         An unfinished job that calls Python functions is continued only with resume=True.
         """
         fields = {"job_id": job_id, "overwrite": overwrite, "priority": priority, "resume": resume, "force": force}
-        return self._write_output(path, options, None, wait, fields)
+        return self._write_output(path, options, None, wait, fields | {"max_bad_files": max_bad_files})
 
     def write_delta(
         self,

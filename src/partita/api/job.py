@@ -77,11 +77,11 @@ class Job:
         with contextlib.closing(JobClient(client.storage, client.spec)) as own_client:
             return call_unless_blocked(partial(own_client.cancel, force)) not in ("committing", "committed")
 
-    def resume(self, *, force: bool = False) -> None:
+    def resume(self, *, force: bool = False, max_bad_files: int | None = None) -> None:
         """Continues a failed job on a shared cluster from its committed tasks."""
         if self._local_run is not None:
             raise UsageError("a local job resumes when the same dataset is written again")
-        call_unless_blocked(partial(self._require_client().resume, force))
+        call_unless_blocked(partial(self._require_client().resume, force, max_bad_files))
 
     def close(self) -> None:
         """Stops the job's local cluster. A job on a shared cluster continues."""

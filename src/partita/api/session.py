@@ -102,6 +102,7 @@ class Session:
         priority: int = 0,
         resume: bool = False,
         force: bool = False,
+        max_bad_files: int = 0,
         output_format: Literal["parquet", "delta"] = "parquet",
         append: bool = False,
         full_refresh: bool = False,
@@ -116,7 +117,15 @@ class Session:
         )
         settings = msgspec.structs.replace(self._context.settings, table=table)
         request = JobRequest(
-            script, settings, job_id, overwrite, priority, functions=functions, resume=resume, force=force
+            script,
+            settings,
+            job_id,
+            overwrite,
+            priority,
+            functions=functions,
+            resume=resume,
+            force=force,
+            max_bad_files=max_bad_files,
         )
         return self._context.launcher.submit(request)
 

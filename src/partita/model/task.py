@@ -120,6 +120,8 @@ class SnapshotTask(Record, frozen=True, tag="snapshot"):
     files: tuple[InputFile, ...]
     defects: dict[str, str] = {}
     """The files that the job skips, by path."""
+    row_groups: dict[str, RowGroups] = {}
+    """Those of such files in an earlier snapshot, for when they are no longer readable."""
 
 
 class SupersededResult(Record, frozen=True):

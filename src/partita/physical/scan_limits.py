@@ -7,7 +7,7 @@ from dataclasses import replace
 import msgspec
 
 from partita.ir.expressions import SortKey
-from partita.ir.operators import Filter, Join, Operator, Project, Scan, TopK, Unnest
+from partita.ir.operators import ORDINAL_NAME, Filter, Join, Operator, Project, Scan, TopK, Unnest
 from partita.model.plan import POSITION_COLUMN, BucketedInput, ScanInput, Stage
 
 
@@ -27,7 +27,9 @@ def plan_scan_limit(root: Operator) -> tuple[Operator, int | None]:
     scan_order = tuple(SortKey(attribute) for attribute in scan.outputs if attribute.name == POSITION_COLUMN)
     if root.orders[:1] not in ((), scan_order):
         return root, None
-    is_sorted = root.orders == scan_order and all(isinstance(step, Filter | Project) for step in steps)
+    ordinals = [a for step in reversed(steps) if isinstance(step, Unnest) for a in step.lists if a.name == ORDINAL_NAME]
+    has_join = any(isinstance(step, Join) for step in steps)
+    is_sorted = root.orders == (*scan_order, *map(SortKey, ordinals)) and not has_join
     return (replace(root, orders=()) if is_sorted else root), root.count
 
 

@@ -163,7 +163,8 @@ class Job:
 
     def _load_graph(self, event: events.JobLoaded) -> None:
         self._requests.submission_id = event.spec.submission_id
-        build_graph = partial(JobGraph, event.plan, event.listings, event.saved_work, self._requests)
+        options = (self._history or JobHistory()).get_run_options(event.spec)
+        build_graph = partial(JobGraph, event.plan, event.listings, event.saved_work, options, self._requests)
         self._requests.compute(build_graph, partial(self._start_run, event.spec))
 
     def _start_run(self, spec: JobSpec, graph: JobGraph) -> None:

@@ -9,6 +9,8 @@ from partita.scheduler.context import SchedulerContext
 from partita.scheduler.events import LayoutCommitted
 from partita.scheduler.graph.graph import JobGraph
 from partita.scheduler.graph.layout import StageLayout, TaskSpec, encode_decision
+from partita.scheduler.graph.results import ResolvedSet
+from partita.scheduler.graph.snapshots import restrict_to_round
 from partita.scheduler.graph.task_set import TaskSet, TaskState
 from partita.scheduler.graph.topology import PreparedLayout, prepare_layout
 from partita.scheduler.recovery.storage_requests import StorageRequests
@@ -25,6 +27,8 @@ class TaskPlanner:
         context: SchedulerContext,
         handle_new_tasks: Callable[[], None],
     ) -> None:
+        self.slot_count = 0
+        """Of the cluster, when the latest stage was planned."""
         self._spec = spec
         self._graph = graph
         self._requests = requests
@@ -40,8 +44,9 @@ class TaskPlanner:
                 if task_set.kind == "compaction":
                     self._plan_compaction(task_set)
                 elif (capacity := self._context.pool.get_capacity()) is not None:
+                    self.slot_count = capacity.slot_count
                     planner = StagePlanner(self._graph.plan, self._spec.settings, capacity, self._context.config)
-                    plan_stage = partial(planner.plan_stage, task_set.get_resolved())
+                    plan_stage = partial(_plan_round, planner, task_set.get_resolved(), task_set.planned_end)
                     self._requests.compute(plan_stage, partial(self._commit_layout, task_set))
                 else:
                     return
@@ -64,10 +69,14 @@ class TaskPlanner:
         )
 
     def _commit_layout(self, task_set: TaskSet, layout: StageLayout) -> None:
-        command = CommitLayout(self._spec.job_id, task_set.plan_index, task_set.name, layout)
+        command = CommitLayout(self._spec.job_id, task_set.plan_index, task_set.next_layout_name, layout)
         self._requests.issue(command, self._context.now)
 
     def _apply_layout(self, layout: PreparedLayout) -> None:
         layout.tasks.task_set.is_being_planned = False
         self._graph.apply_layout(layout)
         self._handle_new_tasks()
+
+
+def _plan_round(planner: StagePlanner, stage_set: ResolvedSet, start: int) -> StageLayout:
+    return restrict_to_round(planner.plan_stage(stage_set), stage_set, start, planner.plan)

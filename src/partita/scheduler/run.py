@@ -18,6 +18,7 @@ from partita.scheduler.graph.task_builder import find_readers
 from partita.scheduler.graph.task_set import RunningAttempt, TaskState
 from partita.scheduler.planning import TaskPlanner
 from partita.scheduler.recovery import retry_policy
+from partita.scheduler.recovery.bad_files import BadFileCollector
 from partita.scheduler.recovery.checkpoints import CheckpointBuilder
 from partita.scheduler.recovery.lost_files import LossDetector
 from partita.scheduler.recovery.stall import Stall, StorageFailureTracker
@@ -44,6 +45,7 @@ class JobRun:
         self.timeline = Timeline()
         self.storage_failures = StorageFailureTracker()
         self.loss_detector = LossDetector(self.spec.job_id, self.graph, requests, context)
+        self._bad_files = BadFileCollector(graph)
         self._requests = requests
         self._context = context
         self._checkpoint = CheckpointBuilder()
@@ -218,6 +220,9 @@ class JobRun:
         if graph.integrity_error is not None:
             self.fail(JobError(f"integrity check failed: {graph.integrity_error}"))
             return
+        if (message := self._bad_files.advance()) is not None:
+            self.fail(JobError(message))
+            return
         while graph.completed_sets:
             task_set = graph.completed_sets.popleft()
             if task_set.kind != "compaction" and (paths := graph.release_unneeded_files(task_set)):
@@ -232,7 +237,7 @@ class JobRun:
 
     def _react_to_failure(self, task: TaskState, running: RunningAttempt, failure: AttemptFailure) -> None:
         self.detach_attempt(running, "failed", failure.message)
-        if not self.is_dispatching or task.wait_reason == "split":
+        if not self.is_dispatching or task.wait_reason in ("split", "bad_file"):
             return
         if failure.kind == "memory":
             max_slot_count = self._context.pool.get_max_slot_count()
@@ -251,6 +256,8 @@ class JobRun:
                 heapq.heappush(self._backoff_queue, (now + delay_seconds, task.task_id))
             case retry_policy.Split(children):
                 self.planner.commit_split(task, children)
+            case retry_policy.SkipFiles(defects):
+                self._bad_files.add_task(task, defects)
             case retry_policy.Fail(message):
                 self.fail(JobError(message, task.task_id, worker_id, log))
 

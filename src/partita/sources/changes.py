@@ -27,7 +27,7 @@ def find_replaced_files(job: PlannedJob) -> dict[str, FileVersion]:
             continue
         versions = zip(listing, PosixStorage(".").run_parallel(_read_current_version, listing), strict=True)
         changes = {file.path: version for file, version in versions if version and version != file.planned_version}
-        if changes and job.plan.sink:
+        if changes and job.plan.sink.table:
             raise ChangedInputError(min(changes), "the update of the table was planned for its earlier version")
         if changes:
             _check_source_unchanged(source, list(changes))

@@ -42,7 +42,9 @@ def snapshot_files(task: SnapshotTask, plan: Plan, context: TaskContext) -> tupl
     def read_file(file: InputFile) -> tuple[FileSnapshot, Hashable]:
         with _collect_defects(defects):
             return _snapshot_file(file, source.format == "parquet", context)
-        return FileSnapshot(file.path, 0, 0, "", RowGroups.pack([], [])), None
+        version = file.planned_version or FileVersion(0, 0)
+        row_groups = task.row_groups.get(file.path, RowGroups.pack([], []))
+        return FileSnapshot(file.path, version.size_bytes, version.modified_ns, "", row_groups), None
 
     snapshots = []
     with open_session(plan, context) as session, ExitStack() as stack:

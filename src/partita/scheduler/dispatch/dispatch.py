@@ -135,7 +135,7 @@ class Dispatcher:
         slot_count: int,
         kind: Literal["first", "retry", "speculative"],
     ) -> None:
-        now, description = self._context.now, build_task(task, run.graph.listings)
+        now, description = self._context.now, build_task(task)
         self._remaining_budget -= _ATTEMPT_COST_FILE_COUNT + count_files(description)
         if not task.task_set.has_current_inputs and _reads_lost_file(run, description):
             run.graph.park_task(task)

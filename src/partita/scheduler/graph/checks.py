@@ -8,12 +8,13 @@ from fractions import Fraction
 import numpy as np
 
 from partita.model.errors import PartitaError
-from partita.model.plan import ROUTING_KEY_COUNT, BucketedInput, Plan, ScanInput
+from partita.model.plan import ROUTING_KEY_COUNT, BucketedInput, KeyRange, Plan, ScanInput
 from partita.model.status import LedgerEntry
 from partita.model.table import CHANGES_DIRECTORY, REJECTED_DIRECTORY
 from partita.model.task import OutputFile
 from partita.scheduler.graph.layout import TaskSpec
 from partita.scheduler.graph.results import CommittedTask, ResolvedSet
+from partita.scheduler.graph.snapshots import has_limited_scan
 from partita.scheduler.sizing.input_sizes import list_divisible_inputs, requires_single_task
 
 
@@ -29,14 +30,22 @@ def verify_task_set(task_set: ResolvedSet, tasks: Sequence[CommittedTask], plan:
         _check_compaction(task_set, tasks)
         return ()
     specs = [task.spec for task in tasks]
-    check_coverage(task_set.name, specs)
+    end = max((spec.key_range.end for spec in specs), default=0)
+    check_coverage(task_set.name, specs, end if _may_end_early(task_set, tasks, plan) else ROUTING_KEY_COUNT)
     _check_splits_are_allowed(task_set, specs, plan)
     if task_set.kind == "snapshot":
         file_count = sum(len(task.manifest.result.snapshots) for task in tasks)
-        _check_equal(f"files in {task_set.name}", file_count, plan.sources[task_set.plan_index].file_count)
+        _check_equal(f"files in {task_set.name}", file_count, min(end, plan.sources[task_set.plan_index].file_count))
         return ()
     entries = [_reconcile_input(task_set, tasks, index, plan) for index in range(len(task_set.inputs))]
     return tuple(entry for entry in entries if entry is not None)
+
+
+def _may_end_early(task_set: ResolvedSet, tasks: Sequence[CommittedTask], plan: Plan) -> bool:
+    if task_set.kind == "snapshot":
+        return has_limited_scan(plan, task_set.plan_index)
+    row_limit = plan.stages[task_set.plan_index].row_limit if task_set.kind == "query" else None
+    return row_limit is not None and sum(task.manifest.result.output_row_count for task in tasks) >= row_limit
 
 
 def check_output_schema(files: Sequence[OutputFile]) -> None:
@@ -46,10 +55,10 @@ def check_output_schema(files: Sequence[OutputFile]) -> None:
             raise IntegrityError(f"the output files {files[0].path} and {file.path} have different schemas")
 
 
-def check_coverage(set_name: str, specs: Sequence[TaskSpec]) -> None:
-    """Under every routing key, the tasks must take each file of the divided input exactly once."""
+def check_coverage(set_name: str, specs: Sequence[TaskSpec], end: int = ROUTING_KEY_COUNT) -> None:
+    """Under every routing key below end, the tasks must take each file of the divided input exactly once."""
     keys = [key for spec in specs for key in (spec.key_range.start, spec.key_range.end)]
-    boundaries = np.unique([0, ROUTING_KEY_COUNT, *keys]).tolist()
+    boundaries = np.unique([0, end, *keys]).tolist()
     pending_specs = sorted(specs, key=lambda spec: -spec.key_range.start)
     active_specs: list[TaskSpec] = []
     for key in boundaries[:-1]:
@@ -112,6 +121,12 @@ def _reconcile_input(
     """Return None for an input whose row count is unknown before it is read."""
     set_input = task_set.inputs[input_index]
     declaration, written_count = set_input.declaration, set_input.row_count
+    if isinstance(declaration, ScanInput) and _may_end_early(task_set, tasks, plan):
+        splits = set_input.source_index.select_row_groups(KeyRange(0, tasks[-1].spec.key_range.end))
+        written_count = sum(sum(split.file.row_group_row_counts[: split.row_group_end]) for split in splits)
+    elif isinstance(declaration, ScanInput | BucketedInput):
+        file_count = plan.sources[declaration.source_index].file_count
+        _check_equal(f"files that {task_set.name} read", len(set_input.source_index.files), file_count)
     if isinstance(declaration, BucketedInput):
         return None
     if isinstance(declaration, ScanInput) and plan.sources[declaration.source_index].format in ("csv", "json"):

@@ -5,35 +5,44 @@ time in proportion to the set, so it runs as a computation outside the scheduler
 """
 
 import heapq
-import math
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import replace
 from functools import partial
 from typing import Any
 
-from partita.model.job import TaskManifest, TaskRecord, TaskSplit
-from partita.model.plan import ROUTING_KEY_COUNT, InputFile, KeyRange, Plan
+import msgspec
+
+from partita.model.job import Resumption, TaskManifest, TaskRecord, TaskSplit
+from partita.model.plan import ROUTING_KEY_COUNT, FetchInput, InputFile, Plan
 from partita.scheduler.graph import topology, transitions
 from partita.scheduler.graph.checks import IntegrityError
-from partita.scheduler.graph.layout import TaskSpec, decode_children, decode_layout
+from partita.scheduler.graph.layout import decode_children, decode_layout
 from partita.scheduler.graph.results import CommittedTask, ResolvedSet, SetResult, list_file_sizes
+from partita.scheduler.graph.snapshots import plan_snapshot_tasks
 from partita.scheduler.graph.task_set import TaskBatch, TaskSet, TaskState
 from partita.scheduler.recovery.storage_requests import Result, StorageRequests
 from partita.storage.job_store import SavedWork
 
-_MIN_SNAPSHOT_FILE_COUNT = 8
-_MAX_SNAPSHOT_FILE_COUNT = 500
 _MAX_INVALIDATIONS_PER_EVENT = 2048
 _MAX_PARKED_TASK_COUNT = 4096
 
 
 class JobGraph:
     def __init__(
-        self, plan: Plan, listings: Iterable[Iterable[InputFile]], saved_work: SavedWork, requests: StorageRequests
+        self,
+        plan: Plan,
+        listings: Iterable[Iterable[InputFile]],
+        saved_work: SavedWork,
+        options: Resumption,
+        requests: StorageRequests,
     ) -> None:
         """Takes time in proportion to saved_work, and does not use requests yet, so it may run as a computation."""
         self.plan = plan
-        self.listings = [list(listing) for listing in listings]
+        self.listings = [[_replace_version(file, options) for file in listing] for listing in listings]
+        self.max_bad_files = options.max_bad_files
+        self.skipped_files: Mapping[str, str] = _find_skipped_files(saved_work, options)
+        """The defect of each, by path. They are durable once the snapshot tasks have committed them."""
         self.snapshot_sets, self.stage_sets, self.compaction_set = topology.create_task_sets(plan)
         self.task_sets = [*self.snapshot_sets, *self.stage_sets, self.compaction_set]
         """In topological order."""
@@ -52,10 +61,10 @@ class JobGraph:
         self._changed_sets = deque(self.task_sets)
         self._outdated_manifests: deque[TaskManifest] = deque()
         self._ready_sets: list[tuple[tuple[int, ...], TaskSet]] = []
-        for task_set, listing in zip(self.snapshot_sets, self.listings, strict=True):
-            self.add_tasks(TaskBatch(task_set, _plan_snapshot_tasks(len(listing))))
+        for task_set in self.snapshot_sets:
+            self._extend_snapshot(task_set)
         for task_set in self.stage_sets:
-            if (content := saved_work.adaptive_records.get(task_set.name)) is not None:
+            while (content := saved_work.adaptive_records.get(task_set.next_layout_name)) is not None:
                 self.apply_layout(topology.prepare_layout(task_set, decode_layout(content)))
         for task_set in self.task_sets:
             task_set.drop_finished_tasks_from_queue()
@@ -109,7 +118,17 @@ class JobGraph:
             if not task_set.has_unfinished_tasks:
                 self._changed_sets.append(task_set)
         else:
+            task.superseded_manifest = record if isinstance(record, TaskManifest) else None
             self.invalidate_task(task)
+
+    def skip_files(self, defects: Mapping[str, str], waiting_tasks: Iterable[TaskState]) -> None:
+        """Run the snapshot tasks of the files again. The lineage then decides what else must run again."""
+        self.skipped_files = defects
+        for task in waiting_tasks:
+            task.task_set.parked_tasks.append(task)
+        for task_set in self.snapshot_sets:
+            self._withdraw_result(task_set)
+            task_set.has_current_inputs, task_set.computation = False, None
 
     def invalidate_task(self, task: TaskState) -> None:
         """Discard the task's manifest, if it has one. Its next attempt competes for a new name."""
@@ -151,6 +170,7 @@ class JobGraph:
         for _ in range(min(len(self._outdated_manifests), _MAX_INVALIDATIONS_PER_EVENT)):
             manifest = self._outdated_manifests.popleft()
             if (task := self.tasks.get(manifest.task_id)) is not None and task.manifest is manifest:
+                task.superseded_manifest = manifest
                 self.invalidate_task(task)
         while self._changed_sets and not self._outdated_manifests:
             self._start_next_step(self._changed_sets.popleft())
@@ -199,20 +219,46 @@ class JobGraph:
             return
         if not task_set.has_current_inputs:
             if all(upstream_set.is_complete for upstream_set in task_set.list_upstream_sets()):
-                self._resolve_inputs(task_set)
+                if (snapshot_set := self._find_short_snapshot(task_set)) is None:
+                    self._resolve_inputs(task_set)
+                else:
+                    self._extend_snapshot(snapshot_set)
         elif not task_set.has_unfinished_tasks:
-            self._verify_result(task_set)
+            row_limit = self._get_row_limit(task_set) or 0
+            if task_set.statistics.output_row_count >= row_limit or task_set.planned_end == ROUTING_KEY_COUNT:
+                self._verify_result(task_set)
+            else:
+                task_set.is_planned = task_set.has_current_inputs = False
+                self._changed_sets.append(task_set)
+
+    def _get_row_limit(self, task_set: TaskSet) -> int | None:
+        return self.plan.stages[task_set.plan_index].row_limit if task_set.kind == "query" else None
+
+    def _find_short_snapshot(self, task_set: TaskSet) -> TaskSet | None:
+        """The snapshot of a stage under a LIMIT, if it must cover more files before the stage's tasks can run."""
+        required_count = task_set.planned_end + (not task_set.is_planned)
+        for item in task_set.inputs if self._get_row_limit(task_set) is not None else ():
+            if (snapshot_set := item.snapshot_set) is not None and snapshot_set.planned_end < ROUTING_KEY_COUNT:
+                return snapshot_set if snapshot_set.get_result().source_index.row_group_count < required_count else None
+        return None
+
+    def _extend_snapshot(self, task_set: TaskSet) -> None:
+        self._withdraw_result(task_set)
+        self.add_tasks(TaskBatch(task_set, plan_snapshot_tasks(self.plan, task_set.plan_index, task_set.planned_end)))
 
     def _resolve_inputs(self, task_set: TaskSet) -> None:
         inputs = [set_input.get_results() for set_input in task_set.inputs]
         sinks = [sink_set.get_result() for sink_set in task_set.sink_sets]
         manifests = task_set.manifests.copy()
         task_set.unchecked_tasks.clear()
+        skipped_files = self.skipped_files
 
         def resolve() -> tuple[ResolvedSet, list[TaskManifest]]:
             resolved = transitions.resolve_set(
                 task_set.name, task_set.kind, task_set.plan_index, inputs, sinks, self.plan
             )
+            if task_set.kind == "snapshot":
+                resolved = replace(resolved, listing=self.listings[task_set.plan_index], skipped_files=skipped_files)
             items = manifests.items()
             return resolved, [item for task, item in items if item.lineage_digest != resolved.get_lineage(task.spec)]
 
@@ -225,7 +271,11 @@ class JobGraph:
             if task.manifest is not None and task_set.is_outdated(task, task.manifest):
                 self._outdated_manifests.append(task.manifest)
         while task_set.parked_tasks:
-            self.enqueue(task_set.parked_tasks.pop())
+            if (task := task_set.parked_tasks.pop()).wait_reason == "bad_file":
+                task.wait_reason = None
+            self.enqueue(task)
+        if _can_add_to_output(task_set, self.plan):
+            task_set.position_files[resolved.lineage] = resolved.inputs[0].exchange_index
         self._mark_ready(task_set)
         if not task_set.is_planned:
             self.unplanned_sets.append(task_set)
@@ -293,13 +343,27 @@ class JobGraph:
             heapq.heappush(self._ready_sets, (task_set.order, task_set))
 
 
-def _plan_snapshot_tasks(file_count: int) -> list[TaskSpec]:
-    """The keys are indexes in the listing. The tasks depend only on file_count, so they need no decision record."""
-    step = min(max(math.isqrt(4 * file_count), _MIN_SNAPSHOT_FILE_COUNT), _MAX_SNAPSHOT_FILE_COUNT)
-    return [
-        TaskSpec(
-            KeyRange(start, start + step if start + step < file_count else ROUTING_KEY_COUNT),
-            min(step, file_count - start),
-        )
-        for start in range(0, max(file_count, 1), step)
-    ]
+def _can_add_to_output(task_set: TaskSet, plan: Plan) -> bool:
+    """Whether each row that the stage writes depends on one position only, and may lie in any file."""
+    if task_set.kind != "query" or plan.sink.is_ordered or plan.sink.bucketing or plan.sink.table:
+        return False
+    stage = plan.stages[task_set.plan_index]
+    return stage.output_exchange_index is None and stage.is_row_wise and isinstance(stage.inputs[0], FetchInput)
+
+
+def _replace_version(file: InputFile, options: Resumption) -> InputFile:
+    version = options.replaced_files.get(file.path)
+    return msgspec.structs.replace(file, planned_version=version) if version else file
+
+
+def _find_skipped_files(saved_work: SavedWork, options: Resumption) -> dict[str, str]:
+    """Those of earlier runs and drivers. Tasks check a replaced file again, and all files under a lower limit."""
+    manifests = (record for record in saved_work.task_records if isinstance(record, TaskManifest))
+    latest_snapshots = {manifest.task_id: files for manifest in manifests if (files := manifest.result.snapshots)}
+    defects = {
+        file.path: file.defect
+        for files in latest_snapshots.values()
+        for file in files
+        if file.defect and options.replaced_files.get(file.path, file.version) == file.version
+    }
+    return defects if len(defects) <= options.max_bad_files else {}

@@ -3,7 +3,9 @@
 from collections.abc import Sequence
 from functools import cached_property
 
+import msgspec
 import numpy as np
+from xxhash import xxh3_64_intdigest
 
 from partita.model.plan import ALL_KEYS, KeyRange
 from partita.model.task import ExchangeFile, FileSnapshot, FileSplit
@@ -50,19 +52,26 @@ class SourceIndex:
     def __init__(self, files: Sequence[FileSnapshot]) -> None:
         self.files = files
         self.size_bytes = sum(file.row_groups.size_bytes for file in files)
-        self.row_count = sum(file.row_groups.row_count for file in files)
+        self.row_count = sum(file.row_groups.row_count for file in files if not file.defect)
         self.first_keys: Keys = np.cumsum([0, *(file.row_groups.count for file in files)], dtype=np.int64)
         """The routing key of each file's first row group, then the number of row groups."""
+        self.row_group_count = int(self.first_keys[-1])
+        contents = map(msgspec.msgpack.encode, zip(files, self.first_keys.tolist(), strict=False))
+        self._digest_sums = np.cumsum(np.array([0, *(xxh3_64_intdigest(item) for item in contents)], np.uint64))
+
+    def compute_digest(self, key_range: KeyRange) -> int:
+        """Identifies the files of select_row_groups, and their routing keys."""
+        first_index, last_index = self._find_files(key_range)
+        return (int(self._digest_sums[last_index]) - int(self._digest_sums[first_index])) % (1 << 64)
 
     def select_row_groups(self, key_range: KeyRange) -> tuple[FileSplit, ...]:
-        first_index = int(self.first_keys.searchsorted(key_range.start, "right")) - 1
-        last_index = min(int(self.first_keys.searchsorted(key_range.end, "left")), len(self.files))
+        first_index, last_index = self._find_files(key_range)
         splits = []
         first_keys = self.first_keys[first_index:last_index].tolist()
         for file, first_key in zip(self.files[first_index:last_index], first_keys, strict=True):
             start = max(key_range.start - first_key, 0)
             end = min(key_range.end - first_key, file.row_groups.count)
-            if start < end:
+            if start < end and not file.defect:
                 splits.append(FileSplit(file, start, end, first_key))
         return tuple(splits)
 
@@ -71,8 +80,12 @@ class SourceIndex:
         return tuple(
             FileSplit(file, 0, file.row_groups.count, int(self.first_keys[index]))
             for index in self._bucket_index.find_overlapping(key_range).tolist()
-            if (file := self.files[index]).row_groups.count
+            if (file := self.files[index]).row_groups.count and not file.defect
         )
+
+    def _find_files(self, key_range: KeyRange) -> tuple[int, int]:
+        first_index = int(self.first_keys.searchsorted(key_range.start, "right")) - 1
+        return first_index, max(first_index, min(int(self.first_keys.searchsorted(key_range.end)), len(self.files)))
 
     @cached_property
     def bucket_ranges(self) -> list[KeyRange]:

@@ -1,16 +1,16 @@
 """What a complete task set wrote, and what a set reads. These values are immutable, so any thread may use them."""
 
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
 import msgspec
 import xxhash
 
 from partita.model.job import TaskManifest
-from partita.model.plan import ExchangeInput, StageInput
+from partita.model.plan import ALL_KEYS, BucketedInput, ExchangeInput, InputFile, KeyRange, StageInput
 from partita.model.status import LedgerEntry
-from partita.model.task import ExchangeFile, OutputFile
+from partita.model.task import ExchangeFile, OutputFile, SnapshotTask
 from partita.scheduler.graph.indexes import ExchangeIndex, SourceIndex
 from partita.scheduler.graph.layout import TaskSpec
 from partita.scheduler.sizing.profile import SizeProfile
@@ -65,16 +65,34 @@ class ResolvedSet:
     kind: SetKind
     plan_index: int
     lineage: str
-    """The digest of the inputs' content."""
+    """The digest of the content of the exchanges and output files that the set reads."""
     inputs: Sequence[ResolvedInput]
     profiles: dict[int, SizeProfile]
     """The decoded bytes of each partitioned input, by input index."""
     sink_files: tuple[OutputFile, ...]
     """The input of the compaction set, by partition directory and then in row order."""
+    listing: Sequence[InputFile] = ()
+    """The input of a snapshot set."""
+    skipped_files: Mapping[str, str] = field(default_factory=dict)
 
     def get_lineage(self, spec: TaskSpec) -> str:
-        """A task's manifest is valid only if it holds this digest."""
-        return self.lineage
+        """A task's manifest is valid only if it holds this digest. It covers only the task's own input files."""
+        if self.kind == "snapshot":
+            task = self.build_snapshot_task(spec.key_range)
+            return compute_digest([task.files, list(task.defects)])
+        digests = [
+            item.source_index.compute_digest(
+                ALL_KEYS if isinstance(item.declaration, BucketedInput) else spec.key_range
+            )
+            for item in self.inputs
+            if not isinstance(item.declaration, ExchangeInput)
+        ]
+        return self.lineage + "".join(f"-{digest:x}" for digest in digests)
+
+    def build_snapshot_task(self, key_range: KeyRange) -> SnapshotTask:
+        files = tuple(self.listing[key_range.start : key_range.end])
+        defects = {file.path: self.skipped_files[file.path] for file in files if file.path in self.skipped_files}
+        return SnapshotTask(self.plan_index, files, defects)
 
 
 def compute_digest(items: Iterable[object]) -> str:

@@ -3,7 +3,9 @@
 import itertools
 from collections.abc import Collection, Iterable, Sequence
 
-from partita.model.plan import ALL_KEYS, BucketedInput, ExchangeInput, FetchInput, InputFile, KeyRange, ScanInput
+from msgspec.structs import replace
+
+from partita.model.plan import ALL_KEYS, BucketedInput, ExchangeInput, FetchInput, KeyRange, ScanInput
 from partita.model.task import (
     CompactionTask,
     ExchangeFile,
@@ -12,17 +14,20 @@ from partita.model.task import (
     OutputFile,
     QueryTask,
     SnapshotTask,
+    SupersededResult,
     Task,
 )
 from partita.scheduler.graph.indexes import RangeIndex
 from partita.scheduler.graph.task_set import TaskSet, TaskState
 
 
-def build_task(task: TaskState, listings: Sequence[Sequence[InputFile]]) -> Task:
+def build_task(task: TaskState) -> Task:
     """The inputs of the task's set must be resolved."""
     task_set, key_range = task.task_set.get_resolved(), task.spec.key_range
     if task_set.kind == "snapshot":
-        return SnapshotTask(task_set.plan_index, tuple(listings[task_set.plan_index][key_range.start : key_range.end]))
+        snapshots = task.superseded_manifest.result.snapshots if task.superseded_manifest else ()
+        row_groups = {file.path: file.row_groups for file in snapshots if file.path in task_set.skipped_files}
+        return replace(task_set.build_snapshot_task(key_range), row_groups=row_groups)
     if task_set.kind == "merge":
         return MergeTask(task_set.plan_index, key_range, select_exchange_files(task, 0))
     if task_set.kind == "compaction":
@@ -37,7 +42,19 @@ def build_task(task: TaskState, listings: Sequence[Sequence[InputFile]]) -> Task
             file_splits[declaration.relation] = set_input.source_index.select_bucketed_files(key_range)
         if isinstance(declaration, ExchangeInput | FetchInput):
             exchange_files[declaration.relation] = select_exchange_files(task, input_index)
-    return QueryTask(task_set.plan_index, key_range, file_splits, exchange_files)
+    superseded, suspect_path = _describe_superseded_result(task), min(task.suspect_paths, default=None)
+    return QueryTask(task_set.plan_index, key_range, file_splits, exchange_files, superseded, suspect_path)
+
+
+def _describe_superseded_result(task: TaskState) -> SupersededResult | None:
+    """Only if that manifest differs from the task in nothing but its positions."""
+    if (manifest := task.superseded_manifest) is None or task.spec.part_count > 1:
+        return None
+    exchange_lineage, _, source_lineage = manifest.lineage_digest.partition("-")
+    files = task.task_set.position_files.get(exchange_lineage)
+    if files is None or source_lineage != task.task_set.get_resolved().get_lineage(task.spec).partition("-")[2]:
+        return None
+    return SupersededResult(files.select_files(task.spec.key_range), manifest.result.output_files)
 
 
 def list_intermediate_files(task: Task) -> Sequence[ExchangeFile | OutputFile]:

@@ -16,6 +16,7 @@ from partita.model.job import TaskManifest
 from partita.model.plan import ExchangeInput, StageInput
 from partita.model.status import BucketSummary
 from partita.model.task import TaskMetrics
+from partita.scheduler.graph.indexes import ExchangeIndex
 from partita.scheduler.graph.layout import TaskSpec, format_task_id
 from partita.scheduler.graph.results import ResolvedSet, SetKind, SetResult
 from partita.scheduler.graph.transitions import InputResults
@@ -54,7 +55,7 @@ class TaskState:
     spec: TaskSpec
     generation: int = 0
     attempts: tuple[RunningAttempt, ...] = ()
-    wait_reason: Literal["backoff", "split"] | None = None
+    wait_reason: Literal["backoff", "split", "bad_file"] | None = None
     is_queued: bool = False
     is_replaced: bool = False
     is_in_histogram: bool = False
@@ -67,6 +68,11 @@ class TaskState:
     worker_lost_at: float | None = None
     recomputation_count: int = 0
     failed_worker_ids: tuple[str, ...] = ()
+    suspect_paths: frozenset[str] = frozenset()
+    """The input files that every attempt since the last reset of input_failure_count has found to be bad."""
+    confirmed_paths: frozenset[str] = frozenset()
+    superseded_manifest: TaskManifest | None = None
+    """It was discarded because the task's inputs changed."""
 
     @property
     def manifest(self) -> TaskManifest | None:
@@ -91,11 +97,12 @@ class TaskBatch:
         self.task_set = task_set
         self.tasks: dict[str, TaskState] = {}
         self.queue: list[QueueEntry] = []
-        self.total_bytes = 0
+        self.total_bytes = self.end = 0
         for spec in specs:
             task = TaskState(task_set, format_task_id(task_set.name, spec), spec, slot_count=slot_count)
             self.tasks[task.task_id] = task
             self.total_bytes += spec.size_bytes
+            self.end = max(self.end, spec.key_range.end)
             _push_task(self.queue, task)
 
 
@@ -166,6 +173,10 @@ class TaskSet:
     """Identifies the running computation of resolved or result."""
     is_planned: bool = False
     is_being_planned: bool = False
+    planned_end: int = 0
+    """The tasks cover the routing keys below this one. Under a LIMIT, further rounds of tasks may follow."""
+    position_files: dict[str, ExchangeIndex] = field(default_factory=dict)
+    """By lineage, for a stage whose tasks can add to the output of a superseded manifest."""
     tasks: dict[str, TaskState] = field(default_factory=dict)
     """A split task is replaced by its children."""
     manifests: dict[TaskState, TaskManifest] = field(default_factory=dict)
@@ -183,6 +194,10 @@ class TaskSet:
     @property
     def is_complete(self) -> bool:
         return self.result is not None
+
+    @property
+    def next_layout_name(self) -> str:
+        return f"{self.name}-from{self.planned_end}" if self.planned_end else self.name
 
     @property
     def committed_count(self) -> int:
@@ -220,7 +235,7 @@ class TaskSet:
         return [*snapshot_sets, *file_sets, *self.sink_sets]
 
     def add_tasks(self, batch: TaskBatch) -> None:
-        self.is_planned = True
+        self.is_planned, self.planned_end = True, max(self.planned_end, batch.end)
         self.tasks.update(batch.tasks)
         self.statistics.total_bytes += batch.total_bytes
         shorter_queue, self.queue = sorted((self.queue, batch.queue), key=len)
@@ -237,7 +252,7 @@ class TaskSet:
         result = manifest.result
         if result.histogram is not None and self.histogram is not None and not task.is_in_histogram:
             self.histogram.add(result.histogram)
-        task.is_in_histogram = True
+        task.is_in_histogram, task.superseded_manifest = True, None
         self.statistics.metrics = add_metrics(self.statistics.metrics, result.metrics)
         self._count_task(task, manifest, 1)
         result = msgspec.structs.replace(result, histogram=None, metrics=_NO_METRICS)

@@ -37,7 +37,7 @@ class InputResults(NamedTuple):
 def resolve_set(
     name: str, kind: SetKind, plan_index: int, inputs: Sequence[InputResults], sinks: Sequence[SetResult], plan: Plan
 ) -> ResolvedSet:
-    results = [result for item in inputs for result in (item.snapshot, *item.producers) if result is not None]
+    results = [result for item in inputs for result in item.producers]
     lineage = compute_digest(result.content_digest for result in (*results, *sinks))
     resolved_inputs = list(map(_resolve_input, inputs))
     profiles = {
@@ -80,7 +80,6 @@ def compute_content_digest(tasks: Iterable[CommittedTask]) -> str:
     return compute_digest(
         (
             manifest.task_id,
-            manifest.result.snapshots,
             (file := manifest.result.exchange_file) and file.checksum,
             *((output.partition_directory, output.checksum) for output in manifest.result.output_files),
         )

@@ -23,11 +23,15 @@ class Split(NamedTuple):
     children: tuple[TaskSpec, ...]
 
 
+class SkipFiles(NamedTuple):
+    defects: dict[str, str]
+
+
 class Fail(NamedTuple):
     message: str
 
 
-Reaction = Retry | Split | Fail
+Reaction = Retry | Split | SkipFiles | Fail
 
 
 def react_to_failure(task: TaskState, worker_id: str, failure: AttemptFailure, config: SchedulerConfig) -> Reaction:
@@ -42,14 +46,26 @@ def react_to_failure(task: TaskState, worker_id: str, failure: AttemptFailure, c
         task.storage_failure_count += 1
         return Retry(compute_backoff_seconds(task.storage_failure_count, config))
     if failure.kind == "input":
-        task.input_failure_count += 1
-        if task.input_failure_count >= config.max_task_input_failures:
-            return Fail(failure.message)
-        return Retry(compute_backoff_seconds(task.input_failure_count, config))
+        return _react_to_input_failure(task, failure, config)
     task.failure_count += 1
     if task.failure_count >= config.max_task_failures:
         return Fail(f"task {task.task_id} failed {task.failure_count} times, last with: {failure.message}")
     return Retry(compute_backoff_seconds(task.failure_count, config))
+
+
+def _react_to_input_failure(task: TaskState, failure: AttemptFailure, config: SchedulerConfig) -> Reaction:
+    """A file counts as bad only if all attempts agree."""
+    paths = frozenset(failure.defects)
+    task.suspect_paths = paths & task.suspect_paths if task.input_failure_count else paths
+    if paths and not task.suspect_paths and task.failure_count < config.max_task_failures:
+        task.suspect_paths, task.input_failure_count, task.failure_count = paths, 0, task.failure_count + 1
+    task.input_failure_count += 1
+    if task.input_failure_count < config.max_task_input_failures:
+        return Retry(compute_backoff_seconds(task.input_failure_count, config))
+    if task.suspect_paths <= task.confirmed_paths:  # Skipping does not help, as for a missing schema file.
+        return Fail(failure.message)
+    task.confirmed_paths, task.input_failure_count = task.suspect_paths, 0
+    return SkipFiles({path: failure.defects[path] for path in sorted(task.suspect_paths)})
 
 
 def react_to_worker_loss(task: TaskState, now: float, config: SchedulerConfig) -> Retry | Fail:

@@ -6,6 +6,7 @@ from typing import Literal
 from partita.model.plan import ExchangeInput, Plan
 from partita.model.status import JobState, JobStatus, StageStatus
 from partita.scheduler.graph.task_set import TaskSet, add_metrics
+from partita.scheduler.reporting.projection import project_sample
 from partita.scheduler.run import JobRun
 
 
@@ -46,6 +47,8 @@ def build_job_status(run: JobRun, state: JobState, now: float) -> JobStatus:
         cpu_seconds=metrics.cpu_seconds,
         stages=stages,
         ledger=tuple(entry for task_set in graph.task_sets if task_set.result for entry in task_set.result.ledger),
+        skipped_files=dict(graph.skipped_files),
+        sample=project_sample(graph, run.planner.slot_count),
     )
 
 

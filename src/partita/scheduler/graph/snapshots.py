@@ -1,0 +1,58 @@
+"""Cuts the snapshot of a source into tasks, and the scan under a LIMIT into rounds over ever more files."""
+
+import math
+
+from msgspec.structs import replace
+
+from partita.model.plan import ROUTING_KEY_COUNT, KeyRange, Plan, ScanInput
+from partita.scheduler.graph.layout import StageLayout, TaskSpec
+from partita.scheduler.graph.results import ResolvedSet
+
+_MIN_TASK_FILE_COUNT = 8
+_MAX_TASK_FILE_COUNT = 500
+_MAX_TASK_COUNT = 20_000
+_TEXT_TASK_BYTES = 64 << 20
+_FIRST_ROUND_FILE_COUNT = 2
+_ROUND_GROWTH_FACTOR = 4
+
+
+def plan_snapshot_tasks(plan: Plan, source_index: int, start: int = 0) -> list[TaskSpec]:
+    """Cover the listing from index start to its end, or to that of the next round.
+
+    The keys are indexes in the listing. The tasks depend only on the plan, so they need no decision record.
+    """
+    source = plan.sources[source_index]
+    end = source.file_count
+    if has_limited_scan(plan, source_index):
+        end = min(end, max(start * _ROUND_GROWTH_FACTOR, _FIRST_ROUND_FILE_COUNT))
+    step = min(max(math.isqrt(4 * end), _MIN_TASK_FILE_COUNT), _MAX_TASK_FILE_COUNT)
+    if source.format in ("csv", "json"):  # These files are read completely.
+        step = min(step // 4, _TEXT_TASK_BYTES * source.file_count // max(source.estimated_bytes, 1))
+        step = max(step, end // _MAX_TASK_COUNT, 1)
+    ranges = [(index, min(index + step, end)) for index in range(start, max(end, 1), step)]
+    return [
+        TaskSpec(KeyRange(first, last if last < source.file_count else ROUTING_KEY_COUNT), last - first)
+        for first, last in ranges
+    ]
+
+
+def has_limited_scan(plan: Plan, source_index: int) -> bool:
+    inputs = (item for stage in plan.stages if stage.row_limit is not None for item in stage.inputs)
+    return any(isinstance(item, ScanInput) and item.source_index == source_index for item in inputs)
+
+
+def restrict_to_round(layout: StageLayout, stage_set: ResolvedSet, start: int, plan: Plan) -> StageLayout:
+    """Keep the row groups from routing key start to the end of the files that have a snapshot so far."""
+    end = ROUTING_KEY_COUNT
+    for item in stage_set.inputs:
+        scan, index = item.declaration, item.source_index
+        if isinstance(scan, ScanInput) and len(index.files) < plan.sources[scan.source_index].file_count:
+            end = index.row_group_count
+    if (start, end) == (0, ROUTING_KEY_COUNT):
+        return layout
+    tasks = tuple(
+        replace(spec, key_range=KeyRange(max(spec.key_range.start, start), min(spec.key_range.end, end)))
+        for spec in layout.tasks
+        if start < spec.key_range.end and spec.key_range.start < end
+    )
+    return replace(layout, tasks=tasks, merge_levels=() if start else layout.merge_levels)

@@ -1,0 +1,93 @@
+"""A job skips bad input files as a whole if it may, and otherwise resumes once they are restored."""
+
+import json
+
+import pytest
+
+import partita
+from tests.support.command import run_command, write_pages
+from tests.support.damage import corrupt_column
+
+FILE_COUNT = 24
+PLAN_OPTIONS = ("--task-size", "1", "--late-materialization", "on")
+SCRIPT = """
+COPY (FROM '{data}/pages/*.parquet' QUALIFY row_number() OVER (PARTITION BY url ORDER BY hash(id)) = RANK)
+TO '{output}' (FORMAT parquet)
+"""
+
+
+@pytest.fixture
+def paths(workspace):
+    """Every file has rows that win their key, and rows that would win it without one other file."""
+    paths = [workspace.directory / "pages" / f"{index}.parquet" for index in range(FILE_COUNT)]
+    for index, path in enumerate(paths):
+        write_pages(path, index * 1000)
+    workspace.script.write_text(SCRIPT.replace("RANK", "1"))
+    return paths
+
+
+def run_for_report(*arguments, exit_code=0):
+    return json.loads(run_command(*arguments, "--json", exit_code=exit_code).stdout)
+
+
+def assert_output_lacks_files(workspace, bad_paths):
+    manifest = json.loads((workspace.output / "_manifest.json").read_text())
+    assert set(manifest["skipped_files"]) == set(map(str, bad_paths))
+    for path in bad_paths:
+        path.unlink(missing_ok=True)
+    workspace.assert_output_is_exact()
+
+
+@pytest.mark.parametrize("rank", ["1", "2"], ids=["rows are added", "rows are replaced"])
+def test_output_is_the_result_without_the_bad_files(workspace, paths, rank):
+    workspace.script.write_text(SCRIPT.replace("RANK", rank))
+    paths[0].write_bytes(b"")
+    corrupt_column(paths[5], "url")
+    corrupt_column(paths[9], "text")
+    result = run_command(*workspace.get_arguments("--slots", 2, "--max-bad-files", 3, "--json", *PLAN_OPTIONS))
+    assert f'{paths[9]}: column "text"' in result.stderr
+    assert len(json.loads(result.stdout)["skipped_files"]) == 3
+    assert_output_lacks_files(workspace, [paths[0], paths[5], paths[9]])
+
+
+def test_all_bad_footers_are_listed(workspace, paths):
+    for path in paths[::5]:
+        path.write_bytes(b"<html>")
+    message = run_command(*workspace.get_arguments("--slots", 1, "--max-bad-files", 1), exit_code=1).stderr
+    assert all(f"{path} is unusable" in message for path in paths[::5]) and "--max-bad-files 5" in message
+
+
+def test_repeated_local_run_accepts_a_higher_limit(workspace, paths):
+    corrupt_column(paths[9], "text")
+    arguments = workspace.get_arguments("--slots", 2, *PLAN_OPTIONS)
+    run_command(*arguments, exit_code=1)
+    assert run_for_report(*arguments, "--max-bad-files", 1)["recovered_task_count"] > FILE_COUNT
+    assert_output_lacks_files(workspace, [paths[9]])
+
+
+@pytest.mark.parametrize("repair", ["restore", "replace", "remove", "split"])
+def test_resume_after_a_repair(cluster, workspace, paths, repair):
+    cluster.start_worker()
+    storage_option, content = ("--storage", cluster.storage.directory), paths[9].read_bytes()
+    corrupt_column(paths[9], "text")
+    arguments = workspace.get_arguments("--job-id", "night", *PLAN_OPTIONS, *storage_option)
+    assert str(paths[9]) in run_for_report(*arguments, exit_code=1)["error"]["message"]
+    if repair == "restore":
+        paths[9].write_bytes(content)
+        assert run_for_report("resume", "night", *storage_option)["recomputed_task_count"] == 2  # Snapshot and scan.
+    elif repair == "replace":
+        write_pages(paths[9], 90_000)
+        run_command(*arguments)
+    elif repair == "remove":
+        paths[9].unlink()
+        with partita.connect(cluster.storage.directory) as session:
+            job = session.get_job("night")
+            job.resume(max_bad_files=1)
+            scan = next(stage for stage in job.wait().stages if stage.name == "stage0")
+        assert scan.attempt_count < 1.5 * FILE_COUNT
+    else:
+        write_pages(paths[9], 9000, row_count=500)
+        write_pages(paths[9].with_name("9b.parquet"), 9500, row_count=500)
+        assert "now matches other files" in run_command("resume", "night", *storage_option, exit_code=3).stderr
+        return
+    assert_output_lacks_files(workspace, [paths[9]] if repair == "remove" else [])
