@@ -110,7 +110,8 @@ class CatalogGenerator:
         value = table.add_nested_value(type_name)
         form = self._random.choice(["plain"] * 4 + ["cast", "constant", "comparison"])
         if form == "cast":
-            value = f"TRY_CAST({value} AS {table.choose_type()})"
+            cast = f"CAST({value} AS {table.choose_type()})"
+            value = f"TRY({cast})" if " AS MAP" in cast else f"TRY_{cast}"  # TRY_CAST can give a MAP a NULL key.
         elif form != "plain":
             template = "coalesce({}, {})" if form == "constant" else "({} >= {})"
             value = template.format(table.add_column(type_name), table.generate_constant(type_name))

@@ -33,7 +33,7 @@ _OTHER_FORMS = (
     "(VALUES (1, 1) LIMIT 0) UNION ALL ({0}) INTERSECT ALL ({1})",
     "WITH t AS MATERIALIZED ({0}) FROM t UNION ALL (FROM t ORDER BY ALL LIMIT 2)",
     "WITH t AS ({0}) (WITH t AS ({1}) FROM t) UNION ALL FROM t",
-    "SELECT DISTINCT id % 5 AS id, a FROM ({0})",
+    "SELECT DISTINCT * FROM (SELECT id % 5 AS id, a FROM ({0}))",
     "SELECT DISTINCT ON (a) id, a FROM ({0}) ORDER BY a, id DESC",
     "SELECT max(id) AS id, a FROM ({0}) GROUP BY ALL",
     "SELECT id, count(a) OVER (w ORDER BY id) AS a FROM ({0}) WINDOW w AS (PARTITION BY id % 2)",
