@@ -110,8 +110,8 @@ def test_deleted_rows_leave_the_files_when_many_or_purged(crawl):
     assert count_stored_rows(crawl.table_path) == 1845
     assert get_counts(crawl.run_job(purge_deleted=True)) == ("refresh", 1800, 0, 0)
     assert count_stored_rows(crawl.table_path) == 1800
-    assert crawl.run_job(f"{crawl.query} AND id & 1 = 1").rewritten_row_count == 1000
-    assert count_stored_rows(crawl.table_path) == 1000
+    assert crawl.run_job(f"{crawl.query} AND id >= 1500").rewritten_row_count == 450
+    assert count_stored_rows(crawl.table_path) == 495
 
 
 def test_small_files_are_merged_and_the_log_gets_checkpoints(crawl):

@@ -36,7 +36,11 @@ def build_task(task: TaskState) -> Task:
     exchange_files: dict[str, tuple[ExchangeFile, ...]] = {}
     for input_index, set_input in enumerate(task_set.inputs):
         declaration = set_input.declaration
-        if isinstance(declaration, ScanInput | FetchInput):
+        if isinstance(declaration, FetchInput) and declaration.is_sparse:
+            ranges = _list_covered_ranges(select_exchange_files(task, input_index), key_range)
+            splits = itertools.chain.from_iterable(map(set_input.source_index.select_row_groups, ranges))
+            file_splits[declaration.relation] = tuple(splits)
+        elif isinstance(declaration, ScanInput | FetchInput):
             file_splits[declaration.relation] = set_input.source_index.select_row_groups(key_range)
         if isinstance(declaration, BucketedInput):
             file_splits[declaration.relation] = set_input.source_index.select_bucketed_files(key_range)
@@ -44,6 +48,17 @@ def build_task(task: TaskState) -> Task:
             exchange_files[declaration.relation] = select_exchange_files(task, input_index)
     superseded, suspect_path = _describe_superseded_result(task), min(task.suspect_paths, default=None)
     return QueryTask(task_set.plan_index, key_range, file_splits, exchange_files, superseded, suspect_path)
+
+
+def _list_covered_ranges(files: Iterable[ExchangeFile], key_range: KeyRange) -> list[KeyRange]:
+    """Return the disjoint parts of key_range that the files' ranges cover, in order."""
+    ranges: list[KeyRange] = []
+    for file_range in sorted(file.key_range for file in files):
+        start, end = max(file_range.start, key_range.start), min(file_range.end, key_range.end)
+        if ranges and start <= ranges[-1].end:
+            start, end = ranges[-1].start, max(ranges.pop().end, end)
+        ranges.append(KeyRange(start, end))
+    return ranges
 
 
 def _describe_superseded_result(task: TaskState) -> SupersededResult | None:

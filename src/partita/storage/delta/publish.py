@@ -13,14 +13,16 @@ from msgspec.structs import replace
 
 from partita.model.errors import PlanningError, UsageError
 from partita.model.job import CommitIntent, Failure, JobHistory, JobSpec, OutputManifest, Published
-from partita.storage import layout
 from partita.storage.cleanup import remove_tree
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.delta import log
 from partita.storage.delta.checkpoint import write_checkpoint_if_due
 from partita.storage.interface import Storage, list_if_present, read_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
+from partita.storage.output_path import open_output_parent
 from partita.storage.publish import publish_directory
+
+_REPLACED_REASON = "the table was removed or replaced while the job ran. Run the job again."
 
 
 def publish_version(store: JobStore, spec: JobSpec, history: JobHistory) -> Published | Failure | CommitIntent:
@@ -77,25 +79,17 @@ class _VersionPublication:
 
     def run(self) -> str | None:
         """Return why the version can never be published, or None once it is."""
-        storage = self._storage
-        # Only a lookup from an open directory tells a removed table from a missing mount.
-        relative_path = posixpath.relpath(self._table_path, storage.resolve_path(""))
-        storage.revalidate(self._table_path)
         try:
-            with storage.open_directory(self._table_path) as table:
+            with open_output_parent(self._storage, f"{self._table_path}/{log.DATA_DIRECTORY}") as table:
                 reason = self._decide_outcome(table)
-        except FileNotFoundError:
-            with storage.open_directory("") as root:
-                root.get_info(layout.JOBS_DIRECTORY)
-                if list_if_present(root, relative_path) or list_if_present(storage, self._table_path):
-                    raise
-            return "the table was removed"
+        except (PlanningError, NotADirectoryError):
+            return _REPLACED_REASON
         if reason is None:
-            write_checkpoint_if_due(storage, self._table_path, self.version, self._intent.umask)
+            write_checkpoint_if_due(self._storage, self._table_path, self.version, self._intent.umask)
         return reason
 
     def _decide_outcome(self, table: Storage) -> str | None:
-        reason = "the table was removed or replaced while the job ran. Run the job again."
+        reason = _REPLACED_REASON
         try:
             self._link_entry(table)
         except PermissionError as error:
