@@ -178,7 +178,14 @@ class _PlanBuilder:
             self.routing_functions.append(route)
         exchange_index = len(self.exchanges) - 1
         self.stages.append(
-            Stage("simulated", tuple(inputs), "", exchange_index if route else None, row_limit=row_limit)
+            Stage(
+                "simulated",
+                tuple(inputs),
+                "",
+                exchange_index if route else None,
+                function is copy_rows,
+                row_limit=row_limit,
+            )
         )
         self.stage_functions.append(function)
         return exchange_index
