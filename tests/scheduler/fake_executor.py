@@ -110,7 +110,11 @@ class FakeExecutor:
 
     def _write_output(self, rows: list[int], key_range: KeyRange, attempt_id: str) -> OutputFile:
         size_bytes = (self.job_directory / attempt_id).write_text(json.dumps(rows))
-        return OutputFile(attempt_id, size_bytes, "" if self.is_deterministic else attempt_id, "", len(rows), key_range)
+        checksum, footer_hash = (
+            "" if self.is_deterministic else attempt_id,
+            xxhash.xxh3_64_hexdigest(json.dumps(rows).encode()),
+        )
+        return OutputFile(attempt_id, size_bytes, checksum, footer_hash, len(rows), key_range, footer_bytes=size_bytes)
 
     def _write_rows(self, rows: KeyedRows, attempt_id: str) -> ExchangeFile | None:
         if not rows:

@@ -118,8 +118,16 @@ class FaultyStorage:
         self._service.token_count += 1
         return f"{self._service.token_count:06x}"
 
+    def run_concurrently(self, *functions: Callable[[], Result]) -> list[Result]:
+        return self.run_parallel(lambda function: function(), functions)
+
     def run_parallel(
-        self, function: Callable[[Item], Result], items: Sequence[Item], *, may_block: bool = False
+        self,
+        function: Callable[[Item], Result],
+        items: Sequence[Item],
+        *,
+        may_block: bool = False,
+        is_cheap: bool = False,
     ) -> list[Result]:
         indexes = self._kernel.random.sample(range(len(items)), len(items))
         results = {index: function(items[index]) for index in indexes}

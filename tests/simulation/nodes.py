@@ -12,6 +12,7 @@ from partita.model.job import EpochRecord, TaskManifest, TaskRecord
 from partita.scheduler import commands, events
 from partita.scheduler.scheduler import Scheduler
 from partita.storage.cluster import claim_epoch, read_latest_epoch
+from partita.storage.committer import link_output_files
 from partita.storage.interface import translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.reserve import write_reserved_decisions
@@ -250,6 +251,11 @@ class Worker:
         self._checker.check_task_commit(attempt, commit)
         if commit.winner is None:
             return AttemptFailure("storage", commit.error)
+        if assignment.staging is not None and commit.outcome == "won":
+            link_output_files(
+                store, assignment.staging, world.jobs[attempt.job_id].workload.planned_job.plan.sink, [manifest]
+            )
+            world.counters["early link"] += 1
         if random.random() < rates.executor_crash:
             return AttemptFailure(random.choice(["crash", "memory"]), "killed between commit and report")
         return commit.winner

@@ -54,6 +54,7 @@ class World:
             max_merge_fan_in=self.random.choice([2, 256]),
             compacted_file_bytes=(0, 40, 1000)[seed % 3],
             max_uncompacted_file_count=0,
+            min_linking_task_count=self.random.choice([1, 1, 1, 4]),
         )
         for path in (STORAGE_DIRECTORY, OUTPUT_DIRECTORY):
             self.file_system.create_directory(self.file_system.resolve(path))

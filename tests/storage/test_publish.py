@@ -15,7 +15,7 @@ from partita.storage.cleanup import clean_up_job
 from partita.storage.committer import check_output_path, publish_output
 from partita.storage.job_store import JobStore
 from partita.storage.output_manifest import read_output_manifest
-from partita.storage.staging import LostOutputFilesError
+from partita.storage.staged_files import LostOutputFilesError
 from tests.support.intercepted_storage import fail_after, fail_before, intercept_once, run_before
 from tests.support.jobs import commit_intent, commit_job, create_job, read_values, stage_files, write_output_file
 

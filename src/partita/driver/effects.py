@@ -1,6 +1,7 @@
 """Carries out the scheduler's storage commands. The driver's threads and the simulator both run this code."""
 
 from contextlib import suppress
+from functools import partial
 
 from partita.driver.migration import read_or_migrate_plan
 from partita.model.errors import (
@@ -16,13 +17,14 @@ from partita.model.status import JobStatus
 from partita.scheduler import commands, events
 from partita.scheduler.graph.layout import decode_layout, encode_decision
 from partita.storage.cleanup import clean_up_job, remove_intermediate_files
-from partita.storage.committer import publish_output, stage_output
+from partita.storage.commit_directory import create_staging_directory
+from partita.storage.committer import link_output_files, publish_output, stage_output
 from partita.storage.interface import Storage
 from partita.storage.job_store import JobStore
 from partita.storage.lost_files import find_lost_files, probe_job_directory
 from partita.storage.output_path import check_parent_writable
 from partita.storage.reports import write_status
-from partita.storage.staging import LostOutputFilesError
+from partita.storage.staged_files import LostOutputFilesError
 
 
 def run_storage_command(storage: Storage, command: commands.StorageCommand) -> events.StorageEvent:
@@ -71,6 +73,12 @@ def _run_command(store: JobStore, command: commands.StorageCommand) -> events.St
             return events.FilesChecked(command, ())
         case commands.DeleteFiles():
             remove_intermediate_files(store, command.paths)
+        case commands.CreateStaging():
+            with suppress(StorageUnavailableError):  # The commit then creates its own.
+                return events.StagingCreated(command, create_staging_directory(store, command.epoch, command.overwrite))
+        case commands.LinkSavedFiles():
+            with suppress(StorageUnavailableError):  # The commit links what is missing.
+                link_output_files(store, command.staging, command.sink, command.manifests)
         case commands.CommitJob():
             return _commit_job(store, command)
         case commands.PublishOutput():
@@ -91,19 +99,14 @@ def _run_command(store: JobStore, command: commands.StorageCommand) -> events.St
 def _commit_job(store: JobStore, command: commands.CommitJob) -> events.StorageEvent:
     history = store.read_history(command.history)
     if history == command.history:
+        arguments = (command.spec, command.plan, command.output_files, command.row_ledger, command.snapshots)
         try:
-            intent = stage_output(
-                store,
-                command.epoch,
-                command.spec,
-                command.plan,
-                command.output_files,
-                command.row_ledger,
-                command.snapshots,
+            intent, _ = store.storage.run_concurrently(
+                partial(stage_output, store, command.epoch, *arguments, command.partial_output),
+                partial(_try_write_status, store, history, command.status),
             )
         except LostOutputFilesError as error:
             return events.FilesChecked(command, error.paths)
-        _try_write_status(store, history, command.status)
         history = store.commit_decision(history, intent)
     return events.HistoryRead(command, publish_output(store, command.spec, history))
 

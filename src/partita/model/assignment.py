@@ -19,11 +19,21 @@ class Attempt(Record, frozen=True, array_like=True):
     submission_id: str = ""
 
 
+class StagingDirectory(Record, frozen=True, array_like=True):
+    """The directory that a rename turns into the output."""
+
+    commit_id: str
+    path: str
+    """Relative to the job directory, or absolute."""
+
+
 class Assignment(Record, frozen=True):
     attempt: Attempt
     task: Task
     lineage: str
     """Digest of the content of the task's inputs, to be copied into the manifest."""
+    staging: StagingDirectory | None = None
+    """If the attempt wins, it links its output files into this directory before it reports."""
 
 
 ByteRange = tuple[int, int]

@@ -91,8 +91,8 @@ class OutputFile(Record, frozen=True, omit_defaults=True):
     key_range: KeyRange
     partition_directory: str = ""
     """Relative hive directory under PARTITION_BY."""
-    footer_bytes: int | None = None
-    """The number of final bytes that footer_hash covers. Version 0.1.0 did not record it."""
+    footer_bytes: int = 0
+    """The number of final bytes that footer_hash covers."""
     schema_hash: str = ""
     """Of the parts of the footer that determine the names and types of the columns."""
     geometry_columns: dict[str, str] = {}

@@ -2,13 +2,14 @@
 
 from collections.abc import Callable, Sequence
 
-from partita.model.assignment import Assignment, ByteRange
-from partita.model.job import JobHistory, JobSpec, StageLedger, TaskRecord, TaskSplit
-from partita.model.plan import Plan
+from partita.model.assignment import Assignment, ByteRange, StagingDirectory
+from partita.model.job import JobHistory, JobSpec, StageLedger, TaskManifest, TaskRecord, TaskSplit
+from partita.model.plan import Plan, Sink
 from partita.model.record import Record
 from partita.model.status import JobStatus
 from partita.model.task import FileSnapshot, FileSplit, OutputFile
 from partita.scheduler.graph.layout import StageLayout
+from partita.storage.staging import PartialOutput
 
 
 class StartAttempt(Record, frozen=True):
@@ -122,6 +123,19 @@ class DeleteFiles(StorageCommand, frozen=True):
     paths: tuple[str, ...]
 
 
+class CreateStaging(StorageCommand, frozen=True):
+    epoch: int
+    overwrite: bool
+
+
+class LinkSavedFiles(StorageCommand, frozen=True):
+    """Link the output files of tasks that were committed before the staging directory existed."""
+
+    staging: StagingDirectory
+    sink: Sink
+    manifests: Sequence[TaskManifest]
+
+
 class CommitJob(StorageCommand, frozen=True):
     """Stage the output, compete for the run's decision and publish."""
 
@@ -133,6 +147,7 @@ class CommitJob(StorageCommand, frozen=True):
     row_ledger: tuple[StageLedger, ...]
     snapshots: tuple[Sequence[FileSnapshot], ...]
     status: JobStatus
+    partial_output: PartialOutput | None = None
 
 
 class PublishOutput(StorageCommand, frozen=True):

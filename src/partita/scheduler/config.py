@@ -65,6 +65,8 @@ class SchedulerConfig(Record, frozen=True):
     max_uncompacted_file_count: int = 16
     """Nor is an output of so few files, which is not worth another step."""
     compacted_file_bytes: int = 64 * MEBIBYTE
+    min_linking_task_count: int = 64
+    """From this many tasks in a last stage, they link their own files into the output, so that the commit need not."""
 
 
 def build_config(lookup_seconds: float, is_storage_remote: bool) -> SchedulerConfig:

@@ -2,7 +2,7 @@
 
 from typing import Literal
 
-from partita.model.assignment import Attempt, AttemptFailure, BlockedAttempt
+from partita.model.assignment import Attempt, AttemptFailure, BlockedAttempt, StagingDirectory
 from partita.model.job import JobHistory, JobSpec, TaskRecord
 from partita.model.plan import InputFile, Plan
 from partita.model.record import Record
@@ -108,6 +108,10 @@ class LayoutCommitted(StorageEvent, frozen=True):
     stage_index: int
     layout: StageLayout
     """The winner, which may be another driver's."""
+
+
+class StagingCreated(StorageEvent, frozen=True):
+    directory: StagingDirectory
 
 
 class SplitCommitted(StorageEvent, frozen=True):

@@ -60,6 +60,8 @@ class Job:
                 self._load_graph(event)
             case events.LayoutCommitted(), JobRun() as run:
                 run.planner.handle_layout(event)
+            case events.StagingCreated(), JobRun() as run:
+                run.staging.directory = event.directory
             case events.SplitCommitted(), JobRun() as run:
                 run.handle_record(event.record)
             case events.FilesChecked(command=commands.CommitJob()), JobRun(phase="committing") as run:
@@ -192,6 +194,7 @@ class Job:
             tuple(map(_build_stage_ledger, graph.stage_sets)),
             tuple(task_set.get_result().source_index.files for task_set in graph.snapshot_sets),
             self.get_status(),
+            run.staging.take_output(),
         )
         self._issue(command)
 

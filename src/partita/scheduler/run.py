@@ -11,6 +11,7 @@ from partita.scheduler.commands import DeleteFiles, StopAttempt, WriteCheckpoint
 from partita.scheduler.context import SchedulerContext
 from partita.scheduler.dispatch.prefetching import Prefetcher
 from partita.scheduler.dispatch.speculation import is_on_slow_worker
+from partita.scheduler.early_staging import EarlyStaging
 from partita.scheduler.events import FilesChecked
 from partita.scheduler.graph.graph import JobGraph
 from partita.scheduler.graph.results import list_file_sizes
@@ -46,6 +47,7 @@ class JobRun:
         self.storage_failures = StorageFailureTracker()
         self.loss_detector = LossDetector(self.spec.job_id, self.graph, requests, context)
         self._bad_files = BadFileCollector(graph)
+        self.staging = EarlyStaging(spec, graph.plan.sink, requests, context)
         self._requests = requests
         self._context = context
         self._checkpoint = CheckpointBuilder()
@@ -111,6 +113,7 @@ class JobRun:
 
     def handle_record(self, record: TaskRecord, reporter: RunningAttempt | None = None) -> None:
         """Accept the record that holds a task's name, whichever attempt or driver wrote it."""
+        self.staging.handle_record(record, reporter.attempt if reporter else None)
         now = self._context.now
         task = self._find_unfinished_task(record.task_id, record.generation)
         if task is None or self.phase != "running":

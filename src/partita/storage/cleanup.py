@@ -72,7 +72,7 @@ def remove_entries(storage: Storage, directory_path: str, names: Sequence[str]) 
 
     try:
         with storage.open_directory(directory_path) as directory:
-            file_count = sum(directory.run_parallel(remove_entry, names))
+            file_count = sum(directory.run_parallel(remove_entry, names, is_cheap=True))
             return file_count + sum(remove_tree(directory, name) for name in subdirectories)
     except FileNotFoundError:
         return 0

@@ -18,6 +18,7 @@ from pathlib import Path
 
 import xxhash
 
+from partita.model.assignment import StagingDirectory
 from partita.model.record import Record
 from partita.storage import layout
 from partita.storage.cleanup import remove_tree
@@ -61,19 +62,20 @@ def prepare_commit_directory(storage: PosixStorage) -> None:
     _create_commit_directory(storage, storage_path)
 
 
-def create_staging_directory(store: JobStore, name: str, overwrite: bool) -> str:
-    """Return the staging_directory of a CommitIntent."""
-    storage, name = store.storage, name + layout.HIDDEN_SUFFIX
+@translate_storage_errors()
+def create_staging_directory(store: JobStore, epoch: int, overwrite: bool) -> StagingDirectory:
+    storage, commit_id = store.storage, store.storage.generate_token()
+    name = f"{layout.STAGING_PREFIX}{epoch}-{commit_id}{layout.HIDDEN_SUFFIX}"
     directory = read_commit_directory(storage)
     for parent in [directory.path] if directory else [store.job_directory, *[store.record_directory] * overwrite]:
         create_glob_guard(storage, f"{parent}/{layout.GUARD_DIRECTORY}")
     # Created here, it inherits the group and default ACL of a local run's output parent, and a rename keeps them.
     storage.create_directory(f"{store.job_directory}/{name}")
     if directory is None:
-        return name
+        return StagingDirectory(commit_id, name)
     storage.rename(f"{store.job_directory}/{name}", f"{directory.path}/{name}")
     storage.sync_directory(os.path.dirname(directory.path))
-    return f"{directory.path}/{name}"
+    return StagingDirectory(commit_id, f"{directory.path}/{name}")
 
 
 def create_glob_guard(storage: Storage, directory: str) -> None:

@@ -1,24 +1,40 @@
 """The steps of a job's commit, for both output formats: a directory of Parquet files, or a Delta table version."""
 
-from collections.abc import Callable, Sequence
+import itertools
+import posixpath
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
-from partita.model.job import CommitIntent, JobHistory, JobSpec, OutputManifest, RunDecision, StageLedger
-from partita.model.plan import Plan
+from partita.model.assignment import StagingDirectory
+from partita.model.job import CommitIntent, JobHistory, JobSpec, OutputManifest, RunDecision, StageLedger, TaskManifest
+from partita.model.plan import Plan, Sink
 from partita.model.settings import JobSettings
 from partita.model.task import FileSnapshot, OutputFile
+from partita.storage.cleanup import remove_entries
+from partita.storage.commit_directory import create_staging_directory
 from partita.storage.crash_points import CrashPoint
 from partita.storage.delta import publish as delta
-from partita.storage.delta.entry import arrange_version
+from partita.storage.delta.entry import arrange_version, name_table_file
 from partita.storage.interface import Storage, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.output_manifest import read_output_manifest
 from partita.storage.output_path import check_committed_output, check_existing_output, check_publishable
 from partita.storage.posix import PosixStorage
 from partita.storage.publish import publish_directory
-from partita.storage.staging import JobResult, StagedContent, arrange_parquet_files, stage_directory
+from partita.storage.staged_files import link_files
+from partita.storage.staging import (
+    JobResult,
+    PartialOutput,
+    StagedContent,
+    arrange_parquet_files,
+    generate_sibling_path,
+    name_parquet_file,
+    stage_directory,
+)
 
 _OUTCOME_CRASH_POINTS = (CrashPoint.OUTCOME_BEFORE_LINK, CrashPoint.OUTCOME_AFTER_LINK)
+_MIN_PARTITION_FILE_BYTES = 8 << 20
+"""Each task writes a file per partition, and compaction usually replaces the smaller ones."""
 
 
 class Committer(NamedTuple):
@@ -26,6 +42,8 @@ class Committer(NamedTuple):
 
     check_existing: Callable[[Storage, JobSpec], None]
     """Given the output's open parent: raises PlanningError unless the job may write over what the path holds."""
+    name_file: Callable[[OutputFile, str], str]
+    """Given the commit id: returns the path in the staging directory, which depends on no other file."""
     arrange_files: Callable[[JobResult, str], StagedContent]
     """Also takes the commit id."""
     publish_intent: Callable[[JobStore, JobSpec, JobHistory], RunDecision]
@@ -35,10 +53,11 @@ class Committer(NamedTuple):
     """Given the output path and a job id: returns the manifest that the job may have written."""
 
 
-def get_committer(settings: JobSettings) -> Committer:
+def get_committer(settings: JobSettings | Sink) -> Committer:
     if settings.table is None:
         return Committer(
             check_existing_output,
+            name_parquet_file,
             arrange_parquet_files,
             publish_directory,
             check_committed_output,
@@ -46,6 +65,7 @@ def get_committer(settings: JobSettings) -> Committer:
         )
     return Committer(
         delta.check_existing_table,
+        name_table_file,
         arrange_version,
         delta.publish_version,
         delta.check_committed_version,
@@ -67,14 +87,30 @@ def stage_output(
     output_files: Sequence[OutputFile],
     row_ledger: Sequence[StageLedger],
     snapshots: Sequence[Sequence[FileSnapshot]],
+    partial_output: PartialOutput | None = None,
 ) -> CommitIntent:
-    """Assemble the winners' files in a new directory. Pass the result to JobStore.commit_decision.
+    """Assemble the winners' files, in a new directory unless partial_output can be completed.
 
-    Raises LostOutputFilesError.
+    Pass the result to JobStore.commit_decision. Raises LostOutputFilesError.
     """
-    result, commit_id = JobResult(spec, plan, output_files, row_ledger, snapshots), store.storage.generate_token()
-    content = get_committer(spec.settings).arrange_files(result, commit_id)
-    return stage_directory(store, epoch, commit_id, result, content)
+    result = JobResult(spec, plan, output_files, row_ledger, snapshots)
+    if partial_output is not None and (intent := _complete_output(store, result, partial_output)):
+        return intent
+    staging = create_staging_directory(store, epoch, spec.overwrite)
+    content = get_committer(spec.settings).arrange_files(result, staging.commit_id)
+    return stage_directory(store, staging, result, content, ())
+
+
+@translate_storage_errors()
+def link_output_files(
+    store: JobStore, staging: StagingDirectory, sink: Sink, manifests: Iterable[TaskManifest]
+) -> None:
+    """Each manifest must have won its task's name."""
+    name_file = get_committer(sink).name_file
+    files = {name_file(file, staging.commit_id): file for file in _list_files(manifests) if _is_worth_linking(file)}
+    if files:
+        with store.storage.open_directory(store.job_directory) as job_directory:
+            link_files(job_directory, staging.path, files)
 
 
 @translate_storage_errors()
@@ -88,3 +124,37 @@ def publish_output(store: JobStore, spec: JobSpec, history: JobHistory) -> JobHi
         decision = get_committer(spec.settings).publish_intent(store, spec, history)
         history = store.append_decision(history, decision, _OUTCOME_CRASH_POINTS)
     return history
+
+
+def _complete_output(store: JobStore, result: JobResult, partial_output: PartialOutput) -> CommitIntent | None:
+    """Return None if the directory cannot be used, or if a new one costs less."""
+    committer, staging = get_committer(result.spec.settings), partial_output.directory
+    paths, pending_files = {file.path for file in result.output_files}, _list_files(partial_output.pending_manifests)
+    if any(file.path not in paths for file in filter(_is_worth_linking, pending_files)):
+        return None
+    linked_files = list(filter(_is_worth_linking, (*partial_output.linked_files, *pending_files)))
+    obsolete_names = [committer.name_file(file, staging.commit_id) for file in linked_files if file.path not in paths]
+    content = committer.arrange_files(result._replace(has_linked_files=bool(linked_files)), staging.commit_id)
+    # A compacted file is named after another attempt than its neighbours in the key range.
+    is_misordered = result.plan.sink.is_ordered and any(a > b for a, b in itertools.pairwise(content.files))
+    if (linked_files and is_misordered) or len(obsolete_names) > len(content.files):
+        return None
+    # A repeated command must not change a directory that an intent may name, so the first one renames it.
+    claimed = StagingDirectory(staging.commit_id, generate_sibling_path(store.storage, staging))
+    try:
+        store.storage.rename(*(posixpath.join(store.job_directory, item.path) for item in (staging, claimed)))
+    except FileNotFoundError:
+        return None
+    if losing_ids := partial_output.losing_attempt_ids:  # A file that has no name cannot be linked.
+        names = [name for name in store.storage.list_directory(store.job_directory) if name not in paths]
+        remove_entries(store.storage, store.job_directory, [n for n in names if n.rpartition("-")[0] in losing_ids])
+    return stage_directory(store, claimed, result, content, obsolete_names)
+
+
+def _list_files(manifests: Iterable[TaskManifest]) -> list[OutputFile]:
+    return [file for manifest in manifests for file in manifest.result.output_files]
+
+
+def _is_worth_linking(file: OutputFile) -> bool:
+    is_small = bool(file.partition_directory) and file.size_bytes < _MIN_PARTITION_FILE_BYTES
+    return file.row_count > 0 and not file.file_changes and not is_small

@@ -4,7 +4,7 @@ import errno
 import sys
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
-from typing import NamedTuple, Protocol, TypeVar
+from typing import Any, NamedTuple, Protocol, TypeVar
 
 from partita.model.errors import StorageUnavailableError
 
@@ -82,12 +82,21 @@ class Storage(Protocol):
     def generate_token(self) -> str:
         """Return hexadecimal digits that no other call on any machine returns."""
 
+    def run_concurrently(self, *functions: Callable[[], Any]) -> list[Any]:
+        """Overlap the round trips of a few independent steps, and return their results."""
+
     def run_parallel(
-        self, function: Callable[[Item], Result], items: Sequence[Item], *, may_block: bool = False
+        self,
+        function: Callable[[Item], Result],
+        items: Sequence[Item],
+        *,
+        may_block: bool = False,
+        is_cheap: bool = False,
     ) -> list[Result]:
         """Apply a function that uses storage to each item, and return the results in order.
 
         With may_block, the items are not batched, and so few run at once that the mount stays usable if all block.
+        With is_cheap, the function only waits for round trips, so on a local disk threads would slow it down.
         """
 
 

@@ -10,7 +10,9 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from contextlib import contextmanager, suppress
 from functools import cached_property
+from typing import Any
 
+from partita.storage.file_systems import is_on_network_mount
 from partita.storage.interface import FileInfo, Item, Result
 from partita.storage.revalidation import confirm_absence, revalidate_path
 
@@ -135,8 +137,18 @@ class PosixStorage:
     def generate_token(self) -> str:
         return secrets.token_hex(8)
 
+    def run_concurrently(self, *functions: Callable[[], Any]) -> list[Any]:
+        with ThreadPoolExecutor(len(functions), thread_name_prefix="storage") as pool:
+            futures = [pool.submit(function) for function in functions[1:]]
+            return [functions[0](), *(future.result() for future in futures)]
+
     def run_parallel(
-        self, function: Callable[[Item], Result], items: Sequence[Item], *, may_block: bool = False
+        self,
+        function: Callable[[Item], Result],
+        items: Sequence[Item],
+        *,
+        may_block: bool = False,
+        is_cheap: bool = False,
     ) -> list[Result]:
         if may_block:
             futures = [_blocking_pool.submit(function, item) for item in items]
@@ -144,7 +156,7 @@ class PosixStorage:
             wait([future for future in futures if not future.cancel()])  # No call may outlive the caller's descriptor.
             return [future.result() for future in futures]
         thread_count = min(_THREAD_COUNT, len(items) // _MIN_ITEMS_PER_THREAD)
-        if thread_count <= 1:
+        if thread_count <= 1 or (is_cheap and not is_on_network_mount(f"{self._root.directory}/")):
             return [function(item) for item in items]
         # One future per batch: a future per item costs more than a local link or unlink.
         batch_size = -(-len(items) // (thread_count * _MIN_ITEMS_PER_THREAD))

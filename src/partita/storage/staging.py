@@ -1,17 +1,16 @@
 """Assembles a job's complete output in a private directory, from which one rename publishes it."""
 
-import errno
 import itertools
 import posixpath
 import time
-from collections.abc import Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
-import xxhash
 
-from partita.model.errors import PartitaError
+from partita.model.assignment import StagingDirectory
 from partita.model.job import (
     FORMAT_VERSION,
     CommitIntent,
@@ -21,26 +20,29 @@ from partita.model.job import (
     ManifestInputFile,
     OutputManifest,
     StageLedger,
+    TaskManifest,
 )
 from partita.model.plan import ALL_KEYS, Plan
 from partita.model.table import TableIntent, TableState
 from partita.model.task import FileSnapshot, OutputFile
 from partita.storage import layout
-from partita.storage.cleanup import remove_tree
-from partita.storage.commit_directory import create_glob_guard, create_staging_directory
+from partita.storage.cleanup import remove_entries
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.interface import Storage
 from partita.storage.job_store import JobStore
-from partita.storage.output_manifest import encode_output_manifest
-from partita.storage.records import read_recomputable_record
+from partita.storage.output_manifest import encode_output_manifest, list_output_names
+from partita.storage.staged_files import LostOutputFilesError, complete_directory, list_directories
 
 
-class LostOutputFilesError(PartitaError):
-    """These files are missing, unreadable or have the wrong size or footer, so their tasks must run again."""
+class PartialOutput(NamedTuple):
+    """A staging directory into which attempts have linked their files."""
 
-    def __init__(self, paths: tuple[str, ...]) -> None:
-        super().__init__(f"{len(paths)} output files are lost or damaged, among them {paths[0]}")
-        self.paths = paths
+    directory: StagingDirectory
+    linked_files: Sequence[OutputFile]
+    pending_manifests: Sequence[TaskManifest]
+    """Their files may have been linked, or may be linked at any later time."""
+    losing_attempt_ids: Collection[str] = ()
+    """On storage that has lost a task's record, such an attempt may have won it too, and may be linking its files."""
 
 
 class JobResult(NamedTuple):
@@ -51,6 +53,7 @@ class JobResult(NamedTuple):
     row_ledger: Sequence[StageLedger]
     snapshots: Sequence[Sequence[FileSnapshot]]
     """By source."""
+    has_linked_files: bool = False
 
 
 class StagedContent(NamedTuple):
@@ -61,28 +64,44 @@ class StagedContent(NamedTuple):
     table_intent: TableIntent | None = None
 
 
+def format_file_stem(file: OutputFile) -> str:
+    """Return a name that is unique in the job, and sorts by key range and then in the order of one attempt's files."""
+    prefix, _, index = file.path.partition(".")[0].rpartition("-")
+    return f"{file.key_range.start:010}-{prefix.replace('-', '_')}_{index:0>6}"
+
+
+def name_parquet_file(file: OutputFile, commit_id: str) -> str:
+    """The commit id makes a reader that listed a replaced output fail rather than read the new files."""
+    return _add_partition(file, f"part-{format_file_stem(file)}_{commit_id}.parquet")
+
+
 def arrange_parquet_files(result: JobResult, commit_id: str) -> StagedContent:
-    """The commit id in each name makes a reader that listed a replaced output fail rather than read the new files."""
+    """Numbers the files, unless some were named before their count was known."""
     if not result.output_files:
         raise ValueError("output_files is empty, but even an empty result has one zero-row file")
     files = select_output_files(result.output_files)
+    if result.has_linked_files:
+        return StagedContent({name_parquet_file(file, commit_id): file for file in files})
     digit_count = max(5, len(str(len(files) - 1)))
     names = (f"part-{index:0{digit_count}}-{commit_id}.parquet" for index in range(len(files)))
-    return StagedContent({posixpath.join(file.partition_directory, next(names)): file for file in files})
+    return StagedContent({_add_partition(file, next(names)): file for file in files})
 
 
 def stage_directory(
-    store: JobStore, epoch: int, commit_id: str, result: JobResult, content: StagedContent
+    store: JobStore,
+    staging: StagingDirectory,
+    result: JobResult,
+    content: StagedContent,
+    obsolete_names: Collection[str],
 ) -> CommitIntent:
-    """Link the files into a new directory, and write _manifest.json. Raises LostOutputFilesError or OSError."""
-    spec, plan, _, row_ledger, snapshots = result
-    staging_directory = create_staging_directory(store, f"{layout.STAGING_PREFIX}{epoch}-{commit_id}", spec.overwrite)
-    intent = CommitIntent(commit_id, staging_directory, time.time(), content.table_intent)
+    """Complete the directory, and write _manifest.json. Raises LostOutputFilesError or OSError."""
+    spec, plan, _, row_ledger, snapshots, _ = result
+    intent = CommitIntent(staging.commit_id, staging.path, time.time(), content.table_intent)
     manifest_files = tuple(itertools.starmap(_describe_output_file, content.files.items()))
     manifest = OutputManifest(
         format_version=FORMAT_VERSION,
         job_id=spec.job_id,
-        commit_id=commit_id,
+        commit_id=staging.commit_id,
         created_at=intent.decided_at,
         partita_version=spec.partita_version,
         engine_version=spec.engine_version,
@@ -106,68 +125,69 @@ def stage_directory(
         skipped_files={file.path: file.defect for files in snapshots for file in files if file.defect},
         sample=next((source.file_sample for source in plan.sources if source.file_sample), None),
     )
-    _assemble_directory(store, staging_directory, content, manifest, plan.sink.umask)
+    with _open_job_directory(store, staging.path) as job_directory:
+        # The generated files are written beside the directory, so that its listing need not wait for them.
+        generated_files = {**content.generated_files, layout.OUTPUT_MANIFEST_NAME: encode_output_manifest(manifest)}
+        job_directory.run_concurrently(
+            partial(complete_directory, job_directory, staging.path, content.files, obsolete_names),
+            partial(job_directory.create_empty_file, staging.path + layout.FENCE_SUFFIX),
+            *(partial(job_directory.write_file, staging.path + name, data) for name, data in generated_files.items()),
+        )
+        reach_crash_point(CrashPoint.STAGING_BEFORE_MANIFEST)
+        for name in generated_files:
+            job_directory.restrict_mode(staging.path + name, plan.sink.umask)
+            with suppress(FileExistsError):  # A resent link.
+                job_directory.link(staging.path + name, f"{staging.path}/{name}")
+        _finish_directories(job_directory, list_directories(staging.path, content.files), plan.sink.umask)
+    reach_crash_point(CrashPoint.STAGING_AFTER_MANIFEST)
     return intent
 
 
 def restage_output(store: JobStore, intent: CommitIntent, aborted_path: str) -> CommitIntent:
     """Link the files of an aborted directory into a new one. Raises OSError."""
-    storage = store.storage
-    manifest = msgspec.json.decode(
-        storage.read_file(f"{aborted_path}/{layout.OUTPUT_MANIFEST_NAME}"), type=OutputManifest
-    )
-    source = storage.resolve_path(aborted_path)
-    files = {
-        file.path: OutputFile(
-            f"{source}/{file.path}", file.size_bytes, file.checksum, file.footer_hash, file.row_count, file.key_range
-        )
-        for file in manifest.files
-    }
-    prefix = intent.staging_directory.rpartition(intent.commit_id)[0]
-    staging_directory = f"{prefix}{intent.commit_id}.{storage.generate_token()}{layout.HIDDEN_SUFFIX}"
-    storage.create_directory(posixpath.join(store.job_directory, staging_directory))
-    try:
-        _assemble_directory(store, staging_directory, StagedContent(files), manifest, store.read_plan().sink.umask)
-    except LostOutputFilesError as error:  # Another driver has finished the job and removes them.
-        raise OSError(errno.ENOENT, str(error)) from error
-    return CommitIntent(intent.commit_id, staging_directory, time.time())
+    source = store.storage.resolve_path(aborted_path)
+    data = store.storage.read_file(f"{source}/{layout.OUTPUT_MANIFEST_NAME}")
+    names = sorted(list_output_names(msgspec.json.decode(data, type=OutputManifest)))
+    staging_path = generate_sibling_path(store.storage, StagingDirectory(intent.commit_id, intent.staging_directory))
+
+    def link_file(name: str) -> None:
+        with suppress(FileExistsError):  # A resent link.
+            job_directory.link(f"{source}/{name}", f"{staging_path}/{name}")
+
+    with _open_job_directory(store, staging_path) as job_directory:
+        for directory in (directories := list_directories(staging_path, names)):
+            job_directory.create_directory(directory)
+        job_directory.run_parallel(link_file, names)
+        job_directory.create_empty_file(staging_path + layout.FENCE_SUFFIX)
+        _finish_directories(job_directory, directories, store.read_plan().sink.umask)
+    return CommitIntent(intent.commit_id, staging_path, time.time())
 
 
-def _assemble_directory(
-    store: JobStore, staging_path: str, content: StagedContent, manifest: OutputManifest, umask: int
-) -> None:
+def generate_sibling_path(storage: Storage, staging: StagingDirectory) -> str:
+    prefix = staging.path.rpartition(staging.commit_id)[0]
+    return f"{prefix}{staging.commit_id}.{storage.generate_token()}{layout.HIDDEN_SUFFIX}"
+
+
+@contextmanager
+def _open_job_directory(store: JobStore, staging_path: str) -> Iterator[Storage]:
+    """Removes the staging directory after an error: no intent names it, and each retry adds another."""
     try:
         with store.storage.open_directory(store.job_directory) as job_directory:
-            _fill_directory(job_directory, staging_path, content, manifest, umask)
+            yield job_directory
     except (OSError, LostOutputFilesError):
-        with suppress(OSError):  # No intent names the directory, and each retry would add another.
-            remove_tree(store.storage, posixpath.join(store.job_directory, staging_path))
+        with suppress(OSError):
+            paths = [staging_path + suffix for suffix in ("", layout.FENCE_SUFFIX, layout.OUTPUT_MANIFEST_NAME)]
+            remove_entries(store.storage, store.job_directory, paths)
         raise
 
 
-def _fill_directory(
-    job_directory: Storage, staging_path: str, content: StagedContent, manifest: OutputManifest, umask: int
-) -> None:
-    directories = _list_directories(staging_path, manifest.files)
-    guard_path = posixpath.join(posixpath.dirname(staging_path), layout.GUARD_DIRECTORY)
-    for directory in directories[1:]:
-        create_glob_guard(job_directory, guard_path + directory.removeprefix(staging_path))
-        job_directory.create_directory(directory)
-    links = [(file, f"{staging_path}/{path}") for path, file in content.files.items()]
-    results = job_directory.run_parallel(lambda link: _link_output_file(job_directory, *link), links)
-    if lost_paths := tuple(file.path for (file, _), is_intact in zip(links, results, strict=True) if not is_intact):
-        raise LostOutputFilesError(lost_paths)
-    job_directory.create_empty_file(f"{staging_path}{layout.FENCE_SUFFIX}")
-    reach_crash_point(CrashPoint.STAGING_BEFORE_MANIFEST)
-    for name, data in (
-        *content.generated_files.items(),
-        (layout.OUTPUT_MANIFEST_NAME, encode_output_manifest(manifest)),
-    ):
-        job_directory.write_file(f"{staging_path}/{name}", data)
-        job_directory.restrict_mode(f"{staging_path}/{name}", umask)
-    job_directory.run_parallel(lambda path: job_directory.restrict_mode(path, umask), directories)
-    job_directory.run_parallel(job_directory.sync_directory, [*directories, posixpath.dirname(staging_path)])
-    reach_crash_point(CrashPoint.STAGING_AFTER_MANIFEST)
+def _finish_directories(job_directory: Storage, directories: list[str], umask: int) -> None:
+    job_directory.run_parallel(lambda path: job_directory.restrict_mode(path, umask), directories, is_cheap=True)
+    job_directory.run_parallel(job_directory.sync_directory, [*directories, posixpath.dirname(directories[0])])
+
+
+def _add_partition(file: OutputFile, name: str) -> str:
+    return f"{file.partition_directory}/{name}" if file.partition_directory else name
 
 
 def select_output_files(output_files: Sequence[OutputFile]) -> list[OutputFile]:
@@ -179,34 +199,6 @@ def select_output_files(output_files: Sequence[OutputFile]) -> list[OutputFile]:
 def _describe_output_file(path: str, file: OutputFile) -> ManifestFile:
     key_range = file.key_range if file.row_count else ALL_KEYS
     return ManifestFile(path, file.size_bytes, file.checksum, file.footer_hash, file.row_count, key_range)
-
-
-def _list_directories(staging_path: str, files: Sequence[ManifestFile]) -> list[str]:
-    """Return staging_path and the hive directories in it, each after its parent."""
-    directories = {staging_path}
-    for file in files:
-        directory = posixpath.dirname(f"{staging_path}/{file.path}")
-        while directory not in directories:
-            directories.add(directory)
-            directory = posixpath.dirname(directory)
-    return sorted(directories)
-
-
-def _link_output_file(job_directory: Storage, file: OutputFile, target: str) -> bool:
-    """Return whether the file is intact. A lost write can leave the size, but hardly the footer, which comes last."""
-    try:
-        try:
-            job_directory.link(file.path, target)
-        except PermissionError:  # Linux links another user's file only if this user may write to it.
-            job_directory.rename(file.path, target)
-    except FileExistsError:
-        pass  # The directory is private, so this is a resent link that met its own effect.
-    except FileNotFoundError:
-        return False
-    if file.footer_bytes is None:
-        return job_directory.get_info(target).size_bytes == file.size_bytes
-    footer = read_recomputable_record(job_directory, target, file.size_bytes - file.footer_bytes)
-    return xxhash.xxh3_64_hexdigest(footer or b"") == file.footer_hash
 
 
 def _describe_input_file(snapshot: FileSnapshot) -> ManifestInputFile:

@@ -20,6 +20,7 @@ from partita.model.job import TaskManifest, TaskRecord
 from partita.model.plan import Plan
 from partita.model.task import TaskResult
 from partita.storage.cleanup import remove_intermediate_files
+from partita.storage.committer import link_output_files
 from partita.storage.job_store import JobStore
 from partita.storage.mount import apply_shared_umask
 from partita.storage.posix import PosixStorage
@@ -84,7 +85,10 @@ class AttemptRunner:
             started_at,
             time.time(),
         )
-        return _commit_manifest(store, manifest)
+        winner = _commit_manifest(store, manifest)
+        if assignment.staging is not None and winner is manifest:
+            link_output_files(store, assignment.staging, plan.sink, [manifest])
+        return winner
 
     def _execute_task(self, request: RunAttempt, plan: Plan, context: TaskContext) -> TaskResult:
         try:

@@ -145,7 +145,12 @@ class Dispatcher:
         attempt = Attempt(
             run.spec.job_id, task.task_id, task.generation, attempt_id, slot_count, run.spec.submission_id
         )
-        assignment = Assignment(attempt, description, task.task_set.get_resolved().get_lineage(task.spec))
+        assignment = Assignment(
+            attempt,
+            description,
+            task.task_set.get_resolved().get_lineage(task.spec),
+            run.staging.offer_directory(task, attempt_id),
+        )
         running = RunningAttempt(attempt, worker.worker_id, kind, now, now, now)
         self._context.pool.add_attempt(worker, running)
         run.attach_attempt(task, running)

@@ -22,11 +22,16 @@ from partita.model.task import OutputFile
 from partita.storage.delta import deletion_vectors, log
 from partita.storage.delta.schema import parse_partition_directory
 from partita.storage.delta.snapshot import Json
-from partita.storage.staging import JobResult, StagedContent
+from partita.storage.staging import JobResult, StagedContent, format_file_stem
+
+
+def name_table_file(file: OutputFile, commit_id: str) -> str:
+    kind = "rejected" if file.partition_directory == REJECTED_DIRECTORY else "part"
+    return f"{kind}-{format_file_stem(file)}{log.DATA_SUFFIX}"
 
 
 def arrange_version(result: JobResult, commit_id: str) -> StagedContent:
-    spec, plan, output_files, row_ledger, snapshots = result
+    spec, plan, output_files, row_ledger, snapshots, _ = result
     table = plan.sink.table
     assert table is not None
     old_snapshots = () if table.table_source_index is None else snapshots[table.table_source_index]
@@ -69,7 +74,7 @@ class _VersionBuilder:
         if file.file_changes:
             return self._add_vector_file(file)
         is_rejected = file.partition_directory == REJECTED_DIRECTORY
-        name = f"{'rejected' if is_rejected else 'part'}-{len(self._added_files):06}{log.DATA_SUFFIX}"
+        name = name_table_file(file, self._commit_id)
         values = parse_partition_directory(file.partition_directory)
         path = f"{self._directory}/{name}"
         self._added_files.append(TableFile(path, file.size_bytes, file.row_count, values, is_rejected=is_rejected))

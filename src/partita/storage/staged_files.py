@@ -1,0 +1,122 @@
+"""Links output files into a staging directory, and checks them. Paths are relative to the job directory."""
+
+import errno
+import posixpath
+from collections.abc import Collection, Iterable, Mapping
+from contextlib import suppress
+
+import xxhash
+
+from partita.model.errors import PartitaError
+from partita.model.task import OutputFile
+from partita.storage import layout
+from partita.storage.cleanup import remove_entries
+from partita.storage.commit_directory import create_glob_guard
+from partita.storage.interface import Storage, list_if_present
+from partita.storage.records import read_recomputable_record
+
+_SAMPLE_FILE_COUNT = 128
+"""Finds the loss of one storage server in 20 with a probability of 99.9%, and of one in 60 with 88%."""
+
+
+class LostOutputFilesError(PartitaError):
+    """These files are missing, unreadable or have the wrong size or footer, so their tasks must run again."""
+
+    def __init__(self, paths: tuple[str, ...]) -> None:
+        super().__init__(f"{len(paths)} output files are lost or damaged, among them {paths[0]}")
+        self.paths = paths
+
+
+def link_files(job_directory: Storage, staging_path: str, files: Mapping[str, OutputFile]) -> None:
+    """files are by name. One that is missing is skipped, and so are all if staging_path has been renamed."""
+
+    def link_file(name: str) -> None:
+        with suppress(FileExistsError, FileNotFoundError):  # A name identifies its content.
+            try:
+                job_directory.link(files[name].path, f"{staging_path}/{name}")
+            except FileNotFoundError:
+                _create_partition(job_directory, staging_path, posixpath.dirname(name))
+                job_directory.link(files[name].path, f"{staging_path}/{name}")
+
+    job_directory.run_parallel(link_file, list(files), is_cheap=True)
+    with suppress(FileNotFoundError):
+        job_directory.run_parallel(job_directory.sync_directory, list_directories(staging_path, files))
+
+
+def complete_directory(
+    job_directory: Storage, staging_path: str, files: Mapping[str, OutputFile], obsolete_names: Collection[str]
+) -> None:
+    """Make the directory hold exactly files. Raises LostOutputFilesError, and OSError if it holds something else."""
+    if obsolete_names:
+        remove_entries(job_directory, staging_path, list(obsolete_names))
+    directories = list_directories("", files)
+    listings = job_directory.run_parallel(
+        lambda path: list_if_present(job_directory, staging_path + path), directories, is_cheap=True
+    )
+    listed_names = {f"{path}/{name}"[1:] for path, names in zip(directories, listings, strict=True) for name in names}
+    if unexpected_names := listed_names.difference(files, obsolete_names, (path[1:] for path in directories)):
+        raise OSError(errno.ENOTEMPTY, "the staging directory holds an unexpected entry", min(unexpected_names))
+    new_names = [name for name in files if name not in listed_names]
+    linked_names = [name for name in files if name in listed_names]
+    partitions = {posixpath.dirname(name) for name in new_names} - listed_names
+    job_directory.run_parallel(
+        lambda path: _create_partition(job_directory, staging_path, path), sorted(partitions), is_cheap=True
+    )
+
+    def find_lost_paths(names: list[str]) -> list[str]:
+        def is_intact(name: str) -> bool:
+            file, target = files[name], f"{staging_path}/{name}"
+            is_linked = name in listed_names or _link_or_move_file(job_directory, file.path, target)
+            return is_linked and _has_footer(job_directory, target, file)
+
+        results = job_directory.run_parallel(is_intact, names, is_cheap=True)
+        return [files[name].path for name, result in zip(names, results, strict=True) if not result]
+
+    step = max(1, -(-len(linked_names) // _SAMPLE_FILE_COUNT))
+    if lost_paths := find_lost_paths(new_names + linked_names[::step]):
+        del linked_names[::step]
+        raise LostOutputFilesError((*lost_paths, *find_lost_paths(linked_names)))
+
+
+def list_directories(root: str, names: Iterable[str]) -> list[str]:
+    """Return root and the partition directories of names in it, each after its parent."""
+    directories = {root}
+    for partition in {name.rpartition("/")[0] for name in names}:
+        while partition:
+            directories.add(f"{root}/{partition}")
+            partition = posixpath.dirname(partition)
+    return sorted(directories)
+
+
+def _create_partition(job_directory: Storage, staging_path: str, partition: str) -> None:
+    """The guard is mirrored, because a glob such as **/day=*/*.parquet matches only files in such a directory."""
+    guard_path = posixpath.join(posixpath.dirname(staging_path), layout.GUARD_DIRECTORY)
+    for path in list_directories("", [f"{partition}/"])[1:]:
+        job_directory.create_directory(guard_path + path)
+        try:
+            job_directory.link(f"{guard_path}/{layout.GLOB_GUARD_NAME}", f"{guard_path}{path}/{layout.GLOB_GUARD_NAME}")
+        except FileExistsError:
+            pass
+        except OSError:  # Such as the limit on the links of one file.
+            create_glob_guard(job_directory, guard_path + path)
+        job_directory.create_directory(staging_path + path)
+
+
+def _link_or_move_file(job_directory: Storage, source: str, target: str) -> bool:
+    """Return False if source is missing."""
+    try:
+        try:
+            job_directory.link(source, target)
+        except PermissionError:  # Linux links another user's file only if this user may write to it.
+            job_directory.rename(source, target)
+    except FileExistsError:
+        pass
+    except FileNotFoundError:
+        return False
+    return True
+
+
+def _has_footer(job_directory: Storage, path: str, file: OutputFile) -> bool:
+    """A lost write can leave the size, but hardly the footer, which comes last."""
+    footer = read_recomputable_record(job_directory, path, file.size_bytes - file.footer_bytes)
+    return xxhash.xxh3_64_hexdigest(footer or b"") == file.footer_hash
