@@ -73,7 +73,7 @@ class Prefetcher:
 
 def _fetches_most_columns(stage_set: TaskSet, plan: Plan) -> bool:
     match [set_input.declaration for set_input in stage_set.inputs]:
-        case [FetchInput(is_sparse=False) as fetch]:
+        case [FetchInput(is_sparse=False) as fetch] if plan.sources[fetch.source_index].format == "parquet":
             source = plan.sources[fetch.source_index]
             row_width = sum(source.estimated_column_widths.values())
             return source.estimate_row_width(fetch.column_names) >= _MIN_FETCHED_WIDTH_SHARE * row_width

@@ -42,21 +42,23 @@ class _Action(msgspec.Struct):
     remove: _FileAction | None = None
 
 
+@translate_storage_errors()
 def vacuum_table(path: str | os.PathLike[str], retention_seconds: float = DEFAULT_RETENTION_SECONDS) -> VacuumReport:
     """Remove the files of a Delta table that no version of the last retention_seconds needs."""
     cutoff_time = time.time() - retention_seconds if retention_seconds else math.inf
-    return remove_unneeded_files(PosixStorage(os.path.realpath(path)), cutoff_time)
+    storage = PosixStorage(os.path.realpath(path))
+    if not log.list_versions(storage, ""):
+        raise UsageError(f"{path} is not a Delta table: it has no {log.LOG_DIRECTORY}")
+    with storage.open_directory("") as table:
+        return remove_unneeded_files(table, cutoff_time)
 
 
-@translate_storage_errors()
 def remove_unneeded_files(table: Storage, cutoff_time: float) -> VacuumReport:
     """Retain the version that was current at cutoff_time, and all later ones."""
     table_path = os.path.normpath(table.resolve_path(""))
     # Listed first, so that none belongs to a table that later took this path.
     directory_names = list_if_present(table, log.DATA_DIRECTORY)
     versions = log.list_versions(table, "")
-    if not versions:
-        raise UsageError(f"{table_path} is not a Delta table: it has no {log.LOG_DIRECTORY}")
     latest = read_snapshot(table, table_path, versions[-1])
     check_writable(latest, is_append=True)
     table.sync_directory(log.LOG_DIRECTORY)  # The writer of the latest entry may not have made it durable yet.
