@@ -23,7 +23,9 @@ def describe_difference(
 
 
 def read_rows(connection: duckdb.DuckDBPyConnection, paths: Sequence[Path]) -> list[tuple[str | None, ...]]:
-    return connection.execute(f"SELECT COLUMNS(*)::VARCHAR FROM {_format_reader(paths)}").fetchall()
+    """Omits the sign of NaN, because the dictionary of DuckDB's Parquet writer does not keep it."""
+    query = f"SELECT replace(COLUMNS(*)::VARCHAR, '-nan', 'nan') FROM {_format_reader(paths)}"
+    return connection.execute(query).fetchall()
 
 
 def _format_reader(paths: Sequence[Path], function: str = "read_parquet") -> str:

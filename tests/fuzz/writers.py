@@ -1,6 +1,7 @@
 """Writes Parquet files with DuckDB, PyArrow, Polars and arrow-rs, in their versions, encodings and legacy forms."""
 
 import random
+import re
 from pathlib import Path
 
 import arro3.io
@@ -113,6 +114,8 @@ def _write_with_pyarrow(table: pa.Table, path: Path, generator: random.Random) -
 def _write_with_polars(table: pa.Table, path: Path, generator: random.Random) -> None:
     import polars  # Importing it replaces the SIGINT handler, which the collection of other tests must not do.
 
+    if re.search("decimal256|union|list_view", str(table.schema.types)):
+        raise NotImplementedError("Polars would panic and print a message")
     polars.DataFrame(table).write_parquet(
         path, compression=generator.choice(_CODECS), row_group_size=generator.choice([None, 7])
     )
