@@ -7,10 +7,13 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from partita.execution.arrow.transport import TRANSPORT_SETTINGS
+from partita.execution.parquet import schema, thrift, types
 from partita.execution.parquet.footer import ParquetFooter, read_footer
 from partita.execution.scan.decoder import Decoder
 from partita.model.errors import InputFileError
 from partita.model.settings import JobSettings
+from partita.planner.explain import format_plan
 from partita.storage import file_systems
 from tests.support.inline import run_script
 from tests.support.oracle import assert_matches_duckdb
@@ -18,7 +21,7 @@ from tests.support.oracle import assert_matches_duckdb
 ROW_COUNT = 1200
 DEDUPLICATE = "QUALIFY row_number() OVER (PARTITION BY id // 2 ORDER BY id) = 1"
 PLANS = {
-    "scan": ("WHERE id % 7 <> 3", "off"),
+    "scan": ("WHERE id::INTEGER <> 3", "off"),
     "streamed_scan": ("", "off"),
     "exchange": (DEDUPLICATE, "off"),
     "fetch": (DEDUPLICATE, "on"),
@@ -161,6 +164,46 @@ def test_all_types_of_pyarrow(tmp_path, check_query, monkeypatch, options):
     check_query(options=", filename = true")
     if pyarrow_names and not options:
         assert pyarrow_names - {"id"} == {"text", *(f"c{index}" for index in range(len(fast_columns)))}
+
+
+@pytest.mark.parametrize("removed_field_id", [None, schema.CONVERTED_TYPE, schema.LOGICAL_TYPE])
+def test_pyarrow_gets_no_type_that_duckdb_reads_differently(tmp_path, removed_field_id):
+    """Writers may omit either of the two annotations of a type."""
+    data_types = [*types._LEAF_TYPES, pa.decimal128(9, 2), pa.large_list(pa.int32()), pa.map_(pa.int32(), pa.int32())]
+    table = pa.table({str(data_type): pa.nulls(1, data_type) for data_type in data_types})
+    pq.write_table(table, path := tmp_path / "a.parquet", store_schema=False)
+    with path.open("rb") as file:
+        old_elements = read_footer(file.fileno(), path.stat().st_size).parse_schema().root.list_elements()
+    new_elements = [
+        {key: value for key, value in element.items() if key != removed_field_id} for element in old_elements
+    ]
+    replace_in_footer(path, *(thrift.encode_struct_list(elements).content for elements in (old_elements, new_elements)))
+    with path.open("rb") as file:
+        nodes = read_footer(file.fileno(), path.stat().st_size).parse_schema().root.children
+    duckdb_schema = duckdb.connect(config=TRANSPORT_SETTINGS).read_parquet(str(path)).to_arrow_table().schema
+    accepted_fields = [
+        field for node, field in zip(nodes, table.schema, strict=True) if types.can_pyarrow_read(node, field)
+    ]
+    assert len(accepted_fields) >= (5 if removed_field_id else len(data_types))
+    for field in accepted_fields:
+        assert types.get_parquet_type(duckdb_schema.field(field.name).type) == field.type
+
+
+@pytest.mark.parametrize(
+    ("condition", "is_bypass_expected", "read_share"),
+    [
+        ("id BETWEEN 510 AND 520 AND strlen(text) > 5", True, 0.5),
+        ("text LIKE 'a%'", True, 1.1),
+        ("id::SMALLINT > 1000", False, 1.1),
+    ],
+)
+def test_filtered_scan_of_wide_rows(tmp_path, condition, is_bypass_expected, read_share):
+    write_with_pyarrow(path := tmp_path / "a.parquet", pa.array([1, 2]))
+    text = f"COPY (SELECT value + 1, text FROM '{path}' WHERE {condition}) TO '{tmp_path}/output' (FORMAT parquet)"
+    job = run_script(text)
+    assert assert_matches_duckdb(text, tmp_path / "output") > 0
+    assert ("not copied through DuckDB: text" in format_plan(job.plan)) == is_bypass_expected
+    assert sum(result.metrics.input_bytes for _, result in job.results) < read_share * path.stat().st_size
 
 
 @pytest.mark.parametrize("is_corrupt", [False, True])

@@ -59,7 +59,7 @@ class SnapshotSource:
     def fetch(self, column_names, positions):
         batch = pa.record_batch([pa.array(positions, pa.uint64())], [POSITION_COLUMN])
         with self.open_relation(column_names) as (_, relation):
-            batches = relation.fetch_rows(iter([batch[:2], batch[2:]]), POSITION_COLUMN, use_views=True)
+            batches = relation.fetch_rows(iter([batch[:2], batch[2:]]), POSITION_COLUMN)
             return [tuple(row.values()) for batch in batches for row in batch.to_pylist()]
 
 
@@ -159,6 +159,17 @@ def test_a_task_bounds_its_descriptors_and_closes_them(tmp_path, monkeypatch):
         assert [value for batch in relation.read_batches() for value in batch["x"].to_pylist()] == list(range(30))
         assert count_open_inputs() == 5
     assert count_open_inputs() == 0
+
+
+@pytest.mark.parametrize("compression", ["zstd", "gzip"])
+@pytest.mark.parametrize("use_dictionary", [False, True])
+def test_batches_of_a_wide_row_group_among_narrow_ones_stay_small(tmp_path, compression, use_dictionary):
+    write_row_groups(tmp_path / "a.parquet", "x", [[str(index) for index in range(50_000)]])
+    wide_values = pa.repeat("page " * 20_000, 600)
+    write_row_groups(tmp_path / "b.parquet", "x", [wide_values], compression=compression, use_dictionary=use_dictionary)
+    with SnapshotSource(tmp_path).open_relation(["x"]) as (_, relation):
+        sizes = [batch["x"].cast(pa.large_string()).nbytes for batch in relation.read_batches()]
+        assert relation.is_streamed and sum(sizes) > 60e6 and max(sizes) < 30e6
 
 
 def test_fetch_reports_a_failed_read_as_a_storage_error(tmp_path, monkeypatch):

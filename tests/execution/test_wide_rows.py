@@ -10,7 +10,7 @@ import pytest
 from partita.execution import stage_query
 from partita.execution.external_sort import sort_batches
 from partita.execution.spill import ValueFile
-from partita.model.plan import ExchangeInput
+from partita.model.plan import ExchangeInput, KeptRows, WindowColumns
 from partita.model.settings import JobSettings
 from tests.fuzz.scaling import shrink_buffers
 from tests.support.inline import InlineJob, run_script
@@ -66,7 +66,10 @@ def list_exchange_inputs(job: InlineJob) -> list[ExchangeInput]:
     ],
 )
 def test_top_k_selects_rows_by_index(query: str, pages_path: Path, tmp_path: Path) -> None:
-    assert any(item.selection_sql for item in list_exchange_inputs(check_query(query, pages_path, tmp_path)))
+    assert any(
+        isinstance(item.narrow_query, KeptRows)
+        for item in list_exchange_inputs(check_query(query, pages_path, tmp_path))
+    )
 
 
 @pytest.mark.parametrize(
@@ -81,7 +84,10 @@ def test_top_k_selects_rows_by_index(query: str, pages_path: Path, tmp_path: Pat
     ],
 )
 def test_window_results_are_attached_by_position(query: str, pages_path: Path, tmp_path: Path) -> None:
-    assert any(item.window_sql for item in list_exchange_inputs(check_query(query, pages_path, tmp_path)))
+    assert any(
+        isinstance(item.narrow_query, WindowColumns)
+        for item in list_exchange_inputs(check_query(query, pages_path, tmp_path))
+    )
 
 
 @pytest.mark.parametrize(

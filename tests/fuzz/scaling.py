@@ -18,23 +18,26 @@ from partita.sources.estimates import SourceEstimate, estimate_source
 
 _PACKAGE_NAMES = ("partita.execution", "partita.optimizer", "partita.physical")
 _THRESHOLD_NAMES = (
+    "BYPASSED_ROW_BYTES",
+    "MIN_TEXT_WIDTH",
     "NARROW_ROW_BYTES",
     "WIDE_VALUE_BYTES",
     "_BATCH_BYTES",
     "_GROUP_BYTES",
     "_MAX_EXTENT_BYTES",
+    "_MAX_WHOLE_PAGE_BYTES",
     "_MIN_BLOCK_BYTES",
     "_MIN_OPAQUE_WIDTH",
     "_MIN_SAVED_BYTES",
     "_MIN_SLICE_BYTES",
-    "_MIN_STREAMED_BYTES",
     "_MIN_VIEW_WIDTH",
+    "_PAGE_BYTES",
+    "_PIECE_BYTES",
     "_ROW_GROUP_BYTES",
     "_SEGMENT_BYTES",
     "_SINGLE_SORT_BYTES",
     "_SMALL_FILE_BYTES",
     "_TAIL_BYTES",
-    "_WIDE_ROW_BYTES",
     "_WIDE_VALUE_BYTES",
 )
 

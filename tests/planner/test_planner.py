@@ -154,12 +154,6 @@ def test_a_join_below_a_final_aggregate_is_not_divisible(table_directory: Path) 
     assert [item.is_divisible for item in plan.stages[-1].inputs if isinstance(item, ExchangeInput)] == [False, False]
 
 
-def test_a_row_wise_stage_names_the_columns_that_it_repeats(table_directory: Path) -> None:
-    (stage,) = plan_query("SELECT score + 1, code AS label FROM pages WHERE id > 3", table_directory).stages
-    assert stage.is_row_wise and stage.passthrough_columns == {1: "code"}
-    assert set(stage.inputs[0].column_names) == {"id", "score", "code"}
-
-
 def test_a_source_column_with_an_internal_name_is_refused(tmp_path: Path) -> None:
     duckdb.sql("SELECT 1 AS __partita_position").write_parquet(str(tmp_path / "input.parquet"))
     with pytest.raises(PlanningError, match="named like one of Partita's own"):

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -9,14 +10,14 @@ from numpy.typing import NDArray
 
 from partita.execution.arrow.batches import concatenate_batches, group_batches, zip_batches
 from partita.execution.arrow.cursor import Cursor
-from partita.execution.arrow.string_views import VIEW_TYPES, take_rows
+from partita.execution.arrow.string_views import VIEW_TYPES, is_text_field, take_rows
 from partita.execution.context import TaskContext
 from partita.execution.exchange.format import ROUTING_KEY_FIELD
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.session import Session
 from partita.execution.spill import SpillFile, ValueFile
 from partita.model.memory import divide_memory
-from partita.model.plan import ROW_INDEX_COLUMN, Column, Exchange, KeyRange
+from partita.model.plan import ROW_INDEX_COLUMN, Column, Exchange, KeptRows, KeyRange, WindowColumns
 from partita.model.task import ExchangeFile
 
 NARROW_ROW_BYTES = 512
@@ -54,9 +55,15 @@ class ExchangeSlice:
     """The rows of a reader in one key range. DuckDB may scan them any number of times, and may stop a scan early."""
 
     def __init__(
-        self, reader: ExchangeReader, key_range: KeyRange, cache_limit_bytes: int, value_files: Mapping[str, ValueFile]
+        self,
+        reader: ExchangeReader,
+        columns: tuple[Column, ...],
+        key_range: KeyRange,
+        cache_limit_bytes: int,
+        value_files: Mapping[str, ValueFile],
     ) -> None:
         """A slice of at most cache_limit_bytes is read from storage only once."""
+        self.columns = columns
         self.value_files = value_files
         """By column name. The batches hold references to these files in place of the values."""
         self._reader = reader
@@ -68,7 +75,7 @@ class ExchangeSlice:
         self._view_fields = {
             index: field.with_type(VIEW_TYPES[field.type])
             for index, field in enumerate(fields)
-            if field.type in VIEW_TYPES and not is_narrow
+            if is_text_field(field) and not is_narrow
         }
         """String views are combined and selected without a copy of their text."""
         self._group_bytes = _NARROW_GROUP_BYTES
@@ -80,24 +87,30 @@ class ExchangeSlice:
         self._attached_columns: SpillFile | None = None
         self._row_count: int | None = None
 
-    def define_view(self, cursor: Cursor, relation: str, columns: tuple[Column, ...], row_weight: float) -> None:
-        """columns include the attached ones. DuckDB's estimate of the row count is multiplied by row_weight."""
-        row_count = round(self.estimated_row_count * row_weight)
-        cursor.define_stream_view(relation, columns, self.read_batches, row_count, self._build_schema(cursor, columns))
+    def define_view(self, cursor: Cursor, relation: str, row_weight: float) -> None:
+        """DuckDB's estimate of the row count is multiplied by row_weight."""
+        row_count, schema = round(self.estimated_row_count * row_weight), self._build_schema(cursor, self.columns)
+        cursor.define_stream_view(relation, self.columns, self.read_batches, row_count, schema)
 
-    def define_indexed_view(self, cursor: Cursor, relation: str, columns: tuple[Column, ...]) -> None:
-        columns = (*columns, Column(ROW_INDEX_COLUMN, "BIGINT"))
+    def apply_narrow_query(
+        self,
+        query: KeptRows | WindowColumns,
+        cursor: Cursor,
+        relation: str,
+        batch_row_count: int,
+        spill_directory: Path,
+    ) -> None:
+        """Restricts or extends the rows of read_batches."""
+        columns = (*self.columns, Column(ROW_INDEX_COLUMN, "BIGINT"))
         schema = self._build_schema(cursor, columns)
         cursor.define_stream_view(relation, columns, self._read_indexed_batches, self.estimated_row_count, schema)
-
-    def attach_columns(self, columns: SpillFile) -> None:
-        """Extends each row of read_batches by the row of columns that has the same index."""
-        self._attached_columns = columns
-
-    def select_rows(self, cursor: Cursor, selection_sql: str) -> None:
-        """Restricts read_batches to the rows whose indexes selection_sql returns."""
-        self._selected_indexes = np.sort(cursor.read_table(selection_sql).column(0).to_numpy())
-        self.estimated_row_count = len(self._selected_indexes)
+        if isinstance(query, KeptRows):
+            self._selected_indexes = np.sort(cursor.read_table(query.sql).column(0).to_numpy())
+            self.estimated_row_count = len(self._selected_indexes)
+        else:
+            sql = cursor.get_transport(query.columns).build_encode_query(query.sql)
+            self._attached_columns = SpillFile(cursor.read_batches(sql, batch_row_count), spill_directory)
+            self.columns += query.columns
 
     def read_batches(self) -> Iterator[pa.RecordBatch]:
         if self._selected_indexes is None:

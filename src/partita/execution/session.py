@@ -20,7 +20,7 @@ from partita.ir.quoting import quote_string
 from partita.model.memory import divide_memory
 from partita.model.plan import Plan
 
-CursorRole = Literal["stage", "scan", "exchange", "sink"]
+CursorRole = Literal["stage", "positions", "scan", "exchange", "sink"]
 
 _DATABASE_SETTINGS = TASK_SETTINGS | TRANSPORT_SETTINGS
 _MAX_SESSION_COUNT = 8

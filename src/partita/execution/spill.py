@@ -2,7 +2,7 @@
 
 import os
 import tempfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -76,6 +76,18 @@ class ValueFile:
         if len(value) != length:
             raise OSError(f"read {len(value)} bytes at offset {offset}, expected {length}")
         return value
+
+
+def load_values(
+    batches: Iterator[pa.RecordBatch], files: Mapping[int, ValueFile], row_count: int
+) -> Iterator[pa.RecordBatch]:
+    """Replaces the references in the columns with the indexes of files, in batches of at most row_count rows."""
+    for batch in batches:
+        for start in range(0, len(batch), row_count):
+            result = batch.slice(start, row_count)
+            for column_index, file in files.items():
+                result = file.load_values(result, column_index)
+            yield result
 
 
 def _replace_column(batch: pa.RecordBatch, column_index: int, values: list[bytes | None]) -> pa.RecordBatch:

@@ -1,4 +1,7 @@
-"""Runs a stage's SQL over the inputs of one task, and streams the result."""
+"""Runs a stage over the inputs of one task, and streams the result.
+
+The plan chooses the strategy. This module only fits it into memory, from the exact sizes of the task's inputs.
+"""
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
@@ -10,6 +13,7 @@ import pyarrow as pa
 
 from partita.execution.arrow.allocator import release_freed_memory
 from partita.execution.arrow.batches import group_batches
+from partita.execution.arrow.string_views import copy_views
 from partita.execution.context import TaskContext
 from partita.execution.exchange.format import ROUTING_KEY_FIELD
 from partita.execution.exchange.reader import ExchangeReader
@@ -19,13 +23,14 @@ from partita.execution.external_sort import sort_batches
 from partita.execution.row_wise import select_rows
 from partita.execution.scan.source_input import SourceRelation
 from partita.execution.session import Session
-from partita.execution.spill import SpillFile, ValueFile
+from partita.execution.spill import ValueFile, load_values
 from partita.model.memory import divide_memory
-from partita.model.plan import ALL_KEYS, Column, ExchangeInput, FetchInput, KeyRange, Plan
+from partita.model.plan import ALL_KEYS, Column, ExchangeInput, FetchInput, KeyRange, Plan, RowSelection
 from partita.model.task import QueryTask
 
 _MAX_BATCH_ROW_COUNT = 65_536
 _SORT_KEY = Column("__partita_sort_key", "BLOB")
+_Slices = dict[ExchangeInput, ExchangeSlice]
 
 
 class StageQuery:
@@ -75,20 +80,17 @@ class StageQuery:
 
     def read_batches(self) -> Iterator[pa.RecordBatch]:
         """Yields the result in transport encoding, after the routing key if the stage writes an exchange."""
-        if self._stage.selection_sql is not None and self._sources and self._sources[0].is_streamed(self._stage):
-            (source,) = self._sources
-            batches = source.read_batches(use_views=self._routing_key is None)
-            yield from select_rows(
-                self._cursor,
-                self._stage,
-                batches,
-                source.columns,
-                self._output_columns,
-                self._routing_key,
-                self._budget.prefetch_bytes,
-            )
-        else:
-            yield from self._run_queries()
+        key_ranges = self._divide_task()
+        cache_limit_bytes = self._budget.prefetch_bytes if len(key_ranges) > 1 else 0
+        broadcast_slices = {
+            item: self._open_slice(item, ALL_KEYS, cache_limit_bytes) for item in self._readers if item.is_broadcast
+        }
+        for key_range in key_ranges:
+            slices = {item: self._open_slice(item, key_range, 0) for item in self._readers if not item.is_broadcast}
+            yield from self._run_range(key_range, slices, broadcast_slices)
+            self._finish_slices(slices)
+            release_freed_memory(self._context.memory_limit_bytes)
+        self._finish_slices(broadcast_slices)
         for source in self._sources:
             if (row_count := source.count_rows()) is not None:
                 self.input_row_counts[source.name] = row_count
@@ -106,47 +108,56 @@ class StageQuery:
         # Rows are counted again when they are written to an exchange.
         self._context.counters.expected_progress_bytes = input_bytes * (1 if self._routing_key is None else 2)
 
-    def _define_source_views(self, key_range: KeyRange) -> None:
-        for source in self._sources:
-            if source.is_streamed(self._stage):
-                self._cursor.define_stream_view(
-                    source.name, source.columns, source.read_batches, source.split_row_count
-                )
-            else:
-                source.define_scan_view(self._cursor, key_range)
-
-    def _run_queries(self) -> Iterator[pa.RecordBatch]:
-        query = self._cursor.get_transport(self._output_columns).build_encode_query(self._stage.sql, self._routing_key)
-        key_ranges = self._divide_task()
-        cache_limit_bytes = self._budget.prefetch_bytes if len(key_ranges) > 1 else 0
-        broadcast_slices = {
-            item: self._define_view(item, ALL_KEYS, cache_limit_bytes) for item in self._readers if item.is_broadcast
+    def _run_range(self, key_range: KeyRange, slices: _Slices, broadcast_slices: _Slices) -> Iterator[pa.RecordBatch]:
+        if self._stage.selection:
+            batches = self._select_rows(self._stage.selection, *self._sources, *(slices | broadcast_slices).values())
+        else:
+            for source in self._sources:
+                source.define_view(self._cursor, key_range)
+            for item, rows in (slices | broadcast_slices).items():
+                rows.define_view(self._cursor, item.relation, self._compute_row_weight(item))
+            batches = self._run_query(self._stage.sql, self._output_columns)
+        if sum(rows.size_bytes for rows in (slices or broadcast_slices).values()) <= self._budget.max_range_bytes:
+            return batches
+        value_files = {
+            output_index + (self._routing_key is not None): rows.value_files[name]
+            for item, rows in slices.items()
+            for output_index, name in item.opaque_columns
+            if rows.value_files
         }
-        for key_range in key_ranges:
-            self._define_source_views(key_range)
-            slices = {item: self._define_view(item, key_range, 0) for item in self._readers if not item.is_broadcast}
-            if sum(rows.size_bytes for rows in (slices or broadcast_slices).values()) <= self._budget.max_range_bytes:
-                yield from self._cursor.read_batches(query, self._batch_row_count)
-            else:
-                yield from self._load_values(self._run_spilling_query(query), slices)
-            self._finish_slices(slices)
-            release_freed_memory(self._context.memory_limit_bytes)
-        self._finish_slices(broadcast_slices)
+        return load_values(self._run_oversized_range(batches), value_files, self._batch_row_count)
 
-    def _run_spilling_query(self, query: str) -> Iterator[pa.RecordBatch]:
-        """For a key range that exceeds the memory budget and cannot be cut."""
+    def _select_rows(
+        self, selection: RowSelection, *inputs: SourceRelation | ExchangeSlice
+    ) -> Iterator[pa.RecordBatch]:
+        (rows,), (item,) = inputs, self._stage.inputs
+        batches = select_rows(
+            self._cursor,
+            selection,
+            item.relation,
+            rows.read_batches(),
+            rows.columns,
+            self._output_columns,
+            self._routing_key,
+            self._budget.prefetch_bytes // 2,
+        )
+        return batches if self._routing_key is None else map(copy_views, batches)
+
+    def _run_query(self, sql: str, columns: tuple[Column, ...]) -> Iterator[pa.RecordBatch]:
+        query = self._cursor.get_transport(columns).build_encode_query(sql, self._routing_key)
+        return self._cursor.read_batches(query, self._batch_row_count)
+
+    def _run_oversized_range(self, batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+        """For a key range that exceeds the memory budget and cannot be cut. batches is its result, not yet started."""
         if self._stage.is_row_wise:  # It streams, so there is memory for a second thread.
-            yield from self._read_ahead(self._cursor.read_batches(query, self._batch_row_count))
+            yield from self._read_ahead(batches)
         elif self._budget.can_hold_sort_partition(self._estimate_row_bytes(self._readers)):
-            yield from self._cursor.read_batches(query, self._batch_row_count)
+            yield from batches
         elif self._stage.unsorted_sql is None:
             with self._cursor.reduce_sort_memory():
-                yield from self._cursor.read_batches(query, self._batch_row_count)
+                yield from batches
         else:
-            query = self._cursor.get_transport((_SORT_KEY, *self._output_columns)).build_encode_query(
-                self._stage.unsorted_sql
-            )
-            rows = self._cursor.read_batches(query, self._batch_row_count)
+            rows = self._run_query(self._stage.unsorted_sql, (_SORT_KEY, *self._output_columns))
             for batch in sort_batches(rows, self._budget.sort_bytes, self._context.spill_directory):
                 self._context.counters.progress_bytes += batch.nbytes
                 yield batch.remove_column(0)
@@ -158,25 +169,6 @@ class StageQuery:
         if not is_oversized or self._budget.can_hold_sort_partition(reader.row_bytes):
             return {}
         return {name: ValueFile(self._context.spill_directory) for name in {name for _, name in item.opaque_columns}}
-
-    def _load_values(
-        self, batches: Iterator[pa.RecordBatch], slices: dict[ExchangeInput, ExchangeSlice]
-    ) -> Iterator[pa.RecordBatch]:
-        files = {
-            output_index + (self._routing_key is not None): rows.value_files[name]
-            for item, rows in slices.items()
-            for output_index, name in item.opaque_columns
-            if rows.value_files
-        }
-        if not files:
-            yield from batches
-            return
-        for batch in batches:
-            for start in range(0, batch.num_rows, self._batch_row_count):
-                result = batch.slice(start, self._batch_row_count)
-                for column_index, file in files.items():
-                    result = file.load_values(result, column_index)
-                yield result
 
     def _read_ahead(self, batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
         """Overlaps the query with the writing of its result. A hot key outlasts the other tasks, so cores are idle."""
@@ -204,24 +196,16 @@ class StageQuery:
             return [self._task.key_range]
         return divide_key_range(self._task.key_range, partitioned, self._budget.query_input_bytes)
 
-    def _define_view(self, item: ExchangeInput, key_range: KeyRange, cache_limit_bytes: int) -> ExchangeSlice:
-        columns = self._plan.exchanges[item.exchange_index].columns
-        if item.selection_sql or item.window_sql or item.is_scanned_twice:
-            cache_limit_bytes = self._budget.max_range_bytes
-        rows = ExchangeSlice(
-            self._readers[item], key_range, cache_limit_bytes, self._create_value_files(item, key_range)
+    def _open_slice(self, item: ExchangeInput, key_range: KeyRange, cache_limit_bytes: int) -> ExchangeSlice:
+        columns, value_files = (
+            self._plan.exchanges[item.exchange_index].columns,
+            self._create_value_files(item, key_range),
         )
-        if item.selection_sql or item.window_sql:
-            cursor = self._session.get_cursor("scan")
-            rows.define_indexed_view(cursor, item.relation, columns)
-            if item.selection_sql:
-                rows.select_rows(cursor, item.selection_sql)
-            if item.window_sql:
-                query = cursor.get_transport(item.window_columns).build_encode_query(item.window_sql)
-                results = cursor.read_batches(query, self._batch_row_count)
-                rows.attach_columns(SpillFile(results, self._context.spill_directory))
-                columns += item.window_columns
-        rows.define_view(self._cursor, item.relation, columns, self._compute_row_weight(item))
+        cache_limit_bytes = self._budget.max_range_bytes if item.narrow_query else cache_limit_bytes
+        rows = ExchangeSlice(self._readers[item], columns, key_range, cache_limit_bytes, value_files)
+        if item.narrow_query:
+            cursor, directory = self._session.get_cursor("scan"), self._context.spill_directory
+            rows.apply_narrow_query(item.narrow_query, cursor, item.relation, self._batch_row_count, directory)
         return rows
 
     def _compute_row_weight(self, item: ExchangeInput) -> float:

@@ -149,6 +149,14 @@ class Source(Record, frozen=True):
         return sum(self.estimated_column_widths.get(name, _POSITION_WIDTH) for name in column_names)
 
 
+class PositionFilter(Record, frozen=True):
+    """A condition that all rows of a stage's result meet. DuckDB skips the row groups that its statistics exclude."""
+
+    column_names: tuple[str, ...]
+    sql: str
+    """Returns POSITION_COLUMN of the matching rows, from the scan's relation with only column_names."""
+
+
 class ScanInput(Record, frozen=True, tag="scan"):
     """The source's row groups in the task's key range."""
 
@@ -156,8 +164,8 @@ class ScanInput(Record, frozen=True, tag="scan"):
     source_index: int
     column_names: tuple[str, ...]
     """Source columns, and POSITION_COLUMN if the stage uses it. Never empty."""
-    is_filtered: bool = False
-    """A predicate applies directly to the scan, so it may exclude whole row groups."""
+    position_filter: PositionFilter | None = None
+    """Runs before the rows are decoded for a RowSelection."""
 
 
 class BucketedInput(Record, frozen=True, tag="bucketed"):
@@ -170,6 +178,18 @@ class BucketedInput(Record, frozen=True, tag="bucketed"):
     """UINTEGER SQL expression over the source's columns."""
 
 
+class KeptRows(Record, frozen=True, tag="kept_rows"):
+    sql: str
+    """Returns the indexes of the only rows that the stage's SQL sees."""
+
+
+class WindowColumns(Record, frozen=True, tag="window_columns"):
+    sql: str
+    """Returns columns for every row, in index order."""
+    columns: tuple[Column, ...]
+    """The stage's SQL sees them after the exchange's columns."""
+
+
 class ExchangeInput(Record, frozen=True, tag="exchange"):
     """The exchange's rows in the task's key range, or all its rows if is_broadcast."""
 
@@ -178,14 +198,8 @@ class ExchangeInput(Record, frozen=True, tag="exchange"):
     is_broadcast: bool = False
     is_divisible: bool = False
     """The stage's result is the union of its results over any division of these rows, with other inputs repeated."""
-    selection_sql: str | None = None
-    """Over the relation with ROW_INDEX_COLUMN added: returns the indexes of the only rows that the stage's SQL sees."""
-    is_scanned_twice: bool = False
-    """The stage's SQL reads the relation twice, so it is worth keeping in memory. Only plans of release 0.1.0 do."""
-    window_sql: str | None = None
-    """Over the relation with ROW_INDEX_COLUMN added: returns window_columns for every row, in index order."""
-    window_columns: tuple[Column, ...] = ()
-    """The stage's SQL sees them after the exchange's columns."""
+    narrow_query: KeptRows | WindowColumns | None = None
+    """Runs first, over the relation with ROW_INDEX_COLUMN added, so that DuckDB never sorts the other columns."""
     can_widen_output: bool = True
     """False if no variable-width output of the stage derives from these rows."""
     opaque_columns: tuple[tuple[int, str], ...] = ()
@@ -234,6 +248,15 @@ class Exchange(Record, frozen=True):
     compression: Compression = "none"
 
 
+class RowSelection(Record, frozen=True):
+    """Runs a row-wise stage so that the columns that it only repeats are never copied through DuckDB."""
+
+    sql: str
+    """Over the input with ROW_INDEX_COLUMN added: returns that column, and then the other output columns."""
+    passthrough_columns: dict[int, str]
+    """Output column index to the input column from which the executor takes it by row index."""
+
+
 class Stage(Record, frozen=True):
     """One SELECT over named input relations, run by one or more tasks whose key ranges cover ALL_KEYS.
 
@@ -249,11 +272,8 @@ class Stage(Record, frozen=True):
     """None writes to the plan's sink."""
     is_row_wise: bool = False
     """sql only filters and projects its one input, so it may run on each batch separately."""
-    passthrough_columns: dict[int, str] = {}
-    """For a row-wise stage: output column index to the input column that it repeats unchanged."""
-    selection_sql: str | None = None
-    """With passthrough_columns: sql over an input that also has ROW_INDEX_COLUMN, returning that column and then only
-    the computed output columns. The executor takes the passthrough columns from its Arrow input by row index."""
+    selection: RowSelection | None = None
+    """Runs in place of sql."""
     row_limit: int | None = None
     """The scan may end after any of its leading files, once their tasks have written this many rows."""
     unsorted_sql: str | None = None

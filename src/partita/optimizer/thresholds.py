@@ -2,6 +2,8 @@
 
 WIDE_VALUE_BYTES = 256
 """From this width, a value is kept out of exchanges and sorts, and is not decoded twice without an estimate."""
+BYPASSED_ROW_BYTES = 1024
+"""From this width, passing a row's unchanged columns around DuckDB saves more than the additional queries cost."""
 POSITION_COST_BYTES = 64
 """Exchanging a position and fetching its row costs as much as exchanging this many bytes."""
 NARROW_VALUE_BYTES = 16

@@ -27,31 +27,31 @@ from partita.ir.operators import (
     extend_operator,
     find_path,
 )
-from partita.ir.quoting import quote_identifier, unquote_identifier
+from partita.ir.quoting import quote_identifier
 from partita.ir.types import ScalarType, contains_type, get_fixed_width
 from partita.model.errors import UnsupportedQueryError
 from partita.model.plan import (
-    ROW_INDEX_COLUMN,
     BucketedInput,
     Column,
     Exchange,
     ExchangeInput,
     FetchInput,
+    KeptRows,
     ScanInput,
     Stage,
     StageInput,
+    WindowColumns,
 )
 from partita.optimizer.distribution.distribution import derive_distribution, format_hash_routing_key
 from partita.optimizer.estimates import estimate_bytes
 from partita.physical.input_selection import format_input_selection, is_input_selection
 from partita.physical.opaque_columns import find_opaque_columns
 from partita.physical.row_indexes import (
-    ROW_INDEX,
-    build_indexed_select,
     find_wide_window_input,
     format_window_query,
     list_window_results,
 )
+from partita.physical.row_selection import plan_row_selection
 from partita.physical.scan_limits import drop_limits_of_shared_sources, plan_scan_limit
 
 _BUCKET_COUNTS = (256, 8192)
@@ -138,9 +138,6 @@ class StageBuilder:
         inputs: dict[Operator, tuple[StageInput, Select]] = {}
         for operator, is_divisible in _find_inputs(root, is_divisible=not orders):
             inputs[operator] = self._build_input(operator, f"input_{len(inputs)}", is_divisible)
-        for scan in _find_filtered_scans(root):
-            if isinstance(item := inputs[scan][0], ScanInput):
-                inputs[scan] = msgspec.structs.replace(item, is_filtered=True), inputs[scan][1]
         output_keys = {*routing_keys, *(key.attribute for key in orders)}
         for operator, (item, select) in inputs.items():
             if isinstance(item, ExchangeInput):
@@ -170,21 +167,20 @@ class StageBuilder:
         if orders or not _is_row_wise(root, selects):
             return stage
         ((input_operator, input_select),) = selects.items()
-        return _add_row_wise_form(stage, root, columns, input_operator, input_select)
+        return plan_row_selection(stage, root, columns, routing_keys, input_operator, input_select)
 
     def _build_input(self, operator: Operator, relation: str, is_divisible: bool) -> tuple[StageInput, Select]:
         if isinstance(operator, TopK):
             item, select = self._build_input(operator.child, relation, is_divisible=False)
-            return msgspec.structs.replace(item, selection_sql=format_input_selection(operator, relation)), select
+            kept_rows = KeptRows(format_input_selection(operator, relation))
+            return msgspec.structs.replace(item, narrow_query=kept_rows), select
         values = {attribute: attribute.sql for attribute in operator.attributes}
         if (leaf := find_wide_window_input(operator)) is not None:
             item, select = self._build_input(leaf, relation, is_divisible=False)
             results = list_window_results(operator, leaf)
-            item = msgspec.structs.replace(
-                item,
-                window_sql=format_window_query(operator, leaf, select),
-                window_columns=self.describe_attributes(results, [attribute.sql for attribute in results]),
-            )
+            columns = self.describe_attributes(results, [attribute.sql for attribute in results])
+            windows = WindowColumns(format_window_query(operator, leaf, select), columns)
+            item = msgspec.structs.replace(item, narrow_query=windows)
             return item, Select({a: select.values.get(a, name) for a, name in values.items()}, relation)
         if isinstance(operator, Scan | Fetch):
             attributes = operator.outputs if isinstance(operator, Scan) else operator.fetched
@@ -230,14 +226,6 @@ def _find_inputs(operator: Operator, is_divisible: bool) -> Iterator[tuple[Opera
         yield from _find_inputs(child, is_divisible and _distributes_over_union(operator, index))
 
 
-def _find_filtered_scans(operator: Operator) -> Iterator[Operator]:
-    if isinstance(operator, Filter) and isinstance(operator.child, Scan):
-        yield operator.child
-    elif not _is_input(operator):
-        for child in operator.children:
-            yield from _find_filtered_scans(child)
-
-
 def _can_widen_output(root: Operator, leaf: Operator) -> bool:
     derived = {attribute for attribute in leaf.attributes if not get_fixed_width(attribute.type)}
     for operator in find_path(root, leaf)[1:]:
@@ -266,34 +254,6 @@ def _format_unsorted_query(select: Select, columns: NamedColumns, orders: Sequen
 
 def _is_row_wise(operator: Operator, inputs: Mapping[Operator, Select]) -> bool:
     return operator in inputs or (isinstance(operator, Filter | Project) and _is_row_wise(operator.child, inputs))
-
-
-def _add_row_wise_form(
-    stage: Stage, root: Operator, columns: NamedColumns, leaf: Operator, leaf_select: Select
-) -> Stage:
-    origins = {index: _trace_attribute(root, attribute, leaf) for index, (attribute, _) in enumerate(columns)}
-    passthrough_columns = {
-        index: unquote_identifier(leaf_select.values[origin]) for index, origin in origins.items() if origin
-    }
-    if not passthrough_columns:
-        return msgspec.structs.replace(stage, is_row_wise=True)
-    computed = [column for index, column in enumerate(columns) if index not in passthrough_columns]
-    selection = build_indexed_select(root, leaf, leaf_select, ROW_INDEX_COLUMN)
-    return msgspec.structs.replace(
-        stage,
-        is_row_wise=True,
-        passthrough_columns=passthrough_columns,
-        selection_sql=selection.format_query([(ROW_INDEX, ROW_INDEX_COLUMN), *computed]),
-    )
-
-
-def _trace_attribute(operator: Operator, attribute: Attribute, leaf: Operator) -> Attribute | None:
-    while operator is not leaf:
-        value = operator.definitions.get(attribute, attribute) if isinstance(operator, Project) else attribute
-        if not isinstance(value, Attribute):
-            return None
-        operator, attribute = operator.children[0], value
-    return attribute
 
 
 def _describe_stage(root: Operator, is_sorted: bool) -> str:

@@ -7,9 +7,9 @@ from partita.ir.expressions import Attribute, find_attributes, format_list
 from partita.ir.operators import Operator, Project, Shuffle, Window
 from partita.ir.types import BIGINT, ScalarType, contains_type
 from partita.model.plan import ROW_INDEX_COLUMN
+from partita.optimizer.thresholds import WIDE_VALUE_BYTES
 
 ROW_INDEX = Attribute(0, ROW_INDEX_COLUMN, BIGINT, 8)
-_MIN_PAYLOAD_BYTES = 256
 
 
 def build_indexed_select(root: Operator, leaf: Operator, leaf_select: Select, index_sql: str) -> Select:
@@ -29,7 +29,7 @@ def find_wide_window_input(operator: Operator) -> Shuffle | None:
     if any(contains_type(attribute.type, ScalarType.VARIANT) for attribute in list_window_results(operator, leaf)):
         return None  # The results pass through Arrow.
     payload_bytes = sum(attribute.width for attribute in leaf.attributes if attribute not in operands)
-    return leaf if payload_bytes >= _MIN_PAYLOAD_BYTES else None
+    return leaf if payload_bytes >= WIDE_VALUE_BYTES else None
 
 
 def list_window_results(window: Operator, leaf: Operator) -> list[Attribute]:

@@ -1,6 +1,6 @@
 """Formats a plan for people."""
 
-from partita.model.plan import BucketedInput, Exchange, ExchangeInput, FetchInput, Plan, StageInput
+from partita.model.plan import BucketedInput, Exchange, ExchangeInput, FetchInput, KeptRows, Plan, ScanInput, StageInput
 from partita.model.units import format_size
 
 
@@ -14,6 +14,8 @@ def format_plan(plan: Plan) -> str:
         else:
             exchange = plan.exchanges[stage.output_exchange_index]
             lines += [f"  output: exchange {stage.output_exchange_index}, {_describe_exchange(exchange)}"]
+        if stage.selection:
+            lines += [f"  not copied through DuckDB: {', '.join(stage.selection.passthrough_columns.values())}"]
         lines += [f"  sql: {stage.sql}", ""] if stage.sql else [""]
     if plan.exchanges:
         lines += [f"The job exchanges about {format_size(sum(item.estimated_bytes for item in plan.exchanges))}"]
@@ -24,11 +26,14 @@ def format_plan(plan: Plan) -> str:
 def _describe_input(plan: Plan, item: StageInput) -> str:
     if isinstance(item, ExchangeInput):
         text = f"exchange {item.exchange_index}{', all rows in every task' if item.is_broadcast else ''}"
-        return f"{text}, only the rows of: {item.selection_sql}" if item.selection_sql else text
+        label = "only the rows of" if isinstance(item.narrow_query, KeptRows) else "extended by"
+        return f"{text}, {label}: {item.narrow_query.sql}" if item.narrow_query else text
     source = plan.sources[item.source_index]
     text = f"{source.description} ({source.file_count:,} files, about {format_size(source.estimated_bytes)})"
     if isinstance(item, FetchInput):
         text += f" at the positions in exchange {item.exchange_index}"
+    if isinstance(item, ScanInput) and item.position_filter:
+        text += f" at the positions of ({item.position_filter.sql})"
     return f"{text}{', bucketed' if isinstance(item, BucketedInput) else ''}, columns {', '.join(item.column_names)}"
 
 

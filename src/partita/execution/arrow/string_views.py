@@ -4,6 +4,8 @@ A string view array holds 16 bytes per row that point into shared buffers. DuckD
 that layout, but PyArrow has no take kernel for it.
 """
 
+from collections.abc import Container
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -18,6 +20,11 @@ _MIN_USED_FRACTION = 0.25
 def is_text_field(field: pa.Field) -> bool:
     """Whether a field in transport encoding is a VARCHAR or a BLOB."""
     return not field.metadata and (pa.types.is_large_string(field.type) or pa.types.is_large_binary(field.type))
+
+
+def apply_view_types(schema: pa.Schema, names: Container[str]) -> pa.Schema:
+    """Returns a schema in transport encoding in which the text columns among names are views."""
+    return pa.schema(f.with_type(VIEW_TYPES[f.type]) if f.name in names and is_text_field(f) else f for f in schema)
 
 
 def is_view_type(data_type: pa.DataType) -> bool:

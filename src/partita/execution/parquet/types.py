@@ -11,7 +11,8 @@ _NO_ANNOTATION: set[_Annotation] = {(None, None)}
 
 
 def _list_annotations(converted_type: int, logical_type: bytes) -> set[_Annotation]:
-    return {(converted_type, logical_type), (converted_type, None), (None, logical_type)}
+    """DuckDB ignores these logical types, so the ConvertedType is required."""
+    return {(converted_type, logical_type), (converted_type, None)}
 
 
 def _list_integer_annotations(bit_width: int, is_signed: bool) -> set[_Annotation]:

@@ -19,7 +19,7 @@ import pyarrow.parquet as pq
 from partita.duckdb_adapter.file_system import VirtualFile
 from partita.execution.arrow.batches import concatenate_batches, group_batches, measure_batch, zip_batches
 from partita.execution.arrow.cursor import Cursor
-from partita.execution.arrow.string_views import VIEW_TYPES, is_text_field
+from partita.execution.arrow.string_views import VIEW_TYPES, apply_view_types, is_text_field
 from partita.execution.context import TaskContext
 from partita.execution.parquet.schema import ParquetSchema
 from partita.execution.parquet.types import can_pyarrow_read, convert_array
@@ -75,10 +75,7 @@ class Decoder:
         self._columns = columns
         self._context = context
         transport = cursor.get_transport(columns)
-        self._types = {
-            column.name: VIEW_TYPES[field.type] if column.name in view_names and is_text_field(field) else field.type
-            for column, field in zip(columns, transport.schema, strict=True)
-        }
+        self._types = {field.name: field.type for field in apply_view_types(transport.schema, view_names)}
         # Small batches decode fastest, and large ones make all later steps cheap. Views join without a copy.
         has_views = list(self._types.values()) != transport.schema.types
         self.batch_bytes = divide_memory(context.memory_limit_bytes).prefetch_bytes // 2 if has_views else _BATCH_BYTES

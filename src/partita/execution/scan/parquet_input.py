@@ -16,7 +16,7 @@ from partita.execution.parquet import text_reader
 from partita.execution.parquet.footer import ParquetFooter
 from partita.execution.parquet.pages import DICTIONARY_PAGE, read_page_header
 from partita.execution.parquet.schema import OPTIONAL, REPETITION
-from partita.execution.scan.prefetch import take_local_copy
+from partita.execution.scan.prefetch import LocalCopy, take_local_copy
 from partita.execution.scan.read_ahead import ReadAhead
 from partita.execution.scan.snapshot import open_unchanged
 from partita.model.errors import BadFileError, StorageUnavailableError
@@ -56,6 +56,7 @@ class ParquetInput:
         self._read_ahead = read_ahead
         self._context = context
         self._descriptor: int | None = None
+        self._local_copy: LocalCopy | None = None
         with ExitStack() as own_stack:
             descriptor, footer = (stack or own_stack).enter_context(self._open_file())
         assert footer is not None

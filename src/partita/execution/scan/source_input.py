@@ -9,6 +9,7 @@ import numpy as np
 import pyarrow as pa
 
 from partita.execution.arrow.cursor import Cursor
+from partita.execution.arrow.string_views import apply_view_types
 from partita.execution.context import TaskContext
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.exchange.sorting import merge_files
@@ -21,20 +22,27 @@ from partita.execution.scan.scan_sql import build_scan_sql, list_partial_file_bo
 from partita.execution.scan.snapshot import map_concurrently, verify_unchanged
 from partita.execution.session import Session
 from partita.model.memory import divide_memory
-from partita.model.plan import POSITION_COLUMN, BucketedInput, Column, FetchInput, KeyRange, Plan, ScanInput, Stage
+from partita.model.plan import (
+    ALL_KEYS,
+    POSITION_COLUMN,
+    BucketedInput,
+    Column,
+    FetchInput,
+    KeyRange,
+    Plan,
+    ScanInput,
+    Stage,
+)
 from partita.model.task import FileSplit
 from partita.sources.hive import get_hive_path
 
-_WIDE_ROW_BYTES = 1024
-"""If the unchanged columns are this wide, passing them around DuckDB saves more than PyArrow's reader costs."""
-_MIN_STREAMED_BYTES = 2 << 20
-"""Streaming costs a task two more queries."""
 _MIN_VIEW_WIDTH = 256
 _GROUP_BYTES = 64
 """What an aggregate holds for each group, beside its values."""
 _SCAN_BYTES_PER_BROADCAST_BYTE = 32
 """Each query reads the broadcast inputs again."""
 _MAX_OPEN_FILE_COUNT = 256
+_POSITION_BATCH_ROW_COUNT = 16_384
 _POSITION = Column(POSITION_COLUMN, "UBIGINT")
 
 
@@ -65,6 +73,17 @@ class SourceRelation:
             leading_columns = plan.exchanges[stage_input.exchange_index].columns
         self.columns = (*leading_columns, *self._stored_columns)
         """The columns of read_batches."""
+        widths = self._source.estimated_column_widths
+        self._view_names = {name for name in stage_input.column_names if widths.get(name, 0) >= _MIN_VIEW_WIDTH}
+        self._has_deleted_rows = any(
+            split.file.table_file and split.file.table_file.deletion_vector for split in splits
+        )
+        """DuckDB's reader would return them."""
+        self._filter: tuple[SourceRelation, str] | None = None
+        if isinstance(stage_input, ScanInput) and stage_input.position_filter and not self._has_deleted_rows:
+            scan = ScanInput(self.name, stage_input.source_index, stage_input.position_filter.column_names)
+            relation = SourceRelation(scan, plan, splits, None, session, context, stack)
+            self._filter = relation, stage_input.position_filter.sql
         self._read_ahead = ReadAhead(context)
         self._row_groups: list[RowGroup] = []
         self._listed_row_count = sum(
@@ -88,21 +107,21 @@ class SourceRelation:
         self.max_row_bytes = max([self.row_bytes, *(item.estimate_row_bytes(context) for item in self._row_groups)])
         """The mean size of a row in the row group with the widest rows."""
 
-    def is_streamed(self, stage: Stage) -> bool:
-        """Whether to use read_batches instead of DuckDB's reader."""
+    @property
+    def is_streamed(self) -> bool:
+        """Whether a query reads read_batches. DuckDB's own reader decodes a whole vector, whatever its size."""
         if not isinstance(self._input, ScanInput) or not self._row_groups:
             return isinstance(self._input, FetchInput)
-        if any(split.file.table_file and split.file.table_file.deletion_vector for split in self._splits):
-            return True
-        if not self._session.get_cursor("stage").get_transport(self.columns).is_lossless:
-            return False
-        if not self._budget.can_hold_vector(self.max_row_bytes):
-            return True  # DuckDB decodes a whole vector at a time, whatever its size.
-        if self._input.is_filtered:
-            return False  # Only DuckDB's reader skips the row groups that a filter excludes.
-        is_large = self.row_bytes * self.split_row_count >= _MIN_STREAMED_BYTES
-        unchanged_bytes = self._source.estimate_row_width(stage.passthrough_columns.values())
-        return is_large and unchanged_bytes >= _WIDE_ROW_BYTES and stage.selection_sql is not None
+        is_lossless = self._session.get_cursor("stage").get_transport(self.columns).is_lossless
+        return self._has_deleted_rows or (is_lossless and not self._budget.can_hold_vector(self.max_row_bytes))
+
+    def define_view(self, cursor: Cursor, key_range: KeyRange) -> None:
+        """key_range is the task's, or one of divide_scan."""
+        if self.is_streamed:
+            schema = apply_view_types(cursor.get_transport(self.columns).schema, self._view_names)
+            cursor.define_stream_view(self.name, self.columns, self.read_batches, self.split_row_count, schema)
+        else:
+            self.define_scan_view(cursor, key_range)
 
     def divide_scan(self, stage: Stage, key_range: KeyRange, broadcast_bytes: int) -> list[KeyRange]:
         """Gives each branch of a large scan its own query, because DuckDB cannot spill an aggregate over UNION ALL."""
@@ -110,7 +129,7 @@ class SourceRelation:
         if (
             not isinstance(self._input, ScanInput)
             or stage.is_row_wise
-            or self.is_streamed(stage)
+            or self.is_streamed
             or size_bytes + _GROUP_BYTES * self.split_row_count <= self._budget.query_input_bytes
             or size_bytes < _SCAN_BYTES_PER_BROADCAST_BYTE * broadcast_bytes
         ):
@@ -119,7 +138,6 @@ class SourceRelation:
         return list(itertools.starmap(KeyRange, itertools.pairwise(boundaries)))
 
     def define_scan_view(self, cursor: Cursor, key_range: KeyRange) -> None:
-        """key_range is the task's, or one of divide_scan."""
         keys = range(key_range.start, key_range.end) if isinstance(self._input, ScanInput) else range(1 << 63)
         splits = [split for split in self._splits if split.first_routing_key + split.row_group_start in keys]
         struct_names = [column.name for column in self._stored_columns if column.type.startswith("STRUCT")]
@@ -132,21 +150,17 @@ class SourceRelation:
             query = f"SELECT * FROM ({query}) WHERE ({self._input.routing_key}) BETWEEN {bounds}"
         cursor.define_view(self.name, query)
 
-    def read_batches(self, use_views: bool = False) -> Iterator[pa.RecordBatch]:
-        """Yields rows in transport encoding and source order. With use_views, wide text columns are string views."""
+    def read_batches(self) -> Iterator[pa.RecordBatch]:
+        """Yields rows in transport encoding and source order. Wide text columns are string views."""
         if isinstance(self._input, FetchInput):
-            return self.fetch_rows(self._read_positions(), self._input.position_column, use_views)
-        return self.fetch_rows(self._list_all_positions(), POSITION_COLUMN, use_views)
+            return self.fetch_rows(self._read_positions(), self._input.position_column)
+        return self.fetch_rows(self._list_positions(), POSITION_COLUMN)
 
-    def fetch_rows(
-        self, positions: Iterator[pa.RecordBatch], position_column: str, use_views: bool
-    ) -> Iterator[pa.RecordBatch]:
+    def fetch_rows(self, positions: Iterator[pa.RecordBatch], position_column: str) -> Iterator[pa.RecordBatch]:
         if not self._stored_columns:
             return positions
-        widths = self._source.estimated_column_widths
-        view_names = {name for name, width in widths.items() if use_views and width >= _MIN_VIEW_WIDTH}
         cursor = self._session.get_cursor("scan")
-        decoder = Decoder(cursor, self._source, self._stored_columns, view_names, self._context)
+        decoder = Decoder(cursor, self._source, self._stored_columns, self._view_names, self._context)
         row_groups = {row_group.routing_key: row_group for row_group in self._row_groups}
         return fetch_rows(positions, position_column, row_groups, decoder, self._read_ahead)
 
@@ -198,7 +212,12 @@ class SourceRelation:
             yield batch
         self._position_count = row_count
 
-    def _list_all_positions(self) -> Iterator[pa.RecordBatch]:
+    def _list_positions(self) -> Iterator[pa.RecordBatch]:
+        if self._filter:
+            (relation, sql), cursor = self._filter, self._session.get_cursor("positions")
+            relation.define_scan_view(cursor, ALL_KEYS)
+            yield from cursor.read_batches(sql, _POSITION_BATCH_ROW_COUNT)
+            return
         for split in self._splits:
             for positions in list_live_positions(split, self._source.table_path):
                 yield pa.record_batch([positions], [POSITION_COLUMN])

@@ -15,12 +15,15 @@ from partita.model.plan import (
     ExchangeInput,
     FetchInput,
     Plan,
+    ScanInput,
     Stage,
     StageInput,
+    WindowColumns,
 )
 from partita.optimizer.validation.structure import InvalidPlanError, require_condition
 
 _ROW_INDEX = Column(ROW_INDEX_COLUMN, "BIGINT")
+_POSITION = Column(POSITION_COLUMN, "UBIGINT")
 _ROUTING_KEY = Column("", "UINTEGER")
 _Query = tuple[str, Mapping[str, Sequence[Column]], Sequence[Column]]
 """SQL, the relations that it reads, and the columns that it must return. An empty column name admits any."""
@@ -42,21 +45,21 @@ def _list_stage_queries(plan: Plan, stage: Stage) -> Iterator[_Query]:
     yield stage.sql, inputs, outputs
     if stage.unsorted_sql:
         yield stage.unsorted_sql, inputs, [Column("", "BLOB"), *(Column("", column.type) for column in outputs)]
-    if stage.selection_sql:
+    if stage.selection:
         ((relation, columns),) = inputs.items()
-        computed = [column for index, column in enumerate(outputs) if index not in stage.passthrough_columns]
-        yield stage.selection_sql, {relation: [*columns, _ROW_INDEX]}, [_ROW_INDEX, *computed]
-        for index, name in stage.passthrough_columns.items():
+        computed = [column for index, column in enumerate(outputs) if index not in stage.selection.passthrough_columns]
+        yield stage.selection.sql, {relation: [*columns, _ROW_INDEX]}, [_ROW_INDEX, *computed]
+        for index, name in stage.selection.passthrough_columns.items():
             require_condition(Column(name, outputs[index].type) in columns, f"the input has no column {name} to repeat")
     for item in stage.inputs:
         if isinstance(item, BucketedInput):
             yield f"SELECT {item.routing_key} FROM t", {"t": plan.sources[item.source_index].columns}, [_ROUTING_KEY]
-        if isinstance(item, ExchangeInput):
+        if isinstance(item, ScanInput) and item.position_filter:
+            scan = ScanInput(item.relation, item.source_index, item.position_filter.column_names)
+            yield item.position_filter.sql, {item.relation: _list_input_columns(plan, scan)}, [_POSITION]
+        if isinstance(item, ExchangeInput) and (query := item.narrow_query):
             indexed = {item.relation: [*plan.exchanges[item.exchange_index].columns, _ROW_INDEX]}
-            if item.selection_sql:
-                yield item.selection_sql, indexed, [Column("", _ROW_INDEX.type)]
-            if item.window_sql:
-                yield item.window_sql, indexed, item.window_columns
+            yield query.sql, indexed, query.columns if isinstance(query, WindowColumns) else [Column("", "BIGINT")]
 
 
 def _list_exchange_queries(exchange: Exchange) -> Iterator[_Query]:
@@ -91,9 +94,9 @@ def _get_output_columns(plan: Plan, stage: Stage) -> Sequence[Column]:
 def _list_input_columns(plan: Plan, item: StageInput) -> list[Column]:
     columns = list(plan.exchanges[item.exchange_index].columns) if isinstance(item, ExchangeInput | FetchInput) else []
     if isinstance(item, ExchangeInput):
-        columns += item.window_columns
+        columns += item.narrow_query.columns if isinstance(item.narrow_query, WindowColumns) else ()
     else:
-        available = {c.name: c for c in (Column(POSITION_COLUMN, "UBIGINT"), *plan.sources[item.source_index].columns)}
+        available = {c.name: c for c in (_POSITION, *plan.sources[item.source_index].columns)}
         columns += [available[name] for name in item.column_names]
     return columns
 

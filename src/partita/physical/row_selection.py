@@ -1,0 +1,79 @@
+"""Lets the columns that a row-wise stage only repeats pass around DuckDB."""
+
+import dataclasses
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from partita.duckdb_adapter.function_properties import can_fail
+from partita.duckdb_adapter.printer import Select
+from partita.ir.expressions import Attribute, Expression, find_attributes
+from partita.ir.operators import Fetch, Filter, Operator, Project, Scan, find_path
+from partita.ir.quoting import unquote_identifier
+from partita.ir.types import BLOB, VARCHAR, ScalarType, contains_type
+from partita.model.plan import POSITION_COLUMN, ROW_INDEX_COLUMN, PositionFilter, RowSelection, Stage
+from partita.optimizer.estimates import estimate_width
+from partita.optimizer.thresholds import BYPASSED_ROW_BYTES, WIDE_VALUE_BYTES
+from partita.physical.row_indexes import ROW_INDEX, build_indexed_select
+
+
+def plan_row_selection(
+    stage: Stage,
+    root: Operator,
+    columns: Sequence[tuple[Attribute, str]],
+    routing_keys: Sequence[Attribute],
+    leaf: Operator,
+    leaf_select: Select,
+) -> Stage:
+    """Only filters and projections lie between leaf, which is the stage's one input, and root."""
+    stage = replace(stage, is_row_wise=True)
+    origins = {
+        index: origin
+        for index, (attribute, _) in enumerate(columns)
+        if attribute not in routing_keys and (origin := _trace_attribute(root, attribute, leaf))
+    }
+    if not origins or (not isinstance(leaf, Fetch) and estimate_width(origins.values()) < BYPASSED_ROW_BYTES):
+        return stage
+    if isinstance(leaf, Scan):
+        predicates = [p for step in find_path(root, leaf)[1:2] if isinstance(step, Filter) for p in step.predicates]
+        narrow_predicates = tuple(p for p in predicates if not any(map(_is_wide_text, find_attributes(p))))
+        if not _can_stream(leaf) or any(map(can_fail, narrow_predicates)):
+            return stage
+        if narrow_predicates:
+            position_filter = _build_position_filter(leaf, narrow_predicates, leaf_select)
+            stage = replace(stage, inputs=(replace(stage.inputs[0], position_filter=position_filter),))
+    computed = [column for index, column in enumerate(columns) if index not in origins]
+    select = build_indexed_select(root, leaf, leaf_select, ROW_INDEX_COLUMN)
+    names = {index: unquote_identifier(leaf_select.values[origin]) for index, origin in origins.items()}
+    return replace(
+        stage, selection=RowSelection(select.format_query([(ROW_INDEX, ROW_INDEX_COLUMN), *computed]), names)
+    )
+
+
+def _can_stream(scan: Scan) -> bool:
+    has_variant = any(contains_type(attribute.type, ScalarType.VARIANT) for attribute in scan.outputs)
+    return scan.source.format == "parquet" and not scan.bucket_keys and not has_variant
+
+
+def _is_wide_text(attribute: Attribute) -> bool:
+    return attribute.type in (VARCHAR, BLOB) and attribute.width >= WIDE_VALUE_BYTES
+
+
+def _build_position_filter(scan: Scan, predicates: tuple[Expression, ...], scan_select: Select) -> PositionFilter:
+    operands = tuple(attribute for attribute in scan.outputs if attribute in find_attributes(*predicates))
+    rows = Project(scan, operands, {})
+    rows_select = dataclasses.replace(
+        scan_select, values={operand: scan_select.values[operand] for operand in operands}
+    )
+    select = build_indexed_select(Filter(rows, predicates), rows, rows_select, POSITION_COLUMN)
+    names = dict.fromkeys([POSITION_COLUMN, *(operand.name for operand in operands)])
+    return PositionFilter(tuple(names), select.format_query([(ROW_INDEX, POSITION_COLUMN)]))
+
+
+def _trace_attribute(operator: Operator, attribute: Attribute, leaf: Operator) -> Attribute | None:
+    while operator is not leaf:
+        value = operator.definitions.get(attribute, attribute) if isinstance(operator, Project) else attribute
+        if not isinstance(value, Attribute):
+            return None
+        operator, attribute = operator.children[0], value
+    return attribute
