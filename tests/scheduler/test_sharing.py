@@ -1,10 +1,11 @@
-"""Fair sharing among jobs, and workers that join mid-job."""
+"""Fair sharing among jobs, preemption, and workers that join mid-job."""
 
 from collections import Counter
 
 import pytest
 
 from partita.model.settings import JobSettings
+from partita.scheduler.commands import StopAttempt
 from tests.scheduler import plans
 from tests.scheduler.fake_cluster import FakeCluster
 
@@ -32,6 +33,53 @@ def test_small_job_gets_the_next_free_slot(cluster):
     assert count_slots(cluster) == {"large": 3, "small": 1}
     cluster.run_to_commit("small")
     assert cluster.get_status("large").committed_task_count < 30
+
+
+def abort_stopped_attempts(cluster: FakeCluster) -> None:
+    for command in cluster.list_commands(StopAttempt):
+        if command.attempt_id in cluster.running:
+            cluster.fail_attempt(cluster.running[command.attempt_id], "aborted")
+
+
+@pytest.mark.parametrize(
+    ("priority", "file_count", "expected_count"), [(-1, 1, 0), (0, 1, 0), (16, 1, 1), (1, 200, 2), (16, 200, 3)]
+)
+def test_higher_priority_preempts_up_to_its_need_and_its_share(cluster, priority, file_count, expected_count):
+    cluster.submit_job(plans.build_scan_plan(), "large", file_count=32, settings=MANY_TASKS)
+    cluster.run_to_set("stage0")
+    cluster.submit_job(plans.build_scan_plan(), "new", file_count=file_count, priority=priority)
+    for _ in range(2):
+        cluster.advance_time(2)
+        abort_stopped_attempts(cluster)
+    assert len(cluster.list_commands(StopAttempt)) == count_slots(cluster)["new"] == expected_count
+    cluster.run_to_commit("new")
+    assert cluster.run_to_commit("large").failed_attempt_count == 0
+
+
+def test_newest_attempt_is_preempted(cluster):
+    cluster.submit_job(plans.build_scan_plan(), "large", file_count=32, settings=MANY_TASKS)
+    start = cluster.run_to_set("stage0")
+    cluster.advance_time(5)
+    cluster.finish_attempt(start)
+    cluster.submit_job(plans.build_scan_plan(), "small", file_count=1, priority=1)
+    cluster.advance_time(0.5)
+    assert [command.attempt_id for command in cluster.list_commands(StopAttempt)] == list(cluster.running)[-1:]
+
+
+def test_only_slot_goes_to_the_higher_priority(tmp_path):
+    cluster = FakeCluster(tmp_path)
+    cluster.add_worker("a", 1)
+    cluster.submit_job(plans.build_scan_plan(), "large")
+    cluster.submit_job(plans.build_shuffle_plan(), "small", file_count=1, priority=1)
+
+    def end_attempt(start):
+        if start.assignment.attempt.job_id == "small":
+            cluster.finish_attempt(start)
+        else:
+            cluster.advance_time(0.5)
+            abort_stopped_attempts(cluster)
+
+    assert cluster.run_to_commit("small", end_attempt).wall_seconds <= 1.5
 
 
 def test_joining_worker_is_used_at_once(cluster):

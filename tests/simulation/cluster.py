@@ -46,7 +46,7 @@ class Cluster:
             workload.planned_job,
             partita_version="simulated",
             overwrite=overwrite,
-            priority=random.randint(0, 1),
+            priority=random.randint(0, 1) * (1 + len(self.world.jobs) % 2 * 15),
             stall_timeout_seconds=random.choice([8.0, 3600.0]),
             max_bad_files=random.choice([0, len(workload.damaged_files)]) if workload.damaged_files else 0,
         )

@@ -102,6 +102,8 @@ class Driver:
                 if isinstance(command, commands.StartAttempt):
                     kernel.trace(f"{self.process.name} -> {command.worker_id} {command.assignment.attempt}")
                     self._checker.record_dispatch(command.assignment, self._started_at)
+                is_preemption = isinstance(command, commands.StopAttempt) and isinstance(event, events.TimerFired)
+                self._world.counters["preemption"] += is_preemption
                 self.connections[command.worker_id].send_command(command)
 
     def drop_connection(self, connection: Connection) -> None:

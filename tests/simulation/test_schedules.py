@@ -13,7 +13,7 @@ RARELY_CAUGHT_BUGS = ("abort_without_rename", "omit_tombstone", "trust_enoent_of
 """Each needs hundreds of schedules: run them with --bug. tests/storage/test_publish.py scripts their interleavings."""
 REQUIRED_EVENTS = (
     *(f"{shape} plan" for shape in SHAPES),
-    "reused output",
+    *("reused output", "preemption"),
     *("merge attempt", "CommitSplit", "recomputation", "DeleteFiles", "PublishOutput", "output replaced"),
     *("commit lost", "commit unknown", "resent operation", "effect after error", "lose_power", "compaction attempt"),
 )

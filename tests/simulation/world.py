@@ -47,6 +47,7 @@ class World:
             min_task_bytes=ROW_BYTES,
             tail_task_bytes=4 * ROW_BYTES,
             max_task_bytes=self.random.choice([4, 16, 64]) * ROW_BYTES,
+            max_task_seconds=(120.0, 120.0, 120.0, 0.15)[seed % 4],
             min_merge_open_count=self.random.choice([4, 10_000]),
             open_cost_bytes=1 << 30,
             task_cost_open_count=0,

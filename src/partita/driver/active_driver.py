@@ -7,7 +7,8 @@ import logging
 import secrets
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
 
 import msgspec
 
@@ -15,8 +16,8 @@ from partita.control.channel import Channel
 from partita.control.messages import Order, PrefetchOrder, StartOrder, StopOrder, WorkerHello
 from partita.control.process import run_in_thread, run_until_first_exits
 from partita.driver.activity import ActivityPublisher
+from partita.driver.call_queue import CallQueue
 from partita.driver.effects import run_storage_command
-from partita.driver.order_queue import TIME_SLICE_SECONDS, OrderQueue
 from partita.model.assignment import Attempt, AttemptFailure
 from partita.model.errors import StorageUnavailableError, UsageError
 from partita.model.job import EpochRecord
@@ -56,6 +57,8 @@ _TIMER_SECONDS = 0.2
 _DISCOVERY_SECONDS = 3.0
 _TRASH_POLL_SECONDS = 30.0
 _MAX_LOGS_PER_JOB = 200
+_MAX_UNSENT_BYTES = 128 << 20
+_SEND_WAIT_SECONDS = 0.005
 _FULL_COLLECTION_INTERVAL = 20
 _MAX_COLLECTED_TASK_COUNT = 1000
 """A full garbage collection stops the process for 0.4 s at 150,000 tasks, so it waits until the jobs are small."""
@@ -74,10 +77,10 @@ class ActiveDriver:
         self._clock_offset = time.time() - time.monotonic()
         self._worker_channels: dict[str, Channel] = {}
         self._finish_events: dict[str, set[asyncio.Event]] = {}
-        self._orders = OrderQueue(self._worker_channels.values())
+        self._orders = CallQueue()
+        self._messages = CallQueue()
+        self._waiting_worker_ids: set[str] = set()
         self._activity = ActivityPublisher(storage, epoch.epoch)
-        self._turn_lock = asyncio.Lock()
-        self._time_slice_end = 0.0
         self._failure_counts: Counter[str] = Counter()
         self._storage_calls: set[asyncio.Future[Event | None]] = set()
         self._outcome: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -105,13 +108,14 @@ class ActiveDriver:
         while self._storage_calls:
             await asyncio.wait(self._storage_calls)
 
-    async def wait_for_turn(self) -> None:
-        """Call before each message of a worker. Under load, the workers take turns, and clients go ahead of them."""
+    async def handle_worker_message(self, worker_id: str, handle_message: Callable[[], None]) -> None:
+        """Under load, the workers take turns with one message each, and the rest stays in their sockets."""
         self._activity.has_worker_message = True
-        async with self._turn_lock:
-            if time.monotonic() > self._time_slice_end:
-                await asyncio.sleep(0)
-                self._time_slice_end = time.monotonic() + TIME_SLICE_SECONDS
+        self._waiting_worker_ids.add(worker_id)
+        try:
+            await self._messages.run_call(handle_message)
+        finally:
+            self._waiting_worker_ids.discard(worker_id)
 
     def handle_event(self, event: Event) -> None:
         if self._outcome.done():
@@ -189,7 +193,7 @@ class ActiveDriver:
             case NotifyJobFinished(job_id):
                 self._announce_finished_job(job_id)
             case ContinueWork():
-                self._orders.call_when_sent(lambda: self.handle_event(WorkContinued()))
+                self._orders.add_call(self._continue_work)
             case Compute() as computation:
                 self._track_storage_call(run_in_thread(lambda: Computed(computation, computation.function())))
             case StorageCommand():
@@ -197,7 +201,13 @@ class ActiveDriver:
 
     def _send_order(self, worker_id: str, order: Order) -> None:
         if channel := self._worker_channels.get(worker_id):
-            self._orders.add_order(channel, order)
+            self._orders.add_call(partial(channel.send_message, order))
+
+    def _continue_work(self) -> None:
+        if sum(channel.unsent_bytes for channel in self._worker_channels.values()) > _MAX_UNSENT_BYTES:
+            asyncio.get_running_loop().call_later(_SEND_WAIT_SECONDS, self._continue_work)
+        else:
+            self.handle_event(WorkContinued())
 
     def _track_storage_call(self, call: asyncio.Future[Event | None]) -> None:
         self._storage_calls.add(call)
@@ -224,7 +234,7 @@ class ActiveDriver:
         while True:
             await asyncio.sleep(_TIMER_SECONDS)
             self._activity.loop_ran_at = time.monotonic()
-            self.handle_event(TimerFired())
+            self.handle_event(TimerFired(frozenset(self._waiting_worker_ids)))
             if (
                 gc.get_count()[2] >= _FULL_COLLECTION_INTERVAL
                 and self.scheduler.count_tasks() < _MAX_COLLECTED_TASK_COUNT

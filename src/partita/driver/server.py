@@ -4,6 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 
@@ -118,23 +119,24 @@ class ControlServer:
 
     async def _serve_worker(self, channel: Channel, hello: WorkerHello) -> None:
         with self._driver.register_worker(hello, channel):
-            while True:
+            while not channel.is_closed:
                 frame = await channel.receive_frame()
-                await self._driver.wait_for_turn()
-                if channel.is_closed:
-                    return
-                match channel.decode_frame(frame, _WORKER_DECODER):
-                    case AttemptReport(attempt, record, None) if record is not None:
-                        self._driver.handle_event(AttemptFinished(hello.worker_id, attempt.attempt_id, record))
-                    case AttemptReport(attempt, None, failure) if failure is not None:
-                        self._driver.handle_failure(hello.worker_id, attempt, failure)
-                    case Heartbeat(progress, unhealthy_reason, blocked_attempts):
-                        channel.send_message(HeartbeatReply())
-                        self._driver.handle_event(
-                            HeartbeatReceived(hello.worker_id, progress, unhealthy_reason, blocked_attempts)
-                        )
-                    case DrainNotice():
-                        self._driver.handle_event(WorkerDraining(hello.worker_id))
+                handle_frame = partial(self._handle_worker_frame, hello.worker_id, channel, frame)
+                await self._driver.handle_worker_message(hello.worker_id, handle_frame)
+
+    def _handle_worker_frame(self, worker_id: str, channel: Channel, frame: tuple[bytes, bytes]) -> None:
+        if channel.is_closed:
+            return
+        match channel.decode_frame(frame, _WORKER_DECODER):
+            case AttemptReport(attempt, record, None) if record is not None:
+                self._driver.handle_event(AttemptFinished(worker_id, attempt.attempt_id, record))
+            case AttemptReport(attempt, None, failure) if failure is not None:
+                self._driver.handle_failure(worker_id, attempt, failure)
+            case Heartbeat(progress, unhealthy_reason, blocked_attempts):
+                channel.send_message(HeartbeatReply())
+                self._driver.handle_event(HeartbeatReceived(worker_id, progress, unhealthy_reason, blocked_attempts))
+            case DrainNotice():
+                self._driver.handle_event(WorkerDraining(worker_id))
 
     async def _serve_client(self, channel: Channel) -> None:
         while True:

@@ -36,6 +36,8 @@ class SchedulerConfig(Record, frozen=True):
     max_quarantine_seconds: float = 300.0
 
     min_speculation_seconds: float = 1.0
+    max_task_seconds: float = 120.0
+    """If the median task of a stage takes longer, its tasks are split."""
 
     min_task_bytes: int = MEBIBYTE
     """Below this size a task is not worth starting, even on an idle slot."""

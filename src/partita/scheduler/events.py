@@ -18,6 +18,9 @@ class Event(Record, frozen=True):
 class TimerFired(Event, frozen=True):
     """Drives timeouts, backoff and speculation. Send about five per second."""
 
+    waiting_worker_ids: frozenset[str] = frozenset()
+    """The driver has received a message from each, and has not had time to report it."""
+
 
 class WorkContinued(Event, frozen=True):
     """The answer to ContinueWork."""

@@ -5,12 +5,12 @@ from collections.abc import Iterable
 from typing import Literal
 
 from partita.model.assignment import AttemptFailure, BlockedRead
-from partita.model.job import JobSpec, TaskManifest, TaskRecord
+from partita.model.job import MAX_PRIORITY, JobSpec, TaskManifest, TaskRecord
 from partita.model.status import JobError
 from partita.scheduler.commands import DeleteFiles, StopAttempt, WriteCheckpoint
 from partita.scheduler.context import SchedulerContext
 from partita.scheduler.dispatch.prefetching import Prefetcher
-from partita.scheduler.dispatch.speculation import is_on_slow_worker
+from partita.scheduler.dispatch.speculation import Straggler, is_on_slow_worker
 from partita.scheduler.early_staging import EarlyStaging
 from partita.scheduler.events import FilesChecked
 from partita.scheduler.graph.graph import JobGraph
@@ -25,11 +25,14 @@ from partita.scheduler.recovery.lost_files import LossDetector
 from partita.scheduler.recovery.stall import Stall, StorageFailureTracker
 from partita.scheduler.recovery.storage_requests import StorageRequests
 from partita.scheduler.reporting.timeline import Outcome, Timeline
+from partita.scheduler.resizing import TaskResizer
 
 
 class JobRun:
     def __init__(self, spec: JobSpec, graph: JobGraph, requests: StorageRequests, context: SchedulerContext) -> None:
         self.spec = spec
+        self.weight = 2.0 ** max(-MAX_PRIORITY, min(spec.priority, MAX_PRIORITY))
+        """The job's share of the slots is proportional to this."""
         self.graph = graph
         self.planner = TaskPlanner(spec, graph, requests, context, self._handle_new_tasks)
         self.prefetcher = Prefetcher(spec, graph, requests, context)
@@ -38,9 +41,9 @@ class JobRun:
         self.started_at = context.now
         self.progressed_at = context.now
         self.running_tasks: dict[str, TaskState] = {}
-        self.stragglers: dict[TaskState, tuple[RunningAttempt, ...]] = {}
-        """Tasks to duplicate, each with the attempts that were found to be slow."""
-        self.urgent_stragglers: dict[TaskState, tuple[RunningAttempt, ...]] = {}
+        self.stragglers: list[Straggler] = []
+        self.resizer = TaskResizer(graph.plan, self.planner, context)
+        self._attempt_progressed_at = context.now
         self.busy_slot_count = 0
         self.last_dispatch_number = -1
         self.timeline = Timeline()
@@ -129,6 +132,7 @@ class JobRun:
                 stop_attempt(running, self._context)
                 if winner is not None and is_on_slow_worker(running, winner, now):
                     self._context.pool.workers[running.worker_id].record_slow_attempt(now)
+                    task.task_set.statistics.duplicate_count = max(task.task_set.statistics.duplicate_count - 1, 0)
         self.progressed_at = task.task_set.statistics.finished_at = now
         self.storage_failures.record_progress()
         histogram = task.task_set.histogram
@@ -188,6 +192,18 @@ class JobRun:
             self.detach_attempt(running, "superseded")
             stop_attempt(running, self._context)
 
+    def preempt_attempt(self, running: RunningAttempt, job_id: str) -> None:
+        self.detach_attempt(running, "superseded", f"preempted by job {job_id}")
+        stop_attempt(running, self._context)
+
+    def record_attempt_progress(self) -> None:
+        self._attempt_progressed_at = self._context.now
+        self.storage_failures.record_progress()
+
+    def delay_task(self, task: TaskState, delay_seconds: float) -> None:
+        task.wait_reason = "backoff"
+        heapq.heappush(self._backoff_queue, (self._context.now + delay_seconds, task.task_id))
+
     def end_expired_backoffs(self) -> None:
         while self._backoff_queue and self._backoff_queue[0][0] <= self._context.now:
             task = self.graph.tasks.get(heapq.heappop(self._backoff_queue)[1])
@@ -197,8 +213,16 @@ class JobRun:
 
     def find_storage_stall(self) -> Stall | None:
         """The check of a suspect file does not count towards the stall timeout: a short one would always end it."""
-        stall = self.storage_failures.find_stall(self._context.now)
+        stall = self.storage_failures.find_stall(self._context.now) or self._find_read_stall()
         return stall._replace(observed_at=stall.since) if stall and self.loss_detector.is_verdict_pending else stall
+
+    def _find_read_stall(self) -> Stall | None:
+        pool, job_id = self._context.pool, self.spec.job_id
+        attempts = pool.list_attempts(job_id) if pool.attempt_index.list_blocked_paths(job_id) else ()
+        blocked_attempts = (running.attempt for running in attempts if running.blocked_paths)
+        if not any(self._find_unfinished_task(attempt.task_id, attempt.generation) for attempt in blocked_attempts):
+            return None
+        return Stall(self._attempt_progressed_at, self._context.now, "attempts wait for reads, and none makes progress")
 
     def find_slot_stall(self) -> Stall | None:
         """Nothing runs, because a task needs more slots than any active worker has."""
@@ -252,11 +276,9 @@ class JobRun:
         self._apply_reaction(reaction, task, running.worker_id, failure.log)
 
     def _apply_reaction(self, reaction: retry_policy.Reaction, task: TaskState, worker_id: str, log: str = "") -> None:
-        now = self._context.now
         match reaction:
             case retry_policy.Retry(delay_seconds) if delay_seconds and task.wait_reason is None:
-                task.wait_reason = "backoff"
-                heapq.heappush(self._backoff_queue, (now + delay_seconds, task.task_id))
+                self.delay_task(task, delay_seconds)
             case retry_policy.Split(children):
                 self.planner.commit_split(task, children)
             case retry_policy.SkipFiles(defects):

@@ -39,7 +39,7 @@ class Scheduler:
                 self._retire_job(job)
         runs = [job.run for job in self._jobs.values() if job.run is not None and job.run.is_dispatching]
         if isinstance(event, events.TimerFired):
-            self._dispatcher.detect_stragglers(runs)
+            self._dispatcher.handle_timer(runs)
         if not self._is_continuation_pending:
             is_dispatch_complete = self._dispatcher.fill_free_slots(runs)
             if not is_dispatch_complete or any(run.graph.needs_refresh for run in runs):
@@ -88,7 +88,7 @@ class Scheduler:
             case events.WorkContinued():
                 self._is_continuation_pending = False
             case events.TimerFired():
-                self._handle_timer()
+                self._handle_timer(event)
             case events.JobChanged():
                 job = self._find_job(event.job_id) or Job(event.job_id, self._context)
                 self._finished_jobs.pop(job.job_id, None)
@@ -156,12 +156,16 @@ class Scheduler:
         worker.unhealthy_reason = event.unhealthy_reason
         if has_health_changed:
             self._pool.update_worker(worker)
+        blocked_reads = {blocked.attempt.attempt_id: blocked.reads for blocked in event.blocked_attempts}
         for attempt_id, running in list(worker.attempts.items()):
+            if running.blocked_paths or attempt_id in blocked_reads:
+                paths = frozenset(read.path for read in blocked_reads.get(attempt_id, ()))
+                self._pool.attempt_index.set_blocked_paths(running, paths)
             if attempt_id in event.progress:
                 running.record_progress(event.progress[attempt_id], now)
                 is_working = running.progressed_at == now and running.progress and not worker.consecutive_failure_count
                 if is_working and (run := self._find_run(running.attempt)) is not None:
-                    run.storage_failures.record_progress()
+                    run.record_attempt_progress()
             is_absent = now - running.reported_at > self._context.config.heartbeat_timeout_seconds
             if is_absent:
                 self._pool.remove_attempt(worker, running)
@@ -189,13 +193,15 @@ class Scheduler:
             if (run := self._find_run(running.attempt)) is not None:
                 run.adopt_attempt(running)
 
-    def _handle_timer(self) -> None:
+    def _handle_timer(self, event: events.TimerFired) -> None:
         now, config = self._context.now, self._context.config
         # After a pause of the driver itself, the workers' heartbeats are still waiting in their sockets.
         gap_seconds = 0.0 if self._timer_fired_at is None else now - self._timer_fired_at
         paused_seconds = gap_seconds if gap_seconds > config.unresponsive_seconds / 2 else 0.0
         self._timer_fired_at = now
         for worker in list(self._pool.workers.values()):
+            if worker.worker_id in event.waiting_worker_ids:
+                self._pool.record_message(worker, now)
             worker.last_message_at = min(worker.last_message_at + paused_seconds, now)
             if now - worker.last_message_at > config.heartbeat_timeout_seconds:
                 reason = f"no heartbeat for {config.heartbeat_timeout_seconds:g} seconds"

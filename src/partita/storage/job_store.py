@@ -1,8 +1,11 @@
 """Reads and commits the records of one job."""
 
+import heapq
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from typing import NamedTuple
+
+import msgspec
 
 from partita.model.errors import CorruptRecordError, JobNotFoundError, MigrationError
 from partita.model.job import (
@@ -34,6 +37,7 @@ from partita.storage.records import (
 from partita.storage.reserve import find_reserved_decision
 
 _MAX_ADAPTIVE_GENERATION_COUNT = 8
+_SORT_RUN_LENGTH = 20_000
 _TASK_CRASH_POINTS = {
     TaskManifest: (CrashPoint.TASK_BEFORE_LINK, CrashPoint.TASK_AFTER_LINK),
     TaskSplit: (CrashPoint.SPLIT_BEFORE_LINK, CrashPoint.SPLIT_AFTER_LINK),
@@ -42,7 +46,7 @@ _TASK_CRASH_POINTS = {
 
 class SavedWork(NamedTuple):
     task_records: list[TaskRecord]
-    """Of all generations, ordered by task id and generation."""
+    """Of all generations, ordered by generation."""
     adaptive_records: dict[str, bytes]
 
 
@@ -80,7 +84,10 @@ class JobStore:
 
     def read_listings(self) -> tuple[tuple[InputFile, ...], ...]:
         """gc removes the listings of a finished job."""
-        return self._read_current_record(layout.LISTINGS_NAME, tuple[tuple[InputFile, ...], ...])
+        # One call that decoded a million entries would hold the GIL, and so the driver's event loop, for a second.
+        listings = self._read_current_record(layout.LISTINGS_NAME, list[list[msgspec.Raw]])
+        decoder = msgspec.json.Decoder(InputFile)
+        return tuple(tuple(decoder.decode(entry) for entry in listing) for listing in listings)
 
     def read_plan_summary(self) -> PlanSummary:
         return self._read_submitted_record(layout.PLAN_NAME, PlanSummary)
@@ -150,7 +157,7 @@ class JobStore:
         suffixes = (layout.TASK_SUFFIX, layout.ADAPTIVE_SUFFIX)
         submission_id = self._get_submission_id()
         with self.storage.open_directory(self.job_directory) as directory:
-            all_names = sorted(name for name in directory.list_directory("") if submission_id in name)
+            all_names = _sort_names([name for name in directory.list_directory("") if submission_id in name])
             copies = {
                 self._format_name(record.task_id, record.generation, layout.TASK_SUFFIX): record
                 for record in _read_checkpoints(directory, all_names)
@@ -167,7 +174,7 @@ class JobStore:
             else:
                 with suppress(CorruptRecordError):
                     saved_work.adaptive_records[subject] = unframe_payload(name, data)
-        saved_work.task_records.sort(key=lambda record: (record.task_id, record.generation))
+        saved_work.task_records.sort(key=lambda record: record.generation)
         return saved_work
 
     @translate_storage_errors()
@@ -290,6 +297,12 @@ class JobStore:
 
 def _format_decision_name(history: JobHistory) -> str:
     return f"{layout.DECISION_PREFIX}{len(history.decisions)}"
+
+
+def _sort_names(names: Sequence[str]) -> list[str]:
+    """Sorts in runs, because sorted() holds the GIL."""
+    runs = (sorted(names[start : start + _SORT_RUN_LENGTH]) for start in range(0, len(names), _SORT_RUN_LENGTH))
+    return list(heapq.merge(*runs))
 
 
 def _read_checkpoints(directory: Storage, names: Sequence[str]) -> list[TaskRecord]:

@@ -16,6 +16,7 @@ from partita.execution.parquet import text_reader
 from partita.execution.parquet.footer import ParquetFooter
 from partita.execution.parquet.pages import DICTIONARY_PAGE, read_page_header
 from partita.execution.parquet.schema import OPTIONAL, REPETITION
+from partita.execution.read_errors import track_read
 from partita.execution.scan.prefetch import LocalCopy, take_local_copy
 from partita.execution.scan.read_ahead import ReadAhead
 from partita.execution.scan.snapshot import open_unchanged
@@ -155,10 +156,11 @@ class ParquetInput:
         if self._local_copy and (content := self._local_copy.read_range(start, end, pages)):
             return content
         try:
-            if self._descriptor is not None:
-                return read_pages(self._descriptor, start, end, pages)
-            with self._open_file() as (descriptor, _):
-                return read_pages(descriptor, start, end, pages)
+            with track_read(self.split.file.path):
+                if self._descriptor is not None:
+                    return read_pages(self._descriptor, start, end, pages)
+                with self._open_file() as (descriptor, _):
+                    return read_pages(descriptor, start, end, pages)
         except OSError as error:
             raise StorageUnavailableError(f"input file {self.split.file.path} is unreadable: {error}") from error
 

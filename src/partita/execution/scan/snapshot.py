@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from partita.execution.context import TaskContext
 from partita.execution.parquet.footer import ParquetFooter, read_footer
+from partita.execution.read_errors import track_read
 from partita.execution.scan.content_check import ContentChecker
 from partita.execution.session import open_session
 from partita.model.errors import BadFileError, InputFileError, StorageUnavailableError
@@ -68,7 +69,7 @@ def snapshot_files(task: SnapshotTask, plan: Plan, context: TaskContext) -> tupl
 def open_unchanged(snapshot: FileSnapshot, context: TaskContext) -> Iterator[tuple[int, ParquetFooter | None]]:
     """Opens an input file and checks, on the open descriptor, that it is the file of the snapshot."""
     with _open_input(snapshot.path, context) as descriptor:
-        with _translate_errors(snapshot.path, context):
+        with _translate_errors(snapshot.path, context), track_read(snapshot.path):
             _check_version(snapshot.path, snapshot.version, read_file_version(descriptor))
             footer = read_footer(descriptor, snapshot.size_bytes) if snapshot.footer_hash else None
         if footer is not None and footer.compute_hash() != snapshot.footer_hash:
@@ -117,7 +118,7 @@ def _open_input(path: str, context: TaskContext) -> Iterator[int]:
 
 def _snapshot_file(file: InputFile, is_parquet: bool, context: TaskContext) -> tuple[FileSnapshot, Hashable]:
     """Also returns the schema of a Parquet file."""
-    with _open_input(file.path, context) as descriptor, _translate_errors(file.path, context):
+    with _open_input(file.path, context) as descriptor, _translate_errors(file.path, context), track_read(file.path):
         version = read_file_version(descriptor)
         _check_version(file.path, file.planned_version or version, version)
         if not is_parquet:

@@ -6,17 +6,18 @@ from collections.abc import Sequence
 from typing import Literal
 
 from partita.model.assignment import Assignment, Attempt
-from partita.model.job import MAX_PRIORITY
 from partita.model.task import Task
 from partita.scheduler.commands import StartAttempt
 from partita.scheduler.context import SchedulerContext
-from partita.scheduler.dispatch.speculation import find_stragglers
+from partita.scheduler.dispatch.preemption import preempt_attempts
+from partita.scheduler.dispatch.speculation import Straggler, find_stragglers, has_duplicate_budget, would_block
 from partita.scheduler.dispatch.workers import Worker
 from partita.scheduler.graph.task_builder import build_task, count_files, list_intermediate_files
 from partita.scheduler.graph.task_set import RunningAttempt, TaskState
+from partita.scheduler.resizing import is_oversized
 from partita.scheduler.run import JobRun
 
-_MAX_URGENT_SHARE = 0.25
+_BLOCKED_RECHECK_SECONDS = 1.0
 _ASSUMED_SLOWDOWN_FACTOR = 10
 _MAX_DEFERRED_TASK_COUNT = 16
 """Bounds the work per event when the tasks at the head of the queues fit no free worker."""
@@ -34,27 +35,23 @@ class Dispatcher:
         self._attempt_numbers = itertools.count()
         self._remaining_budget = 0
 
-    def detect_stragglers(self, runs: Sequence[JobRun]) -> None:
+    def handle_timer(self, runs: Sequence[JobRun]) -> None:
         context = self._context
-        unresponsive_ids = {worker.worker_id for worker in context.pool.workers.values() if worker.is_unresponsive}
+        preempt_attempts(runs, context)
         for run in runs:
             tasks = run.sample_running_tasks(math.ceil(_MAX_INSPECTED_TASK_COUNT / len(runs)))
-            stragglers = find_stragglers(tasks, unresponsive_ids, context.now, context.config)
-            # Tasks whose rows are merely expensive look like stragglers too, so their duplicates are rationed.
-            duplicate_count = sum(len(task.attempts) - 1 for task in run.running_tasks.values())
-            urgent_count = math.ceil(len(run.running_tasks) * _MAX_URGENT_SHARE) - duplicate_count
-            urgent_tasks = [straggler.task for straggler in stragglers if straggler.is_urgent][: max(urgent_count, 0)]
-            run.urgent_stragglers = {task: task.attempts for task in urgent_tasks}
-            run.stragglers = {task: task.attempts for task, _ in stragglers}
+            run.resizer.inspect_running_tasks(tasks)
+            stragglers = find_stragglers(tasks, context.pool, context.now, context.config)
+            run.stragglers = [straggler for straggler in stragglers if self._can_duplicate(run, straggler)]
 
     def fill_free_slots(self, runs: Sequence[JobRun]) -> bool:
         """Return False if the event's budget ran out first."""
         self._remaining_budget = _EVENT_BUDGET_FILE_COUNT
         for run in runs:
-            self._start_duplicates(run, run.urgent_stragglers)
+            self._start_duplicates(run, only_urgent=True)
         reserved_ids = self._start_queued_tasks(list(runs))
         for run in runs if not reserved_ids else ():
-            self._start_duplicates(run, run.stragglers)
+            self._start_duplicates(run, only_urgent=False)
         return self._remaining_budget > 0
 
     def _start_queued_tasks(self, runs: list[JobRun]) -> list[str]:
@@ -64,9 +61,13 @@ class Dispatcher:
         deferred_tasks: list[tuple[JobRun, TaskState]] = []
         while runs and pool.has_free_slot and self._remaining_budget > 0:
             run = min(runs, key=_compute_share)
-            task = run.graph.pop_ready_task()
-            if task is None:
+            task = run.graph.peek_ready_task()
+            if task is None or (is_oversized(task) and not run.resizer.can_split):
                 runs.remove(run)
+                continue
+            task.task_set.dequeue()
+            if self._postpone_task(run, task):
+                self._remaining_budget -= _ATTEMPT_COST_FILE_COUNT
                 continue
             slot_count = self._get_slot_count(task)
             excluded_ids = [*reserved_ids, *self._list_avoided_ids(task)]
@@ -86,19 +87,41 @@ class Dispatcher:
             run.graph.enqueue(task)
         return reserved_ids
 
-    def _start_duplicates(self, run: JobRun, stragglers: dict[TaskState, tuple[RunningAttempt, ...]]) -> None:
+    def _postpone_task(self, run: JobRun, task: TaskState) -> bool:
+        """Return False if the task should start now."""
+        if is_oversized(task):
+            run.resizer.split_task(task)
+        elif would_block(run.spec.job_id, task, self._context.pool, self._context.now):
+            run.delay_task(task, _BLOCKED_RECHECK_SECONDS)
+        return task.wait_reason is not None
+
+    def _can_duplicate(self, run: JobRun, straggler: Straggler) -> bool:
+        task = straggler.task
+        return (
+            task.attempts == straggler.attempts
+            and not task.wait_reason
+            and task.task_set.has_current_inputs
+            and (straggler.is_certain or has_duplicate_budget(task.task_set))
+            and not would_block(run.spec.job_id, task, self._context.pool, self._context.now)
+        )
+
+    def _start_duplicates(self, run: JobRun, only_urgent: bool) -> None:
         pool, now = self._context.pool, self._context.now
-        for task in list(itertools.islice(stragglers, _MAX_DEFERRED_TASK_COUNT if pool.has_free_slot else 0)):
-            if self._remaining_budget <= 0:
+        for straggler in run.stragglers[:_MAX_DEFERRED_TASK_COUNT]:
+            task = straggler.task
+            if self._remaining_budget <= 0 or not pool.has_free_slot:
                 return
-            if task.attempts != stragglers[task] or task.wait_reason or not task.task_set.has_current_inputs:
-                del stragglers[task]
+            if only_urgent and not straggler.is_urgent:
+                continue
+            if not self._can_duplicate(run, straggler):
+                run.stragglers.remove(straggler)
                 continue
             slot_count = self._get_slot_count(task)
             excluded_ids = [*task.failed_worker_ids, *(running.worker_id for running in task.attempts)]
             worker = pool.choose_worker(slot_count, excluded_ids, now)
             if worker is not None and worker.free_slot_count >= slot_count and worker.slow_until <= now:
-                del stragglers[task]
+                run.stragglers.remove(straggler)
+                task.task_set.statistics.duplicate_count += not straggler.is_certain
                 self._start_attempt(run, task, worker, slot_count, "speculative")
 
     def _is_faster_to_wait(self, run: JobRun, task: TaskState) -> bool:
@@ -161,7 +184,6 @@ def _reads_lost_file(run: JobRun, description: Task) -> bool:
     return any(file.path not in run.graph.tasks_by_path for file in list_intermediate_files(description))
 
 
-def _compute_share(run: JobRun) -> tuple[float, int]:
-    """Each step of priority doubles a job's share of the slots. Ties go to the job that has waited longest."""
-    weight = 2.0 ** max(-MAX_PRIORITY, min(run.spec.priority, MAX_PRIORITY))
-    return run.busy_slot_count / weight, run.last_dispatch_number
+def _compute_share(run: JobRun) -> tuple[float, float, int]:
+    """Ties go to the higher priority, and then to the job that has waited longest."""
+    return run.busy_slot_count / run.weight, -run.weight, run.last_dispatch_number

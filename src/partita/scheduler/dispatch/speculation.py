@@ -2,10 +2,11 @@
 
 import bisect
 import itertools
-from collections.abc import Container, Iterable
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from partita.scheduler.config import SchedulerConfig
+from partita.scheduler.dispatch.workers import WorkerPool
 from partita.scheduler.graph.task_set import RunningAttempt, TaskSet, TaskState
 
 _MAX_CONCURRENT_ATTEMPTS = 3
@@ -13,6 +14,13 @@ _MIN_GAIN_FACTOR = 1.5
 """A duplicate must be expected to need at most 1 / 1.5 of the time that the running attempt still needs."""
 _OVERDUE_FACTOR = 3.0
 """After this multiple of its expected duration, an attempt is slow whatever progress it reports."""
+_CERTAIN_FACTOR = 10.0
+"""Queues at busy storage servers do not explain this multiple of the expected duration."""
+_MIN_DUPLICATE_COUNT = 2
+_DUPLICATE_SHARE = 0.01
+"""On busy storage many attempts look slow, and duplicates slow the others down (journal/speculation.md)."""
+_BLOCKED_RETRY_SECONDS = 300.0
+"""A file can also block two workers because both their mounts hang, so the task is tried again in the end."""
 _SLOW_WORKER_FACTOR = 4.0
 """A duplicate on an idle machine can be three times as fast as an attempt on a healthy, busy one."""
 _NO_PROGRESS_SECONDS = 60.0
@@ -21,36 +29,62 @@ _NO_PROGRESS_SECONDS = 60.0
 
 class Straggler(NamedTuple):
     task: TaskState
+    attempts: tuple[RunningAttempt, ...]
+    """The attempts that were found to be slow."""
     is_urgent: bool
     """So slow that its duplicate goes ahead of queued tasks: at the stage's end it would add its whole duration."""
+    is_certain: bool
+    """Variation does not explain the delay, so the duplicate needs no budget."""
 
 
 def find_stragglers(
-    tasks: Iterable[TaskState], unresponsive_ids: Container[str], now: float, config: SchedulerConfig
+    tasks: Iterable[TaskState], pool: WorkerPool, now: float, config: SchedulerConfig
 ) -> list[Straggler]:
-    """Return the running tasks that deserve another attempt, the largest first."""
+    """Return the running tasks that deserve another attempt, the urgent and longest first."""
     rates: dict[TaskSet, tuple[float, float]] = {}
     stragglers = []
     for task in tasks:
         task_set = task.task_set
         if not task_set.has_current_inputs or task.wait_reason or len(task.attempts) >= _MAX_CONCURRENT_ATTEMPTS:
             continue
-        attempts = [running for running in task.attempts if running.worker_id not in unresponsive_ids]
+        attempts = [running for running in task.attempts if not pool.workers[running.worker_id].is_unresponsive]
         has_single_attempt = len(task.attempts) == 1
         if not attempts:
-            stragglers.append(Straggler(task, is_urgent=True))
+            stragglers.append(Straggler(task, task.attempts, is_urgent=True, is_certain=True))
         elif not task_set.statistics.timings:
             if has_single_attempt and now - attempts[0].progressed_at >= _NO_PROGRESS_SECONDS:
-                stragglers.append(Straggler(task, is_urgent=False))
-        elif now - max(running.started_at for running in attempts) >= config.min_speculation_seconds:
+                stragglers.append(Straggler(task, task.attempts, is_urgent=False, is_certain=False))
+        elif (seconds := now - attempts[-1].started_at) >= config.min_speculation_seconds:
             if task_set not in rates:
                 rates[task_set] = _measure_rate(task_set)
             seconds_per_byte, min_seconds = rates[task_set]
             expected_seconds = max(seconds_per_byte * task.spec.size_bytes, min_seconds)
             if all(_is_slow(running, expected_seconds, now) for running in attempts):
                 is_overdue = _project_duration(attempts[0], now) > _OVERDUE_FACTOR * expected_seconds
-                stragglers.append(Straggler(task, has_single_attempt and is_overdue))
-    return sorted(stragglers, key=lambda straggler: -straggler.task.spec.size_bytes)
+                is_certain = seconds > _CERTAIN_FACTOR * max(expected_seconds, config.min_speculation_seconds) or all(
+                    pool.workers[running.worker_id].slow_until > now for running in attempts
+                )
+                stragglers.append(Straggler(task, task.attempts, has_single_attempt and is_overdue, is_certain))
+    return sorted(stragglers, key=lambda item: (not item.is_urgent, -_project_duration(item.attempts[0], now)))
+
+
+def has_duplicate_budget(task_set: TaskSet) -> bool:
+    return task_set.statistics.duplicate_count < max(_MIN_DUPLICATE_COUNT, len(task_set.tasks) * _DUPLICATE_SHARE)
+
+
+def would_block(job_id: str, task: TaskState, pool: WorkerPool, now: float) -> bool:
+    """Whether another attempt of the task would probably wait for the same storage as those that occupy slots now."""
+    attempts = [
+        running
+        for running in pool.attempt_index.list_attempts(job_id, task)
+        if not pool.workers[running.worker_id].is_unresponsive
+    ]
+    if not attempts:
+        return False
+    seconds = now - attempts[-1].started_at
+    if any(map(pool.attempt_index.is_waiting_for_server, attempts)):
+        return seconds < _BLOCKED_RETRY_SECONDS * len(attempts)
+    return seconds < _NO_PROGRESS_SECONDS * (2.0 ** (len(attempts) - 1) - 1)
 
 
 def _measure_rate(task_set: TaskSet) -> tuple[float, float]:

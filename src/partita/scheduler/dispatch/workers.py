@@ -6,6 +6,7 @@ from typing import Literal
 
 from partita.model.status import WorkerStatus
 from partita.scheduler.config import SchedulerConfig
+from partita.scheduler.dispatch.blocking import AttemptIndex
 from partita.scheduler.graph.task_set import RunningAttempt
 from partita.scheduler.recovery.stall import Stall
 from partita.scheduler.sizing.stage_planner import Capacity
@@ -82,6 +83,7 @@ class WorkerPool:
         self.active_workers: dict[str, Worker] = {}
         self.confirmed_worker_ids: set[str] = set()
         """The driver has read a record that they committed, so they write to its storage and not to a stale copy."""
+        self.attempt_index = AttemptIndex()
         self._config = config
         self._workers_by_free_slots: dict[int, dict[str, Worker]] = {}
         self._indexed_free_slots: dict[str, int] = {}
@@ -99,6 +101,8 @@ class WorkerPool:
     def remove_worker(self, worker: Worker) -> None:
         del self.workers[worker.worker_id]
         self.confirmed_worker_ids.discard(worker.worker_id)
+        for running in worker.attempts.values():
+            self.attempt_index.remove_attempt(running)
         self.active_workers.pop(worker.worker_id, None)
         self._index_free_slots(worker, 0)
 
@@ -113,11 +117,13 @@ class WorkerPool:
 
     def add_attempt(self, worker: Worker, running: RunningAttempt) -> None:
         worker.attempts[running.attempt.attempt_id] = running
+        self.attempt_index.add_attempt(running)
         worker.busy_slot_count += running.attempt.slot_count
         self.update_worker(worker)
 
     def remove_attempt(self, worker: Worker, running: RunningAttempt) -> None:
         del worker.attempts[running.attempt.attempt_id]
+        self.attempt_index.remove_attempt(running)
         worker.busy_slot_count -= running.attempt.slot_count
         self.update_worker(worker)
 

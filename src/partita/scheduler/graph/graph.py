@@ -153,11 +153,6 @@ class JobGraph:
             heapq.heappop(self._ready_sets)[1].is_marked_ready = False
         return None
 
-    def pop_ready_task(self) -> TaskState | None:
-        if (task := self.peek_ready_task()) is not None:
-            task.task_set.dequeue()
-        return task
-
     def park_task(self, task: TaskState) -> None:
         """Hold a task that would read a lost file until its set's inputs are complete again."""
         task_set = task.task_set

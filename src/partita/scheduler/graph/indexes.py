@@ -1,5 +1,6 @@
 """Finds the input files and exchange files that overlap a key range."""
 
+import bisect
 from collections.abc import Sequence
 from functools import cached_property
 
@@ -17,14 +18,16 @@ class RangeIndex:
         self._starts = np.array([key_range.start for key_range in ranges], np.int64)
         self._ends = np.array([key_range.end for key_range in ranges], np.int64)
         # Bisection needs monotonic bounds. Files are in key order, so these envelopes are tight.
-        self._later_starts = np.minimum.accumulate(self._starts[::-1])[::-1].copy()
-        self._earlier_ends = np.maximum.accumulate(self._ends)
+        self._later_starts = np.minimum.accumulate(self._starts[::-1])[::-1].copy().data
+        self._earlier_ends = np.maximum.accumulate(self._ends).data
 
-    def find_overlapping(self, key_range: KeyRange) -> Keys:
-        first = self._earlier_ends.searchsorted(key_range.start, "right")
-        last = self._later_starts.searchsorted(key_range.end, "left")
-        overlaps = (self._starts[first:last] < key_range.end) & (self._ends[first:last] > key_range.start)
-        return np.flatnonzero(overlaps) + first
+    def find_overlapping(self, key_range: KeyRange, part_index: int = 0, part_count: int = 1) -> Keys:
+        """Only the indexes that equal part_index modulo part_count."""
+        first = bisect.bisect_right(self._earlier_ends, key_range.start)
+        first += (part_index - first) % part_count
+        candidates = slice(first, bisect.bisect_left(self._later_starts, key_range.end), part_count)
+        overlaps = (self._starts[candidates] < key_range.end) & (self._ends[candidates] > key_range.start)
+        return overlaps.nonzero()[0] * part_count + first
 
     def count_overlapping(self, ranges: Sequence[KeyRange]) -> Keys:
         started = np.sort(self._starts).searchsorted([key_range.end for key_range in ranges], "left")
@@ -40,9 +43,7 @@ class ExchangeIndex:
         self.ranges = RangeIndex([file.key_range for file in files])
 
     def select_files(self, key_range: KeyRange, part_index: int = 0, part_count: int = 1) -> tuple[ExchangeFile, ...]:
-        indexes = self.ranges.find_overlapping(key_range)
-        if part_count > 1:
-            indexes = indexes[indexes % part_count == part_index]
+        indexes = self.ranges.find_overlapping(key_range, part_index, part_count)
         return tuple(map(self.files.__getitem__, indexes.tolist()))
 
 

@@ -21,6 +21,9 @@ class TaskSpec(Record, frozen=True, array_like=True, omit_defaults=True):
     part_index: int = 0
     part_count: int = 1
     split_depth: int = 0
+    """The number of splits for lack of memory."""
+    is_resized: bool = False
+    """The task is a piece of one that would have taken too long."""
 
 
 class MergeLevel(Record, frozen=True):

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import heapq
+import math
 import sys
 from collections import deque
 from collections.abc import Iterable
@@ -41,11 +42,15 @@ class RunningAttempt:
     is_counted: bool = False
     is_adopted: bool = False
     """It was already running when its worker joined, so started_at is later than its real start."""
+    blocked_paths: frozenset[str] = frozenset()
+    first_progress: tuple[float, float] | None = None
+    """The time and value of the first report of any progress."""
 
     def record_progress(self, progress: float, now: float) -> None:
         self.reported_at = now
         if progress != self.progress:
             self.progress, self.progressed_at = progress, now
+            self.first_progress = self.first_progress or (now, progress)
 
 
 @dataclass(eq=False, slots=True)
@@ -59,6 +64,7 @@ class TaskState:
     is_queued: bool = False
     is_replaced: bool = False
     is_in_histogram: bool = False
+    is_resizing_tried: bool = False
     slot_count: int = 1
     attempt_count: int = 0
     failure_count: int = 0
@@ -109,7 +115,7 @@ class TaskBatch:
 def _push_task(queue: list[QueueEntry], task: TaskState) -> None:
     """The largest task comes first, after the children of splits: they show whether splitting helps."""
     task.is_queued = True
-    heapq.heappush(queue, (-task.spec.split_depth, -task.spec.size_bytes, task.task_id, task))
+    heapq.heappush(queue, (-task.spec.split_depth - task.spec.is_resized, -task.spec.size_bytes, task.task_id, task))
 
 
 @dataclass(eq=False)
@@ -144,6 +150,8 @@ class SetStatistics:
     input_row_count: int = 0
     output_row_count: int = 0
     memory_failure_count: int = 0
+    duplicate_count: int = 0
+    """Speculative attempts that are running, or did not win clearly."""
     metrics: TaskMetrics = field(default_factory=TaskMetrics)
     """Of every accepted manifest, including those that were later recomputed."""
     timings: deque[tuple[int, float]] = field(default_factory=lambda: deque(maxlen=_TIMING_SAMPLE_COUNT))
@@ -188,6 +196,8 @@ class TaskSet:
     file_state: Literal["present", "deleted", "restored"] = "present"
     slot_count: int = 1
     """The slots that each attempt gets at least."""
+    max_task_bytes: float = math.inf
+    """A larger task would take too long at the measured rate."""
     buckets: BucketSummary | None = None
     statistics: SetStatistics = field(default_factory=SetStatistics)
 

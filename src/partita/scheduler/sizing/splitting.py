@@ -1,18 +1,22 @@
-"""Splits a task that exceeded its memory limit."""
+"""Splits a task that exceeded its memory limit or takes too long."""
 
 import msgspec
 import numpy as np
 
 from partita.model.plan import Plan
+from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.graph.layout import TaskSpec, divide_task
 from partita.scheduler.graph.task_builder import select_exchange_files
 from partita.scheduler.graph.task_set import TaskState
-from partita.scheduler.sizing.input_sizes import list_divisible_inputs, requires_single_task
+from partita.scheduler.sizing.input_sizes import count_broadcast_bytes, list_divisible_inputs, requires_single_task
 from partita.scheduler.sizing.profile import add_profiles
 from partita.scheduler.sizing.sizing import build_task_specs, cut_evenly
 from partita.scheduler.sizing.skew import isolate_hot_keys
 
 _CHILD_COUNT = 4
+_MAX_PIECE_COUNT = 64
+_MIN_PIECE_BYTES_PER_FILE = 64 << 10
+"""Every piece opens the exchange files of the whole task."""
 
 
 def split_task(task: TaskState, plan: Plan) -> tuple[TaskSpec, ...]:
@@ -23,15 +27,26 @@ def split_task(task: TaskState, plan: Plan) -> tuple[TaskSpec, ...]:
     task_set, spec = task.task_set.get_resolved(), task.spec
     if task_set.kind == "snapshot" or (task_set.kind == "query" and requires_single_task(task_set, plan)):
         return ()
-    children = (_split_by_key(task) if task_set.kind == "query" else []) or _divide_files(task, plan)
+    children = (_split_by_key(task, _CHILD_COUNT) if task_set.kind == "query" else []) or _divide_files(task, plan)
     return tuple(msgspec.structs.replace(child, split_depth=spec.split_depth + 1) for child in children)
 
 
-def _split_by_key(task: TaskState) -> list[TaskSpec]:
+def resize_task(task: TaskState, piece_count: int, plan: Plan, config: SchedulerConfig) -> tuple[TaskSpec, ...]:
+    """Like split_task, with up to piece_count pieces. Each has more rows to process than its fixed cost is worth."""
+    task_set = task.task_set.get_resolved()
+    file_count = sum(len(item.exchange_index.ranges.find_overlapping(task.spec.key_range)) for item in task_set.inputs)
+    min_bytes = max(config.min_task_bytes, count_broadcast_bytes(task_set), file_count * _MIN_PIECE_BYTES_PER_FILE)
+    piece_count = min(piece_count, _MAX_PIECE_COUNT, int(task.spec.size_bytes / min_bytes))
+    if piece_count < 2 or requires_single_task(task_set, plan):
+        return ()
+    return tuple(msgspec.structs.replace(piece, is_resized=True) for piece in _split_by_key(task, piece_count))
+
+
+def _split_by_key(task: TaskState, piece_count: int) -> list[TaskSpec]:
     spec = task.spec
     profile = add_profiles(list(task.task_set.get_resolved().profiles.values()))
     range_bytes = float(profile.get_range_sizes([spec.key_range.start, spec.key_range.end])[0])
-    cuts = [cut_evenly(profile, spec.key_range, _CHILD_COUNT), isolate_hot_keys(profile, range_bytes / _CHILD_COUNT)]
+    cuts = [cut_evenly(profile, spec.key_range, piece_count), isolate_hot_keys(profile, range_bytes / piece_count)]
     pieces = build_task_specs(profile, np.concatenate(cuts), spec.key_range)
     if len(pieces) == 1:
         return []

@@ -1,0 +1,90 @@
+"""Splits the tasks of a stage that turns out to be slow, so that a failure or a preemption loses little work."""
+
+import math
+from collections.abc import Iterable, Sequence
+from statistics import median
+
+from partita.model.plan import Plan
+from partita.scheduler.context import SchedulerContext
+from partita.scheduler.graph.task_set import RunningAttempt, TaskSet, TaskState
+from partita.scheduler.planning import TaskPlanner
+from partita.scheduler.sizing.splitting import resize_task
+
+_MIN_OBSERVATION_SECONDS = 15.0
+_MAX_PENDING_SPLIT_COUNT = 32
+_MAX_RESIZED_SET_TASK_COUNT = 1 << 19
+"""Bounds the driver's memory."""
+
+
+class TaskResizer:
+    """Judges a stage by its median task, because one slow worker or storage server is no reason for smaller tasks."""
+
+    def __init__(self, plan: Plan, planner: TaskPlanner, context: SchedulerContext) -> None:
+        self._plan = plan
+        self._planner = planner
+        self._context = context
+        self._splitting_tasks: list[TaskState] = []
+
+    @property
+    def can_split(self) -> bool:
+        self._splitting_tasks = [task for task in self._splitting_tasks if task.wait_reason == "split"]
+        return len(self._splitting_tasks) < _MAX_PENDING_SPLIT_COUNT
+
+    def inspect_running_tasks(self, tasks: Iterable[TaskState]) -> None:
+        """Update the size limit of each stage, and split the tasks whose unread input still exceeds it."""
+        tasks_by_set: dict[TaskSet, list[TaskState]] = {}
+        for task in tasks:
+            if task.task_set.kind == "query":
+                tasks_by_set.setdefault(task.task_set, []).append(task)
+        long_tasks = []
+        for task_set, set_tasks in tasks_by_set.items():
+            self._update_size_limit(task_set, set_tasks)
+            for task in filter(is_oversized, set_tasks):
+                unread_share = 1 - max(running.progress for running in task.attempts)
+                if unread_share * task.spec.size_bytes > task_set.max_task_bytes and not task.wait_reason:
+                    long_tasks.append(task)
+        for task in long_tasks[:_MAX_PENDING_SPLIT_COUNT]:
+            if self.can_split:
+                self.split_task(task)
+
+    def split_task(self, task: TaskState) -> None:
+        """The pieces have half of the size limit. A task that cannot be split is no longer is_oversized."""
+        task.is_resizing_tried = True
+        piece_count = math.ceil(2 * task.spec.size_bytes / task.task_set.max_task_bytes)
+        if children := resize_task(task, piece_count, self._plan, self._context.config):
+            self._planner.commit_split(task, children)
+            self._splitting_tasks.append(task)
+
+    def _update_size_limit(self, task_set: TaskSet, running_tasks: Sequence[TaskState]) -> None:
+        """A limit only rises once it is set: if tasks are slow for a fixed cost, smaller ones would look slower."""
+        timings = list(task_set.statistics.timings)
+        for task in running_tasks:
+            if (seconds := _project_duration(task.attempts[0], self._context.now)) is not None:
+                timings.append((task.spec.size_bytes, seconds))
+        if not timings:
+            return
+        max_seconds = self._context.config.max_task_seconds
+        max_bytes = median(max(size_bytes, 1) * max_seconds / max(seconds, 1e-3) for size_bytes, seconds in timings)
+        if task_set.max_task_bytes < math.inf:
+            task_set.max_task_bytes = max(task_set.max_task_bytes, max_bytes)
+        elif median(seconds for _, seconds in timings) > max_seconds:
+            task_set.max_task_bytes = max_bytes
+
+
+def is_oversized(task: TaskState) -> bool:
+    task_set = task.task_set
+    return (
+        task.spec.size_bytes > task_set.max_task_bytes
+        and not (task.is_resizing_tried or task.spec.is_resized)
+        and task_set.has_current_inputs
+        and len(task_set.tasks) < _MAX_RESIZED_SET_TASK_COUNT
+    )
+
+
+def _project_duration(running: RunningAttempt, now: float) -> float | None:
+    """Return None for an attempt that is new or blocked. The time before its first progress is a fixed cost."""
+    if running.first_progress is None or now - running.progressed_at > _MIN_OBSERVATION_SECONDS:
+        return None
+    observed_since, first_progress = running.first_progress
+    seconds, share = running.progressed_at - observed_since, running.progress - first_progress
+    return seconds / share if seconds >= _MIN_OBSERVATION_SECONDS and share > 0 else None

@@ -1,0 +1,63 @@
+"""Duplicates do not add to the load of storage that is busy or frozen."""
+
+import random
+from collections import Counter
+
+from partita.model.settings import JobSettings
+from tests.scheduler import plans
+from tests.scheduler.fake_cluster import FakeCluster, get_task_id
+
+MANY_TASKS = JobSettings(task_size_bytes=1)
+
+
+def start_scan(cluster: FakeCluster, worker_count: int):
+    for index in range(worker_count):
+        cluster.add_worker(f"worker{index}", 1)
+    cluster.submit_job(plans.build_scan_plan(), file_count=worker_count, settings=MANY_TASKS)
+    return cluster.run_to_set("stage0")
+
+
+def test_widely_varying_durations_cause_few_duplicates(tmp_path):
+    cluster, generator, times = FakeCluster(tmp_path), random.Random(1), {}
+    start_scan(cluster, 50)
+    while cluster.running:
+        for attempt_id, start in list(cluster.running.items()):
+            started_at, seconds = times.setdefault(attempt_id, (cluster.now, generator.choice([2, 2, 2, 3, 8])))
+            cluster.progress[attempt_id] = (cluster.now + 0.5 - started_at) / seconds
+            if cluster.now >= started_at + seconds:
+                cluster.finish_attempt(start)
+        cluster.advance_time(0.5)
+    status = cluster.run_to_commit()
+    assert 0 < status.speculative_attempt_count <= 0.02 * status.task_count
+
+
+def test_task_on_a_frozen_server_holds_two_slots_and_the_status_names_its_file(cluster):
+    task_id = get_task_id(start_scan(cluster, 8))
+    for _ in range(250):
+        for start in cluster.list_running():
+            if get_task_id(start) != task_id:
+                cluster.finish_attempt(start)
+                continue
+            *_, since = cluster.blocked_reads.setdefault(start.worker_id, (start, "/input/frozen", cluster.now))
+            if cluster.now - since > 10:
+                cluster.unhealthy_reasons[start.worker_id] = "a read has not returned"
+        cluster.advance_time(1)
+    assert Counter(map(get_task_id, cluster.list_running())) == {task_id: 2}
+    status = cluster.get_status()
+    assert (status.state, status.remaining_seconds) == ("stalled", None)
+    assert status.stall_reason.endswith("blocked files (1): /input/frozen")
+    cluster.run_to_commit()
+
+
+def test_task_on_two_hung_mounts_runs_on_a_third_worker(cluster):
+    task_id = get_task_id(start_scan(cluster, 8))
+    hung_starts = []
+    for _ in range(70):
+        for start in cluster.list_running():
+            if get_task_id(start) == task_id and len(hung_starts) < 2 and start not in hung_starts:
+                hung_starts.append(start)
+                cluster.unhealthy_reasons[start.worker_id] = "a read has not returned"
+            elif start not in hung_starts:
+                cluster.finish_attempt(start)
+        cluster.advance_time(1)
+    assert (len(hung_starts), cluster.get_status().state) == (2, "committed")
