@@ -25,8 +25,10 @@ from partita.model.plan import PlannedJob
 from partita.model.version import __version__
 from partita.planner.planner import plan_job
 from partita.sources.changes import ChangedInputError
+from partita.storage.commit_directory import read_commit_directory
 from partita.storage.committer import check_output_path, get_committer
 from partita.storage.posix import PosixStorage
+from partita.storage.retained_scans import prepare_retention
 from partita.storage.submission import build_job_spec, generate_job_id, list_open_job_ids, submit_job
 
 
@@ -75,6 +77,9 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
         raise
     if request.job_id is None:
         mark_if_in_place(storage, spec, planned_job.listings)
+    if (table := request.settings.table) and read_commit_directory(storage) is None:  # A local run keeps no files.
+        plan = prepare_retention(storage, planned_job.plan, may_reuse=not table.full_refresh)
+        planned_job = msgspec.structs.replace(planned_job, plan=plan)
     try:
         return Submission(JobClient(storage, submit_job(storage, spec, planned_job)), "submitted")
     except StorageUnavailableError as error:

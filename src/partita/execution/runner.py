@@ -36,6 +36,8 @@ from partita.model.task import (
     TaskMetrics,
     TaskResult,
 )
+from partita.storage.posix import PosixStorage
+from partita.storage.retained_scans import RetainedScan
 
 _NO_METRICS = TaskMetrics()
 
@@ -79,6 +81,8 @@ def _run_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
             return TaskResult(_NO_METRICS, snapshots=snapshot_files(task, plan, context))
         case QueryTask() if plan.stages[task.stage_index].table_step:
             return _run_table_step(task, plan, context)
+        case QueryTask() if plan.stages[task.stage_index].retention and _list_splits(task):
+            return _run_retained_scan(task, plan, context)
         case QueryTask():
             return _run_query_task(task, plan, context)
         case MergeTask():
@@ -110,6 +114,14 @@ def _run_query_task(task: QueryTask, plan: Plan, context: TaskContext) -> TaskRe
             result = _build_exchange_result(write_exchange(batches, exchange, context))
     verify_unchanged(_list_input_versions(task, plan), context)
     return msgspec.structs.replace(result, input_row_counts=dict(query.input_row_counts))
+
+
+def _run_retained_scan(task: QueryTask, plan: Plan, context: TaskContext) -> TaskResult:
+    storage, stage = PosixStorage(context.job_directory.parent), plan.stages[task.stage_index]
+    scan = RetainedScan(storage, context.job_directory.name, stage, _list_splits(task))
+    result = None if context.is_recomputation else scan.restore_result(f"{context.file_prefix}-retained.exchange")
+    scan.save_result(result := result or _run_query_task(task, plan, context))
+    return result
 
 
 def _run_table_step(task: QueryTask, plan: Plan, context: TaskContext) -> TaskResult:

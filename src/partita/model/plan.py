@@ -10,7 +10,7 @@ from typing import Literal
 
 from partita.model.functions import PythonFunction
 from partita.model.record import Record
-from partita.model.table import TableFile, TableOutput, TableStep
+from partita.model.table import ScanRetention, TableFile, TableOutput, TableStep
 
 Compression = Literal["none", "fast", "zstd"]
 ROUTING_KEY_COUNT = 1 << 32
@@ -274,6 +274,7 @@ class Stage(Record, frozen=True):
     """sql only filters and projects its one input, so it may run on each batch separately."""
     selection: RowSelection | None = None
     """Runs in place of sql."""
+    retention: ScanRetention | None = None
     row_limit: int | None = None
     """The scan may end after any of its leading files, once their tasks have written this many rows."""
     unsorted_sql: str | None = None

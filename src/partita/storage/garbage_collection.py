@@ -42,7 +42,7 @@ def collect_garbage(
             report.problems.append(f"job {job_id} was skipped: {error}")
         except PermissionError as error:
             report.problems.append(f"some files in {layout.get_record_directory(job_id)} cannot be removed: {error}")
-    report.removed_file_count += _remove_abandoned_directories(storage, now)
+    report.removed_file_count += _remove_abandoned_directories(storage, now, retention_seconds)
     for name in list_if_present(storage, layout.TRASH_DIRECTORY):
         if not name.startswith(layout.REPLACED_PREFIX):
             report.removed_file_count += remove_tree(storage, f"{layout.TRASH_DIRECTORY}/{name}")
@@ -77,7 +77,7 @@ def _remove_job_details(store: JobStore) -> int:
     return file_count
 
 
-def _remove_abandoned_directories(storage: Storage, now: float) -> int:
+def _remove_abandoned_directories(storage: Storage, now: float, retention_seconds: float) -> int:
     """Remove what a client that died during submission, or a node that died during its probe, left behind.
 
     An empty job directory without a job stays: a submission with that id may be about to rely on it.
@@ -85,7 +85,8 @@ def _remove_abandoned_directories(storage: Storage, now: float) -> int:
     file_count = 0
     for name in list_if_present(storage, layout.SCRATCH_DIRECTORY):
         path = f"{layout.SCRATCH_DIRECTORY}/{name}"
+        max_age_seconds = retention_seconds if path.startswith(layout.RETAINED_PREFIX) else _ABANDONED_AFTER_SECONDS
         with suppress(FileNotFoundError):
-            if storage.get_info(path).modified_at + _ABANDONED_AFTER_SECONDS <= now:
+            if storage.get_info(path).modified_at + max_age_seconds <= now:
                 file_count += discard_directory(storage, path)
     return file_count

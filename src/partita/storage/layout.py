@@ -18,6 +18,8 @@ RESERVE_DIRECTORY = "reserve"
 TOP_LEVEL_DIRECTORIES = (EPOCHS_DIRECTORY, JOBS_DIRECTORY, TRASH_DIRECTORY, SCRATCH_DIRECTORY, RESERVE_DIRECTORY)
 RESULT_PREFIX = f"{SCRATCH_DIRECTORY}/result-"
 """Temporary outputs, which the Python API reads and removes."""
+RETAINED_PREFIX = f"{SCRATCH_DIRECTORY}/retained-"
+"""Exchange files that the next version of a Delta table can reuse."""
 UNREPORTED_PREFIX = "unreported-"
 JOB_DIRECTORY_PREFIX = "work-"
 COMMIT_DIRECTORY_PATH = "commit-directory"

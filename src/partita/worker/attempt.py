@@ -68,6 +68,7 @@ class AttemptRunner:
         started_at = time.time()
         job_directory = Path(request.storage_directory, store.job_directory)
         context = TaskContext(job_directory, attempt.attempt_id, request.memory_limit_bytes, self._spill_directory)
+        context.is_recomputation = attempt.generation > 0
         try:
             result = self._execute_task(request, plan, context)
         except Exception:

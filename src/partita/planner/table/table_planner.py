@@ -100,6 +100,12 @@ class TablePlanner:
             table = replace(table, table_source_index=len(plan.sources))
             plan = replace(plan, sources=(*plan.sources, self._describe_table()))
             listings += (self._list_table_files(),)
+        if self._selection and self._context.settings.bucket_count is None:
+            # A retained scan is valid only for its bucket count, which would otherwise follow the input's size.
+            exchanges = (
+                replace(item, bucket_count=1 << (item.bucket_count - 1).bit_length()) for item in plan.exchanges
+            )
+            plan = replace(plan, exchanges=tuple(exchanges))
         options = replace(plan.sink.options, write_partition_columns=False)
         plan = replace(plan, sink=replace(plan.sink, options=options, table=table))
         if self._note:

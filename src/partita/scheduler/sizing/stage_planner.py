@@ -23,6 +23,7 @@ from partita.scheduler.sizing.input_sizes import (
 )
 from partita.scheduler.sizing.merging import Reader, plan_merge_levels
 from partita.scheduler.sizing.profile import Keys, SizeProfile, add_profiles, build_range_profile
+from partita.scheduler.sizing.retained_ranges import align_with_retained_ranges
 
 _MEMORY_PER_TASK_BYTE = 3
 """A task of this fraction of the memory limit sorts or joins its rows without spilling."""
@@ -70,6 +71,8 @@ class StagePlanner:
             cuts = sizing.pack_row_groups(row_group_sizes, self.settings.task_size_bytes)
         else:
             cuts = sizing.cut_by_sizes(profile, self._choose_sizes(task_set, profile))
+        if retention := self.plan.stages[task_set.plan_index].retention:
+            cuts = align_with_retained_ranges(cuts, retention.ranges, scanned_input.source_index)
         return sizing.build_task_specs(profile, cuts)
 
     def _plan_exchange_tasks(
