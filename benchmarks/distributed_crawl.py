@@ -8,6 +8,7 @@ import duckdb
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+from deltalake import DeltaTable
 
 from examples.generate_crawl import build_normalized_urls, write_pages
 
@@ -61,6 +62,21 @@ def compute_expected_digest(directory: Path, range_index: int, range_count: int)
 
 def compute_output_digest(paths: Sequence[Path]) -> Digest:
     return _query_digest(f"SELECT {ROW_HASH} AS row_hash FROM read_parquet({list(map(str, paths))})")
+
+
+def compute_table_digest(directory: Path, files: slice) -> Digest:
+    """Covers a slice of the Delta table's files, without the rows that the deltalake package reports as deleted."""
+    table = DeltaTable(directory)
+    vectors = pa.table(table.deletion_vectors())
+    masks = dict(zip((uri.as_py().removeprefix("file://") for uri in vectors[0]), vectors[1], strict=True))
+    digests = [(0, 0)]
+    for path in sorted(table.file_uris())[files]:
+        with _connect() as connection:
+            hashes = connection.execute(f"SELECT {ROW_HASH} AS h FROM read_parquet(?)", [path]).fetchnumpy()["h"]
+        if path in masks:
+            hashes = np.delete(hashes, np.flatnonzero(~masks[path].values.to_numpy(zero_copy_only=False)))
+        digests.append((len(hashes), sum(hashes.tolist())))
+    return tuple(add_digests(digests))
 
 
 def add_digests(digests: Iterable[Digest]) -> list[int]:

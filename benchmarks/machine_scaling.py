@@ -4,13 +4,14 @@ Start this program with the same arguments on the client (which also runs the dr
 every chunkserver, as root. The client prints one JSON line per run. A run is one of:
 
     generate:FILES       write the input, with FILES files of 92 MB per compute node
+    grow                 add 2% of the files and 1% of the blocklist
     copy                 read the input and write the job's share of it, without any computation
     spark[:OPTION...]    the job in Spark
     TREE[:OPTION...]     the job with the source tree that --tree calls TREE
 
 An OPTION goes to `partita run`, except --slots=N, which goes to the workers, and FAULT@START[-END], in seconds:
 `freeze` stops one chunkserver, `slow` stops it for nine tenths of the time, and `kill` kills the driver, which has a
-standby, and a tenth of the workers.
+standby, and a tenth of the workers. All runs with --output-format=delta share their storage directory and table.
 """
 
 import argparse
@@ -41,6 +42,8 @@ COPY_THREAD_COUNT = 2
 OUTPUT_SHARE = 0.625
 """The job's output bytes per input byte."""
 MAX_DIGEST_NODE_COUNT = 32
+REPORT_FIELDS = ("state", "error", "table", "cpu_seconds")
+"""Printed beside the report's integers."""
 
 
 class Run:
@@ -52,15 +55,21 @@ class Run:
         self.worker_options = [option for option in options if option.startswith("--slots=")]
         self.fault, _, self.fault_period = next((option for option in options if "@" in option), "").partition("@")
         self.options = [option for option in options if "@" not in option and option not in self.worker_options]
-        self.directory = args.work_directory / str(run_index)
+        self.job_id = f"run{run_index}"
+        self.is_table = "--output-format=delta" in options
+        self.directory = args.work_directory / ("table" if self.is_table else self.job_id)
         self.output_directory = self.directory / "output"
         self.is_client = args.role == "client"
         self.is_compute = args.role == "compute"
+        self.fault_status: dict[str, Any] = {}
+        """What `partita status` said shortly before the end of a chunkserver's fault."""
         self.node: subprocess.Popen[str] | None = None
 
     def measure(self) -> dict[str, Any]:
         if self.version == "generate":
             return self._generate_input(int(self.options[0]) * self.args.compute_nodes)
+        if self.version == "grow":
+            return self._grow_input()
         with ExitStack() as stack:
             start_engine = {"copy": self._start_copy, "spark": self._start_spark}.get(self.version, self._start_partita)
             run_workload = start_engine(stack)
@@ -73,10 +82,14 @@ class Run:
                 result = run_workload() if self.is_client or self.version == "copy" else {}
                 self.gather_values()
             fault_thread.join()
-        result |= summarize_usage(self.gather_values((self.args.role, usage)))
+        result |= self.fault_status | summarize_usage(self.gather_values((self.args.role, usage)))
         paths = self._select_own_paths(self.output_directory)
         if self.version != "copy":
-            digests = self.gather_values(distributed_crawl.compute_output_digest(paths) if paths else None)
+            digest = distributed_crawl.compute_output_digest(paths) if paths else None
+            if self.is_table and self.is_compute:
+                own_files = slice(self.args.index, None, self.args.compute_nodes)
+                digest = distributed_crawl.compute_table_digest(self.output_directory, own_files)
+            digests = self.gather_values(digest)
             expected_digest = json.loads((self.args.data / "expected.json").read_text()) if self.is_client else None
             result["is_exact"] = distributed_crawl.add_digests(digests) == expected_digest
         for path in paths:
@@ -88,6 +101,14 @@ class Run:
         if self.is_compute:
             file_indexes = range(args.index, file_count, args.compute_nodes)
             distributed_crawl.generate_files(args.data, file_indexes, file_count, 0.5, args.seed)
+        return self._write_expected_digest()
+
+    def _grow_input(self) -> dict[str, Any]:
+        args = self.args
+        file_count = len(os.listdir(args.data / "pages")) if self.is_compute else 0
+        self.gather_values()
+        if file_indexes := range(file_count + args.index, round(1.02 * file_count), args.compute_nodes):
+            distributed_crawl.generate_files(args.data, file_indexes, file_count, 0.25, args.seed)
         return self._write_expected_digest()
 
     def _write_expected_digest(self) -> dict[str, Any]:
@@ -118,6 +139,15 @@ class Run:
         if self.fault == "kill":
             if self.node is not None and self.args.index % 10 == 0:
                 os.killpg(self.node.pid, signal.SIGKILL)
+        elif self.is_client:
+            time.sleep(end_seconds[0] - start_seconds - 3)
+            job, workers = self._read_status(self.job_id), self._read_status().get("workers", ())
+            self.fault_status = {
+                "stall_reason": job.get("stall_reason"),
+                "remaining_seconds": job.get("remaining_seconds"),
+                "running_task_count": sum(stage["running_task_count"] for stage in job.get("stages", ())),
+                "busy_slot_count": sum(worker["busy_slot_count"] for worker in workers),
+            }
         elif self.args.role == "storage" and self.args.index == 0:
             service, seconds = MooseFs(self.args.moosefs_state), end_seconds[0] - start_seconds
             for stopped_seconds in [seconds] if self.fault == "freeze" else [0.18] * round(seconds / 0.2):
@@ -164,7 +194,7 @@ class Run:
             return stack.enter_context(run_process(self._build_command("driver", *options)))
 
         if self.is_client:
-            (self.directory / "storage").mkdir(parents=True)
+            (self.directory / "storage").mkdir(parents=True, exist_ok=True)
             self.node = start_driver(7420)
             while len(self._read_status().get("workers", ())) < self.args.compute_nodes:
                 time.sleep(0.2)
@@ -179,7 +209,12 @@ class Run:
 
     def _run_partita_job(self) -> dict[str, Any]:
         """Each stage is reported as its task count, its start, its wall seconds and its tasks' CPU seconds."""
-        options = (f"--var=data={self.args.data}", f"--var=output={self.output_directory}", "--job-id=crawl", "--json")
+        options = (
+            f"--var=data={self.args.data}",
+            f"--var=output={self.output_directory}",
+            f"--job-id={self.job_id}",
+            "--json",
+        )
         command = self._build_command("run", str(distributed_crawl.SCRIPT_PATH), *options, *self.options)
         started_at = time.time()
         try:
@@ -187,8 +222,8 @@ class Run:
                 subprocess.run(command, stdout=subprocess.PIPE, timeout=self.args.timeout).stdout or "{}"
             )
         except subprocess.TimeoutExpired:
-            report = self._read_status("crawl")
-        result = {name: value for name, value in report.items() if isinstance(value, int) or name in ("state", "error")}
+            report = self._read_status(self.job_id)
+        result = {name: value for name, value in report.items() if isinstance(value, int) or name in REPORT_FIELDS}
         result["wall_seconds"] = round(time.time() - started_at, 2)
         for stage in report.get("stages", ()):
             seconds = ((stage["started_at"] or started_at) - started_at, stage["wall_seconds"], stage["cpu_seconds"])
