@@ -25,12 +25,20 @@ _GENERATOR_PATH = Path(__file__).parents[1] / "examples" / "generate_crawl.py"
 _CHUNK_HEADER_BYTES = 8192
 
 
-def destroy_copies(service: MooseFs, path: Path) -> None:
+def destroy_copies(service: MooseFs, mounts: list[Path], path: Path) -> None:
     chunk_id = re.search(r"chunk 0: ([0-9A-F]+)_", service.run_tool("mfsfileinfo", str(path)))[1]
     for chunk_path in service.state_directory.glob(f"chunkserver*/disk/*/chunk_{chunk_id}_*.mfs"):
         with chunk_path.open("r+b") as chunk:
             chunk.seek(_CHUNK_HEADER_BYTES)
             chunk.write(b"damaged")
+    for mount in mounts:
+        with (mount / path.relative_to(mounts[0])).open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def count_replacements(cluster: MooseFsCluster) -> int:
+    commits = [entry for node in cluster.nodes.values() for entry in node.read_log("commit resolved")]
+    return len({entry["task_id"] for entry in commits if entry["generation"]})
 
 
 def restart_node(cluster: MooseFsCluster, name: str) -> None:
@@ -38,18 +46,18 @@ def restart_node(cluster: MooseFsCluster, name: str) -> None:
     cluster.start_node(name)
 
 
-def time_replacement(cluster: MooseFsCluster, arguments: argparse.Namespace) -> None:
+def time_replacement(cluster: MooseFsCluster, mounts: list[Path], arguments: argparse.Namespace) -> None:
     generator = random.Random(arguments.seed)
     cluster.start_job()
     cluster.signal_workers(signal.SIGCONT)
     wait_until(lambda: len(cluster.list_exchange_files()) >= arguments.files, "enough files are committed")
     cluster.signal_workers(signal.SIGSTOP)
     for path in cluster.list_exchange_files()[: arguments.files]:
-        destroy_copies(cluster.service, path)
+        destroy_copies(cluster.service, mounts, path)
     cluster.signal_workers(signal.SIGCONT)
     started_at, fault_count = time.monotonic(), 0
     fault_at = started_at + arguments.fault_seconds * generator.random()
-    while len(list(cluster.job_directory.glob("*.1.task"))) < arguments.files and cluster.job_directory.exists():
+    while count_replacements(cluster) < arguments.files:
         time.sleep(0.1)
         if time.monotonic() > fault_at:
             restart_node(cluster, "driver")
@@ -81,7 +89,7 @@ def main() -> None:
         cluster = MooseFsCluster(service, mounts, directory)
         node_stack.callback(lambda: [node.kill() for node in cluster.nodes.values()])
         cluster.start()
-        time_replacement(cluster, arguments)
+        time_replacement(cluster, mounts, arguments)
 
 
 if __name__ == "__main__":

@@ -1,14 +1,21 @@
-"""Reads and writes the _manifest.json of an output directory."""
+"""Reads and writes the _manifest.json of an output directory.
+
+Its lists are encoded and decoded in pieces: one call for a million files would hold the driver's GIL for a second.
+"""
 
 import posixpath
 
 import msgspec
 
 from partita.model.errors import CorruptRecordError, FormatVersionError
-from partita.model.job import OutputManifest
+from partita.model.job import ManifestFile, ManifestInput, OutputManifest
 from partita.storage.interface import Storage, translate_storage_errors
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
 from partita.storage.records import check_format_version
+
+_PLACEHOLDER = b"\0"
+"""Occurs in no JSON text."""
+_PIECE_FILE_COUNT = 10_000
 
 
 class _ManifestHeader(msgspec.Struct, frozen=True):
@@ -19,8 +26,22 @@ class _ManifestHeader(msgspec.Struct, frozen=True):
     commit_id: str
 
 
+class _UndecodedManifest(OutputManifest, frozen=True):
+    files: list[msgspec.Raw]  # type: ignore[assignment]
+    inputs: msgspec.Raw  # type: ignore[assignment]
+
+
 def encode_output_manifest(manifest: OutputManifest) -> bytes:
-    return msgspec.json.encode(manifest) + b"\n"
+    placeholder = [msgspec.Raw(_PLACEHOLDER)]
+    inputs = [msgspec.structs.replace(item, files=placeholder) for item in manifest.inputs]
+    outline = msgspec.json.encode(msgspec.structs.replace(manifest, files=placeholder, inputs=inputs))
+    prefix, *suffixes = outline.split(_PLACEHOLDER)
+    pieces = [prefix]
+    for files, suffix in zip((manifest.files, *(item.files for item in manifest.inputs)), suffixes, strict=True):
+        for start in range(0, len(files), _PIECE_FILE_COUNT):
+            pieces += [b"," if start else b"", msgspec.json.encode(files[start : start + _PIECE_FILE_COUNT])[1:-1]]
+        pieces.append(suffix)
+    return b"".join([*pieces, b"\n"])
 
 
 def list_output_names(manifest: OutputManifest) -> set[str]:
@@ -28,9 +49,9 @@ def list_output_names(manifest: OutputManifest) -> set[str]:
 
 
 def find_output_manifest(storage: Storage, output_path: str) -> OutputManifest | None:
-    """Return None unless output_path has a manifest that can be decoded. Raises OSError."""
+    """Return None unless output_path has a manifest that can be decoded. Its inputs are left out. Raises OSError."""
     try:
-        return _read_manifest(storage, output_path)
+        return _read_manifest(storage, output_path, includes_inputs=False)
     except (CorruptRecordError, FormatVersionError, IsADirectoryError):
         return None
 
@@ -41,10 +62,10 @@ def read_output_manifest(storage: Storage, output_path: str) -> OutputManifest |
 
     Raises CorruptRecordError or FormatVersionError for a Partita manifest that cannot be used.
     """
-    return _read_manifest(storage, output_path)
+    return _read_manifest(storage, output_path, includes_inputs=True)
 
 
-def _read_manifest(storage: Storage, output_path: str) -> OutputManifest | None:
+def _read_manifest(storage: Storage, output_path: str, includes_inputs: bool) -> OutputManifest | None:
     path = posixpath.join(output_path, OUTPUT_MANIFEST_NAME)
     try:
         data = storage.read_file(path)
@@ -56,7 +77,11 @@ def _read_manifest(storage: Storage, output_path: str) -> OutputManifest | None:
         except msgspec.ValidationError:
             return None
         check_format_version(path, header.format_version)
-        manifest = msgspec.json.decode(data, type=OutputManifest)
+        fields = msgspec.structs.asdict(msgspec.json.decode(data, type=_UndecodedManifest))
+        fields["files"] = tuple(msgspec.json.decode(file, type=ManifestFile) for file in fields["files"])
+        inputs = fields["inputs"] if includes_inputs else b"[]"
+        fields["inputs"] = msgspec.json.decode(inputs, type=tuple[ManifestInput, ...])
+        manifest = OutputManifest(**fields)
     except msgspec.DecodeError as error:
         raise CorruptRecordError(path, str(error)) from error
     for file in manifest.files:
