@@ -9,6 +9,7 @@ import sys
 import tempfile
 from collections import Counter
 from pathlib import Path
+from unittest import mock
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -96,6 +97,7 @@ class NightSequence:
             TableJob(f"FROM delta_scan('{self.table_path}') WHERE id % 5 > 0", copy_path, settings).commit()
             assert_table_equals(copy_path, f"FROM ({query}) WHERE id % 5 > 0")
         self.counts.update({change.operation: 1, "deletion vectors": vector_count, "crashes": job.has_crashed})
+        self.counts["retained scans"] += job.tasks.count_retained_scans()
         self.counts.update({"reused rows": change.reused_row_count, "rewritten rows": change.rewritten_row_count})
 
     def build_query(self) -> str:
@@ -172,7 +174,7 @@ if __name__ == "__main__":
     first_seed, sequence_count = map(int, sys.argv[1:])
     totals = Counter()
     for seed in range(first_seed, first_seed + sequence_count):
-        with tempfile.TemporaryDirectory() as name:
+        with tempfile.TemporaryDirectory() as name, mock.patch("os.fsync", int):  # No crash loses the page cache.
             try:
                 totals += NightSequence(Path(name), seed).run()
             except Exception as error:

@@ -34,7 +34,8 @@ def _describe_input(plan: Plan, item: StageInput) -> str:
         text += f" at the positions in exchange {item.exchange_index}"
     if isinstance(item, ScanInput) and item.position_filter:
         text += f" at the positions of ({item.position_filter.sql})"
-    return f"{text}{', bucketed' if isinstance(item, BucketedInput) else ''}, columns {', '.join(item.column_names)}"
+    names = ", ".join(item.column_names) or "none"
+    return f"{text}{', bucketed' if isinstance(item, BucketedInput) else ''}, columns {names}"
 
 
 def _describe_exchange(exchange: Exchange) -> str:

@@ -2,10 +2,10 @@
 
 from msgspec.structs import replace
 
-from partita.model.plan import POSITION_COLUMN, Column, ExchangeInput, FetchInput, Plan, ScanInput, Stage, StageInput
-from partita.model.table import ORIGIN_COLUMNS, TableStep
+from partita.model.plan import Column, ExchangeInput, FetchInput, Plan, ScanInput, Stage, StageInput
+from partita.model.table import TableStep
 
-REWRITTEN_COLUMN = "rewritten rows"
+LOCATED_COLUMN, REWRITTEN_COLUMN = "origins", "rewritten rows"
 """The steps read no source column. They name columns only so that their tasks are sized by those widths."""
 
 
@@ -33,13 +33,13 @@ def add_refresh_stages(plan: Plan) -> Plan:
         estimated_bytes=16 * plan.sources[fetch.source_index].file_count,
     )
     inputs: list[StageInput] = [
-        ScanInput("table", table.table_source_index, ORIGIN_COLUMNS),
+        ScanInput("table", table.table_source_index, (LOCATED_COLUMN,)),
         ExchangeInput("files", files, is_broadcast=True),
     ]
     stored = add_step("locate_rows", "locate the table's rows in the source", inputs, "position", "table_position")
     inputs = [
-        replace(fetch, relation="selected", column_names=(POSITION_COLUMN,)),
-        FetchInput("stored", fetch.source_index, (POSITION_COLUMN,), stored, "position"),
+        replace(fetch, relation="selected", column_names=()),
+        FetchInput("stored", fetch.source_index, (), stored, "position"),
     ]
     added = add_step("find_added", "find the added rows", inputs, fetch.position_column)
     deleted = add_step("find_deleted", "find the deleted rows", inputs, "table_position")

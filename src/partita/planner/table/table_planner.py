@@ -17,7 +17,7 @@ from partita.model.plan import FetchInput, FileVersion, InputFile, PlannedJob, S
 from partita.model.table import ORIGIN_COLUMNS, SMALL_FILE_BYTES, TableFile, TableOperation, TableOptions, TableOutput
 from partita.model.version import __version__
 from partita.optimizer.logical.remove_empty_inputs import remove_empty_inputs
-from partita.planner.table.refresh_stages import REWRITTEN_COLUMN, add_refresh_stages
+from partita.planner.table.refresh_stages import LOCATED_COLUMN, REWRITTEN_COLUMN, add_refresh_stages
 from partita.planner.table.row_selection import RowSelection, find_row_selection
 from partita.storage.delta import features, log
 from partita.storage.delta.schema import build_fields, check_partition_type
@@ -33,7 +33,8 @@ _MAX_NARROW_ROW_COUNT = 2_000_000
 _FILE_SIZES = (32 << 20, 1 << 30)
 _MIN_FILE_COUNT = 256
 """One task rewrites a file, which must take a small share of the time of a full run."""
-_TYPICAL_REWRITTEN_SHARE = 0.05
+_TYPICAL_REWRITTEN_SHARE = 0.02
+_ORIGIN_WIDTH = 4.0
 _PLAIN_PATH = re.compile(r"[\w/.=+:,@~-]+", re.ASCII)
 """If a table's URI has a percent escape, Polars 2.2 silently returns its deleted rows."""
 
@@ -173,7 +174,8 @@ class TablePlanner:
     def _describe_table(self) -> Source:
         size_bytes, row_count = (sum(getattr(f, name) for f in self._files) for name in ("size_bytes", "row_count"))
         row_width = sum(column.width for column in self._output.columns)
-        widths = {REWRITTEN_COLUMN: row_width * (1 if self._options.purge_deleted else _TYPICAL_REWRITTEN_SHARE)}
+        rewritten_share = 1 if self._options.purge_deleted else _TYPICAL_REWRITTEN_SHARE
+        widths = {LOCATED_COLUMN: _ORIGIN_WIDTH, REWRITTEN_COLUMN: row_width * rewritten_share}
         return Source("table", self._storage.directory, {}, (), len(self._files), size_bytes, row_count, widths)
 
     def _list_table_files(self) -> tuple[InputFile, ...]:
