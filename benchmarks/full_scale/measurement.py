@@ -3,6 +3,7 @@
 import multiprocessing
 import re
 import sys
+import tempfile
 import time
 from contextlib import ExitStack
 from pathlib import Path
@@ -11,6 +12,7 @@ from typing import NamedTuple
 import psutil
 
 from benchmarks.full_scale import timed_driver
+from benchmarks.full_scale.refresh_results import build_result_model
 from benchmarks.full_scale.scenarios import Scenario, generate_sample, plan_scaled_job
 from benchmarks.full_scale.workers import run_workers
 from partita.model.status import FINAL_JOB_STATES, JobStatus
@@ -33,15 +35,18 @@ class Measurement(NamedTuple):
 
 
 def measure_scenario(scenario: Scenario, directory: Path, process_count: int) -> Measurement:
-    generate_sample(directory / "sample")
-    with Cluster(directory, log_level="info") as cluster, ExitStack() as stack:
+    if scenario.previous_night is None:
+        generate_sample(directory / "sample")
+    else:
+        measure_scenario(scenario.previous_night, directory, process_count)
+    with Cluster(Path(tempfile.mkdtemp(dir=directory)), log_level="info") as cluster, ExitStack() as stack:
         cluster.python_command = [sys.executable, timed_driver.__file__]
         cluster.start_driver().wait_for_log("became the active driver")
         cluster.start_driver().wait_for_log("standing by")
         jobs = [plan_scaled_job(scenario, directory / "sample", f"job{index}") for index in range(scenario.job_count)]
         for index in range(process_count):
             worker_indexes = range(index, scenario.worker_count, process_count)
-            arguments = (cluster.storage.directory, jobs[0][1].plan, scenario, worker_indexes)
+            arguments = (cluster.storage.directory, build_result_model(jobs[0][1], scenario), scenario, worker_indexes)
             process = multiprocessing.get_context("spawn").Process(target=run_workers, args=arguments)
             process.start()
             stack.callback(process.kill)

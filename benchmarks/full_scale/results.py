@@ -1,7 +1,6 @@
 """Invents task results that satisfy the row ledger, for uniformly distributed keys."""
 
 import math
-import time
 
 import numpy as np
 import xxhash
@@ -47,7 +46,7 @@ class ResultModel:
             snapshots = tuple(self._build_snapshot(task.source_index, file.path) for file in task.files)
             return TaskResult(TaskMetrics(files_opened=len(snapshots)), snapshots=snapshots)
         if isinstance(task, MergeTask):
-            row_count = _count_rows(task.exchange_files, task.key_range)
+            row_count = count_rows(task.exchange_files, task.key_range)
             file = self._build_exchange_file(task.exchange_index, attempt_id, row_count, task.key_range)
             metrics = TaskMetrics(shuffle_write_bytes=file.size_bytes, files_opened=len(task.exchange_files))
             return TaskResult(metrics, output_row_count=row_count, exchange_file=file)
@@ -58,21 +57,25 @@ class ResultModel:
         row_counts = (source.estimated_row_count // source.file_count // count,) * count
         sizes = (self._generator.normal(1, 0.04, count) * self._scenario.file_bytes / count).astype(int).tolist()
         return FileSnapshot(
-            path, sum(sizes), time.time_ns(), xxhash.xxh3_64_hexdigest(path.encode()), RowGroups.pack(row_counts, sizes)
+            path,
+            self._scenario.file_bytes,
+            0,
+            xxhash.xxh3_64_hexdigest(path.encode()),
+            RowGroups.pack(row_counts, sizes),
         )
 
     def _build_query_result(self, task: QueryTask, attempt_id: str) -> TaskResult:
         stage = self._plan.stages[task.stage_index]
         input_counts = {
-            item.relation: _count_scanned_rows(task, item.relation)
+            item.relation: count_scanned_rows(task, item.relation)
             if isinstance(item, ScanInput)
-            else _count_rows(task.exchange_files[item.relation], task.key_range)
+            else count_rows(task.exchange_files[item.relation], task.key_range)
             for item in stage.inputs
         }
         row_count = int(input_counts[stage.inputs[0].relation] * (_SURVIVOR_SHARE if len(stage.inputs) > 1 else 1))
         open_count = sum(map(len, (*task.file_splits.values(), *task.exchange_files.values())))
         if (index := stage.output_exchange_index) is None:
-            files = _build_output_files(attempt_id, row_count, task.key_range)
+            files = build_output_files(attempt_id, row_count, task.key_range)
             return TaskResult(TaskMetrics(files_opened=open_count), input_counts, row_count, output_files=files)
         file = self._build_exchange_file(index, attempt_id, row_count, ALL_KEYS)
         boundaries = get_bucket_boundaries(self._plan.exchanges[index].bucket_count).clip(0, file.key_range.end)
@@ -96,22 +99,23 @@ def _get_width(column: Column) -> int:
     return next((width for prefix, width in _STRING_BYTES.items() if column.name.startswith(prefix)), default_bytes)
 
 
-def _count_scanned_rows(task: QueryTask, relation: str) -> int:
+def count_scanned_rows(task: QueryTask, relation: str) -> int:
     splits = task.file_splits[relation]
     return sum(sum(split.file.row_group_row_counts[split.row_group_start : split.row_group_end]) for split in splits)
 
 
-def _count_rows(files: tuple[ExchangeFile, ...], key_range: KeyRange) -> int:
+def count_rows(files: tuple[ExchangeFile, ...], key_range: KeyRange) -> int:
     """Adjacent key ranges get exactly the rows of their union."""
     row_count = 0
     for file in files:
         start, width = file.key_range.start, file.key_range.end - file.key_range.start
-        row_count += min(key_range.end - start, width) * file.row_count // width
-        row_count -= max(key_range.start - start, 0) * file.row_count // width
+        if -width < start - key_range.start and start < key_range.end:
+            row_count += min(key_range.end - start, width) * file.row_count // width
+            row_count -= max(key_range.start - start, 0) * file.row_count // width
     return row_count
 
 
-def _build_output_files(attempt_id: str, row_count: int, key_range: KeyRange) -> tuple[OutputFile, ...]:
+def build_output_files(attempt_id: str, row_count: int, key_range: KeyRange) -> tuple[OutputFile, ...]:
     file_count = max(math.ceil(row_count * _OUTPUT_ROW_BYTES / _MAX_OUTPUT_FILE_BYTES), 1)
     row_counts = [(row_count + index) // file_count for index in range(file_count)]
     return tuple(

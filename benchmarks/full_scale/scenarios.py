@@ -10,8 +10,9 @@ import msgspec
 from partita import __version__
 from partita.duckdb_adapter.script import parse_script
 from partita.model.job import JobSpec
-from partita.model.plan import PlannedJob
+from partita.model.plan import FileVersion, PlannedJob
 from partita.model.settings import JobSettings
+from partita.model.table import TableOptions
 from partita.planner.planner import plan_job
 from partita.sources.resolve import resolve_source
 from partita.storage.submission import build_job_spec
@@ -33,11 +34,14 @@ class Scenario:
     task_memory_bytes: int = 3276 << 20
     task_seconds: float = 4.0
     """Real tasks take about a minute, so the driver gets 15 times its real load."""
+    previous_night: "Scenario | None" = None
+    """Runs first, with the same output path."""
 
 
 _KEYS = Scenario(max_open_count=15_000_000)
 _ROWS = Scenario(JobSettings(late_materialization="off"), 80_000_000)
 _BUCKETED = Scenario(JobSettings(bucket_output_by=("url_key",)), 80_000_000)
+_TABLE = replace(_KEYS, settings=JobSettings(table=TableOptions()))
 _PLANS = {"keys": _KEYS, "rows": _ROWS, "bucketed": _BUCKETED}
 SCENARIOS = {
     **_PLANS,
@@ -47,6 +51,7 @@ SCENARIOS = {
     },
     "row-groups": replace(_KEYS, row_groups_per_file=167),
     "five-jobs": replace(_KEYS, job_count=5),
+    "refresh": replace(_TABLE, previous_night=replace(_TABLE, file_count=588_000)),
     "500-tb": Scenario(file_count=1_000_000, file_bytes=500_000_000),
 }
 
@@ -67,8 +72,9 @@ def plan_scaled_job(scenario: Scenario, sample_directory: Path, job_id: str) -> 
         source = msgspec.structs.replace(
             source, file_count=file_count, estimated_bytes=size_bytes, estimated_row_count=row_count
         )
+        version = FileVersion(scenario.file_bytes, 0)
         paths = (f"/shared/crawl/2027-01-08/{name}/part-{index:07}.parquet" for index in range(file_count))
-        return source, tuple(msgspec.structs.replace(sample_file, path=path) for path in paths)
+        return source, tuple(msgspec.structs.replace(sample_file, path=path, planned_version=version) for path in paths)
 
     script = (_EXAMPLES_DIRECTORY / "clean.sql").read_text().replace("{data}", str(sample_directory))
     script = script.replace("{output}", str(sample_directory.with_name(f"output-{job_id}")))

@@ -15,7 +15,6 @@ from benchmarks.full_scale.scenarios import Scenario
 from partita.control.messages import AttemptReport
 from partita.model.assignment import Assignment, Attempt, AttemptFailure
 from partita.model.job import TaskManifest, TaskRecord
-from partita.model.plan import Plan
 from partita.storage import layout
 from partita.storage.job_store import JobStore
 from partita.storage.posix import PosixStorage
@@ -95,9 +94,7 @@ def _commit_manifest(store: JobStore, manifest: TaskManifest) -> TaskRecord:
     return manifest
 
 
-def run_workers(storage_directory: str, plan: Plan, scenario: Scenario, worker_indexes: range) -> None:
-    model = ResultModel(plan, scenario)
-
+def run_workers(storage_directory: str, model: ResultModel, scenario: Scenario, worker_indexes: range) -> None:
     def create_supervisor(index: int) -> supervisor.Supervisor:
         with mock.patch.multiple(
             supervisor,
