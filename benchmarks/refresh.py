@@ -10,6 +10,7 @@ import sys
 import tempfile
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -42,16 +43,23 @@ class Crawl:
         self._percent = 0
         (directory / "blocklist").mkdir()
 
-    def select_pages(self, start: int, end: int) -> None:
+    def select_pages(self, file_count: int) -> None:
         shutil.rmtree(self.directory / "pages", ignore_errors=True)
         (self.directory / "pages").mkdir()
-        for path in self.page_paths[start:end]:
+        for path in self.page_paths[:file_count]:
             (self.directory / "pages" / path.name).symlink_to(path)
 
     def extend_blocklist(self, percent: int) -> None:
         query = f"FROM {self._blocklist} WHERE hash(url_key) % 100 BETWEEN {self._percent} AND {percent - 1}"
         duckdb.execute(f"COPY ({query}) TO '{self.directory}/blocklist/{percent}.parquet' (COMPRESSION zstd)")
         self._percent = percent
+
+    def prepare_second_night(self, new_file_count: int, create_table: Callable[[], object]) -> None:
+        self.select_pages(len(self.page_paths) - new_file_count)
+        self.extend_blocklist(99)
+        create_table()
+        self.select_pages(len(self.page_paths))
+        self.extend_blocklist(100)
 
     def run_job(self, output: Path, *options: str) -> tuple[float, dict]:
         variables = ("--var", f"data={self.directory}", "--var", f"output={output}")
@@ -75,11 +83,7 @@ class Crawl:
 
 
 def measure_second_night(crawl: Crawl, new_file_count: int, repeats: int) -> None:
-    crawl.select_pages(0, len(crawl.page_paths) - new_file_count)
-    crawl.extend_blocklist(99)
-    crawl.run_job(crawl.table, *DELTA)
-    crawl.select_pages(0, len(crawl.page_paths))
-    crawl.extend_blocklist(100)
+    crawl.prepare_second_night(new_file_count, lambda: crawl.run_job(crawl.table, *DELTA))
     times = defaultdict(list)
     for index in range(repeats):
         for name, options in (("Parquet", ()), ("new table", DELTA)):
@@ -96,9 +100,21 @@ def measure_second_night(crawl: Crawl, new_file_count: int, repeats: int) -> Non
         print(f"{name}: {format_seconds(values)} s, {ratio:.3f} of Parquet", flush=True)
 
 
+def measure_merge(crawl: Crawl, new_file_count: int, repeats: int) -> None:
+    command = [sys.executable, Path(__file__).parent / "peers" / "merge_deltalake.py", crawl.directory, crawl.table]
+    crawl.prepare_second_night(new_file_count, lambda: measure_command(command, crawl.cores))
+    old_paths = set(crawl.table.rglob("*.*"))
+    for _ in range(repeats):
+        for path in set(crawl.table.rglob("*.*")) - old_paths:
+            path.unlink()
+        seconds = measure_command([*command, *crawl.page_paths[-new_file_count:]], crawl.cores).wall_seconds
+        written_bytes = sum(path.stat().st_size for path in set(crawl.table.rglob("*.*")) - old_paths)
+        print(f"deltalake MERGE: {seconds:.2f} s, {written_bytes / 1e6:.0f} MB written", flush=True)
+
+
 def measure_nights(crawl: Crawl, night_count: int, repeats: int) -> None:
     for remaining_count in reversed(range(night_count)):
-        crawl.select_pages(0, file_count := len(crawl.page_paths) - remaining_count)
+        crawl.select_pages(file_count := len(crawl.page_paths) - remaining_count)
         crawl.extend_blocklist(100 - remaining_count)
         seconds, report = crawl.run_job(crawl.table, *DELTA)
         print(
@@ -121,6 +137,7 @@ def main() -> None:
     parser.add_argument("data_directory", type=Path, help="written by examples/generate_crawl.py")
     parser.add_argument("--new-files", type=int, default=1, help="files that the second night adds")
     parser.add_argument("--nights", type=int, help="instead, add one file and 1%% of the blocklist each night")
+    parser.add_argument("--merge", action="store_true", help="instead, time a hand-written MERGE with deltalake")
     parser.add_argument("--cluster", action="store_true", help="submit to a running cluster, which retains keys")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--cores", type=int, default=8)
@@ -134,6 +151,8 @@ def main() -> None:
             stack.callback(subprocess.run, [*PARTITA, "cluster", "stop"], capture_output=True)
         if arguments.nights:
             measure_nights(crawl, arguments.nights, arguments.repeats)
+        elif arguments.merge:
+            measure_merge(crawl, arguments.new_files, arguments.repeats)
         else:
             measure_second_night(crawl, arguments.new_files, arguments.repeats)
         crawl.check_table()
