@@ -25,6 +25,7 @@ from partita.scheduler.recovery.storage_requests import Result, StorageRequests
 from partita.storage.job_store import SavedWork
 
 _MAX_INVALIDATIONS_PER_EVENT = 2048
+_MAX_STEPS_PER_EVENT = 64
 _MAX_PARKED_TASK_COUNT = 4096
 
 
@@ -167,7 +168,9 @@ class JobGraph:
             if (task := self.tasks.get(manifest.task_id)) is not None and task.manifest is manifest:
                 task.superseded_manifest = manifest
                 self.invalidate_task(task)
-        while self._changed_sets and not self._outdated_manifests:
+        for _ in range(_MAX_STEPS_PER_EVENT):
+            if self._outdated_manifests or not self._changed_sets:
+                break
             self._start_next_step(self._changed_sets.popleft())
 
     def release_unneeded_files(self, completed_set: TaskSet) -> list[str]:
@@ -328,7 +331,9 @@ class JobGraph:
         for upstream_set in task_set.list_upstream_sets():
             if upstream_set.file_state == "deleted":
                 upstream_set.file_state = "restored"
-                self._outdated_manifests += upstream_set.manifests.values()
+                self._outdated_manifests += (
+                    item for item in upstream_set.manifests.values() if item.result.exchange_file
+                )
                 self._withdraw_result(upstream_set)
                 task_set.resolved = None
 

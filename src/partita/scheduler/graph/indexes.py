@@ -2,7 +2,6 @@
 
 import bisect
 from collections.abc import Sequence
-from functools import cached_property
 
 import msgspec
 import numpy as np
@@ -59,6 +58,8 @@ class SourceIndex:
         self.row_group_count = int(self.first_keys[-1])
         contents = map(msgspec.msgpack.encode, zip(files, self.first_keys.tolist(), strict=False))
         self._digest_sums = np.cumsum(np.array([0, *(xxh3_64_intdigest(item) for item in contents)], np.uint64))
+        self.bucket_ranges = [file.key_range or ALL_KEYS for file in files]
+        self._bucket_index = RangeIndex(self.bucket_ranges)
 
     def compute_digest(self, key_range: KeyRange) -> int:
         """Identifies the files of select_row_groups, and their routing keys."""
@@ -87,11 +88,3 @@ class SourceIndex:
     def _find_files(self, key_range: KeyRange) -> tuple[int, int]:
         first_index = int(self.first_keys.searchsorted(key_range.start, "right")) - 1
         return first_index, max(first_index, min(int(self.first_keys.searchsorted(key_range.end)), len(self.files)))
-
-    @cached_property
-    def bucket_ranges(self) -> list[KeyRange]:
-        return [file.key_range or ALL_KEYS for file in self.files]
-
-    @cached_property
-    def _bucket_index(self) -> RangeIndex:
-        return RangeIndex(self.bucket_ranges)
