@@ -135,7 +135,7 @@ class _Publication:
         if not (self._spec.overwrite and _is_occupied(refusal)):
             reason = self._describe_refusal(refusal)
             for backup_path in filter(self._holds_old_output, self._backup_paths):
-                if isinstance(refusal, OSError):
+                if isinstance(refusal, OSError) and refusal is not self._backup_refusal:
                     raise refusal  # A failed job should leave the old output in place, so this one waits for a repair.
                 reason += f" The previous output is kept in {self._storage.resolve_path(backup_path)}."
             with ignore_full_storage():  # A job must be able to end on a full file system.
@@ -155,7 +155,7 @@ class _Publication:
         if not _is_occupied(refusal):
             return str(refusal.strerror if isinstance(refusal, OSError) else refusal)
         holder = ""
-        with suppress(PermissionError):
+        with suppress(OSError):
             if manifest := self._find_manifest():
                 holder = f", written by job {manifest.job_id}"
         return f"it already exists{holder}. Remove it and resume the job, or choose another path."

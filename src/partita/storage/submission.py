@@ -6,6 +6,7 @@ import secrets
 import time
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 
 import msgspec
 import xxhash
@@ -121,8 +122,9 @@ def _create_job(
     storage = store.storage
     private_directory = f"{layout.SCRATCH_DIRECTORY}/submit-{storage.generate_token()}"
     storage.create_directory(private_directory)
-    for name, data in files.items():
-        storage.write_file(f"{private_directory}/{name}", data)
+    storage.run_concurrently(
+        *(partial(storage.write_file, f"{private_directory}/{n}", data) for n, data in files.items())
+    )
     with suppress(FileExistsError):  # A resent link.
         storage.link(
             f"{private_directory}/{layout.SPEC_NAME}", f"{private_directory}/{layout.SUBMISSION_PREFIX}{submission_id}"
@@ -140,8 +142,9 @@ def _create_job(
             winner = store.read_spec()
         except JobNotFoundError:
             raise rename_error from None
-        with suppress(OSError):  # The id is taken, so a delayed rename can no longer take effect.
-            remove_tree(storage, private_directory)
+        if winner.submission_id != submission_id:  # Otherwise a cached entry of the old name may lead to the job.
+            with suppress(OSError):
+                remove_tree(storage, private_directory)
         clean_up_job(store, store.read_history())  # The winner may have finished before this call's create_directory.
         return winner
     reach_crash_point(CrashPoint.SUBMIT_AFTER_RENAME)
