@@ -29,10 +29,14 @@ class Checker:
         self.damaged_paths: set[str] = set()
         """Files that a fault removed or corrupted, and intermediate files that a driver released."""
         self.cleaned_job_ids: set[str] = set()
+        self.has_exact_clocks = True
         self._world = world
         self._file_system = world.file_system
         self._occupants: dict[str, tuple[str, str]] = {}
         """The job id and commit id in each output path."""
+        self._output_directories: dict[str, Directory] = {}
+        self._cached_outputs: list[tuple[Directory, set[str], float]] = []
+        """Replaced outputs with their file names, and until when a reader's cached entry can lead to them."""
         self._visible_commit_ids: set[str] = set()
         self._replacing_commit_ids: set[str] = set()
         self._task_winners: dict[str, TaskRecord] = {}
@@ -115,19 +119,14 @@ class Checker:
     def check_reported_status(self, job_id: str, status: JobStatus | None) -> None:
         kinds = {decision["type"] for decision in self.read_decisions(job_id)}
         expected_kind = {"committed": "published", "cancelled": "cancel", "failed": "fail"}.get(status and status.state)
-        if not kinds or expected_kind not in (*kinds, None):
+        if not self._world.is_reused(job_id) and (not kinds or expected_kind not in (*kinds, None)):
             raise Violation(f"P5: the driver reports {job_id} as {status and status.state}, but storage has {kinds}")
 
     def check_after_power_loss(self) -> None:
         for job_id in self._world.jobs:
-            if job_directory := self._find(f"work-{job_id}"):
-                # A rename that was never made durable has been undone.
-                names = [
-                    name
-                    for name, node in job_directory.entries.items()
-                    if isinstance(node, Directory) and not name.endswith(".aborted")
-                ]
-                self._visible_commit_ids -= {name.rpartition("-")[2].partition(".")[0] for name in names}
+            for decision in self.read_decisions(job_id):
+                if decision["type"] == "commit" and self._find(f"work-{job_id}/{decision['staging_directory']}"):
+                    self._visible_commit_ids.discard(decision["commit_id"])  # Its rename was not durable.
         self._occupants.clear()
         self.check_all()
         for path, winner in self._task_winners.items():
@@ -138,6 +137,27 @@ class Checker:
                     raise Violation(f"P3: power loss removed the confirmed record {path}")
                 self.check_saved_files(job_id, winner)
 
+    def check_backups_removed(self) -> None:
+        for job_id in self._world.jobs:
+            *_, intent, outcome = [{}, *self.read_decisions(job_id)]
+            for name, node in self._find(f"jobs/{job_id}").entries.items():
+                is_replaced = outcome["type"] == "published" and name.startswith(f"replaced-{intent['commit_id']}")
+                if is_replaced and (manifest := node.entries.get("_manifest.json")) and not manifest.read_errno:
+                    raise Violation(f"cleanup: gc left the output that {job_id} replaced")
+
+    def remove_job(self, job_id: str) -> None:
+        """Delete the job's records and output, as an operator might, and forget them."""
+        self._file_system.sync_all()
+        paths = [path for path, occupant in self._occupants.items() if occupant[0] == job_id]
+        for path in (*paths, f"{STORAGE_DIRECTORY}/jobs/{job_id}"):
+            parent, name = self._file_system.resolve(path)
+            directory = parent.entries.pop(name)
+            directory.entries, directory.is_removed = {}, True
+            self._occupants.pop(path, None)
+        self._confirmed_histories.pop(job_id, None)
+        self.cleaned_job_ids.discard(job_id)
+        self._task_winners = {path: item for path, item in self._task_winners.items() if f"-{job_id}/" not in path}
+
     def check_all(self) -> None:
         self._check_outputs(())
         for job_id in self._world.jobs:
@@ -146,6 +166,12 @@ class Checker:
     def _observe_change(self, operation: str, paths: tuple[str, ...]) -> None:
         if operation == "rename" and paths[0].startswith(f"{STORAGE_DIRECTORY}/work-") and "/trash/" in paths[1]:
             self.cleaned_job_ids.add(paths[0].rpartition("/work-")[2])
+        if operation == "rename" and "/output-" in paths[0] and paths[1].startswith(OUTPUT_DIRECTORY):
+            self._visible_commit_ids.add(paths[0].rpartition("-")[2].partition(".")[0])
+        if operation == "unlink" and "/replaced-" in paths[0] and self.has_exact_clocks:
+            for directory, names, cached_until in self._cached_outputs:
+                if self._world.kernel.now < cached_until and not names <= directory.entries.keys():
+                    raise Violation(f"P1: a reader with a cached entry finds an output without {paths[0]}")
         if operation == "rename" or paths[-1].startswith(OUTPUT_DIRECTORY):
             self._check_outputs(paths)
         if "/decision-" in paths[-1] or ("/trash/" in paths[-1] and operation == "rename"):
@@ -156,8 +182,10 @@ class Checker:
             previous, current = self._occupants.pop(path, None), self._read_output(path)
             if previous is not None and previous != current:
                 self._check_removal(path, changed_paths)
+                directory = self._output_directories[path]
+                self._cached_outputs.append((directory, set(directory.entries), self._world.kernel.now + 60))
             if current is not None:
-                self._occupants[path] = current
+                self._occupants[path], self._output_directories[path] = current, self._file_system.find(path)
                 self._visible_commit_ids.add(current[1])
                 self._check_job(current[0], current[1])
 
@@ -165,7 +193,11 @@ class Checker:
         directory = self._file_system.find(path)
         if not isinstance(directory, Directory):
             return None
-        files = {name: node.data for name, node in directory.entries.items()}
+        files = {name: node.data for name, node in directory.entries.items() if isinstance(node, File)}
+        if not files and any(job.spec.output_path.startswith(f"{path}/") for job in self._world.jobs.values()):
+            return None
+        if len(files) < len(directory.entries):
+            raise Violation(f"P2: {path} holds another output")
         try:
             manifest = json.loads(files.pop("_manifest.json"))
             rows = [row for data in files.values() for row in msgspec.msgpack.decode(data, type=list[Row])]
@@ -214,7 +246,11 @@ class Checker:
                 was_visible = previous["commit_id"] in self._visible_commit_ids
                 if was_visible != (decision["type"] == "published"):
                     raise Violation(f"P5: {job_id} ended with {decision}, but its output was_visible={was_visible}")
-                if not was_visible and previous["commit_id"] in self._replacing_commit_ids:
+                if (
+                    not was_visible
+                    and previous["commit_id"] in self._replacing_commit_ids
+                    and "is kept in" not in decision["message"]
+                ):
                     raise Violation(f"P5: {job_id} failed after it moved the old output")
 
     def _is_open(self, job_id: str) -> bool:

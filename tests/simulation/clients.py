@@ -47,6 +47,7 @@ class Clients:
 
     def collect_garbage(self, retention_seconds: float, clock_offset: float = 0.0) -> Process:
         now = self._world.kernel.now + clock_offset
+        self._checker.has_exact_clocks &= clock_offset <= 0
         return self._start_client(lambda storage: collect_garbage(storage, now, retention_seconds))
 
     def remove_output(self, job_id: str) -> None:

@@ -1,5 +1,7 @@
 """A simulated cluster with its jobs, and an operator who restarts dead nodes."""
 
+import re
+
 from partita.model.settings import JobSettings
 from partita.storage.layout import TOP_LEVEL_DIRECTORIES
 from partita.storage.submission import build_job_spec
@@ -14,6 +16,7 @@ from tests.simulation.world import OUTPUT_DIRECTORY, SimulatedJob, World
 
 _RESTART_SECONDS = 1.0
 _SETTLE_TIMEOUT_SECONDS = 1500.0
+_TAKEN_PATH = re.compile("already exists|is inside the Partita output|Permission denied")
 _MAX_LATE_DECISION_COUNT = 6
 """Three failures and resumes. Under a short stall timeout, each unreadable file may cost one."""
 
@@ -31,9 +34,9 @@ class Cluster:
         world.file_system.sync_all()
         self._restart_nodes()
 
-    def add_job(self, output_name: str, shape: str | None = None, overwrite: bool = False) -> str:
+    def add_job(self, output_name: str, shape: str | None = None, overwrite: bool = False, job_id: str = "") -> str:
         """Define a job without submitting it."""
-        random, job_id = self.world.random, f"job{len(self.world.jobs)}"
+        random, job_id = self.world.random, job_id or f"job{len(self.world.jobs)}"
         workload = generate_workload(random, f"{OUTPUT_DIRECTORY}/{output_name}", shape)
         settings = JobSettings(
             bucket_count=random.choice([None, *(item.bucket_count for item in workload.planned_job.plan.exchanges)]),
@@ -78,7 +81,7 @@ class Cluster:
                 decision = self.checker.get_last_decision(job_id)
                 if self._find(f"jobs/{job_id}") is None:
                     self.clients.submit_job(job_id)
-                elif decision["type"] == "fail" and "already exists" in decision["message"]:
+                elif decision["type"] == "fail" and _TAKEN_PATH.search(decision["message"]):
                     self.clients.cancel_job(job_id)
                 elif decision["type"] == "fail":
                     if len(self.checker.read_decisions(job_id)) > decision_counts[job_id] + _MAX_LATE_DECISION_COUNT:
@@ -92,10 +95,11 @@ class Cluster:
         process = self.clients.collect_garbage(0.0, clock_offset=1e6)
         while process.is_alive:
             self.world.kernel.run_until(self.world.kernel.now + 3.0)
-        leftovers = sorted(set(self._find("").entries) - set(TOP_LEVEL_DIRECTORIES))
-        leftovers += [*self._find("trash").entries, *self._find("scratch").entries]
-        if leftovers:
-            raise Violation(f"cleanup: gc left {leftovers}")
+        names = sorted(set(self._find("").entries) - set(TOP_LEVEL_DIRECTORIES)) + list(self._find("scratch").entries)
+        # A late driver may queue the removal of a replaced output again.
+        if names := names + [name for name in self._find("trash").entries if not name.startswith("replaced-")]:
+            raise Violation(f"cleanup: gc left {names}")
+        self.checker.check_backups_removed()
         self.checker.check_all()
 
     def _is_settled(self, job_id: str) -> bool:

@@ -1,5 +1,6 @@
 """Injects the faults of one schedule. Each schedule enables a random subset of the kinds of fault."""
 
+import errno
 from collections.abc import Callable
 
 from partita.storage.layout import ADAPTIVE_SUFFIX, CHECKPOINT_SUFFIX, TASK_SUFFIX
@@ -9,7 +10,7 @@ from tests.simulation.faulty_storage import STORAGE_DIRECTORY
 from tests.simulation.file_system import Directory, File
 from tests.simulation.kernel import Process
 from tests.simulation.nodes import Driver, Worker
-from tests.simulation.world import FaultRates
+from tests.simulation.world import OUTPUT_DIRECTORY, FaultRates
 
 _RECORD_SUFFIXES = (TASK_SUFFIX, ADAPTIVE_SUFFIX, CHECKPOINT_SUFFIX)
 PROFILES = ("mixed",) * 5 + ("publication",) * 3 + ("loss", "kills")
@@ -31,6 +32,7 @@ class FaultInjector:
         loss_faults = [self.lose_files, self.lose_blocks, self.forget_record, self.corrupt_record]
         driver_faults = [self.kill_driver, self.pause_driver, self.start_second_driver]
         user_faults = [self.cancel_job, self.resume_job, self.remove_output, self.collect_garbage]
+        user_faults += [self.reuse_job_id, self.make_output_unreadable]
         if profile == "kills":
             self._faults = [self.kill_worker, self.kill_driver]
             self._cluster.checker.allows_recomputation = False
@@ -47,7 +49,14 @@ class FaultInjector:
             world.fault_rates = FaultRates(sql_error=random.choice([0, 0.05]))
         else:
             self._faults = [
-                *(*loss_faults, *driver_faults, *user_faults, self.resubmit_job, self.jump_clock),
+                *(
+                    *loss_faults,
+                    *driver_faults,
+                    *user_faults,
+                    self.resubmit_job,
+                    self.jump_clock,
+                    self.start_stale_worker,
+                ),
                 *(self.kill_worker, self.pause_worker, self.partition_worker, self.reset_connection, self.drain_worker),
                 *(self.stop_file_service, self.fill_storage, self.hang_mount, self.unmount, self.lose_power),
             ]
@@ -102,7 +111,17 @@ class FaultInjector:
         self._choose_node().storage.mount.unavailable_until = self._choose_end()
 
     def unmount(self) -> None:
-        self._choose_node().storage.mount.unmounted_until = self._kernel.now + self._random.choice([0.02, 0.02, 2.0])
+        mount = self._choose_node().storage.mount
+        mount.unmounted_until = self._kernel.now + self._random.choice([0.02, 0.02, 2.0])
+        mount.generation += self._random.randint(0, 1)
+        if mount.cache:
+            mount.cache.clear()
+
+    def start_stale_worker(self) -> None:
+        worker = Worker(self._world, self._cluster.checker, self._cluster.find_driver)
+        worker.mount_stale_copy()
+        self._cluster.workers.append(worker)
+        self._kernel.call_later(self._choose_end() - self._kernel.now, None, worker.kill)
 
     def lose_power(self) -> None:
         for process in (*self._world.processes, self._world.service.in_flight):
@@ -126,7 +145,7 @@ class FaultInjector:
         """The name stays, and every read fails."""
         if chosen := self._damage_job_file(EXCHANGE_SUFFIX, OUTPUT_SUFFIX, *_RECORD_SUFFIXES):
             directory, name = chosen
-            directory.entries[name] = File(directory.entries[name].data, True, 0.0, is_readable=False)
+            directory.entries[name] = File(directory.entries[name].data, True, 0.0, errno.ENXIO)
 
     def forget_record(self) -> None:
         if chosen := self._damage_job_file(*_RECORD_SUFFIXES):
@@ -153,6 +172,27 @@ class FaultInjector:
     def collect_garbage(self) -> None:
         self._cluster.clients.collect_garbage(self._random.choice([0, 1e6]), self._random.choice([0, -1e5, 1e5]))
 
+    def make_output_unreadable(self) -> None:
+        output_path = self._world.jobs[self._choose_job_id()].spec.output_path
+        if manifest := self._world.file_system.find(f"{output_path}/_manifest.json"):
+            manifest.read_errno = errno.EACCES
+
+    def reuse_job_id(self) -> None:
+        """An operator removes the records of a finished job, after stopping the processes that clean it up."""
+        cluster, world, job_id = self._cluster, self._world, self._choose_job_id()
+        outcome = cluster.checker.get_last_decision(job_id)["type"]
+        if outcome in ("resume", "commit") or (outcome != "fail" and self._kernel.now <= self._kernel.last_delay_end):
+            self._kernel.call_later(1.0, None, lambda: self._faults and self.reuse_job_id())
+            return
+        for process in world.processes:
+            if process.name.startswith("client" if outcome == "fail" else ("client", "driver")):
+                process.is_alive = False
+        cluster.checker.remove_job(job_id)
+        world.removed_jobs.append(job := world.jobs[job_id])
+        world.counters["reused job id"] += 1
+        cluster.add_job(job.spec.output_path.removeprefix(f"{OUTPUT_DIRECTORY}/"), job_id=job_id)
+        cluster.clients.submit_job(job_id)
+
     def _inject_fault(self) -> None:
         if self._faults:
             fault = self._random.choice(self._faults)
@@ -165,7 +205,9 @@ class FaultInjector:
         target = paths[-1]
         if "/decision-" in target and operation == "link":
             self._cluster.clients.read_history(target.split("/")[-2])
-        is_job_step = "/decision-" in target or "/output" in target or "/replaced-" in target
+        is_job_step = "/decision-" in target or (
+            operation == "rename" and ("/output" in target or "/replaced-" in target)
+        )
         probability = self._job_step_probability if is_job_step else self._task_step_probability
         if operation != "unlink" and self._random.random() < probability:
             self._kernel.call_later(

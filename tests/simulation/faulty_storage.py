@@ -9,10 +9,12 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 
 from partita.storage.interface import FileInfo, Item, Result
-from tests.simulation.file_system import Directory, FileSystem, build_error
+from tests.simulation.client_cache import ClientCache
+from tests.simulation.file_system import Directory, Entry, FileSystem, build_error
 from tests.simulation.kernel import Kernel, Process
 
 STORAGE_DIRECTORY = "/storage"
+_LOOKUP_OPERATIONS = ("open", "read", "stat", "list", "sync")
 
 
 @dataclass
@@ -32,6 +34,7 @@ class FileService:
     full_until: float = 0.0
     rename_weight: int = 8
     token_count: int = 0
+    has_client_caches: bool = False
 
 
 @dataclass
@@ -39,6 +42,9 @@ class MountState:
     unavailable_until: float = 0.0
     unmounted_until: float = 0.0
     """Until then the mount point is an empty local directory, so every path gives ENOENT."""
+    generation: int = 0
+    """A forced unmount increments it, which breaks the open directories for good. They survive a lazy one."""
+    cache: ClientCache | None = None
 
 
 class FaultyStorage:
@@ -46,6 +52,9 @@ class FaultyStorage:
 
     def __init__(self, service: FileService, process: Process) -> None:
         self.mount = MountState()
+        if service.has_client_caches:
+            self.mount.cache = ClientCache(service.kernel, lambda kind: service.counters.update([kind]))
+        self._generation = 0
         self._service = service
         self._kernel = service.kernel
         self._file_system = service.file_system
@@ -57,6 +66,7 @@ class FaultyStorage:
     def open_directory(self, path: str) -> Iterator["FaultyStorage"]:
         directory = copy.copy(self)
         directory._directory = self._call("open", self._file_system.get_directory, path)
+        directory._generation = self.mount.generation
         directory._directory_path = posixpath.join(self._directory_path, path)
         yield directory
 
@@ -66,7 +76,9 @@ class FaultyStorage:
     get_real_path = resolve_path
 
     def revalidate(self, path: str) -> None:
-        pass
+        if self.mount.cache:
+            with suppress(OSError):
+                self.mount.cache.revalidate(self._resolve(path, should_revalidate=True))
 
     def is_writable(self, path: str) -> bool:
         return True
@@ -86,10 +98,12 @@ class FaultyStorage:
     def get_info(self, path: str) -> FileInfo:
         node = self._call("stat", self._file_system.get_node, path)
         is_directory = isinstance(node, Directory)
-        return FileInfo(is_directory, 0 if is_directory else len(node.data), node.modified_at)
+        info = FileInfo(is_directory, 0 if is_directory else len(node.data), node.modified_at)
+        return self.mount.cache.read("attributes", node, info) if self.mount.cache else info
 
     def list_directory(self, path: str) -> list[str]:
-        names = list(self._call("list", self._file_system.get_directory, path).entries)
+        directory = self._call("list", self._file_system.get_directory, path)
+        names = self.mount.cache.list_names(directory) if self.mount.cache else list(directory.entries)
         self._kernel.random.shuffle(names)
         return names
 
@@ -133,19 +147,64 @@ class FaultyStorage:
         results = {index: function(items[index]) for index in indexes}
         return [results[index] for index in range(len(items))]
 
+    def _resolve(self, path: str, should_revalidate: bool = False) -> Entry:
+        start = None if path.startswith("/") else self._directory
+        path, cache = path if start else self.resolve_path(path), self.mount.cache
+        if cache is None:
+            return self._file_system.resolve(path, start)
+        *parent_names, name = path.strip("/").split("/")
+        parent = start or self._file_system.root
+        for parent_name in parent_names:
+            if should_revalidate:
+                cache.revalidate((parent, parent_name))
+            if not isinstance(parent := cache.look_up(parent, parent_name), Directory):
+                raise build_error(errno.ENOENT if parent is None else errno.ENOTDIR, path)
+        return parent, name
+
+    def _look_up(self, path: str) -> Entry:
+        """Return an entry that holds the cached node. Like PosixStorage, this revalidates after ENOENT."""
+        for should_revalidate in (False, True):
+            with suppress(FileNotFoundError):
+                entry = self._resolve(path, should_revalidate)
+                if should_revalidate:
+                    self.mount.cache.revalidate(entry)
+                if node := self.mount.cache.look_up(*entry) if entry[1] else entry[0]:
+                    return Directory(0.0, {path or ".": node}), path or "."
+        raise build_error(errno.ENOENT, path)
+
     def _call(self, name: str, operation: Callable[..., Result], *paths: str) -> Result:
+        kernel, mount, cache = self._kernel, self.mount, self.mount.cache
+        absolute_paths = tuple(map(self.resolve_path, paths))
+        if kernel.now < max(self._service.unavailable_until, mount.unavailable_until):
+            kernel.sleep(kernel.random.uniform(0.01, 3.0))
+            raise self._inject("outage error", name, absolute_paths, errno.ENOTCONN)
+        is_broken = self._directory is not None and self._generation != mount.generation
+        uses_mount_point = self._directory is None or any(path.startswith("/") for path in paths)
+        if is_broken or (uses_mount_point and kernel.now < mount.unmounted_until):
+            kernel.sleep(kernel.random.uniform(0.001, 0.02))
+            raise self._inject("unmounted", name, absolute_paths, errno.ENOTCONN if is_broken else errno.ENOENT)
+        if cache is None:
+            return self._send_request(name, operation, list(map(self._resolve, paths)), absolute_paths)
+        if name in _LOOKUP_OPERATIONS:
+            try:
+                entries = [self._look_up(paths[0])]
+            except FileNotFoundError:
+                kernel.sleep(0.0001)  # Otherwise a caller that retries would stop the clock.
+                raise
+            return self._send_request(name, operation, entries, absolute_paths)
+        entries = list(map(self._resolve, paths))
+        nodes = [cache.look_up(*entry) for entry in entries]
+        if nodes[0] is None and name not in ("write", "mkdir"):
+            raise build_error(errno.ENOENT, paths[0])
+        result = self._send_request(name, operation, entries, absolute_paths)
+        for entry in entries:
+            cache.invalidate(entry)
+        return result
+
+    def _send_request(
+        self, name: str, operation: Callable[..., Result], entries: list[Entry], paths: tuple[str, ...]
+    ) -> Result:
         service, kernel, random = self._service, self._kernel, self._kernel.random
-        relative_paths, paths = paths, tuple(posixpath.join(self._directory_path, path) for path in paths)
-        if kernel.now < max(service.unavailable_until, self.mount.unavailable_until):
-            kernel.sleep(random.uniform(0.01, 3.0))
-            raise self._inject("outage error", name, paths, errno.ENOTCONN)
-        if kernel.now < self.mount.unmounted_until:
-            kernel.sleep(random.uniform(0.001, 0.02))
-            raise self._inject("unmounted", name, paths, errno.ENOTCONN if self._directory else errno.ENOENT)
-        entries = [
-            self._file_system.resolve(path, None if path.startswith("/") else self._directory)
-            for path in (relative_paths if self._directory else paths)
-        ]
 
         def apply_operation() -> Result:
             result = operation(*entries)

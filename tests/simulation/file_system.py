@@ -12,7 +12,7 @@ class File:
     data: bytes
     is_synced: bool
     modified_at: float
-    is_readable: bool = True
+    read_errno: int = 0
 
 
 @dataclass(eq=False)
@@ -40,6 +40,17 @@ class FileSystem:
         self._journal: list[list[tuple[Directory, str, File | Directory | None]]] = []
         self._durable_count = 0
         self._unsynced_files: list[File] = []
+
+    def copy(self) -> "FileSystem":
+        def copy_directory(directory: Directory) -> Directory:
+            nodes = (
+                copy_directory(node) if isinstance(node, Directory) else node for node in directory.entries.values()
+            )
+            return Directory(directory.modified_at, dict(zip(directory.entries, nodes, strict=True)))
+
+        file_system = FileSystem(self._get_time)
+        file_system.root = copy_directory(self.root)
+        return file_system
 
     def find(self, path: str, start: Directory | None = None) -> File | Directory | None:
         node: File | Directory | None = start or self.root
@@ -74,8 +85,8 @@ class FileSystem:
         node = self.get_node(entry)
         if not isinstance(node, File):
             raise build_error(errno.EISDIR, entry[1])
-        if not node.is_readable:
-            raise build_error(errno.ENXIO, entry[1])
+        if node.read_errno:
+            raise build_error(node.read_errno, entry[1])
         return node.data
 
     def write_file(self, entry: Entry, data: bytes, is_synced: bool = True) -> None:

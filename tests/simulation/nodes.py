@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
+import dataclasses
 from collections.abc import Callable
 from contextlib import suppress
 
 from partita.driver import effects
 from partita.model.assignment import Assignment, Attempt, AttemptFailure
-from partita.model.errors import BadFileError, IntermediateFileError, StorageUnavailableError
+from partita.model.errors import BadFileError, IntermediateFileError, JobNotFoundError, StorageUnavailableError
 from partita.model.job import EpochRecord, TaskManifest, TaskRecord
 from partita.scheduler import commands, events
 from partita.scheduler.scheduler import Scheduler
@@ -15,12 +16,14 @@ from partita.storage.cluster import claim_epoch, read_latest_epoch
 from partita.storage.committer import link_output_files
 from partita.storage.interface import translate_storage_errors
 from partita.storage.job_store import JobStore
+from partita.storage.replaced_outputs import remove_queued_outputs
 from partita.storage.reserve import write_reserved_decisions
 from partita.storage.submission import list_open_job_ids
 from tests.simulation.checker import Checker
 from tests.simulation.executor import TaskExecutor
+from tests.simulation.faulty_storage import FaultyStorage
 from tests.simulation.kernel import Process
-from tests.simulation.workloads import ROW_BYTES
+from tests.simulation.workloads import ROW_BYTES, Workload
 from tests.simulation.world import World
 
 _TIMER_SECONDS = 0.5
@@ -130,6 +133,7 @@ class Driver:
                 if latest and latest.epoch > self.epoch and kernel.now >= self.ignores_successor_until:
                     self.process.is_alive = False
                 write_reserved_decisions(self.storage)
+                remove_queued_outputs(self.storage, kernel.now)
             kernel.sleep(_POLL_SECONDS)
 
     def _fire_timer(self) -> None:
@@ -146,7 +150,10 @@ class Driver:
         if isinstance(command, commands.DeleteFiles):
             self._checker.damaged_paths.update(f"work-{command.job_id}/{path}" for path in command.paths)
         event = effects.run_storage_command(self.storage, command)
-        if isinstance(event, events.SplitCommitted):
+        if (
+            isinstance(event, events.SplitCommitted)
+            and command.submission_id == self._world.jobs[command.job_id].spec.submission_id
+        ):
             self._checker.check_task_winner(command.job_id, event.record)
         self.handle_event(event)
 
@@ -163,6 +170,9 @@ class Worker:
         self._find_driver = find_driver
         self._slot_count = world.random.choice([1, 2, 4])
         self._attempts: dict[str, tuple[Attempt, Process]] = {}
+        self._workloads: dict[tuple[str, str], Workload] = {}
+        """Stands for the cache of plans."""
+        self._has_stale_view = False
         self._unsent_reports: list[events.Event] = []
         world.kernel.call_later(world.random.random() * 0.1, self.process, self._send_heartbeat)
 
@@ -174,6 +184,12 @@ class Worker:
             self._world.kernel.start_thread(executor, lambda: self._run_attempt(command.assignment))
         elif command.attempt_id in self._attempts:
             self._report_failure(command.attempt_id, AttemptFailure("aborted", "stopped"))
+
+    def mount_stale_copy(self) -> None:
+        """From now on, this worker reads and writes a copy of the file system."""
+        service = self._world.service
+        service = dataclasses.replace(service, file_system=service.file_system.copy(), change_observers=[])
+        self.storage, self._has_stale_view = FaultyStorage(service, self.process), True
 
     def drain(self) -> None:
         self.is_draining = True
@@ -218,6 +234,8 @@ class Worker:
         attempt_id = assignment.attempt.attempt_id
         try:
             outcome = self._find_or_commit_record(assignment)
+        except JobNotFoundError as error:
+            outcome = AttemptFailure("storage", str(error))
         except BadFileError as error:
             outcome = AttemptFailure("input", str(error), defects=error.defects)
         except IntermediateFileError as error:
@@ -237,30 +255,37 @@ class Worker:
         random, rates = world.random, world.fault_rates
         store = JobStore(self.storage, attempt.job_id, attempt.submission_id)
         if record := store.read_task_record(attempt.task_id, attempt.generation):
-            self._checker.check_saved_files(attempt.job_id, record)
+            if self._is_checked(attempt):
+                self._checker.check_saved_files(attempt.job_id, record)
             return record
-        self._checker.check_execution(assignment)
+        if self._is_checked(attempt):
+            self._checker.check_execution(assignment)
+        if (workload := self._workloads.get(key := (attempt.job_id, attempt.submission_id))) is None:
+            workload = self._workloads[key] = world.find_workload(store.read_spec())
         is_slow = random.random() < rates.slow_attempt
         world.kernel.sleep(random.uniform(2, 20) if is_slow else random.uniform(0.01, 0.4))
         if random.random() < rates.memory_failure / attempt.slot_count:
             return AttemptFailure("memory", "injected")
         if random.random() < rates.sql_error:
             return AttemptFailure("permanent", "injected")
-        executor = TaskExecutor(world.jobs[attempt.job_id].workload, store, attempt.attempt_id, random)
+        executor = TaskExecutor(workload, store, attempt.attempt_id, random)
         result = executor.execute_task(assignment.task)
         manifest = TaskManifest(attempt.task_id, attempt.generation, attempt.attempt_id, assignment.lineage, result)
         commit = store.commit_task(manifest)
-        self._checker.check_task_commit(attempt, commit)
+        if self._is_checked(attempt):
+            self._checker.check_task_commit(attempt, commit)
         if commit.winner is None:
             return AttemptFailure("storage", commit.error)
         if assignment.staging is not None and commit.outcome == "won":
-            link_output_files(
-                store, assignment.staging, world.jobs[attempt.job_id].workload.planned_job.plan.sink, [manifest]
-            )
+            link_output_files(store, assignment.staging, workload.planned_job.plan.sink, [manifest])
             world.counters["early link"] += 1
         if random.random() < rates.executor_crash:
             return AttemptFailure(random.choice(["crash", "memory"]), "killed between commit and report")
         return commit.winner
+
+    def _is_checked(self, attempt: Attempt) -> bool:
+        """A cached entry of a reused job id can lead to the earlier job directory, which is a stale view too."""
+        return not self._has_stale_view and not self._world.is_reused(attempt.job_id)
 
     def _report_failure(self, attempt_id: str, failure: AttemptFailure) -> None:
         self._world.counters[f"{failure.kind} failure"] += 1

@@ -6,10 +6,10 @@ from unittest import mock
 
 import msgspec
 
-from partita.model.job import JobHistory, TaskCommit, TaskManifest, TaskSplit
+from partita.model.job import JobHistory, JobSpec, TaskCommit, TaskManifest, TaskSplit
 from partita.scheduler.dispatch.dispatch import Dispatcher
 from partita.scheduler.graph import transitions
-from partita.storage import cleanup, garbage_collection, publish
+from partita.storage import cleanup, garbage_collection, output_path, publish, replaced_outputs, staged_files
 from partita.storage.interface import is_present
 from partita.storage.job_store import JobStore, SavedWork
 from tests.simulation.faulty_storage import FaultyStorage
@@ -100,6 +100,34 @@ def trust_enoent_of_unmounted_storage() -> Patch:
     return _wrap(publish._Publication, "_is_staged", lambda _, self: is_present(self._storage, self._staged_path))
 
 
+def trust_failed_lookup_of_aborted_directory() -> Patch:
+    return _wrap(publish._Publication, "_is_aborted", lambda _, self: is_present(self._storage, self._aborted_path))
+
+
+def remove_replaced_output_at_once() -> Patch:
+    return mock.patch.object(replaced_outputs, "GRACE_SECONDS", 0)
+
+
+def ignore_submission_id() -> Patch:
+    return mock.patch.object(JobSpec, "submission_id", "constant")
+
+
+def ignore_enclosing_output() -> Patch:
+    return mock.patch.object(output_path, "_open_ancestor", lambda parent, name, _: parent.open_directory(name))
+
+
+def retry_unreadable_output_path() -> Patch:
+    def describe_refusal(original, publication, refusal):
+        publication._find_manifest()
+        return original(publication, refusal)
+
+    return _wrap(publish._Publication, "_describe_refusal", describe_refusal)
+
+
+def keep_obsolete_links() -> Patch:
+    return _wrap(staged_files, "remove_entries", lambda *arguments: 0)
+
+
 def collect_garbage_without_decision() -> Patch:
     def clean_up_job(original, store, history: JobHistory):
         if history.state == "failed":
@@ -125,5 +153,11 @@ PLANTED_BUGS: dict[str, Callable[[], Patch]] = {
         omit_tombstone,
         trust_enoent_of_unmounted_storage,
         collect_garbage_without_decision,
+        trust_failed_lookup_of_aborted_directory,
+        remove_replaced_output_at_once,
+        ignore_submission_id,
+        ignore_enclosing_output,
+        retry_unreadable_output_path,
+        keep_obsolete_links,
     )
 }

@@ -45,10 +45,13 @@ def run_schedule(seed: int, is_verbose: bool = False, has_table: bool = False) -
 
 def _run_jobs_under_faults(world: World) -> None:
     random, kernel = world.random, world.kernel
+    world.service.has_client_caches = random.random() < 0.7
     cluster = Cluster(world, worker_count=random.randint(1, 4))
     profile = random.choice(PROFILES)
-    output_names = random.choice(["aa", "aaa"] if profile == "publication" else ["a", "a", "ab", "aa"])
-    for output_name in output_names:
+    output_names = random.choice(
+        ["a a", "a a a", "a a/b", "a a/b a/b"] if profile == "publication" else ["a", "a", "a b", "a a"]
+    )
+    for output_name in output_names.split():
         job_id = cluster.add_job(output_name, overwrite=random.random() < 0.5)
         kernel.call_later(random.random() * 2, None, lambda job_id=job_id: cluster.clients.submit_job(job_id))
     duration_seconds = random.choice([5.0, 15.0, 40.0])

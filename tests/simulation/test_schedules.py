@@ -16,6 +16,7 @@ REQUIRED_EVENTS = (
     *("reused output", "preemption"),
     *("merge attempt", "CommitSplit", "recomputation", "DeleteFiles", "PublishOutput", "output replaced"),
     *("commit lost", "commit unknown", "resent operation", "effect after error", "lose_power", "compaction attempt"),
+    *("stale entry", "stale negative entry", "stale listing", "start_stale_worker", "reused job id", "early link"),
 )
 
 

@@ -42,6 +42,8 @@ class World:
         self.service = FileService(self.kernel, self.file_system, self.counters, self.change_observers, Process("io"))
         self.fault_rates = FaultRates()
         self.jobs: dict[str, SimulatedJob] = {}
+        self.removed_jobs: list[SimulatedJob] = []
+        """Their ids have been used again."""
         self.processes: list[Process] = []
         self.config = SchedulerConfig(
             min_task_bytes=ROW_BYTES,
@@ -59,6 +61,12 @@ class World:
         )
         for path in (STORAGE_DIRECTORY, OUTPUT_DIRECTORY):
             self.file_system.create_directory(self.file_system.resolve(path))
+
+    def is_reused(self, job_id: str) -> bool:
+        return any(job.spec.job_id == job_id for job in self.removed_jobs)
+
+    def find_workload(self, spec: JobSpec) -> Workload:
+        return next(job.workload for job in (*self.jobs.values(), *self.removed_jobs) if job.spec == spec)
 
     def start_process(self, role: str) -> tuple[Process, FaultyStorage]:
         process = Process(f"{role}{len(self.processes)}")

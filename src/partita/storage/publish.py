@@ -132,7 +132,10 @@ class _Publication:
     def _abort(self, refusal: _Refusal) -> None:
         if _is_occupied(refusal):
             refusal = self._backup_refusal or refusal
-        if not (self._spec.overwrite and _is_occupied(refusal)):
+        if self._spec.overwrite and _is_occupied(refusal):
+            if self._find_manifest() is None:
+                raise refusal  # While a cache hides the other output, a new intent would not replace it either.
+        else:
             reason = self._describe_refusal(refusal)
             for backup_path in filter(self._holds_old_output, self._backup_paths):
                 if isinstance(refusal, OSError) and refusal is not self._backup_refusal:
