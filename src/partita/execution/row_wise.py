@@ -37,11 +37,11 @@ def select_rows(
     for group in group_batches(batches, group_bytes):
         table = pa.Table.from_batches(group)
         table = table.append_column(ROW_INDEX_COLUMN, pa.arange(0, table.num_rows))
-        cursor.define_stream_view(relation, (*input_columns, _ROW_INDEX), table.to_batches, view_schema=table.schema)
+        cursor.define_stream_view(relation, (*input_columns, _ROW_INDEX), table.to_batches, len(table), table.schema)
         result = cursor.read_table(query)
         if (np.diff(result[ROW_INDEX_COLUMN].to_numpy()) < 0).any():  # Sorting copies the computed columns.
             result = result.sort_by(ROW_INDEX_COLUMN)
-        cursor.release_streams()
+        cursor.release_stream(relation)
         del table
         yield from _combine_columns(group, result, passthrough, names)
 

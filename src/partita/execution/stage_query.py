@@ -81,7 +81,7 @@ class StageQuery:
     def read_batches(self) -> Iterator[pa.RecordBatch]:
         """Yields the result in transport encoding, after the routing key if the stage writes an exchange."""
         key_ranges = self._divide_task()
-        cache_limit_bytes = self._budget.prefetch_bytes if len(key_ranges) > 1 else 0
+        cache_limit_bytes = self._budget.prefetch_bytes if len(key_ranges) > 1 or self._stage.selection else 0
         broadcast_slices = {
             item: self._open_slice(item, ALL_KEYS, cache_limit_bytes) for item in self._readers if item.is_broadcast
         }
@@ -109,13 +109,16 @@ class StageQuery:
         self._context.counters.expected_progress_bytes = input_bytes * (1 if self._routing_key is None else 2)
 
     def _run_range(self, key_range: KeyRange, slices: _Slices, broadcast_slices: _Slices) -> Iterator[pa.RecordBatch]:
+        all_slices = slices | broadcast_slices
+        for item, rows in all_slices.items():
+            rows.define_view(self._cursor, item.relation, self._compute_row_weight(item))
         if self._stage.selection:
-            batches = self._select_rows(self._stage.selection, *self._sources, *(slices | broadcast_slices).values())
+            first_input = self._stage.inputs[0]
+            first_rows = all_slices[first_input] if isinstance(first_input, ExchangeInput) else self._sources[0]
+            batches = self._select_rows(self._stage.selection, first_rows)
         else:
             for source in self._sources:
                 source.define_view(self._cursor, key_range)
-            for item, rows in (slices | broadcast_slices).items():
-                rows.define_view(self._cursor, item.relation, self._compute_row_weight(item))
             batches = self._run_query(self._stage.sql, self._output_columns)
         if sum(rows.size_bytes for rows in (slices or broadcast_slices).values()) <= self._budget.max_range_bytes:
             return batches
@@ -127,14 +130,11 @@ class StageQuery:
         }
         return load_values(self._run_oversized_range(batches), value_files, self._batch_row_count)
 
-    def _select_rows(
-        self, selection: RowSelection, *inputs: SourceRelation | ExchangeSlice
-    ) -> Iterator[pa.RecordBatch]:
-        (rows,), (item,) = inputs, self._stage.inputs
+    def _select_rows(self, selection: RowSelection, rows: SourceRelation | ExchangeSlice) -> Iterator[pa.RecordBatch]:
         batches = select_rows(
             self._cursor,
             selection,
-            item.relation,
+            self._stage.inputs[0].relation,
             rows.read_batches(),
             rows.columns,
             self._output_columns,

@@ -1,6 +1,6 @@
 """Cuts an operator tree at its Shuffles into the stages and exchanges of a Plan."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -164,10 +164,7 @@ class StageBuilder:
             row_limit=row_limit,
             unsorted_sql=unsorted_sql,
         )
-        if orders or not _is_row_wise(root, selects):
-            return stage
-        ((input_operator, input_select),) = selects.items()
-        return plan_row_selection(stage, root, columns, routing_keys, input_operator, input_select)
+        return stage if orders else plan_row_selection(stage, root, columns, routing_keys, selects, self.context)
 
     def _build_input(self, operator: Operator, relation: str, is_divisible: bool) -> tuple[StageInput, Select]:
         if isinstance(operator, TopK):
@@ -250,10 +247,6 @@ def _format_unsorted_query(select: Select, columns: NamedColumns, orders: Sequen
         return None
     values = format_list([build_sort_key(orders), *(attribute for attribute, _ in columns)])
     return f"SELECT {values} FROM {select.format_source()}"
-
-
-def _is_row_wise(operator: Operator, inputs: Mapping[Operator, Select]) -> bool:
-    return operator in inputs or (isinstance(operator, Filter | Project) and _is_row_wise(operator.child, inputs))
 
 
 def _describe_stage(root: Operator, is_sorted: bool) -> str:

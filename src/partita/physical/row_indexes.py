@@ -1,5 +1,6 @@
 """Prints operators so that they identify rows by index, instead of copying columns that they only pass through."""
 
+from collections.abc import Mapping
 from dataclasses import replace
 
 from partita.duckdb_adapter.printer import Select, build_select
@@ -12,10 +13,11 @@ from partita.optimizer.thresholds import WIDE_VALUE_BYTES
 ROW_INDEX = Attribute(0, ROW_INDEX_COLUMN, BIGINT, 8)
 
 
-def build_indexed_select(root: Operator, leaf: Operator, leaf_select: Select, index_sql: str) -> Select:
-    """Returns the chain of unary operators from leaf up to root, with ROW_INDEX as a further output."""
+def build_indexed_select(root: Operator, inputs: Mapping[Operator, Select], index_sql: str) -> Select:
+    """Adds ROW_INDEX to the first input, which is the leftmost leaf, and carries it up to root."""
+    leaf, leaf_select = next(iter(inputs.items()))
     indexed_select = replace(leaf_select, values={**leaf_select.values, ROW_INDEX: index_sql})
-    return build_select(_carry_row_index(root, leaf), {leaf: indexed_select}.get)
+    return build_select(_carry_row_index(root, leaf), {**inputs, leaf: indexed_select}.get)
 
 
 def find_wide_window_input(operator: Operator) -> Shuffle | None:
@@ -41,7 +43,7 @@ def format_window_query(window: Operator, leaf: Shuffle, leaf_select: Select) ->
 
     DuckDB's external sort holds a fixed number of rows in memory, so it cannot spill a large key of wide rows.
     """
-    indexed = build_indexed_select(window, leaf, leaf_select, ROW_INDEX_COLUMN)
+    indexed = build_indexed_select(window, {leaf: leaf_select}, ROW_INDEX_COLUMN)
     results = format_list(list_window_results(window, leaf))
     return f"SELECT {results} FROM {indexed.format_source()} ORDER BY {ROW_INDEX.sql} ASC"
 
@@ -49,5 +51,5 @@ def format_window_query(window: Operator, leaf: Shuffle, leaf_select: Select) ->
 def _carry_row_index(operator: Operator, leaf: Operator) -> Operator:
     if operator is leaf:
         return Project(leaf, (*leaf.attributes, ROW_INDEX), {})
-    operator = operator.replace_children([_carry_row_index(operator.children[0], leaf)])
+    operator = operator.replace_children([_carry_row_index(operator.children[0], leaf), *operator.children[1:]])
     return replace(operator, outputs=(*operator.outputs, ROW_INDEX)) if isinstance(operator, Project) else operator

@@ -1,20 +1,25 @@
-"""Lets the columns that a row-wise stage only repeats pass around DuckDB."""
+"""Lets the columns that a stage only repeats from its first input pass around DuckDB."""
 
 import dataclasses
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
 from partita.duckdb_adapter.function_properties import can_fail
 from partita.duckdb_adapter.printer import Select
+from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, Expression, find_attributes
-from partita.ir.operators import Fetch, Filter, Operator, Project, Scan, find_path
+from partita.ir.operators import Fetch, Filter, Join, Operator, Project, Scan, find_path, walk_operators
 from partita.ir.quoting import unquote_identifier
+from partita.ir.sharing import calls_python
 from partita.ir.types import BLOB, VARCHAR, ScalarType, contains_type
 from partita.model.plan import POSITION_COLUMN, ROW_INDEX_COLUMN, PositionFilter, RowSelection, Stage
-from partita.optimizer.estimates import estimate_width
+from partita.optimizer.distribution.distribution import derive_distribution
+from partita.optimizer.estimates import bound_row_count, estimate_bytes, estimate_unfiltered_bytes, estimate_width
 from partita.optimizer.thresholds import BYPASSED_ROW_BYTES, WIDE_VALUE_BYTES
 from partita.physical.row_indexes import ROW_INDEX, build_indexed_select
+
+_MAX_LOOKUP_BYTES = 4 << 20
 
 
 def plan_row_selection(
@@ -22,11 +27,17 @@ def plan_row_selection(
     root: Operator,
     columns: Sequence[tuple[Attribute, str]],
     routing_keys: Sequence[Attribute],
-    leaf: Operator,
-    leaf_select: Select,
+    inputs: Mapping[Operator, Select],
+    context: PlanContext,
 ) -> Stage:
-    """Only filters and projections lie between leaf, which is the stage's one input, and root."""
-    stage = replace(stage, is_row_wise=True)
+    """Sets Stage.is_row_wise and Stage.selection."""
+    leaf = root
+    while leaf not in inputs:
+        if not isinstance(leaf, Filter | Project) and not _is_small_lookup(leaf, inputs, context):
+            return stage
+        leaf = leaf.children[0]
+    stage = replace(stage, is_row_wise=not any(isinstance(step, Join) for step in find_path(root, leaf)))
+    leaf_select = inputs[leaf]
     origins = {
         index: origin
         for index, (attribute, _) in enumerate(columns)
@@ -41,12 +52,31 @@ def plan_row_selection(
             return stage
         if narrow_predicates:
             position_filter = _build_position_filter(leaf, narrow_predicates, leaf_select)
-            stage = replace(stage, inputs=(replace(stage.inputs[0], position_filter=position_filter),))
+            stage = replace(
+                stage, inputs=(replace(stage.inputs[0], position_filter=position_filter), *stage.inputs[1:])
+            )
     computed = [column for index, column in enumerate(columns) if index not in origins]
-    select = build_indexed_select(root, leaf, leaf_select, ROW_INDEX_COLUMN)
+    select = build_indexed_select(root, inputs, ROW_INDEX_COLUMN)
     names = {index: unquote_identifier(leaf_select.values[origin]) for index, origin in origins.items()}
     return replace(
         stage, selection=RowSelection(select.format_query([(ROW_INDEX, ROW_INDEX_COLUMN), *computed]), names)
+    )
+
+
+def _is_small_lookup(operator: Operator, inputs: Mapping[Operator, Select], context: PlanContext) -> bool:
+    """Whether operator is a join that repeats no left row, and whose right side is cheap to evaluate for each batch."""
+    if (
+        not isinstance(operator, Join)
+        or operator.kind == "full"
+        or not derive_distribution(operator.right, context).is_single
+    ):
+        return False
+    input_bytes = sum(estimate_unfiltered_bytes(leaf, context) for leaf in inputs if find_path(operator.right, leaf))
+    has_one_match = operator.is_existence_test or bound_row_count(operator.right, context) <= 1
+    return (
+        has_one_match
+        and input_bytes + estimate_bytes(operator.right, context) <= _MAX_LOOKUP_BYTES
+        and not any(map(calls_python, walk_operators(operator.right)))
     )
 
 
@@ -65,7 +95,7 @@ def _build_position_filter(scan: Scan, predicates: tuple[Expression, ...], scan_
     rows_select = dataclasses.replace(
         scan_select, values={operand: scan_select.values[operand] for operand in operands}
     )
-    select = build_indexed_select(Filter(rows, predicates), rows, rows_select, POSITION_COLUMN)
+    select = build_indexed_select(Filter(rows, predicates), {rows: rows_select}, POSITION_COLUMN)
     names = dict.fromkeys([POSITION_COLUMN, *(operand.name for operand in operands)])
     return PositionFilter(tuple(names), select.format_query([(ROW_INDEX, POSITION_COLUMN)]))
 
@@ -76,4 +106,4 @@ def _trace_attribute(operator: Operator, attribute: Attribute, leaf: Operator) -
         if not isinstance(value, Attribute):
             return None
         operator, attribute = operator.children[0], value
-    return attribute
+    return attribute if attribute in leaf.attributes else None

@@ -5,7 +5,7 @@ import tempfile
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
-from typing import IO
+from typing import IO, NoReturn
 
 import duckdb
 import pyarrow as pa
@@ -92,9 +92,14 @@ class Cursor:
     def read_table(self, query: str) -> pa.Table:
         return fetch_table(self.connection, query)
 
+    def release_stream(self, name: str) -> None:
+        """Drops the view's reference to its batches."""
+        if name in self._sources:
+            self._sources[name].open_batches = _refuse_scan
+
     def release_streams(self) -> None:
-        for source in self._sources.values():
-            source.open_batches = tuple
+        for name in self._sources:
+            self.release_stream(name)
         self._map_files.clear()
 
     def _write_parquet_file(self, view_name: str, fields: list[pa.Field], open_batches: BatchOpener) -> str:
@@ -107,6 +112,10 @@ class Cursor:
         return f"read_parquet([{{'filename': {quote_string(file.name)}}}], hive_partitioning = false)"
 
 
+def _refuse_scan() -> NoReturn:
+    raise AssertionError("a query reads a stream that has been released")
+
+
 def _has_map(data_type: pa.DataType) -> bool:
     return pa.types.is_map(data_type) or any(_has_map(data_type.field(i).type) for i in range(data_type.num_fields))
 
@@ -117,7 +126,7 @@ class _StreamSource(ArrowScanSource):
     def __init__(self, transport: Transport, view_schema: pa.Schema | None, errors: list[Exception]) -> None:
         super().__init__(self)
         self.columns = transport.columns
-        self.open_batches: BatchOpener = tuple
+        self.open_batches: BatchOpener = _refuse_scan
         self.estimated_row_count = 1
         self.view_schema = view_schema
         # Arrow's C interface ends a name at a NUL character, so the fields are named by index.

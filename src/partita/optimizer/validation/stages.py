@@ -46,9 +46,9 @@ def _list_stage_queries(plan: Plan, stage: Stage) -> Iterator[_Query]:
     if stage.unsorted_sql:
         yield stage.unsorted_sql, inputs, [Column("", "BLOB"), *(Column("", column.type) for column in outputs)]
     if stage.selection:
-        ((relation, columns),) = inputs.items()
+        relation, columns = next(iter(inputs.items()))
         computed = [column for index, column in enumerate(outputs) if index not in stage.selection.passthrough_columns]
-        yield stage.selection.sql, {relation: [*columns, _ROW_INDEX]}, [_ROW_INDEX, *computed]
+        yield stage.selection.sql, inputs | {relation: [*columns, _ROW_INDEX]}, [_ROW_INDEX, *computed]
         for index, name in stage.selection.passthrough_columns.items():
             require_condition(Column(name, outputs[index].type) in columns, f"the input has no column {name} to repeat")
     for item in stage.inputs:
