@@ -15,7 +15,7 @@ class Query:
     copy_options: str = ""
     subjects: tuple[str, ...] = ()
     """The catalog entries that it exercises, such as "function abs"."""
-    has_mixed_schemas: bool = False
-    """Whether the input files differ in their types, so that DuckDB may lose values by casting them."""
+    may_lose_values: bool = False
+    """Whether DuckDB takes the input's types from a few rows, or from one of several files that differ in them."""
     is_quadratic: bool = False
     """Whether it joins millions of pairs of rows, which takes minutes with shrunken buffers."""

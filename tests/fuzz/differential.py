@@ -52,7 +52,7 @@ class Outcome:
     """refused_if_large: refused with the tables estimated at a billion times their size.
     data_error: an unguarded cast failed the job, as it does in DuckDB without its optimizer.
     skipped_row_error: an unguarded cast failed on a row that DuckDB skips, as when the other side of a join is empty.
-    lossy_input: the files differ in their types, and the job failed on a value that DuckDB silently alters.
+    lossy_input: the job failed on a value or a CSV row that DuckDB silently alters or drops.
     oracle_fault: DuckDB crashed, or the output differs from DuckDB's and equals DuckDB's with a simpler plan."""
     detail: str = ""
     reproduction: str = ""
@@ -105,11 +105,7 @@ class DifferentialCheck:
             status: Status = "failed"
             if isinstance(error, PermanentTaskError) and _DATA_ERROR.search(str(error)) and UNGUARDED in script:
                 status = "skipped_row_error" if self._run_alternative(query, _WITHOUT_OPTIMIZER) else "data_error"
-            elif (
-                isinstance(error, PermanentTaskError)
-                and "which would be lost" in str(error)
-                and query.has_mixed_schemas
-            ):
+            elif isinstance(error, PermanentTaskError) and _reports_loss(str(error), query):
                 status = "lossy_input"
             return Outcome(
                 seed, status, "".join(traceback.format_exception(error, limit=-3, chain=False)), reproduction
@@ -167,6 +163,10 @@ def _run_job(script: str, settings: JobSettings, seed: int, storage_directory: s
     if job.wait(timeout_seconds=_JOB_TIMEOUT_SECONDS).state != "committed":
         raise PermanentTaskError(job.store.read_history().failure_message)
     return plan
+
+
+def _reports_loss(message: str, query: Query) -> bool:
+    return "DuckDB would guess" in message or ("which would be lost" in message and query.may_lose_values)
 
 
 def _format_copy(query: Query, path: Path) -> str:

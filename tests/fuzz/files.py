@@ -34,7 +34,8 @@ _VALUES_BY_NAMES = {
     "columns": ("{id: 'DOUBLE', k: 'VARCHAR', x: 'VARCHAR'}",),
     "column_types dtypes types": ("{k: 'VARCHAR'}", "['DECIMAL(9, 1)']"),
     "auto_type_candidates": ("['SMALLINT', 'DATE']",),
-    "force_not_null names column_names": ("['x']",),
+    "force_not_null": ("['x']",),
+    "names column_names": ("['first']",),
     "decimal_separator thousands": ("','", "'.'"),
     "comment": ("'1'", "'#'"),
     "encoding": ("'latin-1'", "'utf-8'"),
@@ -52,7 +53,7 @@ _TEXT_QUERIES = ("FROM {}", "FROM {}", "FROM {} ORDER BY ALL", "SELECT t::VARCHA
 class _Reader(NamedTuple):
     sql: str
     subjects: tuple[str, ...]
-    has_mixed_schemas: bool
+    may_lose_values: bool
 
 
 @cache
@@ -100,7 +101,7 @@ class FileGenerator:
         query = generate_position_query(
             self._random, f"FROM {reader.sql}", value, (*subjects, *reader.subjects), f"* EXCLUDE ({value})"
         )
-        return replace(query, has_mixed_schemas=reader.has_mixed_schemas)
+        return replace(query, may_lose_values=reader.may_lose_values)
 
     def generate_text_query(self) -> Query:
         file_format = self._random.choice(["csv", "json"])
@@ -112,7 +113,7 @@ class FileGenerator:
             self._connection.execute(f"COPY ({rows}) TO {quote_string(str(path))} (FORMAT {file_format}, {dialect})")
         reader = self._generate_reader(f"read_{file_format}", self._random.choice([1, 2, 3]))
         sql = self._random.choice(_TEXT_QUERIES).format(reader.sql)
-        return Query("", sql, is_exact=True, subjects=reader.subjects, has_mixed_schemas=reader.has_mixed_schemas)
+        return Query("", sql, is_exact=True, subjects=reader.subjects, may_lose_values=reader.may_lose_values)
 
     def _create_paths(self, extension: str) -> list[Path]:
         shutil.rmtree(self._directory, ignore_errors=True)
@@ -140,4 +141,4 @@ class FileGenerator:
             for path in sorted(self._directory.glob("*/*"))
         )
         subjects = tuple(f"option {function} {option.partition(' ')[0]}" for option in options)
-        return _Reader(sql, subjects, first_schema != second_schema)
+        return _Reader(sql, subjects, first_schema != second_schema or "sample_size" in sql)
