@@ -37,7 +37,7 @@ unguarded. An error from a guarded cast is a failure.
 
 ## The campaign
 
-The 50,000 queries of `docs/optimizer.md` ran in parts of 2,500, each on a copy of the working tree at that time, so no
+The first 50,000 queries ran in parts of 2,500, each on a copy of the working tree at that time, so no
 single commit ran them all. The `default_order` fault was found and fixed before them. Another 2,500 (seeds from 500,000)
 ran on a local cluster with four slots, without a mismatch.
 
@@ -91,7 +91,24 @@ writes intervals and more frames. A template that compared `last()` of a number 
 itself takes them from different rows when it combines states.
 
 The campaign on 427a74b ran as 200 processes of 250 seeds, so that a crash would lose few counts. None crashed, and 14 cores
-took 43 minutes. `docs/optimizer.md` has the counts.
+took 43 minutes.
+
+Two campaigns ran on commit 427a74b: seeds 3,100,250 to 3,150,249 in one process each, and seeds 3,160,000 to 3,161,999
+on a local cluster with ten slots.
+
+| Outcome | In one process | On a cluster |
+|---|---|---|
+| Queries | 50,000 | 2,000 |
+| Equal to DuckDB | 48,717 | 1,950 |
+| Refused | 363 (0.7%) | 19 |
+| Refused with the tables estimated at a billion times their size | 813 (1.6%) | 30 |
+| An unguarded cast failed the job, as in DuckDB without its optimizer | 58 (0.12%) | 1 |
+| An unguarded cast failed the job on a row that DuckDB skips | 47 (0.09%) | 0 |
+| DuckDB returned wrong rows with NaN; without its optimizer it agrees with Partita | 1 | 0 |
+| The planner raised an internal error (fixed in 1ae0a97) | 1 | 0 |
+| Partita returned wrong rows | 0 | 0 |
+
+On 1ae0a97, 3,000 further seeds (from 3,170,000) gave no wrong rows and no internal error.
 
 | Seed | Finding |
 |---|---|

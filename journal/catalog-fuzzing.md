@@ -1,0 +1,102 @@
+# Fuzzing from DuckDB's catalog
+
+## The problem
+
+[The first fuzzer](fuzzing.md) passed 50,000 queries on code that returned wrong rows or types in at least eight ways. It
+wrote about 100 expression templates and 23 stored types, all chosen by the author of the planner, and so shared the
+planner's blind spots. It compared the types of an output's first file only.
+
+Three of its checks could not fail. `scaling.py` skipped any constant that it did not find: `_MIN_PREFETCH_BYTES` was
+gone, and after the packages moved it patched nothing in the optimizer. The test allowed 30% of refusals at a true rate of
+2.3%. A fixture without a `stages` line compared its plan with itself. A missing constant is now an error, the test lists
+each refused seed, and the fixture compares only what it states.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Add templates to the nesting generator | Not built. Every seed would change, and the list would again be ours. |
+| Derive arguments from signatures alone | Not built. Macros have no parameter types, and `ANY` or a `VARCHAR` format says too little. |
+| Try arguments until DuckDB evaluates the call | Chosen. Up to 180 attempts find a call for 696 of 709 functions. |
+
+The 13 others need sequences, exported aggregate states or matching structures (`finalize`, `remap_struct`, `map_concat`),
+and are called seldom or never. Collation functions count as one. Internal functions, sleeps and `write_log` are skipped.
+
+- **Values.** One list of 61 texts is cast to every type, and a type keeps those that succeed. The extremes come from
+  `test_all_types()`. Functions get no extremes, because `repeat` and `range` would exhaust the memory.
+- **Reader options** come from the catalog too. A new option whose type has no known values raises an error.
+- **Comparison.** SQL equality hides 1 month turning into 30 days. Where no operator chooses among equal values, the text
+  must agree.
+- **The oracle has bugs too.** A `SEMI JOIN` written by the user reaches the IEJoin fault in plain DuckDB, and Partita's
+  answer is the right one. Raising `merge_join_threshold` was a wrong guess: a semi join on two inequalities still uses
+  IEJoin. A mismatch is now arbitrated without the optimizer, and with `nested_loop_join_threshold` raised.
+
+## Its power
+
+The generators ran against c5064df, the release's source in the new layout, without any fix: 6,500 queries, from seed 0 of
+each generator. They were written with the reported faults in view, but vary whole kinds. The exceptions are the last two
+rows, whose values stand in a list of Arrow samples.
+
+| Fault | Generator | Queries | Failures | A seed | Symptom |
+|---|---|---|---|---|---|
+| IEJoin with a NULL payload | `joins` | 750 | 2 | 716 | Wrong value |
+| Row comparison with `ANY` | `joins` | 750 | 1 | 100 | Wrong value |
+| Nested `OFFSET` | `clauses` | 750 | 118 | 109 | 1 with wrong rows, 117 parser errors |
+| Order of `lttb` | `aggregates` | 1,500 | 1 | 344 | Wrong value |
+| Legacy timestamp annotation | `parquet` | 1,500 | 1 | 24 | Wrong value |
+| Name of the current database | `scalars` | 1,000 | 1 | 972 | Wrong value |
+| CRS of a `GEOMETRY` | `types` | 1,000 | 1 | 668 | Wrong type |
+| `GEOMETRY` in a file where DuckDB writes `BLOB` | `types` | 1,000 | 2 | 702 | Wrong type |
+| NULL in a fixed-size array | Four | 5,000 | 79 | `parquet` 260 | Job fails |
+| `VARIANT` in a scan | Several | 5,000 | 8 | `parquet` 1491 | Job fails |
+| V2 delta encoding | `parquet` | 1,500 | 1 | 495 | Job fails |
+| `allow_empty` | `parquet` | 1,500 | 50 | 748 | Job fails |
+| NUL in a field name | `parquet` | 1,500 | 12 | 794 | Job fails |
+| Repeated map key | `parquet` | 1,500 | 20 | 179 | Job fails |
+
+It did **not** find the ignored projection map of a join or the ignored `utf8_validation` in these queries, although it can
+write both. Most wrong values appeared once in about 1,000 queries of their generator, so a short campaign proves little.
+The seeds of `aggregates` and some of `parquet` predate a small change of the generators.
+
+## New faults
+
+| Fault | Fix |
+|---|---|
+| `lag`, `ntile` or `row_number` over a window with a `RANGE` offset failed: breaking ties added a second sort key. | The ignored frame is dropped. |
+| Late materialization fetched a `VARIANT` through Arrow, and the job failed. | No fetch from such a scan. |
+| **Values that depended on the plan.** DuckDB reads a string with a logical type but no converted type as `BLOB`, and PyArrow as text. | The decoder follows DuckDB. |
+| The check for lost values took a hive key for a column although `hive_partitioning` was false. | It disables hive detection. |
+| That check failed on a CSV date outside the range of `TIMESTAMP`, and with `auto_detect = false` beside `union_by_name`. | Open. |
+
+## False alarms
+
+| Cause | Change |
+|---|---|
+| DuckDB computes a `ROLLUP` total from its groups, in any order. | Those aggregates get their own `ORDER BY`. |
+| `histogram_exact` reads its bins from whichever row comes first. | Such parameters are constants. |
+| `ORDER BY id % 3` after `SELECT DISTINCT id % 5 AS id` names the source column. | The form is nested. |
+| `TRY_CAST` of a struct builds a `MAP` with NULL keys, which Arrow rejects, so the job fails. | The generator writes `TRY(CAST())`. The failure remains. |
+| The dictionary of DuckDB's Parquet writer turns NaN into -NaN. | The sign is not compared. |
+
+## Refusals on the old seeds
+
+`--generator nesting` is the first fuzzer. Its seeds give the same queries as at the release.
+
+| Seeds 0 to 2,999 | Release | 6a26d05 |
+|---|---|---|
+| Equal to DuckDB | 2,918 | 2,923 |
+| Refused | 24 | 20 |
+| Refused at a billion times the size | 46 | 45 |
+| Refusal rate | 2.33% | 2.17% |
+| An unguarded cast failed | 12 | 12 |
+| Any other outcome | 0 | 0 |
+
+## Cost
+
+A query costs 0.24 to 0.35 CPU seconds, depending on the machine's load, against 0.47 for the nesting generator at the
+release. 50,000 queries thus take 3.3 to 4.9 core-hours, and the aim of 2 is missed. In a profile of 100 `scalars` queries,
+Partita takes 80% (parsing and planning 41%, seven tasks 39%) and generating 15%. Planning without threads would save 10%
+and skipping `fsync` 3%; neither is worth testing other code than users run. Fewer tasks per query would remove the cuts
+that the fuzzer exists to test.
+
+Correlated subqueries over 2,100 rows with buffers divided by 8,192 ran for minutes. Large joins keep their buffers now.
