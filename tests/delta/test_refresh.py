@@ -166,3 +166,14 @@ def test_table_at_a_path_with_percent_escapes_gets_no_deletion_vector(crawl, nam
     crawl.table_path = crawl.directory / name
     crawl.refresh_with_deletions()
     assert count_stored_rows(crawl.table_path) == 1800
+
+
+def test_output_with_many_partitions_is_exchanged_by_them(crawl):
+    crawl.query = f"SELECT *, id % 100 AS shard FROM {crawl.source}"
+    assert "so many values" in crawl.run_job(options=", PARTITION_BY shard").note
+    assert len(DeltaTable(crawl.table_path).file_uris()) == 100
+
+
+def test_deduplication_by_an_aggregate_is_refreshed(crawl):
+    crawl.query = f"SELECT unnest(arg_max(pages, id)) FROM {crawl.source} AS pages WHERE id % 10 > 0 GROUP BY url"
+    crawl.refresh_with_deletions()

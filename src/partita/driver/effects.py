@@ -19,6 +19,7 @@ from partita.scheduler.graph.layout import decode_layout, encode_decision
 from partita.storage.cleanup import clean_up_job, remove_intermediate_files
 from partita.storage.commit_directory import create_staging_directory
 from partita.storage.committer import link_output_files, publish_output, stage_output
+from partita.storage.delta.log import DATA_DIRECTORY
 from partita.storage.interface import Storage
 from partita.storage.job_store import JobStore
 from partita.storage.lost_files import find_lost_files, probe_job_directory
@@ -45,7 +46,8 @@ def _run_command(store: JobStore, command: commands.StorageCommand) -> events.St
             return events.HistoryRead(command, store.read_history(command.known_history), store.submission_id)
         case commands.LoadJob():
             spec = store.read_spec()
-            check_parent_writable(store.storage, spec.output_path, "the driver")
+            target_path = f"{spec.output_path}/{DATA_DIRECTORY}/version" if spec.settings.table else spec.output_path
+            check_parent_writable(store.storage, target_path, "the driver")
             return events.JobLoaded(
                 command, spec, read_or_migrate_plan(store), store.read_listings(), store.load_saved_work()
             )

@@ -115,15 +115,18 @@ def _plan_job(script: Script, settings: JobSettings, resolve: SourceResolver) ->
     with open_logical_plan(script, settings, resolve) as (root, bound, context):
         root = sample_files(root, context)
         table = TablePlanner(script, bound.setting_statements, context) if settings.table else None
-        root = table.extract_selection(prune_plan(root, context)) if table else root
         for rule in RULES:
+            if table and rule is bucket_output:  # The earlier rules reveal selections, and the later ones add fetches.
+                root = prune_plan(root, context)
+                assert isinstance(root, Output)
+                root = table.extract_selection(root, _resolve_partition_columns(script, root.names))
             root = _apply_rules([rule], prune_plan(root, context), context)
         root = table.restore_output(root) if table else root
         root = prune_plan(root, context)
         insert_shared_exchanges(root, context)
         root = _apply_rules(PHYSICAL_RULES, insert_exchanges(root, context), context)
         assert isinstance(root, Output)
-        if not table:
+        if not (table and table.has_origins):
             root = group_output_partitions(root, _resolve_partition_columns(script, root.names), context)
         check_operators(root, context.shared)
         job = _assemble_job(root, script, bound, context)

@@ -31,20 +31,28 @@ _MAX_SAMPLED_WIDTH = 1024
 
 def group_output_partitions(output: Output, partition_by: Sequence[str], context: PlanContext) -> Output:
     """The scheduler divides a partition that exceeds a task, as it does any hot key of a stage that only writes."""
+    if not (file_count := count_small_files(output, partition_by, context)):
+        return output
+    context.notes.append(f"exchange by the PARTITION_BY columns: each task would write about {file_count:,.0f} files")
+    rows = Project(output.child, tuple(dict.fromkeys(output.columns)), {})
+    return replace(output, child=Shuffle(rows, "hash", _get_keys(output, partition_by)))
+
+
+def count_small_files(output: Output, partition_by: Sequence[str], context: PlanContext) -> float:
+    """Estimates the files that each task writes without the exchange. Returns 0 if they cost less than it."""
     if not partition_by or output.orders or output.bucket_keys:
-        return output
-    keys = tuple(dict.fromkeys(output.columns[output.names.index(name)] for name in partition_by))
+        return 0
+    keys = _get_keys(output, partition_by)
     if derive_distribution(output.child, context).keeps_groups_together(keys):
-        return output
+        return 0
     partition_count = _sample_partition_count(output, keys, context)
     partition_count = partition_count or estimate_group_count(keys, estimate_row_count(output.child, context))
     task_bytes = min(estimate_bytes(output.child, context) / _MIN_TASK_COUNT, _MAX_TASK_BYTES)
-    if partition_count <= max(task_bytes / _FILE_COST_BYTES, _MIN_PARTITION_COUNT):
-        return output
-    context.notes.append(
-        f"exchange by the PARTITION_BY columns: each task would write about {partition_count:,.0f} files"
-    )
-    return replace(output, child=Shuffle(Project(output.child, tuple(dict.fromkeys(output.columns)), {}), "hash", keys))
+    return partition_count if partition_count > max(task_bytes / _FILE_COST_BYTES, _MIN_PARTITION_COUNT) else 0
+
+
+def _get_keys(output: Output, partition_by: Sequence[str]) -> tuple[Attribute, ...]:
+    return tuple(dict.fromkeys(output.columns[output.names.index(name)] for name in partition_by))
 
 
 def _sample_partition_count(output: Output, keys: Sequence[Attribute], context: PlanContext) -> float | None:

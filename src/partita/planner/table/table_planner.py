@@ -16,7 +16,7 @@ from partita.model.job import OutputManifest
 from partita.model.plan import FetchInput, FileVersion, InputFile, PlannedJob, Source
 from partita.model.table import ORIGIN_COLUMNS, SMALL_FILE_BYTES, TableFile, TableOperation, TableOptions, TableOutput
 from partita.model.version import __version__
-from partita.optimizer.logical.remove_empty_inputs import remove_empty_inputs
+from partita.optimizer.distribution.group_output_partitions import count_small_files
 from partita.planner.table.refresh_stages import LOCATED_COLUMN, REWRITTEN_COLUMN, add_refresh_stages
 from partita.planner.table.row_selection import RowSelection, find_row_selection
 from partita.storage.delta import features, log
@@ -30,6 +30,7 @@ _MIN_UNCHANGED_SHARE = 0.15
 _MIN_ROW_WIDTH = 128
 _MAX_NARROW_ROW_COUNT = 2_000_000
 """A larger source of narrower rows is cheaper to write again than to compare."""
+_MAX_FILES_PER_TASK = 64
 _FILE_SIZES = (32 << 20, 1 << 30)
 _MIN_FILE_COUNT = 256
 """One task rewrites a file, which must take a small share of the time of a full run."""
@@ -63,15 +64,18 @@ class TablePlanner:
         self._signature = self._note = ""
         self._selection: RowSelection | None = None
 
-    def extract_selection(self, output: Operator) -> Operator:
+    @property
+    def has_origins(self) -> bool:
+        """The last stage must then write the rows that it fetches."""
+        return self._selection is not None
+
+    def extract_selection(self, output: Output, partition_by: tuple[str, ...]) -> Operator:
         """Returns the part of the query that the optimizer may rewrite."""
-        output = remove_empty_inputs(output, self._context)
-        assert isinstance(output, Output)
         self._output = output
         if name := next((name for name in output.names if name.lower() in ORIGIN_COLUMNS), None):
             raise PlanningError(f"the column name {name} is reserved in a Delta table: rename it")
         if not self._options.append:
-            self._choose_reuse()
+            self._choose_reuse(partition_by)
         if self._selection is None:
             return output
         return self._selection.build_selection(self._context, may_carry_values=self._operation != "refresh")
@@ -124,7 +128,7 @@ class TablePlanner:
         features.check_appendable(self._snapshot, fields, partition_by)
         return ""
 
-    def _choose_reuse(self) -> None:
+    def _choose_reuse(self, partition_by: tuple[str, ...]) -> None:
         selection, mode = find_row_selection(self._output), self._context.settings.late_materialization
         if isinstance(selection, str):
             self._note = selection
@@ -132,6 +136,8 @@ class TablePlanner:
             self._note = "late materialization is off"
         elif mode == "auto" and not self._script.functions and _is_narrow(selection):
             self._note = "the rows are so narrow that writing them costs less than comparing their positions"
+        elif mode == "auto" and count_small_files(self._output, partition_by, self._context) > _MAX_FILES_PER_TASK:
+            self._note = "PARTITION_BY has so many values that the rows are exchanged by them"
         else:
             self._selection, source = selection, selection.scan.source
             identity = (self._environment, source.options, source.column_expressions, selection.compute_digest())

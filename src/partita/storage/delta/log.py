@@ -8,10 +8,10 @@ from urllib.parse import unquote
 import msgspec
 import xxhash
 
-from partita.model.errors import UnsupportedQueryError
+from partita.model.errors import CorruptRecordError, FormatVersionError, UnsupportedQueryError
 from partita.model.job import OutputManifest
 from partita.storage.interface import Storage, is_present, list_if_present
-from partita.storage.output_manifest import find_output_manifest
+from partita.storage.output_manifest import read_output_manifest
 
 LOG_DIRECTORY = "_delta_log"
 DATA_DIRECTORY = "_data"
@@ -75,7 +75,10 @@ def read_commit_marker(storage: Storage, table_path: str, version: int) -> Commi
 
 
 def read_version_manifest(storage: Storage, table_path: str, version: int) -> OutputManifest | None:
-    """Return None if another program wrote the version, or if vacuum has removed its manifest."""
+    """Return None if another program wrote the version, or if its manifest is missing or unusable."""
     if (marker := read_commit_marker(storage, table_path, version)) is None:
         return None
-    return find_output_manifest(storage, posixpath.join(table_path, get_commit_directory(version, marker.commit_id)))
+    directory = posixpath.join(table_path, get_commit_directory(version, marker.commit_id))
+    with suppress(CorruptRecordError, FormatVersionError):
+        return read_output_manifest(storage, directory)
+    return None
