@@ -26,6 +26,7 @@ from partita.scheduler.recovery.stall import Stall, StorageFailureTracker
 from partita.scheduler.recovery.storage_requests import StorageRequests
 from partita.scheduler.reporting.timeline import Outcome, Timeline
 from partita.scheduler.resizing import TaskResizer
+from partita.scheduler.sizing.splitting import isolate_files
 
 
 class JobRun:
@@ -271,6 +272,8 @@ class JobRun:
             reaction = retry_policy.react_to_memory_failure(
                 task, running, failure.message, max_slot_count, self.graph.plan
             )
+        elif failure.defects and self.graph.max_bad_files and (children := isolate_files(task, failure.defects)):
+            reaction = retry_policy.Split(children)  # The other files need not wait until this one is skipped.
         else:
             reaction = retry_policy.react_to_failure(task, running.worker_id, failure, self._context.config)
         self._apply_reaction(reaction, task, running.worker_id, failure.log)

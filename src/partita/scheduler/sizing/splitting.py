@@ -1,5 +1,8 @@
 """Splits a task that exceeded its memory limit or takes too long."""
 
+import itertools
+from collections.abc import Collection
+
 import msgspec
 import numpy as np
 
@@ -8,7 +11,12 @@ from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.graph.layout import TaskSpec, divide_task
 from partita.scheduler.graph.task_builder import select_exchange_files
 from partita.scheduler.graph.task_set import TaskState
-from partita.scheduler.sizing.input_sizes import count_broadcast_bytes, list_divisible_inputs, requires_single_task
+from partita.scheduler.sizing.input_sizes import (
+    count_broadcast_bytes,
+    find_scanned_input,
+    list_divisible_inputs,
+    requires_single_task,
+)
 from partita.scheduler.sizing.profile import add_profiles
 from partita.scheduler.sizing.sizing import build_task_specs, cut_evenly
 from partita.scheduler.sizing.skew import isolate_hot_keys
@@ -17,6 +25,22 @@ _CHILD_COUNT = 4
 _MAX_PIECE_COUNT = 64
 _MIN_PIECE_BYTES_PER_FILE = 64 << 10
 """Every piece opens the exchange files of the whole task."""
+
+
+def isolate_files(task: TaskState, paths: Collection[str]) -> tuple[TaskSpec, ...]:
+    """Give each of these input files a task of its own. Return () if the task has no other file, or is no scan."""
+    scanned_input = task.task_set.resolved and find_scanned_input(task.task_set.resolved)
+    if not scanned_input or task.spec.part_count > 1:
+        return ()
+    splits = scanned_input.source_index.select_row_groups(task.spec.key_range)
+    cuts = [
+        right.first_routing_key
+        for left, right in itertools.pairwise(splits)
+        if left.file.path in paths or right.file.path in paths
+    ]
+    profile = add_profiles(list(task.task_set.get_resolved().profiles.values()))
+    children = build_task_specs(profile, np.array(cuts, np.int64), task.spec.key_range)
+    return tuple(children) if len(children) > 1 else ()
 
 
 def split_task(task: TaskState, plan: Plan) -> tuple[TaskSpec, ...]:
