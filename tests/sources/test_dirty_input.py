@@ -180,6 +180,28 @@ def test_csv_value_after_the_sample(first_value, later_value, is_lost):
     check_query("FROM 'a.csv'", r'a\.csv.*column "v"' if is_lost else None)
 
 
+@pytest.mark.parametrize(
+    ("content", "options", "guess"),
+    [
+        ("a.com\nb.com\n", "", "'a.com' is a header"),
+        ("spam\nscam\n", ", names = ['word']", "'spam' is a header"),
+        ("url\n" + "a.com\n" * 9 + "b.com/a,b\n" * 2, "", "first 10 lines are a title"),
+        ("id,v\n1,a\n2,b,c\n", "", "first 2 lines are a title"),
+        ("word\na\n'tis\nb\nc'\nd\n", "", "is a quote"),
+        ("n,url\n# note\n1,a#x\n" + "1,a\n" * 9, "", "comment starts within '1,a#x'"),
+        ("a.com\nb.com\n", ", header = false", None),
+        ("Word\nscam\n", ", names = ['word']", None),
+        ("meta.kind\nspam\n", "", None),
+        ("Blocklist\nhost,reason\na.com,spam\nb.com,spam\n", "", None),
+        ("# note\n# note\n1,a\n2,b # note\n3,c\n", "", None),
+    ],
+)
+def test_csv_guess_that_loses_rows(content, options, guess):
+    Path("list[1].csv").write_text(content)
+    Path("list[2].csv").touch()
+    check_query(f"FROM read_csv('*.csv'{options})", guess and rf"list\[1\]\.csv.*{guess}")
+
+
 def test_csv_column_of_a_later_file():
     Path("0.csv").write_text("id\n1\n")
     Path("1.csv").write_text("id,license\n2,cc\n")

@@ -11,6 +11,7 @@ from typing import Any
 import duckdb
 from duckdb.sqltypes import DuckDBPyType
 
+from partita.duckdb_adapter.csv_guesses import check_csv_guesses
 from partita.duckdb_adapter.reader_options import FILE_OPTIONS, evaluate_option
 from partita.duckdb_adapter.reader_sql import format_function_call, format_path_list
 from partita.ir.quoting import quote_identifier, quote_string
@@ -49,7 +50,7 @@ class DriftFinder:
         self._is_text = source.format != "parquet"
         self._generated_names = {name.lower() for name in source.generated_column_names}
         self._planned_fields = {column.name: connection.sqltype(column.type) for column in source.columns}
-        names = FILE_OPTIONS[source.format] - {"columns"}
+        names = FILE_OPTIONS[source.format] - {"auto_detect", "columns"}
         self._options = {name: value for name, value in source.options.items() if name in names}
         self._options |= _LOSSLESS_OPTIONS[source.format] | {"hive_partitioning": "false"}
         ignores_case = evaluate_option(connection, source.options, "case_insensitive_keys", "BOOLEAN")
@@ -58,8 +59,10 @@ class DriftFinder:
 
     def check_file(self, path: str, is_decompressed: bool = False) -> bool:
         """Returns whether the file's schema alone shows that no value is lost. Raises ValueError if one is lost."""
-        options = self._options | ({"compression": "'uncompressed'"} if is_decompressed else {})
-        call = format_function_call(self._source.format, format_path_list([path]), options)
+        overrides = {"compression": "'uncompressed'"} if is_decompressed else {}
+        if self._source.format == "csv":
+            check_csv_guesses(self._connection, path, self._source.options | overrides)
+        call = format_function_call(self._source.format, format_path_list([path]), self._options | overrides)
         relation = self._connection.sql(f"FROM {call}")
         fields = dict(zip(relation.columns, relation.types, strict=True))
         differences = list(self._compare_fields("file", (), fields, self._planned_fields))
@@ -164,7 +167,7 @@ def _format_parse_change_condition(text_sql: str, converted_sql: str, planned: D
             is_rounded = f"TRY_CAST({text_sql} AS HUGEINT) != TRY_CAST({converted_sql} AS HUGEINT)"
             return f"{has_leading_zero} OR (regexp_full_match({text_sql}, '-?[0-9]{{16,}}') AND {is_rounded})"
         case "date":
-            return f"TRY_CAST({text_sql} AS TIMESTAMP) != {converted_sql}"
+            return f"TRY_CAST({text_sql} AS TIMESTAMP) != TRY_CAST({converted_sql} AS TIMESTAMP)"
         case "timestamp":
             return f"regexp_matches({text_sql}, '{_NONZERO_OFFSET_PATTERN}')"
         case "time":
