@@ -83,7 +83,8 @@ def main() -> None:
             run_local_moosefs(directory / "moosefs", 1 + len(NODE_NAMES), arguments.mount_timeout)
         )
         os.environ["PATH"] = f"{write_partita_wrapper(service, directory / 'bin')}{os.pathsep}{os.environ['PATH']}"
-        options = ["--files=16", "--rows-per-file=500", "--processes=1"]
+        # An exchange file needs several blocks, because a chunkserver keeps its last block in memory.
+        options = ["--files=16", "--rows-per-file=4000", "--processes=1"]
         subprocess.run([sys.executable, _GENERATOR_PATH, mounts[0] / "data", *options], check=True)
         write_expected_digests(mounts[0] / "data")
         cluster = MooseFsCluster(service, mounts, directory)
