@@ -47,6 +47,8 @@ class FakeCluster:
         self.progress: dict[str, float] = {}
         self.blocked_reads: dict[str, tuple[StartAttempt, str, float]] = {}
         """By worker id: the attempt, the path and the time at which the read began."""
+        self.blocked_paths: set[str] = set()
+        """The driver's checks of these files are held."""
         self.is_storage_available = True
         self.held_command_types: tuple[type[commands.StorageCommand], ...] = ()
         self.held_commands: list[commands.StorageCommand] = []
@@ -62,7 +64,7 @@ class FakeCluster:
                 self.commands.append(command)
                 if isinstance(command, StartAttempt):
                     self.running[command.assignment.attempt.attempt_id] = command
-                elif isinstance(command, self.held_command_types):
+                elif isinstance(command, self.held_command_types) or getattr(command, "path", "") in self.blocked_paths:
                     self.held_commands.append(command)
                 elif isinstance(command, commands.Compute | commands.ContinueWork):
                     pending_events.append(self.run_command(command))

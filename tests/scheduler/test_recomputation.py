@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from partita.model.job import Resumption
-from partita.scheduler.commands import CheckFile, ProbeStorage, SampleFiles, StartAttempt, StopAttempt
+from partita.scheduler.commands import CheckFile, ProbeStorage, StartAttempt, StopAttempt
 from partita.scheduler.events import JobChanged
 from partita.storage.posix import PosixStorage
 from tests.scheduler import plans
@@ -145,11 +145,19 @@ def test_pending_check_does_not_hold_the_job(cluster):
     assert len(cluster.held_commands) == 1
 
 
-def block_read(cluster: FakeCluster) -> None:
-    """A worker's read of one file blocks, and so does the driver's."""
+def block_read(cluster: FakeCluster, file_count: int = 1) -> None:
+    """A worker's read of one file blocks, and so do the driver's reads of file_count files."""
     start = cluster.run_to_set("stage1")
     cluster.blocked_reads[start.worker_id] = (start, list_files(cluster, "stage0")[0].name, cluster.now)
-    cluster.held_command_types = (CheckFile,)
+    cluster.blocked_paths = {path.name for path in list_files(cluster, "stage0")[:file_count]}
+
+
+def test_blocked_files_that_no_worker_has_reached_are_found_in_the_same_minute(cluster):
+    cluster.submit_job(plans.build_shuffle_plan())
+    block_read(cluster, file_count=4)
+    cluster.advance_time(50)
+    assert cluster.get_status().recomputed_task_count == 4
+    cluster.run_to_commit()
 
 
 @pytest.mark.parametrize("driver_lifetime_seconds", [15, 20, 60])
@@ -169,13 +177,13 @@ def test_file_whose_reads_block_is_replaced_within_a_minute(cluster, driver_life
 @pytest.mark.parametrize("held_command_types", [(), (CheckFile, ProbeStorage)], ids=["hung worker", "outage"])
 def test_blocked_read_alone_causes_no_recomputation(cluster, held_command_types):
     cluster.submit_job(plans.build_shuffle_plan())
-    block_read(cluster)
+    block_read(cluster, file_count=0)
     cluster.held_command_types = held_command_types
     cluster.advance_time(100)
     cluster.held_commands.reverse()  # After an outage, a write may return before the read.
     cluster.release_held_commands()
     assert cluster.run_to_commit().recomputed_task_count == 0
-    assert len(cluster.list_commands(CheckFile)) == 1
+    assert sum(command.byte_range is not None for command in cluster.list_commands(CheckFile)) == 1
 
 
 def test_new_driver_continues_a_running_recomputation(cluster):
@@ -283,7 +291,7 @@ def test_resumed_run_starts_tasks_without_a_check(cluster):
     cluster.fail_attempt(cluster.run_to_set("stage1"), "permanent")
     cluster.running.clear()
     cluster.restart_driver()
-    cluster.held_command_types = (CheckFile, SampleFiles)
+    cluster.held_command_types = (CheckFile,)
     cluster.get_store().commit_latest_decision(Resumption("user", cluster.now))
     cluster.send_event(JobChanged(JOB_ID))
     assert cluster.list_running("stage1") and not cluster.held_commands

@@ -68,8 +68,6 @@ def _run_command(store: JobStore, command: commands.StorageCommand) -> events.St
             return events.RecordRead(command, store.read_task_record(record.task_id, record.generation))
         case commands.CheckFile(path=path, size_bytes=size_bytes):
             return events.FilesChecked(command, find_lost_files(store, [(path, size_bytes)], command.byte_range))
-        case commands.SampleFiles():
-            return events.FilesChecked(command, find_lost_files(store, command.file_sizes))
         case commands.ProbeStorage():
             probe_job_directory(store)
             return events.FilesChecked(command, ())

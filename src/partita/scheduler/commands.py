@@ -102,17 +102,11 @@ class ConfirmRecord(StorageCommand, frozen=True):
 
 
 class CheckFile(StorageCommand, frozen=True):
-    """Repeat a read that failed or blocks on a worker, and compare the file's size."""
+    """Read byte_range of an intermediate file, or else samples of it, and compare its size."""
 
     path: str
     size_bytes: int
     byte_range: ByteRange | None
-
-
-class SampleFiles(StorageCommand, frozen=True):
-    """Find which of these files are missing or unreadable, or have the wrong size."""
-
-    file_sizes: tuple[tuple[str, int], ...]
 
 
 class ProbeStorage(StorageCommand, frozen=True):

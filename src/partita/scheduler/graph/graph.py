@@ -17,7 +17,7 @@ from partita.model.job import Resumption, TaskManifest, TaskRecord, TaskSplit
 from partita.model.plan import ROUTING_KEY_COUNT, FetchInput, InputFile, Plan
 from partita.scheduler.graph import topology, transitions
 from partita.scheduler.graph.checks import IntegrityError
-from partita.scheduler.graph.layout import decode_children, decode_layout
+from partita.scheduler.graph.layout import decode_children, decode_layout, parse_set_name
 from partita.scheduler.graph.results import CommittedTask, ResolvedSet, SetResult, list_file_sizes
 from partita.scheduler.graph.snapshots import plan_snapshot_tasks
 from partita.scheduler.graph.task_set import TaskBatch, TaskSet, TaskState
@@ -27,6 +27,20 @@ from partita.storage.job_store import SavedWork
 _MAX_INVALIDATIONS_PER_EVENT = 2048
 _MAX_STEPS_PER_EVENT = 64
 _MAX_PARKED_TASK_COUNT = 4096
+
+
+class TaskDirectory:
+    """Finds tasks by id. Adding a layout to one dictionary of all tasks would take too long for an event."""
+
+    def __init__(self) -> None:
+        self.sets_by_name: dict[str, TaskSet] = {}
+
+    def __len__(self) -> int:
+        return sum(len(task_set.tasks) for task_set in self.sets_by_name.values())
+
+    def get(self, task_id: str) -> TaskState | None:
+        task_set = self.sets_by_name.get(parse_set_name(task_id))
+        return task_set.tasks.get(task_id) if task_set else None
 
 
 class JobGraph:
@@ -47,7 +61,7 @@ class JobGraph:
         self.snapshot_sets, self.stage_sets, self.compaction_set = topology.create_task_sets(plan)
         self.task_sets = [*self.snapshot_sets, *self.stage_sets, self.compaction_set]
         """In topological order."""
-        self.tasks: dict[str, TaskState] = {}
+        self.tasks = TaskDirectory()
         self.tasks_by_path: dict[str, TaskState] = {}
         self.unplanned_sets: deque[TaskSet] = deque()
         """Their inputs were resolved, and the caller must now plan their tasks."""
@@ -91,8 +105,8 @@ class JobGraph:
     def add_tasks(self, batch: TaskBatch) -> None:
         task_set = batch.task_set
         task_set.add_tasks(batch)
-        self.tasks.update(batch.tasks)
-        for task_id in sorted(self._saved_records.keys() & batch.tasks.keys()):
+        self.tasks.sets_by_name[task_set.name] = task_set
+        for task_id in [key for key in batch.tasks if key in self._saved_records] if self._saved_records else ():
             task, record = batch.tasks[task_id], self._saved_records.pop(task_id)
             task.generation = record.generation
             self.apply_record(task, record)
@@ -109,7 +123,6 @@ class JobGraph:
         task.wait_reason = None
         if isinstance(record, TaskSplit):
             task_set.remove_task(task)
-            del self.tasks[task.task_id]
             self.split_task_count += 1
             self.add_tasks(TaskBatch(task_set, decode_children(record.content), task.slot_count))
         elif isinstance(record, TaskManifest) and not task_set.is_outdated(task, record):
@@ -200,7 +213,7 @@ class JobGraph:
 
     def free_memory(self) -> None:
         """A computation for a graph that is no longer used. Freeing millions of objects at once would hold the GIL."""
-        containers: list[Any] = [*self.listings, self.tasks, self.tasks_by_path, self._saved_records]
+        containers: list[Any] = [*self.listings, self.tasks_by_path, self._saved_records]
         for task_set in self.task_sets:
             task_set.resolved = task_set.result = None
             containers += [task_set.queue, task_set.tasks, task_set.manifests]

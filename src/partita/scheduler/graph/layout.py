@@ -1,10 +1,14 @@
 """The adaptive decisions of a job. Each is committed to storage before any task uses it."""
 
+import re
+
 import msgspec
 
 from partita.model.plan import KeyRange
 from partita.model.record import Record
 from partita.model.status import BucketSummary
+
+_KEY_RANGE_PATTERN = re.compile(r"-[0-9a-f]{8}-")
 
 
 class TaskSpec(Record, frozen=True, array_like=True, omit_defaults=True):
@@ -47,6 +51,10 @@ def format_task_id(set_name: str, spec: TaskSpec) -> str:
     if spec.part_count == 1:
         return task_id
     return f"{task_id}-i{spec.divided_input_index}p{spec.part_index}of{spec.part_count}"
+
+
+def parse_set_name(task_id: str) -> str:
+    return _KEY_RANGE_PATTERN.split(task_id, 1)[0]
 
 
 def divide_task(spec: TaskSpec, input_index: int, factor: int) -> list[TaskSpec]:

@@ -1,12 +1,10 @@
 """Decides which intermediate files are lost. One worker's report is never enough: its mount may be at fault."""
 
 import math
-from collections.abc import Iterator
-from itertools import islice
 from typing import NamedTuple
 
 from partita.model.assignment import BlockedRead, ByteRange
-from partita.scheduler.commands import CheckFile, ProbeStorage, SampleFiles
+from partita.scheduler.commands import CheckFile, ProbeStorage
 from partita.scheduler.context import SchedulerContext
 from partita.scheduler.events import FilesChecked
 from partita.scheduler.graph.graph import JobGraph
@@ -16,6 +14,8 @@ _MAX_SUSPECT_COUNT = 128
 _MAX_CLEARED_READ_COUNT = 4096
 _SAMPLE_FILE_COUNT = 256
 """Files are often lost together, so each loss is followed by a sample of this many other files."""
+_MAX_SAMPLING_CHECK_COUNT = 5
+"""Below the driver's threads for reads that may block, so that no sample expires while it waits for a thread."""
 _PROBE_INTERVAL_SECONDS = 1.0
 _MAX_PROBE_GAP_SECONDS = 5.0
 """A longer time between two successful writes counts as an outage."""
@@ -37,7 +37,9 @@ class LossDetector:
         self._suspects: dict[str, _Suspect] = {}
         self._cleared_at: dict[tuple[str, ByteRange | None], float] = {}
         self._corruption_reporters: dict[str, str] = {}
-        self._unsampled_paths: Iterator[str] = iter(())
+        self._unsampled_paths: list[str] = []
+        self._remaining_sample_count = 0
+        self._check_count = 0
         self._probed_at = self._writable_since = -math.inf
 
     @property
@@ -53,6 +55,7 @@ class LossDetector:
         is_cleared = self._cleared_at.get((read.path, read.byte_range), -math.inf) > now - read.seconds
         if not is_cleared and (size_bytes := self._graph.find_needed_file_size(read.path)) is not None:
             self._suspects[read.path] = _Suspect(now - read.seconds, now)
+            self._check_count += 1
             self._requests.issue(CheckFile(self._job_id, read.path, size_bytes, read.byte_range), now)
 
     def confirm_corruption(self, path: str, worker_id: str) -> bool:
@@ -75,27 +78,30 @@ class LossDetector:
             if len(self._cleared_at) >= _MAX_CLEARED_READ_COUNT:
                 self._cleared_at.clear()
             self._cleared_at[command.path, command.byte_range] = self._context.now
+            self._check_count -= 1
+            self._start_samples()
         return [path for path in paths if self._graph.find_needed_file_size(path) is not None]
 
     def sample_other_files(self) -> None:
-        """Call after a loss. The samples continue where the last ended, and stop when one finds nothing."""
-        if self._requests.is_pending(SampleFiles):
-            return
-        if not (file_sizes := self._take_unsampled_files()):
-            self._unsampled_paths = iter(self._graph.list_needed_paths())
-            file_sizes = self._take_unsampled_files()
-        if file_sizes:
-            self._requests.issue(SampleFiles(self._job_id, file_sizes), self._context.now)
+        """Call after a loss. The samples continue where the last ended."""
+        self._remaining_sample_count = _SAMPLE_FILE_COUNT
+        if not self._unsampled_paths and not self._suspects:
+            self._unsampled_paths = self._graph.list_needed_paths()
+        self._start_samples()
 
-    def _take_unsampled_files(self) -> tuple[tuple[str, int], ...]:
-        paths = islice(self._unsampled_paths, _SAMPLE_FILE_COUNT)
-        return tuple((path, size) for path in paths if (size := self._graph.find_needed_file_size(path)) is not None)
+    def _start_samples(self) -> None:
+        while self._remaining_sample_count and self._unsampled_paths and self._check_count < _MAX_SAMPLING_CHECK_COUNT:
+            self._remaining_sample_count -= 1
+            self.check_read(BlockedRead(self._unsampled_paths.pop(), None, 0.0))
 
     def _list_expired_suspects(self) -> tuple[str, ...]:
         """Call after a successful write. A mount may block a read for minutes before it reports an error."""
         now, config = self._context.now, self._context.config
         if now - self._probed_at > _MAX_PROBE_GAP_SECONDS:
             self._writable_since = now
+            if self._suspects:  # The verdict takes long, so other lost files should begin their wait now.
+                self._unsampled_paths = self._graph.list_needed_paths()
+                self.sample_other_files()
         self._probed_at = now
         paths = tuple(
             path
