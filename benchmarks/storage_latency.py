@@ -18,7 +18,8 @@ from typing import Any
 
 import pyarrow.parquet as pq
 
-from benchmarks.machine_scaling import SCRIPT_PATH, run_process
+from benchmarks.distributed_crawl import SCRIPT_PATH
+from benchmarks.machine_scaling import run_process
 from benchmarks.scale_support import check_output
 from examples.compare import Fingerprint, fingerprint_script
 from tools.moosefs import MooseFs, build_mount_command, wait_until

@@ -110,6 +110,8 @@ class MooseFs:
     """Acknowledge only what survives a power loss. Needs ext4, and slows commits from hundreds a second to tens."""
     round_trip_ms: float = 0
     """start_local adds this to every round trip between the mounts and the servers. Needs /dev/net/tun."""
+    has_client_caches: bool = False
+    """Mounts cache directory entries and attributes for a second, which is the default of mfsmount."""
 
     def start_local(self, chunkserver_count: int = 3, mount_count: int = 1, timeout_seconds: int = 30) -> list[Path]:
         """Starts a whole instance in a new network namespace, and returns the mount points."""
@@ -159,14 +161,15 @@ class MooseFs:
         self._start_server(name, ["mfschunkserver"], settings)
 
     def start_mount(self, index: int = 0, mount_point: Path | None = None, timeout_seconds: int = 30) -> Path:
-        """Starts a client with metadata caches off. Calls fail with EIO after timeout_seconds without a server."""
+        """Starts a client. Calls fail with EIO after timeout_seconds without a server."""
         name = f"mount{index}"
         directory = self._create_directory(name)
         self._stop_process(name)
         mount_point = mount_point or directory / "root"
         (directory / "mount_point").write_text(str(mount_point))
         mount_point.mkdir(parents=True, exist_ok=True)
-        options = f"mfsnice=0,mfsallowoomkiller,mfsattrcacheto=0,mfsdirentrycacheto=0,mfstimeout={timeout_seconds}"
+        options = f"mfsnice=0,mfsallowoomkiller,mfstimeout={timeout_seconds}"
+        options += "" if self.has_client_caches else ",mfsattrcacheto=0,mfsdirentrycacheto=0"
         # Without nonempty, a file that was written to the bare mount point would prevent every later mount.
         command = ["mfsmount", "-f", "-H", self.master_host, str(mount_point), "-o", f"{options},nonempty"]
         process = self._start_process(name, command)
@@ -328,10 +331,10 @@ class MooseFs:
 
 @contextmanager
 def run_local_moosefs(
-    state_directory: Path, mount_count: int = 1, timeout_seconds: int = 30
+    state_directory: Path, mount_count: int = 1, timeout_seconds: int = 30, has_client_caches: bool = False
 ) -> Iterator[tuple[MooseFs, list[Path]]]:
     """Yields a running instance with three chunkservers, and its mount points."""
-    service = MooseFs(state_directory)
+    service = MooseFs(state_directory, has_client_caches=has_client_caches)
     try:
         yield service, service.start_local(mount_count=mount_count, timeout_seconds=timeout_seconds)
     finally:

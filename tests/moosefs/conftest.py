@@ -15,6 +15,8 @@ from tests.moosefs.cluster import MOUNT_TIMEOUT_SECONDS, NODE_NAMES, MooseFsClus
 from tools.chaos.workload import write_expected_digests
 from tools.moosefs import MooseFs, get_skip_reason, run_local_moosefs
 
+HAS_CLIENT_CACHES = os.environ.get("MOOSEFS_CLIENT_CACHES") != "off"
+
 
 @pytest.fixture(scope="session")
 def crawl_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
@@ -45,7 +47,7 @@ def cluster(crawl_directory: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPat
         # A process that is blocked on a mount cannot exit, so MooseFS stops before the nodes are awaited.
         node_stack = stack.enter_context(ExitStack())
         service, mounts = stack.enter_context(
-            run_local_moosefs(state_directory, 1 + len(NODE_NAMES), MOUNT_TIMEOUT_SECONDS)
+            run_local_moosefs(state_directory, 1 + len(NODE_NAMES), MOUNT_TIMEOUT_SECONDS, HAS_CLIENT_CACHES)
         )
         monkeypatch.setenv("PATH", str(write_partita_wrapper(service, tmp_path / "bin")), prepend=os.pathsep)
         shutil.copytree(crawl_directory, mounts[0] / "data")

@@ -12,6 +12,7 @@ import pytest
 from partita.storage.job_store import JobStore
 from partita.storage.lost_files import find_lost_files
 from partita.storage.posix import PosixStorage
+from partita.storage.revalidation import revalidate_path
 from tests.moosefs.cluster import JOB_ID, MOUNT_TIMEOUT_SECONDS, MooseFsCluster
 from tests.support.cluster import Node, wait_until
 from tests.support.command import Workspace
@@ -21,6 +22,7 @@ from tools.chaos.history import Execution, HistoryWriter, read_history
 from tools.chaos.load import SCENARIO_WEIGHTS, LoadOptions, Scenario
 from tools.chaos.reader import observe_output
 from tools.chaos.workload import VALID_SCRIPTS, write_scripts
+from tools.moosefs import get_skip_reason, run_local_moosefs
 
 
 def assert_saved_work_is_kept(cluster: MooseFsCluster) -> None:
@@ -179,10 +181,21 @@ def test_every_client_scenario_keeps_the_guarantees(cluster: MooseFsCluster, tmp
 
 
 def test_local_run_overwrites_an_output_in_the_root_of_the_mount(cluster: MooseFsCluster, tmp_path: Path) -> None:
-    """Its commit directory has paths that exceed PATH_MAX."""
     workspace = Workspace(tmp_path)
     workspace.output = cluster.output_path
-    for _ in range(2):
-        run_job(workspace, "--overwrite")
+    run_job(workspace)
+    old_names = os.listdir(workspace.output)
+    run_job(workspace, "--overwrite", launcher=["unshare", "--pid", "--fork", "--mount-proc"])
     workspace.assert_output_is_exact()
-    assert not workspace.list_local_storage()
+    (kept_directory,) = workspace.list_local_storage()
+    assert [sorted(os.listdir(path)) for path in kept_directory.glob("replaced-*")] == [sorted(old_names)]
+
+
+def test_revalidation_follows_a_directory_that_another_mount_replaced(tmp_path: Path) -> None:
+    if reason := get_skip_reason():
+        pytest.skip(reason)
+    with run_local_moosefs(tmp_path / "moosefs", 2, has_client_caches=True) as (_, (first, second)):
+        for index in range(3):
+            (second / "table" / str(index)).mkdir(parents=True)
+            assert revalidate_path(str(first / "table")) and os.listdir(first / "table") == [str(index)]
+            (second / "table").rename(second / f"old{index}")
