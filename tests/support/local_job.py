@@ -46,5 +46,5 @@ def interrupt_job(
 
 
 def find_commit_directory(workspace: Workspace) -> Path:
-    (storage_directory,) = workspace.list_local_storage()
+    (storage_directory,) = (path for path in workspace.list_local_storage() if "-commit-" not in path.name)
     return Path(read_commit_directory(PosixStorage(storage_directory)).path)

@@ -52,7 +52,7 @@ def prepare_commit_directory(storage: PosixStorage) -> None:
         return
     storage_path = Path(storage.directory).resolve()
     device = storage_path.stat().st_dev
-    ancestors = [path for path in reversed(storage_path.parents[1:-1]) if path.stat().st_dev == device]
+    ancestors = [path for path in reversed(storage_path.parents[:-1]) if path.stat().st_dev == device]
     for parent in ancestors:
         try:
             return _create_commit_directory(storage, parent)
