@@ -15,6 +15,7 @@ from tests.fuzz.datasets import Relation, create_tables
 from tests.fuzz.files import FileGenerator
 from tests.fuzz.joins import JoinGenerator, create_join_tables
 from tests.fuzz.queries import QueryGenerator, format_names
+from tests.fuzz.selections import create_page_tables, generate_selection_query
 from tests.support.outputs import write_output_with_manifest
 
 SEEDS_PER_DATASET = 25
@@ -30,7 +31,7 @@ _SELF_CONTAINED_GENERATORS = {
     "parquet": (FileGenerator, FileGenerator.generate_parquet_query),
     "text": (FileGenerator, FileGenerator.generate_text_query),
 }
-GENERATOR_NAMES = (*_SELF_CONTAINED_GENERATORS, "joins", "clauses", "nesting")
+GENERATOR_NAMES = (*_SELF_CONTAINED_GENERATORS, "joins", "clauses", "nesting", "selections")
 _ROTATION = (*GENERATOR_NAMES, "scalars", "scalars", "scalars", "aggregates", "types", "parquet", "parquet", "joins")
 
 
@@ -52,6 +53,9 @@ def create_query_source(
             _create_bucketed_table(directory / "bucketed", dataset_generator.choice(tables), dataset_generator)
         )
         return lambda _, generator: QueryGenerator(generator, tables).generate_query()
+    if name == "selections":
+        create_page_tables(connection, directory, dataset_generator)
+        return lambda _, generator: generate_selection_query(directory, generator)
     create_join_tables(connection, directory, dataset_generator)
     if name == "joins":
         return lambda _, generator: JoinGenerator(directory, generator).generate_query()

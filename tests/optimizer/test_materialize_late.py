@@ -237,6 +237,26 @@ def test_every_phrasing_decodes_the_text_once_and_never_exchanges_it(deduplicati
     assert not is_text_exchanged(plan)
 
 
+@pytest.mark.parametrize(
+    "deduplication",
+    [
+        "SELECT unnest(max({'status': status, 'page': p}).page) FROM pages p GROUP BY url",
+        "SELECT unnest(min({'a': nullif(id % 3, 0), 'text': text, 'host': host})) FROM pages GROUP BY url",
+        "FROM pages QUALIFY row_number() OVER (PARTITION BY url ORDER BY id % 3, text, id) = 1",
+    ],
+)
+def test_text_that_breaks_ties_is_read_early_only_for_tied_rows(deduplication, data_directory, tmp_path) -> None:
+    query = f"FROM ({deduplication}) ANTI JOIN hosts ON host = name WHERE strlen(text) > 1400"
+    assert count_text_reads(run_query(query, data_directory, tmp_path), ScanInput) == 0
+
+
+def test_repeated_key_expression_is_exchanged_once_and_positions_travel_alone(data_directory, tmp_path) -> None:
+    query = """SELECT upper(host) AS key, pages.* FROM pages LEFT JOIN hosts ON upper(host) = upper(name)
+        WHERE name IS NULL QUALIFY rank() OVER (PARTITION BY upper(host) ORDER BY id) < 9"""
+    exchanges = run_query(query, data_directory, tmp_path).exchanges
+    assert [(item.kind, len(item.columns)) for item in exchanges] == [("hash", 3), ("hash", 1), ("position", 1)]
+
+
 PLAIN_ORDER, CHOICE_ORDER = "(FROM pages ORDER BY -id)", "(SELECT DISTINCT ON (url) * FROM pages ORDER BY url, id)"
 
 

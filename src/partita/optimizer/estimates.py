@@ -6,7 +6,15 @@ from contextlib import suppress
 from datetime import date
 
 from partita.ir.context import PlanContext
-from partita.ir.expressions import Attribute, Call, Expression, Literal, find_attributes, get_integer_value
+from partita.ir.expressions import (
+    Attribute,
+    Call,
+    Expression,
+    Literal,
+    find_attributes,
+    get_integer_value,
+    substitute_attributes,
+)
 from partita.ir.operators import (
     SMALL_RELATION_BYTES,
     Aggregate,
@@ -70,6 +78,8 @@ def estimate_selectivity(predicate: Expression) -> float:
             return min(1.0, sum(map(estimate_selectivity, predicate.arguments)))
         case "NOT":
             return max(_DEFAULT_SELECTIVITY, 1 - estimate_selectivity(predicate.arguments[0]))
+        case "=" if predicate.arguments[0] == predicate.arguments[1]:
+            return 1.0
         case "=" | "IN" | "IS NULL" | "IS NOT DISTINCT FROM":
             distinct_count = max((a.distinct_count for a in find_attributes(predicate)), default=1.0)
             return min(1.0, max(_EQUALITY_SELECTIVITY, 1 / distinct_count) * max(1, len(predicate.arguments) - 1))
@@ -111,8 +121,16 @@ def _compute_row_count(operator: Operator, context: PlanContext) -> float:
         case TopK():
             return min(row_count, estimate_group_count(operator.keys, row_count) * operator.count)
         case Unnest():
-            return row_count * _ELEMENTS_PER_LIST
+            return row_count * _estimate_element_count(operator)
     return row_count
+
+
+def _estimate_element_count(unnest: Unnest) -> int:
+    definitions = unnest.child.definitions if isinstance(unnest.child, Project) else {}
+    match substitute_attributes(unnest.operands[0], definitions):
+        case Call(name="list_value", arguments=elements):
+            return len(elements)
+    return _ELEMENTS_PER_LIST
 
 
 def _estimate_filter(predicates: Sequence[Expression], context: PlanContext) -> float:

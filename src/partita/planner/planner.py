@@ -44,6 +44,7 @@ from partita.optimizer.logical.expand_in_subqueries import expand_in_subqueries
 from partita.optimizer.logical.extract_join_keys import extract_join_keys
 from partita.optimizer.logical.inline_correlations import inline_correlations
 from partita.optimizer.logical.limit_ranks import limit_ranks
+from partita.optimizer.logical.merge_equal_attributes import remove_aliases, reuse_definitions
 from partita.optimizer.logical.order_joins import order_joins
 from partita.optimizer.logical.prune_partitions import prune_partitions
 from partita.optimizer.logical.push_filters import push_filters
@@ -66,7 +67,6 @@ Rule = Callable[[Operator, PlanContext], Operator]
 NORMALIZING_RULES: tuple[Rule, ...] = (
     inline_correlations,
     push_filters,
-    sample_narrow_filters,
     decorrelate_subqueries,
     expand_in_subqueries,
     push_filters,
@@ -77,6 +77,7 @@ NORMALIZING_RULES: tuple[Rule, ...] = (
     prune_partitions,
     defer_projections,
     extract_join_keys,
+    reuse_definitions,
     break_ties,
     wrap_last_values,
     simplify_trims,
@@ -88,6 +89,7 @@ RULES: tuple[Rule, ...] = (
     simplify_aggregates,
     select_rows,
     unpack_structs,
+    remove_aliases,
     sample_narrow_filters,
     bucket_output,
     use_bucketed_inputs,

@@ -29,9 +29,13 @@ def partition_ordered_output(root: Operator, context: PlanContext) -> Operator:
     rows, steps = lift_filters(root.child, WIDE_VALUE_BYTES, {key.attribute for key in root.orders})
     operator, range_key = _add_range_key(rows, root.orders, context)
     separate: Operator = replace(root, child=apply_steps(operator, steps), range_key=range_key)
+    notes = list(context.notes)
     separate = materialize_late(separate, context)  # Otherwise the rows that the sample shares would be wide.
     combined = _group_within_ranges(root, context)
-    return min(combined, separate, key=lambda plan: estimate_cost(plan, context).total) if combined else separate
+    if combined is None or estimate_cost(separate, context).total < estimate_cost(combined, context).total:
+        return separate
+    context.notes = notes
+    return combined
 
 
 def _add_range_key(child: Operator, orders: tuple[SortKey, ...], context: PlanContext) -> tuple[Operator, Attribute]:

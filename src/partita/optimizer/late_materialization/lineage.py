@@ -4,7 +4,15 @@ from collections.abc import Mapping, Set
 from dataclasses import dataclass, replace
 
 from partita.ir.context import PlanContext
-from partita.ir.expressions import Attribute, Expression, build_infix, build_integer, find_attributes
+from partita.ir.expressions import (
+    Attribute,
+    Expression,
+    Literal,
+    build_infix,
+    build_integer,
+    find_attributes,
+    substitute_attributes,
+)
 from partita.ir.operators import Fetch, Filter, Operator, Project, Scan, SharedScan, UnionAll, extend_operator
 from partita.ir.positions import add_scan_position
 from partita.ir.sharing import calls_python, copy_operator, share_operator
@@ -37,7 +45,7 @@ def fetch_derived_attributes(lineage: Lineage, context: PlanContext) -> Operator
     """Returns the rows of lineage.operator without reading a derived attribute from it."""
     carried = tuple(attribute for attribute in lineage.operator.attributes if attribute not in lineage.derived)
     rows = Project(lineage.operator, carried, {})
-    if lineage.branch is None:
+    if lineage.branch is None or _are_recipes_equal(lineage):
         return _apply_recipe(lineage.recipes[0], rows, lineage.position)
     shared_rows, outputs = share_operator(rows, context), lineage.operator.attributes
     branches, origins = [], []
@@ -47,6 +55,24 @@ def fetch_derived_attributes(lineage: Lineage, context: PlanContext) -> Operator
         branches.append(branch)
         origins.append(tuple(copies[attribute] for attribute in outputs))
     return UnionAll(tuple(branches), outputs, tuple(origins))
+
+
+def _are_recipes_equal(lineage: Lineage) -> bool:
+    numbers: dict[object, Literal] = {}
+
+    def number_values(recipe: Operator) -> dict[Attribute, Literal]:
+        """Equal expressions over equal source columns get equal numbers."""
+        if isinstance(recipe, Scan):
+            known, values = {}, dict[Attribute, object]({a: (recipe.source_index, a.name) for a in recipe.outputs})
+        else:
+            assert isinstance(recipe, Project)
+            known = number_values(recipe.child)
+            values = {a: substitute_attributes(value, known) for a, value in recipe.definitions.items()}
+        return known | {
+            a: numbers.setdefault(value, Literal(f"#{len(numbers)}", a.type)) for a, value in values.items()
+        }
+
+    return len({tuple(values[a] for a in lineage.derived) for values in map(number_values, lineage.recipes)}) == 1
 
 
 def _apply_recipe(recipe: Operator, rows: Operator, position: Attribute) -> Operator:

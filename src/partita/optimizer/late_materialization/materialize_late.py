@@ -66,8 +66,8 @@ def _generate_alternatives(root: Operator, context: PlanContext) -> Iterator[Alt
     for operator in list(walk_plan(root, context)):
         if estimate_width(operator.attributes) < min_width or not _may_end_stage(operator):
             continue
-        rows, steps = lift_filters(operator, NARROW_VALUE_BYTES)
-        for split in dict.fromkeys([(rows, steps), (operator, ())]):
+        splits = (lift_filters(operator, width) for width in (math.inf, WIDE_VALUE_BYTES, NARROW_VALUE_BYTES))
+        for split in {tuple(step.operands for step in steps): (rows, steps) for rows, steps in splits}.values():
             alternative = build_alternative(root, context, partial(_fetch_above, operator, *split))
             if alternative.has_fetch:
                 yield alternative

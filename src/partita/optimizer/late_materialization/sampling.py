@@ -7,12 +7,13 @@ from contextlib import suppress
 from partita.duckdb_adapter.printer import Select, build_select
 from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, Expression, SortKey, build_formula, build_sort_key, find_attributes
-from partita.ir.operators import Filter, Operator, Scan, walk_operators
+from partita.ir.operators import Filter, Join, Operator, Scan, walk_operators
 from partita.ir.quoting import quote_identifier
 from partita.ir.sharing import calls_python, isolate_shared_subplans, walk_plan
 from partita.ir.types import BOOLEAN
 from partita.ir.widths import estimate_input_width
 from partita.model.errors import PlanningError
+from partita.optimizer.estimates import estimate_width
 from partita.optimizer.late_materialization.lineage import trace_lineage
 from partita.optimizer.pruning import prune_attributes
 from partita.optimizer.thresholds import MIN_SAMPLED_SOURCE_BYTES, WIDE_VALUE_BYTES
@@ -22,17 +23,17 @@ _ROWS_PER_FILE = 256
 
 
 def sample_narrow_filters(root: Operator, context: PlanContext) -> Operator:
-    """A guess such as 5% for status = 200 would make wide rows look few enough to exchange or broadcast."""
-    sources = (source for source in context.sources if source.estimated_bytes >= MIN_SAMPLED_SOURCE_BYTES)
-    if any(sum(source.estimated_column_widths.values()) >= WIDE_VALUE_BYTES for source in sources):
+    """A guess such as 5% for status = 200 would make wide rows look few enough to broadcast."""
+    is_large = any(source.estimated_bytes >= MIN_SAMPLED_SOURCE_BYTES for source in context.sources)
+    if is_large and any(isinstance(operator, Join) for operator in walk_plan(root, context)):
         sample_filters(root, context, WIDE_VALUE_BYTES)
     return root
 
 
 def sample_filters(root: Operator, context: PlanContext, max_width: float = math.inf) -> None:
-    """Measures each predicate that reads only one source row, and no value of max_width or more."""
+    """Measures each predicate on wide rows that reads only one source row, and no value of max_width or more."""
     for operator in walk_plan(root, context):
-        if isinstance(operator, Filter):
+        if isinstance(operator, Filter) and estimate_width(operator.attributes) >= WIDE_VALUE_BYTES:
             _sample_filter(operator, max_width, context)
 
 

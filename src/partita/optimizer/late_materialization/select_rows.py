@@ -2,8 +2,9 @@
 
 from collections import defaultdict
 from dataclasses import dataclass
+from itertools import takewhile
 
-from partita.duckdb_adapter.function_properties import has_exact_sort_key
+from partita.duckdb_adapter.function_properties import has_exact_sort_key, is_normalized_for_sorting
 from partita.duckdb_adapter.function_registry import get_properties
 from partita.ir.context import Definitions, PlanContext
 from partita.ir.expressions import (
@@ -23,9 +24,10 @@ from partita.ir.expressions import (
 from partita.ir.operators import Aggregate, Operator, Project, TopK, transform_bottom_up
 from partita.ir.positions import add_row_id, add_source_order
 from partita.ir.structs import PACKING_FUNCTIONS, list_members
+from partita.ir.widths import estimate_value_width
 from partita.optimizer.estimates import estimate_width
 from partita.optimizer.late_materialization.row_flow import list_row_inputs, select_attributes
-from partita.optimizer.thresholds import WIDE_VALUE_BYTES
+from partita.optimizer.thresholds import POSITION_COST_BYTES, WIDE_VALUE_BYTES
 
 
 @dataclass(frozen=True)
@@ -52,6 +54,9 @@ def select_rows(root: Operator, context: PlanContext) -> Operator:
 
 def _select_row(aggregate: Aggregate, context: PlanContext) -> Operator:
     definitions = Definitions(context)
+    match list(aggregate.calls.items()):
+        case [(result, AggregateCall(name="min" | "max", filter=None) as call)] if result.width >= WIDE_VALUE_BYTES:
+            return _select_extreme_struct(aggregate, result, call, context)
     selections: dict[_Selection, list[Attribute]] = defaultdict(list)
     for result, call in aggregate.calls.items():
         if selection := _describe_selection(call, aggregate.child, definitions):
@@ -59,8 +64,12 @@ def _select_row(aggregate: Aggregate, context: PlanContext) -> Operator:
         elif get_properties(call).selection:
             return aggregate  # It could break a tie differently from the other calls, and so mix two rows.
     widest = max(selections, key=lambda selection: estimate_width(selections[selection]), default=None)
-    is_forced = context.settings.late_materialization == "on"
-    if widest is None or (estimate_width(selections[widest]) < WIDE_VALUE_BYTES and not is_forced):
+    if widest is None:
+        return aggregate
+    is_wide = estimate_width(selections[widest]) >= WIDE_VALUE_BYTES or context.settings.late_materialization == "on"
+    # A partial aggregate exchanges a sort key for each call, and a TopK only the attributes.
+    state_width = estimate_width([*selections[widest], *(key.attribute for key in widest.orders)])
+    if not is_wide and (len(selections[widest]) < len(aggregate.calls) or state_width < POSITION_COST_BYTES):
         return aggregate
     flags = {
         selection: definitions.define(build_coalesce([build_infix("AND", selection.conditions), FALSE]), "is_candidate")
@@ -87,6 +96,24 @@ def _select_row(aggregate: Aggregate, context: PlanContext) -> Operator:
     return Project(select_attributes(Aggregate(child, aggregate.keys, calls), selector), aggregate.attributes, values)
 
 
+def _select_extreme_struct(
+    aggregate: Aggregate, result: Attribute, call: AggregateCall, context: PlanContext
+) -> Operator:
+    """max(struct_pack(time, text)) is the first row by the struct's leading narrow members, and then by all of it."""
+    (struct,) = call.arguments
+    packing = _find_packing(struct, aggregate.child)
+    if packing is None or is_normalized_for_sorting(struct.type):
+        return aggregate
+    leading = takewhile(
+        lambda v: has_exact_sort_key(v.type) and estimate_value_width(v) < WIDE_VALUE_BYTES, packing.arguments
+    )
+    definitions, is_descending = Definitions(context), call.name == "max"
+    keys = [*list_members(struct)[: len(list(leading))], struct]
+    orders = tuple(SortKey(definitions.define(key), is_descending, is_descending) for key in keys)
+    child, ties = add_source_order(definitions.extend(aggregate.child), context)
+    return Project(TopK(child, aggregate.keys, orders + ties, 1), aggregate.attributes, {result: struct})
+
+
 def _describe_selection(call: AggregateCall, child: Operator, definitions: Definitions) -> _Selection | None:
     kind = get_properties(call).selection
     # With another result type, the call returns a list of values or is converted.
@@ -101,16 +128,16 @@ def _describe_selection(call: AggregateCall, child: Operator, definitions: Defin
     if call.name == "last":
         orders = tuple(SortKey(key.attribute, not key.is_descending, not key.is_nulls_first) for key in orders)
     required = [value, *keys] if kind == "non_null_value" else keys
-    conditions = [build_null_test(item, is_null=False) for item in required if not _is_packed(item, child)]
+    conditions = [build_null_test(item, is_null=False) for item in required if not _find_packing(item, child)]
     return _Selection(orders, (*conditions, *filter(None, [call.filter])))
 
 
-def _is_packed(value: Expression, operator: Operator) -> bool:
-    """Whether value is a struct that the query packs, which is never NULL."""
+def _find_packing(value: Expression, operator: Operator) -> Call | None:
+    """Returns the call with which the query packs the struct value, which is then never NULL."""
     if not isinstance(value, Attribute):
-        return isinstance(value, Call) and value.name in PACKING_FUNCTIONS
+        return value if isinstance(value, Call) and value.name in PACKING_FUNCTIONS else None
     definition = operator.definitions.get(value, value) if isinstance(operator, Project) else value
-    return any(_is_packed(definition, child) for child in list_row_inputs(operator))
+    return next(filter(None, (_find_packing(definition, child) for child in list_row_inputs(operator))), None)
 
 
 def _build_result(value: Expression, selection: _Selection, is_candidate: Attribute | None) -> Expression:

@@ -34,6 +34,7 @@ from partita.ir.types import is_integer_widening
 from partita.ir.uniqueness import split_equality
 from partita.optimizer.estimates import estimate_row_count
 from partita.optimizer.late_materialization.lift_filters import Steps, apply_steps, lift_filters
+from partita.optimizer.late_materialization.sampling import sample_narrow_filters
 from partita.optimizer.thresholds import WIDE_VALUE_BYTES
 
 _SELECTIVE_DOMAIN_RATIO = 10
@@ -46,6 +47,7 @@ def decorrelate_subqueries(root: Operator, context: PlanContext) -> Operator:
     if not isinstance(root, Join) or root.domain_id is None:
         return map_children(root, lambda child: decorrelate_subqueries(child, context))
     join = replace(root, left=decorrelate_subqueries(root.left, context))
+    sample_narrow_filters(join, context)
     outer_row_count = estimate_row_count(join.left, context)
 
     def eliminate_domain(operator: Operator) -> Operator:

@@ -16,6 +16,7 @@ from partita.ir.expressions import (
     build_cast,
     build_infix,
     build_not,
+    build_null_test,
     build_total_predicate,
     find_attributes,
     split_conjuncts,
@@ -41,10 +42,10 @@ from partita.ir.sharing import calls_python
 from partita.ir.types import BOOLEAN
 from partita.ir.uniqueness import split_equality
 from partita.optimizer.estimates import estimate_width
+from partita.optimizer.thresholds import WIDE_VALUE_BYTES
 
 Predicates = Sequence[Expression]
 _MAX_ADDED_NODE_COUNT = 300
-_MAX_COPIED_WIDTH = 256
 
 
 def push_filters(root: Operator, context: PlanContext) -> Operator:
@@ -108,6 +109,10 @@ def _push_into_join(join: Join, predicates: Predicates) -> Operator:
             )
             others = [substitute_attributes(p, {join.mark: value}) for p in predicates if p != test]
             return extend_operator(_push(filtering_join, others), {join.mark: value})
+    if null_test := _find_unmatched_row_test(join, predicates):
+        nulls = {attribute: build_cast(NULL, attribute.type) for attribute in join.right.attributes}
+        others = [substitute_attributes(predicate, nulls) for predicate in predicates if predicate != null_test]
+        return extend_operator(_push(replace(join, kind="anti"), others), nulls)
     join = _simplify_outer_join(join, predicates)
     conditions: Predicates = _normalize(join.conditions)
     is_plain = join.asof_condition is None
@@ -134,6 +139,16 @@ def _push_into_join(join: Join, predicates: Predicates) -> Operator:
         conditions = [condition for condition in conditions if condition not in predicates]
     left, right = _push(join.left, left_predicates), _push(join.right, right_predicates)
     return filter_operator(replace(join, left=left, right=right, conditions=tuple(conditions)), predicates)
+
+
+def _find_unmatched_row_test(join: Join, predicates: Predicates) -> Expression | None:
+    """Finds x IS NULL above a left join whose matching right rows all have an x."""
+    if join.kind != "left" or join.asof_condition or join.domain_id is not None:
+        return None
+    tests = ((attribute, build_null_test(attribute, is_null=True)) for attribute in join.right.attributes)
+    return next(
+        (test for a, test in tests if test in predicates and any(rejects_nulls(c, {a}) for c in join.conditions)), None
+    )
 
 
 def _simplify_outer_join(join: Join, predicates: Predicates) -> Join:
@@ -191,7 +206,7 @@ def _is_worth_copying(predicate: Expression, side: Operator, operands: Sequence[
 
 
 def _is_narrow(expression: Expression) -> bool:
-    return estimate_width(find_attributes(expression)) <= _MAX_COPIED_WIDTH
+    return estimate_width(find_attributes(expression)) < WIDE_VALUE_BYTES
 
 
 def _has_failing_operand(operator: Operator) -> bool:
