@@ -15,6 +15,7 @@ from benchmarks.scale_support import format_stages, print_table
 
 _MAX_EVENT_SECONDS = 0.25
 _MAX_STATUS_SECONDS = 1.0
+_MAX_AMPLIFICATION = 1.3
 _MAX_DRIVER_GB_PER_INPUT_BYTE = 2 / 200e12
 
 
@@ -29,6 +30,7 @@ def list_figures(scenario: Scenario, measurement: Measurement) -> dict[str, tupl
         "Slowest status, s": (measurement.max_status_seconds, _MAX_STATUS_SECONDS),
         "Driver GB": (measurement.driver_memory_bytes / 1e9, input_bytes * _MAX_DRIVER_GB_PER_INPUT_BYTE),
         "Opens per job": (max((job.files_opened for job in jobs), default=0), scenario.max_open_count),
+        "Decoded per needed byte": (max(measurement.amplifications.values(), default=1), _MAX_AMPLIFICATION),
         "Tasks": (sum(job.task_count for job in jobs), None),
         "Attempts": (sum(job.attempt_count for job in jobs), None),
         "Driver CPU, s": (round(measurement.driver_cpu_seconds), None),
@@ -50,6 +52,7 @@ def main() -> int:
             measurement = measure_scenario(scenario, Path(directory), arguments.processes)
         for job in measurement.jobs:
             print(f"{job.job_id} is {job.state}:", job.error.message if job.error else format_stages(job))
+        print("decoded per needed byte:", measurement.amplifications)
         figures[name] = list_figures(scenario, measurement)
     rows = [[name, *(round(value, 2) for value, _ in row.values())] for name, row in figures.items()]
     print_table(["Scenario", *figures[name]], rows)

@@ -12,6 +12,7 @@ from typing import NamedTuple
 import psutil
 
 from benchmarks.full_scale import timed_driver
+from benchmarks.full_scale.amplification import ReadSampler, measure_amplification
 from benchmarks.full_scale.refresh_results import build_result_model
 from benchmarks.full_scale.scenarios import Scenario, generate_sample, plan_scaled_job
 from benchmarks.full_scale.workers import run_workers
@@ -32,6 +33,7 @@ class Measurement(NamedTuple):
     max_status_seconds: float
     driver_memory_bytes: int
     driver_cpu_seconds: float
+    amplifications: dict[str, float]
 
 
 def measure_scenario(scenario: Scenario, directory: Path, process_count: int) -> Measurement:
@@ -44,9 +46,11 @@ def measure_scenario(scenario: Scenario, directory: Path, process_count: int) ->
         cluster.start_driver().wait_for_log("became the active driver")
         cluster.start_driver().wait_for_log("standing by")
         jobs = [plan_scaled_job(scenario, directory / "sample", f"job{index}") for index in range(scenario.job_count)]
+        sampler = ReadSampler(jobs[0][1].plan, scenario.task_memory_bytes, cluster.directory)
         for index in range(process_count):
             worker_indexes = range(index, scenario.worker_count, process_count)
-            arguments = (cluster.storage.directory, build_result_model(jobs[0][1], scenario), scenario, worker_indexes)
+            model = build_result_model(jobs[0][1], scenario)
+            arguments = (cluster.storage.directory, model, sampler, scenario, worker_indexes)
             process = multiprocessing.get_context("spawn").Process(target=run_workers, args=arguments)
             process.start()
             stack.callback(process.kill)
@@ -64,6 +68,7 @@ def measure_scenario(scenario: Scenario, directory: Path, process_count: int) ->
             max_status_seconds,
             max(map(_read_peak_memory, cluster.drivers)),
             sum(sum(psutil.Process(node.process.pid).cpu_times()[:2]) for node in cluster.drivers),
+            measure_amplification(cluster.directory),
         )
 
 

@@ -25,7 +25,7 @@ from partita.scheduler.sizing.profile import get_bucket_boundaries
 # Measured on examples/generate_crawl.py.
 _SURVIVOR_SHARE = 0.64
 _OUTPUT_ROW_BYTES = 1950
-_COMPRESSION_RATIO = 2.2
+COMPRESSION_RATIO = 2.2
 _STRING_BYTES = {"text": 4300, "url": 60}
 
 _MAX_OUTPUT_FILE_BYTES = 1 << 30
@@ -79,7 +79,7 @@ class ResultModel:
             return TaskResult(TaskMetrics(files_opened=open_count), input_counts, row_count, output_files=files)
         file = self._build_exchange_file(index, attempt_id, row_count, ALL_KEYS)
         boundaries = get_bucket_boundaries(self._plan.exchanges[index].bucket_count).clip(0, file.key_range.end)
-        sizes = np.diff(boundaries) * (file.size_bytes * _COMPRESSION_RATIO / file.key_range.end)
+        sizes = np.diff(boundaries) * (file.size_bytes * COMPRESSION_RATIO / file.key_range.end)
         metrics = TaskMetrics(shuffle_write_bytes=file.size_bytes, files_opened=open_count)
         histogram = encode_histogram(sizes.astype(np.int64), {})
         return TaskResult(metrics, input_counts, row_count, exchange_file=file, histogram=histogram)
@@ -89,7 +89,7 @@ class ResultModel:
         if exchange.kind == "position":
             row_group_count = self._scenario.file_count * self._scenario.row_groups_per_file
             key_range = KeyRange(key_range.start, min(key_range.end, row_group_count))
-        size_bytes = int(row_count * (4 + sum(map(_get_width, exchange.columns))) / _COMPRESSION_RATIO)
+        size_bytes = int(row_count * (4 + sum(map(_get_width, exchange.columns))) / COMPRESSION_RATIO)
         checksum = xxhash.xxh3_128_hexdigest(f"{row_count} {key_range}".encode())
         return ExchangeFile(f"{attempt_id}-0.exchange", size_bytes, checksum, row_count, key_range)
 

@@ -10,6 +10,7 @@ from unittest import mock
 
 from msgspec.structs import replace
 
+from benchmarks.full_scale.amplification import ReadSampler
 from benchmarks.full_scale.results import ResultModel
 from benchmarks.full_scale.scenarios import Scenario
 from partita.control.messages import AttemptReport
@@ -32,9 +33,16 @@ class _RunningAttempt(NamedTuple):
 class SyntheticPool:
     """Has the interface of ExecutorPool."""
 
-    def __init__(self, model: ResultModel, task_seconds: float, report_attempt: Callable[[AttemptReport], None]):
+    def __init__(
+        self,
+        model: ResultModel,
+        sampler: ReadSampler,
+        task_seconds: float,
+        report_attempt: Callable[[AttemptReport], None],
+    ):
         self.blocked_reads = BlockedReads()
         self._model = model
+        self._sampler = sampler
         self._task_seconds = task_seconds
         self._report_attempt = report_attempt
         self._running: dict[str, _RunningAttempt] = {}
@@ -53,6 +61,7 @@ class SyntheticPool:
         return {key: 1 - max(item.timer.when() - now, 0) / item.duration_seconds for key, item in self._running.items()}
 
     def start_attempt(self, storage_directory: str, worker_id: str, assignment: Assignment) -> None:
+        self._sampler.record_reads(assignment)
         seconds = self._task_seconds * random.uniform(0.7, 1.3)
         arguments = (storage_directory, worker_id, assignment)
         timer = asyncio.get_running_loop().call_later(seconds, self._finish_attempt, *arguments)
@@ -94,11 +103,13 @@ def _commit_manifest(store: JobStore, manifest: TaskManifest) -> TaskRecord:
     return manifest
 
 
-def run_workers(storage_directory: str, model: ResultModel, scenario: Scenario, worker_indexes: range) -> None:
+def run_workers(
+    storage_directory: str, model: ResultModel, sampler: ReadSampler, scenario: Scenario, worker_indexes: range
+) -> None:
     def create_supervisor(index: int) -> supervisor.Supervisor:
         with mock.patch.multiple(
             supervisor,
-            ExecutorPool=lambda *arguments: SyntheticPool(model, scenario.task_seconds, arguments[-1]),
+            ExecutorPool=lambda *arguments: SyntheticPool(model, sampler, scenario.task_seconds, arguments[-1]),
             generate_node_id=lambda: f"compute{index:03}.example.org-4242-0a1b",
         ):
             return supervisor.Supervisor(None, storage_directory, scenario.slot_count, scenario.task_memory_bytes)
