@@ -123,5 +123,7 @@ def test_keys_of_a_short_job_are_read_by_few_tasks_without_a_merge():
 
 def test_only_many_small_producers_are_combined():
     assert limit_producer_count([MEBIBYTE] * 400, 512 * MEBIBYTE, CONFIG) == [4 * MEBIBYTE] * 100
+    sizes = choose_task_sizes(1e13, 12_800, 512 * MEBIBYTE, CONFIG)
+    assert len(limit_producer_count(sizes, 512 * MEBIBYTE, CONFIG)) == CONFIG.max_stage_task_count < len(sizes)
     for sizes in ([MEBIBYTE] * 32, [64 * MEBIBYTE] * 400):
         assert limit_producer_count(sizes, 512 * MEBIBYTE, CONFIG) == sizes

@@ -16,6 +16,9 @@ _OVERDUE_FACTOR = 3.0
 """After this multiple of its expected duration, an attempt is slow whatever progress it reports."""
 _CERTAIN_FACTOR = 10.0
 """Queues at busy storage servers do not explain this multiple of the expected duration."""
+_TAIL_SHARE = 0.05
+_MIN_TAIL_SECONDS = 10.0
+"""Nor do they explain an attempt that has run this long while only _TAIL_SHARE of its set's tasks are unfinished."""
 _MIN_DUPLICATE_COUNT = 2
 _DUPLICATE_SHARE = 0.01
 """On busy storage many attempts look slow, and duplicates slow the others down (journal/speculation.md)."""
@@ -64,6 +67,8 @@ def find_stragglers(
                 is_certain = seconds > _CERTAIN_FACTOR * max(expected_seconds, config.min_speculation_seconds) or all(
                     pool.workers[running.worker_id].slow_until > now for running in attempts
                 )
+                is_tail = len(task_set.tasks) - len(task_set.manifests) <= _TAIL_SHARE * len(task_set.tasks)
+                is_certain |= is_tail and seconds >= _MIN_TAIL_SECONDS
                 stragglers.append(Straggler(task, task.attempts, has_single_attempt and is_overdue, is_certain))
     return sorted(stragglers, key=lambda item: (not item.is_urgent, -_project_duration(item.attempts[0], now)))
 

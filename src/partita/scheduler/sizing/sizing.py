@@ -56,7 +56,8 @@ def limit_reader_count(
 def limit_producer_count(sizes: list[float], max_bytes: float, config: SchedulerConfig) -> list[float]:
     """Every reader opens each task's file. Return fewer tasks if there are many that are small."""
     min_bytes = min(config.tail_task_bytes, max_bytes) / 2
-    return _reduce_task_count(sizes, max(math.isqrt(config.min_merge_open_count), math.ceil(sum(sizes) / min_bytes), 1))
+    task_count = max(min(sum(sizes) / min_bytes, config.max_stage_task_count), sum(sizes) / max_bytes)
+    return _reduce_task_count(sizes, max(math.isqrt(config.min_merge_open_count), math.ceil(task_count), 1))
 
 
 def _reduce_task_count(sizes: list[float], task_count: int) -> list[float]:
