@@ -103,6 +103,11 @@ def test_map_with_a_repeated_key(tmp_path, check_query):
     check_query("*, cardinality(value) AS key_count, value['a'] AS first_value")
 
 
+def test_map_with_a_repeated_key_beside_generated_columns(tmp_path, check_query):
+    write_with_pyarrow(tmp_path / "a.parquet", pa.array([[("a", 1), ("a", 2)]], pa.map_(pa.string(), pa.int32())))
+    check_query("*, cardinality(value) AS key_count", ", filename = true, file_row_number = true")
+
+
 def test_names_with_a_nul_character(tmp_path, check_query):
     write_with_pyarrow(tmp_path / "a.parquet", pa.array([{"a\0b": 1, "a\0c": [{"\0": 2}]}]))
     table = pq.read_table(tmp_path / "a.parquet")

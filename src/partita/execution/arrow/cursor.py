@@ -103,13 +103,13 @@ class Cursor:
         self._map_files.clear()
 
     def _write_parquet_file(self, view_name: str, fields: list[pa.Field], open_batches: BatchOpener) -> str:
-        """Returns the call that reads the file."""
+        """Returns a subquery that reads the file. It hides virtual columns such as filename."""
         schema = pa.schema((field.name, get_parquet_type(field.type)) for field in fields)
         file = self._map_files[view_name] = tempfile.NamedTemporaryFile(dir=self._map_directory)  # noqa: SIM115
         with pq.ParquetWriter(file.name, schema) as writer:
             for batch in open_batches():
                 writer.write_batch(batch.select(schema.names).cast(schema))
-        return f"read_parquet([{{'filename': {quote_string(file.name)}}}], hive_partitioning = false)"
+        return f"(FROM read_parquet([{{'filename': {quote_string(file.name)}}}], hive_partitioning = false))"
 
 
 def _refuse_scan() -> NoReturn:
