@@ -117,9 +117,7 @@ def measure_nights(crawl: Crawl, night_count: int, repeats: int) -> None:
         crawl.select_pages(file_count := len(crawl.page_paths) - remaining_count)
         crawl.extend_blocklist(100 - remaining_count)
         seconds, report = crawl.run_job(crawl.table, *DELTA)
-        print(
-            f"{file_count} files: {seconds:.2f} s, {report['output_bytes'] / 1e6:.0f} MB, {report['table']}", flush=True
-        )
+        print(f"{file_count} files: {seconds:.2f} s, {report['output_bytes'] / 1e6:.0f} MB written", flush=True)
     crawl.run_job(crawl.directory / "fresh", *DELTA)
     times = defaultdict(list)
     for _ in range(repeats):
