@@ -57,6 +57,12 @@ def test_all_bad_footers_are_listed(workspace, paths):
     assert all(f"{path} is unusable" in message for path in paths[::5]) and "--max-bad-files 5" in message
 
 
+def test_last_file_of_a_source_is_not_skipped(workspace):
+    workspace.script.write_text("COPY (FROM '{data}/pages/0.parquet') TO '{output}' (FORMAT parquet)")
+    corrupt_column(workspace.directory / "pages/0.parquet", "url")
+    run_command(*workspace.get_arguments("--slots", 1, "--max-bad-files", 1), exit_code=1)
+
+
 def test_repeated_local_run_accepts_a_higher_limit(workspace, paths):
     corrupt_column(paths[9], "text")
     arguments = workspace.get_arguments("--slots", 2, *PLAN_OPTIONS)

@@ -4,12 +4,10 @@ from collections.abc import Sequence
 
 from partita.duckdb_adapter.databases import borrow_database
 from partita.model.errors import PlanningError
-from partita.model.plan import FileVersion, InputFile, PlannedJob, Source
+from partita.model.plan import FileVersion, PlannedJob, Source
 from partita.sources.resolve import resolve_source
-from partita.sources.versions import read_file_version
+from partita.sources.versions import read_file_versions
 from partita.storage.interface import translate_storage_errors
-from partita.storage.posix import PosixStorage
-from partita.storage.revalidation import revalidate_entry
 
 
 class ChangedInputError(PlanningError):
@@ -19,13 +17,14 @@ class ChangedInputError(PlanningError):
         super().__init__(f"input file {path} has changed, and {reason}. Run the script as a new job.")
 
 
+@translate_storage_errors()
 def find_replaced_files(job: PlannedJob) -> dict[str, FileVersion]:
     """Returns the current version of each listed file that has another one. Tasks report those that are missing."""
     replaced_files: dict[str, FileVersion] = {}
     for source, listing in zip(job.plan.sources, job.listings, strict=True):
         if source.call is None or source.format == "table":  # The files of a table never change.
             continue
-        versions = zip(listing, PosixStorage(".").run_parallel(_read_current_version, listing), strict=True)
+        versions = zip(listing, read_file_versions([file.path for file in listing]), strict=True)
         changes = {file.path: version for file, version in versions if version and version != file.planned_version}
         if changes and job.plan.sink.table:
             raise ChangedInputError(min(changes), "the update of the table was planned for its earlier version")
@@ -33,15 +32,6 @@ def find_replaced_files(job: PlannedJob) -> dict[str, FileVersion]:
             _check_source_unchanged(source, list(changes))
         replaced_files |= changes
     return replaced_files
-
-
-@translate_storage_errors()
-def _read_current_version(file: InputFile) -> FileVersion | None:
-    try:
-        revalidate_entry(file.path)
-        return read_file_version(file.path)
-    except FileNotFoundError:
-        return None
 
 
 def _check_source_unchanged(source: Source, changed_paths: Sequence[str]) -> None:

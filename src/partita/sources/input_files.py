@@ -55,7 +55,9 @@ def _list_once(file_format: str, patterns: Sequence[str], allows_empty_pattern: 
         _refuse_undecodable_names(paths)
         directory = os.path.join(os.getcwd(), "")
         absolute_paths = [path if path.startswith("/") else directory + path for path in paths]
-        versions = read_file_versions(absolute_paths)
+        found_versions = read_file_versions(absolute_paths)
+        if len(versions := list(filter(None, found_versions))) < len(paths):
+            raise UnstableListingError(paths[found_versions.index(None)], "disappeared")
     except FileNotFoundError as error:
         raise UnstableListingError(error.filename or patterns[0], "disappeared") from error
     except OSError as error:

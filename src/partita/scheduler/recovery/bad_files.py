@@ -15,11 +15,16 @@ class BadFileCollector:
     def __init__(self, graph: JobGraph) -> None:
         self._graph = graph
         self._defects = dict(graph.skipped_files)
+        self._lacks_source = False
+        """All files of one source are bad, so the query has no result without them."""
         self._waiting_tasks: dict[TaskSet, list[TaskState]] = {}
 
     def add_task(self, task: TaskState, defects: Mapping[str, str]) -> None:
         task.wait_reason = "bad_file"
         self._defects = {**defects, **self._defects}
+        self._lacks_source = any(
+            files and all(file.path in self._defects for file in files) for files in self._graph.listings
+        )
         self._waiting_tasks.setdefault(task.task_set, []).append(task)
 
     def advance(self) -> str | None:
@@ -27,7 +32,7 @@ class BadFileCollector:
         if not self._waiting_tasks:
             return None
         excess_count = len(self._defects) - self._graph.max_bad_files
-        if excess_count <= 0:
+        if excess_count <= 0 and not self._lacks_source:
             if any(map(self._is_drained, self._waiting_tasks)):
                 self._graph.skip_files(self._defects, itertools.chain.from_iterable(self._waiting_tasks.values()))
                 self._waiting_tasks = {}
@@ -44,6 +49,6 @@ class BadFileCollector:
         lines = [f"input file {path} is unusable: {self._defects[path]}" for path in paths[:_MAX_LISTED_FILE_COUNT]]
         if len(paths) > len(lines):
             lines.append(f"So are at least {len(paths) - len(lines):,} more files.")
-        if self._graph.plan.sink.table is None:
+        if self._graph.plan.sink.table is None and not self._lacks_source:
             lines.append(f"Restore each file and resume the job, or resume it with --max-bad-files {len(paths)}.")
         return "\n".join(lines)

@@ -40,6 +40,7 @@ def isolate_files(task: TaskState, paths: Collection[str]) -> tuple[TaskSpec, ..
     ]
     profile = add_profiles(list(task.task_set.get_resolved().profiles.values()))
     children = build_task_specs(profile, np.array(cuts, np.int64), task.spec.key_range)
+    children = [msgspec.structs.replace(child, split_depth=max(task.spec.split_depth, 1)) for child in children]
     return tuple(children) if len(children) > 1 else ()
 
 
