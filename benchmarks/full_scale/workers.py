@@ -14,12 +14,13 @@ from benchmarks.full_scale.amplification import ReadSampler
 from benchmarks.full_scale.results import ResultModel
 from benchmarks.full_scale.scenarios import Scenario
 from partita.control.messages import AttemptReport
-from partita.model.assignment import Assignment, Attempt, AttemptFailure
+from partita.model.assignment import Assignment, Attempt, AttemptFailure, StagingDirectory
 from partita.model.job import TaskManifest, TaskRecord
 from partita.storage import layout
 from partita.storage.job_store import JobStore
 from partita.storage.posix import PosixStorage
 from partita.storage.records import encode_record
+from partita.storage.staging import name_parquet_file
 from partita.worker import supervisor
 from partita.worker.blocked_reads import BlockedReads
 
@@ -80,7 +81,9 @@ class SyntheticPool:
         )
         store = JobStore(PosixStorage(storage_directory), attempt.job_id, attempt.submission_id)
         try:
-            self._report_attempt(AttemptReport(attempt, _commit_manifest(store, manifest)))
+            if (record := _commit_manifest(store, manifest)) is manifest and assignment.staging is not None:
+                _link_output_files(store, assignment.staging, manifest)
+            self._report_attempt(AttemptReport(attempt, record))
         except FileNotFoundError as error:  # The job has ended.
             self._report_attempt(AttemptReport(attempt, failure=AttemptFailure("storage", str(error))))
 
@@ -101,6 +104,13 @@ def _commit_manifest(store: JobStore, manifest: TaskManifest) -> TaskRecord:
     finally:
         temporary_path.unlink()
     return manifest
+
+
+def _link_output_files(store: JobStore, staging: StagingDirectory, manifest: TaskManifest) -> None:
+    directory = Path(store.storage.resolve_path(store.job_directory))
+    for file in manifest.result.output_files:
+        if file.row_count:
+            (directory / staging.path / name_parquet_file(file, staging.commit_id)).hardlink_to(directory / file.path)
 
 
 def run_workers(

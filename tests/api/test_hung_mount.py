@@ -28,9 +28,11 @@ def test_blocked_call_reports_an_unknown_outcome(session: partita.Session, clust
         "cancel": job.cancel,
         "resume": job.resume,
     }
-    spec_path = Path(cluster.storage.directory, "jobs", job.job_id, "spec")
-    saved_path = spec_path.rename(spec_path.with_name("saved"))
-    os.mkfifo(spec_path)
+    record_path = Path(
+        cluster.storage.directory, "jobs", job.job_id, "decision-0" if method_name == "resume" else "spec"
+    )
+    saved_path = record_path.rename(record_path.with_name("saved"))
+    os.mkfifo(record_path)
     wait = watchdog.wait_unless_blocked
     monkeypatch.setattr(watchdog, "MIN_TIMEOUT_SECONDS", 0.2)
     monkeypatch.setattr(watchdog, "wait_unless_blocked", lambda future, _, threads: wait(future, 0, threads))
@@ -38,8 +40,8 @@ def test_blocked_call_reports_an_unknown_outcome(session: partita.Session, clust
         with pytest.raises(OutcomeUnknownError, match="has not returned"):
             calls[method_name]()
     finally:
-        descriptor = os.open(spec_path, os.O_RDWR)
-        saved_path.replace(spec_path)
+        descriptor = os.open(record_path, os.O_RDWR)
+        saved_path.replace(record_path)
         os.close(descriptor)
 
 

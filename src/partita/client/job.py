@@ -41,9 +41,11 @@ class JobClient:
     def __init__(self, storage: PosixStorage, spec: JobSpec) -> None:
         self.storage = storage
         self.spec = spec
-        self.store = JobStore(storage, spec.job_id)
+        self.store = JobStore(storage, spec.job_id, spec.submission_id)
         self._driver = DriverClient(storage)
         self._driver_error: str | None = None
+        self._history: JobHistory | None = None
+        """From the last call, if the job was unfinished then."""
 
     @classmethod
     def open(cls, storage: PosixStorage, job_id: str) -> Self:
@@ -54,12 +56,13 @@ class JobClient:
 
     def get_status(self, wait_seconds: float = 0.0) -> JobStatus:
         """Returns when the job finishes, after wait_seconds, or at once if no driver holds the job."""
-        is_finished = self.store.read_history().has_outcome
+        is_finished = (self._history or self.store.read_history()).has_outcome
         return self.read_recorded_status(None if is_finished else self._request_status(wait_seconds))
 
     def read_recorded_status(self, live_status: JobStatus | None) -> JobStatus:
         """Combines the job's history with a status that the driver returned earlier."""
         history = self.store.read_history()
+        self._history = None if history.has_outcome else history
         if history.has_outcome:
             return self._get_final_status(history, live_status)
         if live_status is not None and live_status.state not in FINAL_JOB_STATES:

@@ -1,13 +1,20 @@
 """Keeps the members of a shared cluster, whose tasks run as another user, from exposing data by accident."""
 
 import os
+from contextlib import suppress
+from functools import partial
 
 from partita.model.errors import PlanningError
-from partita.model.plan import PlannedJob
+from partita.model.plan import Credentials, PlannedJob
+from partita.sources.read_access import ReadAccess
 from partita.storage import layout
 from partita.storage.commit_directory import read_commit_directory
+from partita.storage.file_systems import is_on_network_mount
 from partita.storage.interface import translate_storage_errors
 from partita.storage.posix import PosixStorage
+
+_MAX_CHECKED_FILE_COUNT = 128
+_SAMPLE_FILE_COUNT = 8
 
 
 def read_output_umask(storage: PosixStorage, output_path: str) -> int:
@@ -19,12 +26,32 @@ def read_output_umask(storage: PosixStorage, output_path: str) -> int:
 
 
 @translate_storage_errors()
-def check_permissions(storage: PosixStorage, planned_job: PlannedJob) -> None:
-    """Raises PlanningError unless this user may read every input file."""
+def check_permissions(storage: PosixStorage, planned_job: PlannedJob) -> Credentials | None:
+    """Raises PlanningError if this user may not read an input file. Returns the user if the tasks must check the rest.
+
+    One machine checks about a thousand files a second on a network mount, so only a sample is checked here, provided
+    that modes and POSIX ACLs, which are all that a task can evaluate, explain its result.
+    """
     if read_commit_directory(storage) is not None:  # A local cluster runs as this user.
-        return
-    paths = dict.fromkeys(file.path for listing in planned_job.listings for file in listing if file.planned_version)
-    storage.run_parallel(_check_readable, list(paths))
+        return None
+    listings = zip(planned_job.plan.sources, planned_job.listings, strict=True)
+    paths = [file.path for source, listing in listings if source.format != "table" for file in listing]
+    user = Credentials(os.geteuid(), (os.getegid(), *os.getgroups()))
+    if len(paths) > _MAX_CHECKED_FILE_COUNT and is_on_network_mount(paths[0]):
+        if user.user_id == 0:  # Even if the file service restricts root, root can become the workers' user.
+            return None
+        access = ReadAccess(user)
+        sample = paths[:: len(paths) // _SAMPLE_FILE_COUNT]
+        if all(storage.run_concurrently(*(partial(_is_readable_by_mode, access, path) for path in sample))):
+            return user
+    storage.run_parallel(_check_readable, paths, is_cheap=True)
+    return None
+
+
+def _is_readable_by_mode(access: ReadAccess, path: str) -> bool:
+    with suppress(PermissionError, FileNotFoundError), open(path, "rb", buffering=0) as file:
+        return access.may_read(file.fileno())
+    return False
 
 
 def _check_readable(path: str) -> None:

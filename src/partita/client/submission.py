@@ -89,9 +89,8 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
 def _plan_request(storage: PosixStorage, request: JobRequest, script: Script) -> PlannedJob:
     job = plan_job(script, request.settings)
     sink = msgspec.structs.replace(job.plan.sink, umask=read_output_umask(storage, script.output_path))
-    job = msgspec.structs.replace(job, plan=msgspec.structs.replace(job.plan, sink=sink))
-    check_permissions(storage, job)
-    return job
+    plan = msgspec.structs.replace(job.plan, sink=sink, submitter=check_permissions(storage, job))
+    return msgspec.structs.replace(job, plan=plan)
 
 
 def _find_unreported_update(

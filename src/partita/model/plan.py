@@ -308,6 +308,11 @@ class Sink(Record, frozen=True):
     table: TableOutput | None = None
 
 
+class Credentials(Record, frozen=True):
+    user_id: int
+    group_ids: tuple[int, ...]
+
+
 class Plan(Record, frozen=True):
     """Stages are in topological order. Sources, exchanges and stages are referred to by index."""
 
@@ -323,6 +328,8 @@ class Plan(Record, frozen=True):
     notes: tuple[str, ...] = ()
     """Optimizer decisions that explain prints."""
     functions: tuple[PythonFunction, ...] = ()
+    submitter: Credentials | None = None
+    """If set, the snapshot tasks check that this user may read each input file."""
 
 
 class PlannedJob(Record, frozen=True):

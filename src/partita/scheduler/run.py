@@ -253,7 +253,8 @@ class JobRun:
             return
         while graph.completed_sets:
             task_set = graph.completed_sets.popleft()
-            if task_set.kind != "compaction" and (paths := graph.release_unneeded_files(task_set)):
+            is_last = task_set.kind == "compaction" or task_set in graph.compaction_set.sink_sets
+            if not is_last and (paths := graph.release_unneeded_files(task_set)):
                 self._requests.issue(DeleteFiles(self.spec.job_id, tuple(paths)), self._context.now)
         if graph.needs_refresh:
             graph.refresh()

@@ -71,12 +71,12 @@ class JobStore:
     @translate_storage_errors()
     def read_spec(self) -> JobSpec:
         """Raises JobNotFoundError."""
-        if not self.submission_id:
-            self.storage.revalidate(self.record_directory)
-        data = read_if_present(self.storage, f"{self.record_directory}/{layout.SPEC_NAME}")
-        if data is None:
-            raise JobNotFoundError(self.job_id)
-        return self._decode_spec(data)
+        try:
+            with self.storage.open_directory(layout.JOBS_DIRECTORY) as directory:
+                directory.revalidate(self.job_id)
+                return self._decode_spec(directory.read_file(f"{self.job_id}/{layout.SPEC_NAME}"))
+        except FileNotFoundError:
+            raise JobNotFoundError(self.job_id) from None
 
     def read_plan(self) -> Plan:
         """Raises MigrationError for a job of an earlier format version, until commit_migrated_job."""

@@ -15,8 +15,8 @@ from partita.storage.commit_directory import create_glob_guard
 from partita.storage.interface import Storage, list_if_present
 from partita.storage.records import read_recomputable_record
 
-_SAMPLE_FILE_COUNT = 128
-"""Finds the loss of one storage server in 20 with a probability of 99.9%, and of one in 60 with 88%."""
+_SAMPLE_FILE_COUNT = 64
+"""The attempts have verified their files. A sample finds a later loss of 5% of them with a probability of 96%."""
 
 
 class LostOutputFilesError(PartitaError):

@@ -126,18 +126,19 @@ def stage_directory(
         sample=next((source.file_sample for source in plan.sources if source.file_sample), None),
     )
     with _open_job_directory(store, staging.path) as job_directory:
-        # The generated files are written beside the directory, so that its listing need not wait for them.
+        # The generated files are written outside the directory, so that its listing need not wait for them.
+        prefix = posixpath.basename(staging.path)
         generated_files = {**content.generated_files, layout.OUTPUT_MANIFEST_NAME: encode_output_manifest(manifest)}
         job_directory.run_concurrently(
             partial(complete_directory, job_directory, staging.path, content.files, obsolete_names),
             partial(job_directory.create_empty_file, staging.path + layout.FENCE_SUFFIX),
-            *(partial(job_directory.write_file, staging.path + name, data) for name, data in generated_files.items()),
+            *(partial(job_directory.write_file, prefix + name, data) for name, data in generated_files.items()),
         )
         reach_crash_point(CrashPoint.STAGING_BEFORE_MANIFEST)
         for name in generated_files:
-            job_directory.restrict_mode(staging.path + name, plan.sink.umask)
+            job_directory.restrict_mode(prefix + name, plan.sink.umask)
             with suppress(FileExistsError):  # A resent link.
-                job_directory.link(staging.path + name, f"{staging.path}/{name}")
+                job_directory.link(prefix + name, f"{staging.path}/{name}")
         _finish_directories(job_directory, list_directories(staging.path, content.files), plan.sink.umask)
     reach_crash_point(CrashPoint.STAGING_AFTER_MANIFEST)
     return intent
@@ -176,7 +177,11 @@ def _open_job_directory(store: JobStore, staging_path: str) -> Iterator[Storage]
             yield job_directory
     except (OSError, LostOutputFilesError):
         with suppress(OSError):
-            paths = [staging_path + suffix for suffix in ("", layout.FENCE_SUFFIX, layout.OUTPUT_MANIFEST_NAME)]
+            paths = [
+                staging_path,
+                staging_path + layout.FENCE_SUFFIX,
+                posixpath.basename(staging_path) + layout.OUTPUT_MANIFEST_NAME,
+            ]
             remove_entries(store.storage, store.job_directory, paths)
         raise
 

@@ -94,7 +94,7 @@ def submit_job(storage: Storage, spec: JobSpec, planned_job: PlannedJob) -> JobS
             layout.PLAN_NAME: encode_record(planned_job.plan),
             layout.LISTINGS_NAME: encode_record(planned_job.listings),
         }
-        winner = _create_job(store, spec.submission_id, files, planned_job.plan.functions)
+        winner = _create_job(store, spec, files, planned_job.plan.functions)
     storage.sync_directory(layout.JOBS_DIRECTORY)
     if winner.fingerprint != spec.fingerprint:
         raise UsageError(
@@ -117,23 +117,26 @@ def list_open_job_ids(storage: Storage) -> list[str]:
 
 
 def _create_job(
-    store: JobStore, submission_id: str, files: Mapping[str, bytes], functions: Sequence[PythonFunction]
+    store: JobStore, spec: JobSpec, files: Mapping[str, bytes], functions: Sequence[PythonFunction]
 ) -> JobSpec:
-    storage = store.storage
+    storage, submission_id = store.storage, spec.submission_id
     private_directory = f"{layout.SCRATCH_DIRECTORY}/submit-{storage.generate_token()}"
-    storage.create_directory(private_directory)
-    storage.run_concurrently(
-        *(partial(storage.write_file, f"{private_directory}/{n}", data) for n, data in files.items())
-    )
-    with suppress(FileExistsError):  # A resent link.
-        storage.link(
-            f"{private_directory}/{layout.SPEC_NAME}", f"{private_directory}/{layout.SUBMISSION_PREFIX}{submission_id}"
-        )
-    storage.sync_directory(private_directory)
-    # Only submission creates the job directory, so no late attempt or old driver can undo its cleanup.
-    storage.create_directory(store.job_directory)
-    store_function_files(storage, store.job_directory, functions)
-    storage.sync_directory("")
+
+    def write_records() -> None:
+        storage.create_directory(private_directory)
+        with storage.open_directory(private_directory) as directory:
+            directory.run_concurrently(*(partial(directory.write_file, *item) for item in files.items()))
+            with suppress(FileExistsError):  # A resent link.
+                directory.link(layout.SPEC_NAME, layout.SUBMISSION_PREFIX + submission_id)
+            directory.sync_directory("")
+
+    def create_job_directory() -> None:
+        """Only submission does this, so no late attempt or old driver can undo the cleanup."""
+        storage.create_directory(store.job_directory)
+        store_function_files(storage, store.job_directory, functions)
+        storage.sync_directory("")
+
+    storage.run_concurrently(write_records, create_job_directory)
     reach_crash_point(CrashPoint.SUBMIT_BEFORE_RENAME)
     try:
         storage.rename(private_directory, store.record_directory)
@@ -148,4 +151,4 @@ def _create_job(
         clean_up_job(store, store.read_history())  # The winner may have finished before this call's create_directory.
         return winner
     reach_crash_point(CrashPoint.SUBMIT_AFTER_RENAME)
-    return store.read_spec()
+    return spec

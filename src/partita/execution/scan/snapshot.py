@@ -19,6 +19,7 @@ from partita.execution.session import open_session
 from partita.model.errors import BadFileError, InputFileError, StorageUnavailableError
 from partita.model.plan import FileVersion, InputFile, Plan
 from partita.model.task import FileSnapshot, RowGroups, SnapshotTask
+from partita.sources.read_access import ReadAccess
 from partita.sources.versions import read_file_version
 from partita.storage.file_systems import is_on_network_mount
 
@@ -39,10 +40,11 @@ def snapshot_files(task: SnapshotTask, plan: Plan, context: TaskContext) -> tupl
         )
     context.counters.files_opened += len(task.files)
     defects: dict[str, str] = {}
+    access = ReadAccess(plan.submitter) if plan.submitter else None
 
     def read_file(file: InputFile) -> tuple[FileSnapshot, Hashable]:
         with _collect_defects(defects):
-            return _snapshot_file(file, source.format == "parquet", context)
+            return _snapshot_file(file, source.format == "parquet", access, context)
         version = file.planned_version or FileVersion(0, 0)
         row_groups = task.row_groups.get(file.path, RowGroups.pack([], []))
         return FileSnapshot(file.path, version.size_bytes, version.modified_ns, "", row_groups), None
@@ -116,9 +118,13 @@ def _open_input(path: str, context: TaskContext) -> Iterator[int]:
         os.close(descriptor)
 
 
-def _snapshot_file(file: InputFile, is_parquet: bool, context: TaskContext) -> tuple[FileSnapshot, Hashable]:
+def _snapshot_file(
+    file: InputFile, is_parquet: bool, access: ReadAccess | None, context: TaskContext
+) -> tuple[FileSnapshot, Hashable]:
     """Also returns the schema of a Parquet file."""
     with _open_input(file.path, context) as descriptor, _translate_errors(file.path, context), track_read(file.path):
+        if access is not None and not access.may_read(descriptor):
+            raise InputFileError(f"cannot read input file {file.path}: Permission denied for the job's user")
         version = read_file_version(descriptor)
         _check_version(file.path, file.planned_version or version, version)
         if not is_parquet:
