@@ -9,7 +9,7 @@ import pytest
 from partita.sources.reader import format_reader_call
 from partita.sources.resolve import resolve_source
 from tests.support.inline import run_script
-from tests.support.oracle import assert_matches_duckdb
+from tests.support.oracle import assert_matches_duckdb, read_output
 
 CONTENTS = {
     "csv": [
@@ -60,3 +60,11 @@ def test_ignore_errors_drops_the_same_rows_for_all_readers_of_a_scan(tmp_path: P
     script = f"COPY (WITH t AS (FROM {reader}) {query}) TO '{tmp_path}/output' (FORMAT parquet)"
     run_script(script)
     assert assert_matches_duckdb(script, tmp_path / "output") > 0
+
+
+def test_union_by_name_overrides_auto_detect(tmp_path):
+    (tmp_path / "a.csv").write_text("id,name\n1,a\n")
+    (tmp_path / "b.csv").write_text("name,id\nb,2\n")
+    query = f"FROM read_csv('{tmp_path}/*.csv', auto_detect = false, union_by_name = true)"
+    run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
+    assert sorted(read_output(tmp_path / "output")[1]) == [("1", "a"), ("2", "b")]

@@ -115,6 +115,7 @@ def _bind_schema(
     elif file_format != "json" and is_union:
         pinned_options |= {"schema": format_schema_map(file_columns), "union_by_name": "false"}
         pinned_options.pop("auto_detect", None)  # union_by_name overrides it.
+        pinned_options.pop("auto_detect", None)  # union_by_name overrides it.
     elif file_format == "parquet":
         pinned_options["bound_schema"] = format_type_struct(columns)
     elif len(paths) > 1:
