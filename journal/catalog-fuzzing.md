@@ -66,17 +66,24 @@ The seeds of `aggregates` and some of `parquet` predate a small change of the ge
 | Late materialization fetched a `VARIANT` through Arrow, and the job failed. | No fetch from such a scan. |
 | **Values that depended on the plan.** DuckDB reads a string with a logical type but no converted type as `BLOB`, and PyArrow as text. | The decoder follows DuckDB. |
 | The check for lost values took a hive key for a column although `hive_partitioning` was false. | It disables hive detection. |
-| That check failed on a CSV date outside the range of `TIMESTAMP`, and with `auto_detect = false` beside `union_by_name`. | Open. |
+| That check failed on a CSV date outside the range of `TIMESTAMP`. | It accepts such dates. |
+| `union_by_name` overrides `auto_detect = false` in DuckDB. Tasks kept only the latter, and failed. | Tasks drop both. |
+| The `filename` of a temporary file for maps with repeated keys collided with the query's, and the job failed. | A subquery hides it. |
 
 ## False alarms
 
 | Cause | Change |
 |---|---|
 | DuckDB computes a `ROLLUP` total from its groups, in any order. | Those aggregates get their own `ORDER BY`. |
+| With a small `sample_size`, DuckDB drops values and the job rightly fails. | It counts as `lossy_input`. |
 | `histogram_exact` reads its bins from whichever row comes first. | Such parameters are constants. |
 | `ORDER BY id % 3` after `SELECT DISTINCT id % 5 AS id` names the source column. | The form is nested. |
 | `TRY_CAST` of a struct builds a `MAP` with NULL keys, which Arrow rejects, so the job fails. | The generator writes `TRY(CAST())`. The failure remains. |
 | The dictionary of DuckDB's Parquet writer turns NaN into -NaN. | The sign is not compared. |
+| Partitioned by maps that hold 1 day and 24 hours, DuckDB's `row_number` ignores its `ORDER BY`. Partita agrees with DuckDB's `GROUP BY`. | No maps of intervals are generated. |
+
+These findings come from over 20,000 queries on successive commits. The last 7,000 still gave three new faults and two new
+false alarms, so the supply is not exhausted.
 
 ## Refusals on the old seeds
 
@@ -93,8 +100,8 @@ The seeds of `aggregates` and some of `parquet` predate a small change of the ge
 
 ## Cost
 
-A query costs 0.24 to 0.35 CPU seconds, depending on the machine's load, against 0.47 for the nesting generator at the
-release. 50,000 queries thus take 3.3 to 4.9 core-hours, and the aim of 2 is missed. In a profile of 100 `scalars` queries,
+A query costs 0.24 to 0.36 CPU seconds, depending on the machine's load, against 0.47 for the nesting generator at the
+release. 50,000 queries thus take 3.3 to 5 core-hours, and the aim of 2 is missed. In a profile of 100 `scalars` queries,
 Partita takes 80% (parsing and planning 41%, seven tasks 39%) and generating 15%. Planning without threads would save 10%
 and skipping `fsync` 3%; neither is worth testing other code than users run. Fewer tasks per query would remove the cuts
 that the fuzzer exists to test.

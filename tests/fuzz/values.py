@@ -101,7 +101,9 @@ class TableBuilder:
     def add_nested_value(self, type_name: str) -> str:
         """Returns an expression that puts new columns of the type into up to two levels of nested types."""
         values = [self.add_column(type_name), self.add_column(type_name)]
-        for nesting in self._random.choices(_NESTINGS, k=self._random.choice([0, 0, 0, 1, 1, 2])):
+        # DuckDB's windows missort the rows of maps that are equal but hold 1 day and 24 hours.
+        choices = [nesting for nesting in _NESTINGS if type_name != "INTERVAL" or "map" not in nesting.lower()]
+        for nesting in self._random.choices(choices, k=self._random.choice([0, 0, 0, 1, 1, 2])):
             nestings = (nesting.format(*values), nesting.format(*values[::-1]))
             values = [f"(CASE WHEN id % 7 <> {self._random.randrange(9)} THEN {sql} END)" for sql in nestings]
         return values[0]
