@@ -37,7 +37,7 @@ class TaskContext:
     read_ahead_bytes: int = 32 << 20
     """Limit on the input bytes that are requested before the task needs them. It may change while the task runs."""
     memory_failure_count: int = 0
-    """The number of earlier attempts on these rows that ran out of memory."""
+    """The number of earlier attempts on these rows that ran out of memory. Each makes decoded batches smaller."""
     is_recomputation: bool = False
     """An earlier result of the task was lost or damaged."""
     has_repeated_map_keys: bool = False

@@ -93,6 +93,7 @@ def _run_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
 
 def _run_query_task(task: QueryTask, plan: Plan, context: TaskContext) -> TaskResult:
     exchange_index = plan.stages[task.stage_index].output_exchange_index
+    context.memory_failure_count = task.memory_failure_count
     check_suspect_file(task, plan, context)
     with ExitStack() as stack:
         session = stack.enter_context(open_session(plan, context))

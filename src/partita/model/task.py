@@ -141,6 +141,8 @@ class QueryTask(Record, frozen=True, tag="query"):
     superseded: SupersededResult | None = None
     suspect_path: str | None = None
     """A file that the previous attempt could not decode. It is read first."""
+    memory_failure_count: int = 0
+    """See TaskContext."""
 
 
 class MergeTask(Record, frozen=True, tag="merge"):

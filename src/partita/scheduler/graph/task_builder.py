@@ -47,7 +47,9 @@ def build_task(task: TaskState) -> Task:
         if isinstance(declaration, ExchangeInput | FetchInput):
             exchange_files[declaration.relation] = select_exchange_files(task, input_index)
     superseded, suspect_path = _describe_superseded_result(task), min(task.suspect_paths, default=None)
-    return QueryTask(task_set.plan_index, key_range, file_splits, exchange_files, superseded, suspect_path)
+    return QueryTask(
+        task_set.plan_index, key_range, file_splits, exchange_files, superseded, suspect_path, task.memory_failure_count
+    )
 
 
 def _list_covered_ranges(files: Iterable[ExchangeFile], key_range: KeyRange) -> list[KeyRange]:

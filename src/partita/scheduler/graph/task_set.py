@@ -74,6 +74,8 @@ class TaskState:
     worker_lost_at: float | None = None
     recomputation_count: int = 0
     failed_worker_ids: tuple[str, ...] = ()
+    memory_failure_count: int = 0
+    """Of those that neither a split nor more slots can help."""
     suspect_paths: frozenset[str] = frozenset()
     """The input files that every attempt since the last reset of input_failure_count has found to be bad."""
     confirmed_paths: frozenset[str] = frozenset()

@@ -3,13 +3,14 @@
 from typing import NamedTuple
 
 from partita.model.assignment import AttemptFailure
-from partita.model.plan import Plan
+from partita.model.plan import FetchInput, Plan, ScanInput
 from partita.scheduler.config import SchedulerConfig, compute_backoff_seconds
 from partita.scheduler.graph.layout import TaskSpec
 from partita.scheduler.graph.task_set import RunningAttempt, TaskState
 from partita.scheduler.sizing.splitting import split_task
 
 _SPLITS_BEFORE_MORE_SLOTS = 2
+_MAX_BATCH_REDUCTION_COUNT = 3
 _MAX_SPLIT_DEPTH = 5
 _MEMORY_FAILURES_BEFORE_RESIZE = 4
 _MAX_AVOIDED_WORKER_COUNT = 3
@@ -82,7 +83,7 @@ def react_to_worker_loss(task: TaskState, now: float, config: SchedulerConfig) -
 def react_to_memory_failure(
     task: TaskState, running: RunningAttempt, message: str, max_slot_count: int, plan: Plan
 ) -> Reaction:
-    """Split first, which keeps all slots in use. If that does not help, double the memory, then split further."""
+    """Split first, which keeps all slots in use. Then double the memory, split further, and decode smaller batches."""
     task_set, slot_count = task.task_set, running.attempt.slot_count
     if task_set.resolved is None:
         return Retry()
@@ -101,6 +102,10 @@ def react_to_memory_failure(
         return Split(children)
     if slot_count < max_slot_count:
         task.slot_count = min(2 * slot_count, max_slot_count)
+        return Retry()
+    reads_source = any(isinstance(item.declaration, ScanInput | FetchInput) for item in task_set.inputs)
+    if reads_source and task_set.kind == "query" and task.memory_failure_count < _MAX_BATCH_REDUCTION_COUNT:
+        task.memory_failure_count += 1
         return Retry()
     return Fail(
         f"task {task.task_id} ran out of memory with all {slot_count} slots of a worker, and splitting it does not "

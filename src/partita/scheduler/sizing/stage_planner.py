@@ -107,7 +107,7 @@ class StagePlanner:
     def _choose_sizes(self, task_set: ResolvedSet, profile: SizeProfile) -> list[float]:
         stage, memory_bytes = self.plan.stages[task_set.plan_index], self.capacity.task_memory_bytes
         max_bytes = float(self.config.max_task_bytes)
-        if stage.output_exchange_index is not None:
+        if stage.output_exchange_index is not None or self.plan.sink.options.partition_by:
             sorted_bytes = divide_memory(memory_bytes).sort_bytes * _SORT_BUFFER_FILL
             max_bytes = min(max_bytes, max(sorted_bytes, _MIN_PRODUCER_LIMIT_BYTES))
         elif not stage.is_row_wise:
