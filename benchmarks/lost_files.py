@@ -42,7 +42,8 @@ def count_replacements(cluster: MooseFsCluster) -> int:
 
 
 def restart_node(cluster: MooseFsCluster, name: str) -> None:
-    cluster.nodes[name].kill()
+    """Does not wait for the old process, which exits only when its blocked reads return."""
+    cluster.nodes[name].send_signal(signal.SIGKILL)
     cluster.start_node(name)
 
 

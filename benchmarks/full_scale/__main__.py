@@ -25,7 +25,7 @@ def list_figures(scenario: Scenario, measurement: Measurement) -> dict[str, tupl
     input_bytes = scenario.job_count * scenario.file_count * scenario.file_bytes
     return {
         "Uncommitted jobs": (scenario.job_count - sum(job.state == "committed" for job in jobs), 0),
-        "Takeovers": (measurement.takeover_count, 0),
+        "Needless takeovers": (measurement.takeover_count, 0),
         "Longest event, s": (measurement.max_event_seconds, _MAX_EVENT_SECONDS),
         "Slowest status, s": (measurement.max_status_seconds, _MAX_STATUS_SECONDS),
         "Driver GB": (measurement.driver_memory_bytes / 1e9, input_bytes * _MAX_DRIVER_GB_PER_INPUT_BYTE),

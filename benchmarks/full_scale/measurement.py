@@ -58,37 +58,43 @@ def measure_scenario(scenario: Scenario, directory: Path, process_count: int) ->
         started_at = time.monotonic()
         while jobs:
             submit_job(cluster.storage, *jobs.pop())
-        statuses, max_status_seconds = _poll_status(cluster, scenario.job_count)
+        statuses, max_status_seconds = _poll_status(cluster, scenario)
         delays = [entry["seconds"] for node in cluster.drivers for entry in node.read_log(timed_driver.DELAY_MESSAGE)]
+        live_drivers = cluster.drivers[scenario.kills_driver :]
         return Measurement(
             statuses,
             time.monotonic() - started_at,
-            sum(len(node.read_log("became the active driver")) for node in cluster.drivers) - 1,
+            sum(len(node.read_log("became the active driver")) for node in cluster.drivers) - 1 - scenario.kills_driver,
             max(delays),
             max_status_seconds,
-            max(map(_read_peak_memory, cluster.drivers)),
-            sum(sum(psutil.Process(node.process.pid).cpu_times()[:2]) for node in cluster.drivers),
+            max(map(_read_peak_memory, live_drivers)),
+            sum(sum(psutil.Process(node.process.pid).cpu_times()[:2]) for node in live_drivers),
             measure_amplification(cluster.directory),
         )
 
 
-def _poll_status(cluster: Cluster, job_count: int) -> tuple[tuple[JobStatus, ...], float]:
+def _poll_status(cluster: Cluster, scenario: Scenario) -> tuple[tuple[JobStatus, ...], float]:
     """Returns the last statuses, and the longest wait for one. Each request makes a new connection."""
     jobs: tuple[JobStatus, ...] = ()
     max_seconds = 0.0
     started_at = printed_at = requested_at = time.monotonic()
-    while sum(job.state in FINAL_JOB_STATES for job in jobs) < job_count:
+    while sum(job.state in FINAL_JOB_STATES for job in jobs) < scenario.job_count:
         cluster.client.close()
         status, now = cluster.get_status(), time.monotonic()
         max_seconds = max(max_seconds, now - requested_at)
-        if now - started_at > job_count * _TIMEOUT_SECONDS_PER_JOB:
+        if now - started_at > scenario.job_count * _TIMEOUT_SECONDS_PER_JOB:
             break
         if now - printed_at > _PRINT_SECONDS:
             printed_at = now
             print(f"{now - started_at:4.0f} s:", " | ".join(map(_format_progress, jobs)), flush=True)
         time.sleep(_POLL_SECONDS)
         if status is not None:
-            jobs, requested_at = status.jobs, time.monotonic()
+            jobs = status.jobs
+            is_midway = any(job.stages and job.stages[-1].progress > 0.5 for job in jobs)
+            if scenario.kills_driver and is_midway and cluster.drivers[0].process.returncode is None:
+                cluster.drivers[0].kill()
+                cluster.drivers[1].wait_for_log("became the active driver")
+            requested_at = time.monotonic()
     return jobs, max_seconds
 
 

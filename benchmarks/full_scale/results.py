@@ -39,6 +39,7 @@ class ResultModel:
         self._plan = plan
         self._scenario = scenario
         self._generator = np.random.default_rng(0)
+        self._row_groups: dict[tuple[int, str], RowGroups] = {}
 
     def build_result(self, assignment: Assignment) -> TaskResult:
         task, attempt_id = assignment.task, assignment.attempt.attempt_id
@@ -52,17 +53,18 @@ class ResultModel:
             return TaskResult(metrics, output_row_count=row_count, exchange_file=file)
         return self._build_query_result(task, attempt_id)
 
-    def _build_snapshot(self, source_index: int, path: str) -> FileSnapshot:
+    def _build_row_groups(self, source_index: int) -> RowGroups:
         source, count = self._plan.sources[source_index], self._scenario.row_groups_per_file
         row_counts = (source.estimated_row_count // source.file_count // count,) * count
         sizes = (self._generator.normal(1, 0.04, count) * self._scenario.file_bytes / count).astype(int).tolist()
-        return FileSnapshot(
-            path,
-            self._scenario.file_bytes,
-            0,
-            xxhash.xxh3_64_hexdigest(path.encode()),
-            RowGroups.pack(row_counts, sizes),
-        )
+        return RowGroups.pack(row_counts, sizes)
+
+    def _build_snapshot(self, source_index: int, path: str) -> FileSnapshot:
+        """Reuses row groups, because packing them for a hundred workers would delay their heartbeats."""
+        footer_hash = xxhash.xxh3_64_hexdigest(path.encode())
+        if (key := (source_index, footer_hash[:2])) not in self._row_groups:
+            self._row_groups[key] = self._build_row_groups(source_index)
+        return FileSnapshot(path, self._scenario.file_bytes, 0, footer_hash, self._row_groups[key])
 
     def _build_query_result(self, task: QueryTask, attempt_id: str) -> TaskResult:
         stage = self._plan.stages[task.stage_index]

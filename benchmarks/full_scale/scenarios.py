@@ -29,6 +29,8 @@ class Scenario:
     file_bytes: int = 333_333_333
     row_groups_per_file: int = 17
     job_count: int = 1
+    kills_driver: bool = False
+    """In the middle of the last stage."""
     worker_count: int = 400
     slot_count: int = 32
     task_memory_bytes: int = 3276 << 20
@@ -50,6 +52,7 @@ SCENARIOS = {
         for name, scenario in _PLANS.items()
     },
     "row-groups": replace(_KEYS, row_groups_per_file=167),
+    "killed-driver": replace(_KEYS, kills_driver=True),
     "five-jobs": replace(_KEYS, job_count=5),
     "refresh": replace(_TABLE, previous_night=replace(_TABLE, file_count=588_000)),
     "500-tb": Scenario(file_count=1_000_000, file_bytes=500_000_000),

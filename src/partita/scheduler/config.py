@@ -46,7 +46,7 @@ class SchedulerConfig(Record, frozen=True):
     max_task_bytes: int = 512 * MEBIBYTE
     max_stage_task_count: int = 32_768
     """Tasks grow beyond max_task_bytes rather than exceed this count."""
-    max_grown_task_bytes: int = 4096 * MEBIBYTE
+    max_grown_task_bytes: int = 5120 * MEBIBYTE
     """But not beyond this size, so that a failure loses little work."""
 
     min_merge_open_count: int = 10_000

@@ -181,7 +181,7 @@ class JobRun:
             producer.recomputation_count += 1
             if producer.recomputation_count > self._context.config.max_task_recomputations:
                 message = f"the files of task {producer.task_id} were lost {producer.recomputation_count} times"
-                self.fail(JobError(f"{message}: {path} is missing, corrupt or unreadable", producer.task_id))
+                self.fail(JobError(f"{message}: {path} is missing, damaged or unreadable", producer.task_id))
                 return
             self.graph.invalidate_task(producer)
         self.storage_failures.record_progress()

@@ -3,6 +3,7 @@
 Its lists are encoded and decoded in pieces: one call for a million files would hold the driver's GIL for a second.
 """
 
+import io
 import posixpath
 
 import msgspec
@@ -36,12 +37,15 @@ def encode_output_manifest(manifest: OutputManifest) -> bytes:
     inputs = [msgspec.structs.replace(item, files=placeholder) for item in manifest.inputs]
     outline = msgspec.json.encode(msgspec.structs.replace(manifest, files=placeholder, inputs=inputs))
     prefix, *suffixes = outline.split(_PLACEHOLDER)
-    pieces = [prefix]
+    content = io.BytesIO()
+    content.write(prefix)
     for files, suffix in zip((manifest.files, *(item.files for item in manifest.inputs)), suffixes, strict=True):
         for start in range(0, len(files), _PIECE_FILE_COUNT):
-            pieces += [b"," if start else b"", msgspec.json.encode(files[start : start + _PIECE_FILE_COUNT])[1:-1]]
-        pieces.append(suffix)
-    return b"".join([*pieces, b"\n"])
+            content.write(b"," if start else b"")
+            content.write(msgspec.json.encode(files[start : start + _PIECE_FILE_COUNT])[1:-1])
+        content.write(suffix)
+    content.write(b"\n")
+    return content.getvalue()
 
 
 def list_output_names(manifest: OutputManifest) -> set[str]:

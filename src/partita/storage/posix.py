@@ -2,6 +2,7 @@
 
 import copy
 import errno
+import io
 import os
 import secrets
 import stat
@@ -16,6 +17,7 @@ from partita.storage.file_systems import is_on_network_mount
 from partita.storage.interface import FileInfo, Item, Result
 from partita.storage.revalidation import confirm_absence, revalidate_path
 
+_VERIFY_SIZE_BYTES = 8 << 20
 _READ_SIZE_BYTES = 256 << 10
 _THREAD_COUNT = 32
 _BLOCKING_THREAD_COUNT = 6
@@ -77,8 +79,10 @@ class PosixStorage:
             os.fsync(descriptor)
             # fsync can succeed for an unreadable file, which must not become a record (journal/read-back.md).
             os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
-            if os.pread(descriptor, len(data), 0) != data:
-                raise OSError(errno.EIO, "the file differs from what was written", self.resolve_path(path))
+            for start in range(0, len(data), _VERIFY_SIZE_BYTES):
+                block = data[start : start + _VERIFY_SIZE_BYTES]
+                if os.pread(descriptor, len(block), start) != block:
+                    raise OSError(errno.EIO, "the file differs from what was written", self.resolve_path(path))
 
     def create_empty_file(self, path: str) -> None:
         with suppress(FileExistsError), self._open(path, os.O_RDONLY | os.O_CREAT, 0o666) as descriptor:
@@ -93,11 +97,11 @@ class PosixStorage:
                 os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)  # Read-ahead would add blocked reads.
             if offset:
                 os.lseek(descriptor, offset, os.SEEK_SET)
-            blocks = []
+            content = io.BytesIO()  # Unlike a join, this never holds a large file twice.
             while max_bytes and (block := os.read(descriptor, min(max_bytes, _READ_SIZE_BYTES))):
-                blocks.append(block)
+                content.write(block)
                 max_bytes -= len(block)
-            return b"".join(blocks)
+            return content.getvalue()
 
     def get_info(self, path: str) -> FileInfo:
         status = self._call(os.lstat, path)

@@ -18,7 +18,13 @@ from partita.model.plan import ROUTING_KEY_COUNT, FetchInput, InputFile, Plan
 from partita.scheduler.graph import topology, transitions
 from partita.scheduler.graph.checks import IntegrityError
 from partita.scheduler.graph.layout import decode_children, decode_layout, parse_set_name
-from partita.scheduler.graph.results import CommittedTask, ResolvedSet, SetResult, list_file_sizes
+from partita.scheduler.graph.results import (
+    CommittedTask,
+    ResolvedSet,
+    SetResult,
+    list_file_sizes,
+    share_repeated_values,
+)
 from partita.scheduler.graph.snapshots import plan_snapshot_tasks
 from partita.scheduler.graph.task_set import TaskBatch, TaskSet, TaskState
 from partita.scheduler.recovery.storage_requests import Result, StorageRequests
@@ -126,7 +132,8 @@ class JobGraph:
             self.split_task_count += 1
             self.add_tasks(TaskBatch(task_set, decode_children(record.content), task.slot_count))
         elif isinstance(record, TaskManifest) and not task_set.is_outdated(task, record):
-            task_set.commit_task(task, record)
+            listing = self.listings[task_set.plan_index] if task_set.kind == "snapshot" else ()
+            task_set.commit_task(task, share_repeated_values(record, task.spec, listing))
             for path, _ in list_file_sizes(record):
                 self.tasks_by_path[path] = task
             if not task_set.has_unfinished_tasks:

@@ -1,11 +1,13 @@
 """What a complete task set wrote, and what a set reads. These values are immutable, so any thread may use them."""
 
+import sys
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
 import msgspec
 import xxhash
+from msgspec.structs import replace
 
 from partita.model.job import TaskManifest
 from partita.model.plan import ALL_KEYS, BucketedInput, ExchangeInput, InputFile, KeyRange, StageInput
@@ -106,3 +108,20 @@ def list_file_sizes(manifest: TaskManifest) -> list[tuple[str, int]]:
     """The path and size of each file that the attempt wrote."""
     files = [manifest.result.exchange_file, *manifest.result.output_files]
     return [(file.path, file.size_bytes) for file in files if file is not None]
+
+
+def share_repeated_values(manifest: TaskManifest, spec: TaskSpec, listing: Sequence[InputFile]) -> TaskManifest:
+    """Return an equal manifest that takes its paths and key ranges from the listing and spec, to save memory."""
+    result, key_ranges = manifest.result, {spec.key_range: spec.key_range}
+    paths = {file.path: file.path for file in listing[spec.key_range.start : spec.key_range.end]}
+    result = replace(
+        result,
+        snapshots=tuple(replace(file, path=paths.get(file.path, file.path)) for file in result.snapshots),
+        output_files=tuple(
+            replace(
+                file, key_range=key_ranges.get(file.key_range, file.key_range), schema_hash=sys.intern(file.schema_hash)
+            )
+            for file in result.output_files
+        ),
+    )
+    return replace(manifest, result=result)

@@ -14,7 +14,7 @@ _MAX_SUSPECT_COUNT = 128
 _MAX_CLEARED_READ_COUNT = 4096
 _SAMPLE_FILE_COUNT = 256
 """Files are often lost together, so each loss is followed by a sample of this many other files."""
-_MAX_SAMPLING_CHECK_COUNT = 5
+_MAX_SAMPLING_CHECK_COUNT = 4
 """Below the driver's threads for reads that may block, so that no sample expires while it waits for a thread."""
 _PROBE_INTERVAL_SECONDS = 1.0
 _MAX_PROBE_GAP_SECONDS = 5.0
