@@ -12,12 +12,12 @@ from tools.chaos.history import (
     Event,
     Execution,
     Job,
-    Leftovers,
     LostFile,
     NodeExit,
     Observation,
     Takeover,
     TaskCommit,
+    UncleanedJobs,
 )
 
 REPORT = {"state": "committed", "output_row_count": 10, "ledger": [{"written_row_count": 10, "read_row_count": 10}]}
@@ -168,7 +168,7 @@ VIOLATING_HISTORIES: dict[str, tuple[str, list[Event]]] = {
         [JOB, STALLED, build_command("a", "wait", 5, 10, 0), COMPLETE, CONTENT],
     ),
     "committed, then failed": ("outcome", [*COMMITTED, build_command("a", "wait", 11, 12, 1, "stalled")]),
-    "intermediate files remain": ("cleanup", [*COMMITTED, Leftovers(("a",))]),
+    "intermediate files remain": ("cleanup", [*COMMITTED, UncleanedJobs(("a",))]),
 }
 
 

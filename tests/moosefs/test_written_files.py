@@ -1,5 +1,6 @@
 """An output file that MooseFS damaged is rejected, and an intact one is accepted without being read."""
 
+import random
 import re
 import signal
 import subprocess
@@ -59,7 +60,8 @@ def test_file_that_a_restart_of_all_chunkservers_damaged_is_rejected(moosefs, ha
                 service.start_chunkserver(index)
             path, error = writer.communicate(timeout=TIMEOUT_SECONDS)
         if writer.returncode == 0:
-            assert Path(path).read_bytes().endswith(b"PAR1")
+            data, block = Path(path).read_bytes(), random.Random(0).randbytes(4 << 20)
+            assert data and data.count(block) * len(block) == len(data)
         if expected_error in error:
             return
     pytest.fail(f"no file was rejected; the last error was: {error}")

@@ -16,12 +16,12 @@ from tools.chaos.history import (
     Event,
     Execution,
     Job,
-    Leftovers,
     LostFile,
     NodeExit,
     Observation,
     Takeover,
     TaskCommit,
+    UncleanedJobs,
 )
 
 CLOCK_TOLERANCE_SECONDS = 0.5
@@ -299,8 +299,8 @@ def _check_outcome_stability(history: History) -> Iterator[str]:
 
 
 def _check_cleanup(history: History) -> Iterator[str]:
-    for leftovers in history.select_events(Leftovers):
-        for job_id in leftovers.job_ids:
+    for event in history.select_events(UncleanedJobs):
+        for job_id in event.job_ids:
             if history.get_final_outcome(job_id) in ("committed", "cancelled"):
                 yield f"the intermediate files of {job_id} outlasted gc"
 

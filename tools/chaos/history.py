@@ -63,7 +63,7 @@ class Content(msgspec.Struct, frozen=True, tag=True):
     format_problems: tuple[str, ...] = ()
 
 
-class Leftovers(msgspec.Struct, frozen=True, tag=True):
+class UncleanedJobs(msgspec.Struct, frozen=True, tag=True):
     """The finished jobs whose intermediate files, or the output that they replaced, outlasted gc."""
 
     job_ids: tuple[str, ...]
@@ -137,7 +137,7 @@ Event = (
     | Command
     | Observation
     | Content
-    | Leftovers
+    | UncleanedJobs
     | Execution
     | TaskCommit
     | UnavailableFile

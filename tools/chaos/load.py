@@ -18,7 +18,7 @@ from typing import Any, TypeVar
 import duckdb
 
 from tools.chaos import workload
-from tools.chaos.history import Command, Content, HistoryWriter, Job, Leftovers
+from tools.chaos.history import Command, Content, HistoryWriter, Job, UncleanedJobs
 from tools.chaos.reader import find_format_problems, observe_output, poll_output
 
 COMMITTED, FAILED, REFUSED, CANCELLED, UNKNOWN = 0, 1, 3, 4, 5
@@ -78,10 +78,12 @@ def run_load(options: LoadOptions, history: HistoryWriter, script_directory: Pat
     with ThreadPoolExecutor(options.concurrency) as pool:
         list(pool.map(run_scenarios, range(options.concurrency)))
     Scenario(options.name, options, history, script_directory).collect_garbage()
-    history.append_event(Leftovers(retry_on_storage_error(lambda: _find_leftovers(options.storage_directory, job_ids))))
+    history.append_event(
+        UncleanedJobs(retry_on_storage_error(lambda: _find_uncleaned_jobs(options.storage_directory, job_ids)))
+    )
 
 
-def _find_leftovers(storage_directory: Path, job_ids: Sequence[str]) -> tuple[str, ...]:
+def _find_uncleaned_jobs(storage_directory: Path, job_ids: Sequence[str]) -> tuple[str, ...]:
     names = os.listdir(storage_directory)
 
     def has_overdue_backup(job_id: str) -> bool:
