@@ -92,7 +92,7 @@ def generate_workload(generator: random.Random, output_path: str, shape: str | N
     is_damaged = shape is None and generator.random() < 0.3
     shape = shape or generator.choice(SHAPES)
     readers = [SnapshotTask, ScanInput, *[FetchInput] * 4 * (shape in ("late_materialization", "divisible_join"))]
-    damaged_paths = [path for path in sources[0] if is_damaged and generator.random() < 0.3]
+    damaged_paths = [path for path in sources[0] if is_damaged and generator.random() < 0.3][: len(sources[0]) - 1]
     damaged_files = {path: generator.choice(readers) for path in damaged_paths}
     pages, blocklist = (
         [row for path, groups in data.items() if path not in damaged_files for group in groups for row in group]
