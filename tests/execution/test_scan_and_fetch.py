@@ -161,7 +161,7 @@ def test_a_task_bounds_its_descriptors_and_closes_them(tmp_path, monkeypatch):
     assert count_open_inputs() == 0
 
 
-@pytest.mark.parametrize("compression", ["zstd", "gzip"])
+@pytest.mark.parametrize("compression", ["zstd", "lz4"])
 @pytest.mark.parametrize("use_dictionary", [False, True])
 def test_batches_of_a_wide_row_group_among_narrow_ones_stay_small(tmp_path, compression, use_dictionary):
     write_row_groups(tmp_path / "a.parquet", "x", [[str(index) for index in range(50_000)]])
@@ -170,6 +170,16 @@ def test_batches_of_a_wide_row_group_among_narrow_ones_stay_small(tmp_path, comp
     with SnapshotSource(tmp_path).open_relation(["x"]) as (_, relation):
         sizes = [batch["x"].cast(pa.large_string()).nbytes for batch in relation.read_batches()]
         assert relation.is_streamed and sum(sizes) > 60e6 and max(sizes) < 30e6
+
+
+def test_a_retry_finds_adjacent_large_rows_by_their_pages(tmp_path):
+    chunks = [pa.array([["small"]] * 20_000), *[pa.array([["large" * 400_000]])] * 30, pa.array([["small"]] * 20_000)]
+    write_row_groups(tmp_path / "a.parquet", "x", [pa.chunked_array(chunks)], use_dictionary=False)
+    source = SnapshotSource(tmp_path)
+    for source.context.memory_failure_count, has_large_batch in enumerate([True, False]):
+        with source.open_relation(["x"]) as (_, relation):
+            sizes = [batch.nbytes for batch in relation.read_batches()]
+        assert len(sizes) < 50 and sum(sizes) > 60e6 and (max(sizes) > 15e6) == has_large_batch
 
 
 def test_fetch_reports_a_failed_read_as_a_storage_error(tmp_path, monkeypatch):

@@ -17,6 +17,7 @@ from partita.optimizer.validation.stages import check_stages
 from partita.optimizer.validation.structure import InvalidPlanError
 from partita.planner import planner
 from tests.planner.tables import build_script
+from tests.support.oracle import run_in_duckdb
 
 SETTINGS = JobSettings(bucket_count=4, broadcast_limit_bytes=0, late_materialization="off")
 JOIN = "SELECT p.id, h.id FROM pages AS p {} JOIN hosts AS h ON p.host_id = h.host_id AND p.score = h.rank"
@@ -102,12 +103,15 @@ def generate_broken_copies(value):
             yield from ((name, msgspec.structs.replace(value, **{field_name: copy})) for name, copy in copies)
 
 
-def test_every_sql_text_of_a_plan_is_bound(table_directory):
+def test_every_sql_text_of_a_plan_is_bound(table_directory, tmp_path):
+    rows = "SELECT range AS id, repeat(md5(id::VARCHAR), 99) AS text FROM range(9)"
+    run_in_duckdb(f"COPY ({rows}) TO '{tmp_path}/wide.parquet'")
     queries = [
         "SELECT DISTINCT ON (code) * FROM pages ORDER BY score",
         "SELECT DISTINCT ON (code) * FROM pages",
         "SELECT *, rank() OVER (PARTITION BY id ORDER BY score) FROM "
         f"(SELECT id, score, concat({', '.join(['code'] * 99)}) AS text FROM pages)",
+        f"FROM '{tmp_path}/wide.parquet' WHERE id > 0",
     ]
     names = set()
     with borrow_database() as connection:
@@ -117,7 +121,7 @@ def test_every_sql_text_of_a_plan_is_bound(table_directory):
                 names.add(name)
                 with pytest.raises(InvalidPlanError, match="does not bind"):
                     check_stages(plan, Binder(connection))
-    assert len(names) >= 7, names
+    assert len(names) >= 8, names
 
 
 def test_a_rule_that_breaks_the_plan_is_found_at_once(table_directory, monkeypatch):

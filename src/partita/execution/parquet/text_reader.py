@@ -18,14 +18,14 @@ from partita.execution.parquet import pages, thrift
 
 MIN_TEXT_WIDTH = 512
 """For values with fewer bytes on average, the work per value costs more than the copies that it saves."""
-CODECS = frozenset({"ZSTD", "SNAPPY"})
+CODECS = frozenset({"ZSTD", "SNAPPY", "GZIP"})
 ENCODINGS = frozenset({"PLAIN", "PLAIN_DICTIONARY", "RLE_DICTIONARY", "RLE", "BIT_PACKED"})
 _ENCODING, _LEVEL_ENCODING, _V2_ENCODING, _V2_LEVEL_BYTES, _V2_REPETITION_BYTES, _V2_IS_COMPRESSED = range(2, 8)
 """Field ids in the two versions of a data page's header."""
 _LENGTH = struct.Struct("<I")
 _MAX_WHOLE_PAGE_BYTES = 16 << 20
 _PIECE_BYTES = 4 << 20
-"""A larger zstd page is decompressed in pieces. Writers end a page after 1,024 values of any size, or at 100 MB."""
+"""A larger page is decompressed in pieces, unless its codec is Snappy. PyArrow may put 1,024 documents into one."""
 
 
 def decode_text_chunk(
@@ -85,7 +85,7 @@ def _decode_data_page(
 def _open_values(read_range: RangeReader, body: range, codec: str | None, size_bytes: int) -> pa.NativeFile:
     if codec is None or not body:
         return pa.BufferReader(bytearray(read_range(body.start, body.stop)))
-    if size_bytes <= _MAX_WHOLE_PAGE_BYTES or codec != "ZSTD":
+    if size_bytes <= _MAX_WHOLE_PAGE_BYTES or codec == "SNAPPY":
         return pa.BufferReader(pa.decompress(read_range(body.start, body.stop), size_bytes, codec))
     file = VirtualFile(read_range, body.stop)
     file.seek(body.start)

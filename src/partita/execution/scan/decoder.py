@@ -13,12 +13,14 @@ from operator import attrgetter
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from partita.duckdb_adapter.file_system import VirtualFile
-from partita.execution.arrow.batches import concatenate_batches, group_batches, measure_batch, zip_batches
+from partita.execution.arrow.batches import measure_batch, zip_batches
 from partita.execution.arrow.cursor import Cursor
+from partita.execution.arrow.row_sizes import cut_by_size
 from partita.execution.arrow.string_views import VIEW_TYPES, apply_view_types, is_text_field
 from partita.execution.context import TaskContext
 from partita.execution.parquet.schema import ParquetSchema
@@ -59,10 +61,12 @@ class RowGroup(NamedTuple):
     def routing_key(self) -> int:
         return self.file.split.first_routing_key + self.index
 
-    def estimate_row_bytes(self, context: TaskContext, column_names: Container[str] | None = None) -> float:
-        """Large rows may be adjacent, which no metadata shows, so each memory failure raises the estimate."""
-        mean_bytes = max(self.file.estimate_decoded_bytes(self.index, column_names) / max(self.row_count, 1), 1)
-        return float(mean_bytes * _RETRY_WIDTH_FACTOR**context.memory_failure_count)
+    def estimate_row_sizes(self, context: TaskContext, column_names: Container[str] | None = None) -> np.ndarray:
+        """Returns the mean alone, or after a memory failure one size per row. Each further failure raises them."""
+        if not context.memory_failure_count or not self.row_count:
+            return np.array([1 + self.file.estimate_decoded_bytes(self.index, column_names) / max(self.row_count, 1)])
+        factor: int = _RETRY_WIDTH_FACTOR ** (context.memory_failure_count - 1)
+        return self.file.estimate_row_sizes(self.index, column_names) * factor
 
 
 class Decoder:
@@ -79,6 +83,7 @@ class Decoder:
         # Small batches decode fastest, and large ones make all later steps cheap. Views join without a copy.
         has_views = list(self._types.values()) != transport.schema.types
         self.batch_bytes = divide_memory(context.memory_limit_bytes).prefetch_bytes // 2 if has_views else _BATCH_BYTES
+        self._max_batch_bytes = self.batch_bytes * 3 // 2
         has_honoured_options = source.options.keys() <= _PYARROW_OPTIONS
         self._pyarrow_fields = {
             name: field
@@ -104,12 +109,7 @@ class Decoder:
         streams = self._open_pyarrow_streams(row_groups, pyarrow_names)
         if duckdb_columns := tuple(column for column in self._columns if column.name not in pyarrow_names):
             streams.append(self._decode_with_duckdb(row_groups, duckdb_columns))
-        row_count = self._choose_row_count(row_groups, self.batch_bytes * 3 // 2)
-        groups = map(concatenate_batches, group_batches(streams[0], self.batch_bytes * 3 // 2))
-        batches: Iterator[pa.RecordBatch] = (
-            group[start : start + row_count] for group in groups for start in range(0, len(group), row_count)
-        )
-        for batch in functools.reduce(zip_batches, streams[1:], batches):
+        for batch in self._zip_streams(row_groups, streams):
             self._context.counters.progress_bytes += measure_batch(batch)
             yield self._convert_batch(batch.select(list(self._types)))
 
@@ -118,12 +118,20 @@ class Decoder:
         first = row_groups[0]
         for name in sorted(pyarrow_names, key=lambda name: first.file.estimate_decoded_bytes(first.index, [name])):
             try:
-                deque(self._open_pyarrow_streams(row_groups, frozenset([name]))[0], maxlen=0)
+                deque(self._zip_streams(row_groups, self._open_pyarrow_streams(row_groups, frozenset([name]))), 0)
             except PYARROW_ERRORS:
                 del self._pyarrow_fields[name]
                 self._pyarrow_names.clear()
                 return True
         return False
+
+    def _zip_streams(
+        self, row_groups: Sequence[RowGroup], streams: list[Iterator[pa.RecordBatch]]
+    ) -> Iterator[pa.RecordBatch]:
+        """An unnamed column of NULLs sets the boundaries of the batches."""
+        row_counts = self._list_row_counts(row_groups, self._max_batch_bytes)
+        batches: Iterator[pa.RecordBatch] = (pa.record_batch([pa.nulls(count)], [""]) for count in row_counts)
+        return functools.reduce(zip_batches, streams, batches)
 
     def _open_pyarrow_streams(
         self, row_groups: Sequence[RowGroup], names: frozenset[str]
@@ -152,9 +160,11 @@ class Decoder:
                 list_type=pa.LargeListType,
             )
             leaf_indexes = [i for node in file.schema.root.children if node.name in names for i in node.leaf_indexes]
-            row_count = self._choose_row_count(group, _BATCH_BYTES, names)
-            batches = reader.iter_batches(row_count, [item.index for item in group], leaf_indexes, use_threads=False)
-            for batch in batches:
+            row_counts = deque(self._list_row_counts(group, _BATCH_BYTES, names))
+            indexes = [item.index for item in group]
+            for batch in reader.iter_batches(row_counts.popleft(), indexes, leaf_indexes, use_threads=False):
+                if row_counts:
+                    reader.set_batch_size(row_counts.popleft())
                 batch.validate(full=True)  # The decoder accepts invalid UTF-8.
                 yield self._convert_batch(batch)
 
@@ -169,14 +179,17 @@ class Decoder:
         sql = build_scan_sql(self._source, [column.name for column in columns], splits)
         # The connection has one thread and preserves the insertion order, so the rows arrive in the order of splits.
         query = self._cursor.get_transport(columns).build_encode_query(sql)
-        for batch in self._cursor.read_batches(query, self._choose_row_count(row_groups, self.batch_bytes)):
+        row_count = min(self._list_row_counts(row_groups, self._max_batch_bytes)[:-1], default=_MAX_BATCH_ROW_COUNT)
+        for batch in self._cursor.read_batches(query, row_count):
             yield self._convert_batch(batch.rename_columns([column.name for column in columns]))
 
-    def _choose_row_count(
+    def _list_row_counts(
         self, row_groups: Sequence[RowGroup], batch_bytes: int, names: Container[str] | None = None
-    ) -> int:
-        row_bytes = max(row_group.estimate_row_bytes(self._context, names) for row_group in row_groups)
-        return max(1, min(_MAX_BATCH_ROW_COUNT, int(batch_bytes / row_bytes)))
+    ) -> list[int]:
+        """Divides the rows into batches, by the sizes of the columns in names or of all."""
+        sizes = [np.broadcast_to(item.estimate_row_sizes(self._context, names), item.row_count) for item in row_groups]
+        slices = cut_by_size(np.concatenate(sizes).clip(batch_bytes / _MAX_BATCH_ROW_COUNT), batch_bytes)
+        return [row_slice.stop - row_slice.start for row_slice in slices]
 
     def _convert_batch(self, batch: pa.RecordBatch) -> pa.RecordBatch:
         names = batch.schema.names

@@ -12,7 +12,6 @@ from partita.execution.arrow.string_views import take_rows
 from partita.execution.scan.decoder import PYARROW_ERRORS, Decoder, RowGroup
 from partita.execution.scan.read_ahead import ReadAhead
 from partita.execution.scan.scan_sql import ROW_INDEX_BITS
-from partita.model.errors import BadFileError
 
 
 @dataclass(frozen=True, slots=True)
@@ -98,6 +97,4 @@ def _read_selection(selection: _Selection, decoder: Decoder) -> Iterator[pa.Reco
     except PYARROW_ERRORS:
         if not decoder.reject_failing_column(row_groups, pyarrow_names):
             raise
-    else:
-        raise BadFileError({row_groups[-1].file.split.file.path: "it has fewer rows than its footer states"})
-    yield from _read_selection(_Selection(row_groups, rows[start:], row_indexes[start:]), decoder)
+        yield from _read_selection(_Selection(row_groups, rows[start:], row_indexes[start:]), decoder)

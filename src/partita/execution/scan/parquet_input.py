@@ -7,11 +7,12 @@ from contextlib import AbstractContextManager, ExitStack, suppress
 from dataclasses import dataclass
 from operator import attrgetter
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from partita.execution.context import TaskContext
-from partita.execution.direct_io import bypass_page_cache, is_in_page_cache, read_pages
+from partita.execution.direct_io import allocate_pages, bypass_page_cache, is_in_page_cache, read_pages
 from partita.execution.parquet import text_reader
 from partita.execution.parquet.footer import ParquetFooter
 from partita.execution.parquet.pages import DICTIONARY_PAGE, read_page_header
@@ -85,6 +86,26 @@ class ParquetInput:
         chunks = self._row_groups[row_group_index]
         return sum(chunk.decoded_bytes for chunk in chunks if column_names is None or chunk.column_name in column_names)
 
+    def estimate_row_sizes(self, row_group_index: int, column_names: Container[str] | None) -> np.ndarray:
+        """Reads all page headers, which show where the large rows of a row group are."""
+        row_count = self.split.file.row_group_row_counts[row_group_index]
+        sizes = np.ones(row_count)
+        for chunk in self._row_groups[row_group_index]:
+            if column_names is not None and chunk.column_name not in column_names:
+                continue
+            pages, offset = [(0, 1)], chunk.start
+            with suppress(ValueError, LookupError):  # Decoding reports it.
+                while offset < chunk.end:
+                    header = read_page_header(self._read_unscheduled_range, offset, chunk.end)
+                    pages += [] if header.type == DICTIONARY_PAGE else [(header.value_count, header.uncompressed_bytes)]
+                    offset = header.body.stop
+            value_counts, byte_counts = np.cumsum(pages, axis=0).T
+            shares = np.interp(
+                np.linspace(0, value_counts[-1], row_count + 1), value_counts, byte_counts / byte_counts[-1]
+            )
+            sizes += np.diff(shares) * chunk.decoded_bytes
+        return sizes
+
     def list_text_columns(self, row_group_index: int) -> set[str]:
         return {chunk.column_name for chunk in self._row_groups[row_group_index] if chunk.text_codec}
 
@@ -143,6 +164,9 @@ class ParquetInput:
 
     def _read_unverified_range(self, start: int, end: int) -> pa.Buffer:
         return self._read_ahead.read_range(self, start, min(end, self.split.file.size_bytes))
+
+    def _read_unscheduled_range(self, start: int, end: int) -> pa.Buffer:
+        return self.read_pages(start, end, allocate_pages(start, end))
 
     def is_cached(self, start: int, end: int) -> bool:
         descriptor = self._descriptor

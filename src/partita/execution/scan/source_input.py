@@ -104,7 +104,9 @@ class SourceRelation:
         )
         self.split_row_count = sum(row_group.row_count for row_group in self._row_groups)
         self.row_bytes = self._source.estimate_row_width(stage_input.column_names)
-        self.max_row_bytes = max([self.row_bytes, *(item.estimate_row_bytes(context) for item in self._row_groups)])
+        self.max_row_bytes = max(
+            [self.row_bytes, *(item.estimate_row_sizes(context).max() for item in self._row_groups)]
+        )
         """The mean size of a row in the row group with the widest rows."""
 
     @property
