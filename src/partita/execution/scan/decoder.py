@@ -65,8 +65,9 @@ class RowGroup(NamedTuple):
         """Returns the mean alone, or after a memory failure one size per row. Each further failure raises them."""
         if not context.memory_failure_count or not self.row_count:
             return np.array([1 + self.file.estimate_decoded_bytes(self.index, column_names) / max(self.row_count, 1)])
-        factor: int = _RETRY_WIDTH_FACTOR ** (context.memory_failure_count - 1)
-        return self.file.estimate_row_sizes(self.index, column_names) * factor
+        sizes = self.file.estimate_row_sizes(self.index, column_names)
+        sizes *= _RETRY_WIDTH_FACTOR ** (context.memory_failure_count - 1)
+        return sizes
 
 
 class Decoder:

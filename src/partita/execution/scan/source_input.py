@@ -80,10 +80,10 @@ class SourceRelation:
         )
         """DuckDB's reader would return them."""
         self._filter: tuple[SourceRelation, str] | None = None
-        if isinstance(stage_input, ScanInput) and stage_input.position_filter and not self._has_deleted_rows:
+        if isinstance(stage_input, ScanInput) and stage_input.position_filter:
             scan = ScanInput(self.name, stage_input.source_index, stage_input.position_filter.column_names)
             relation = SourceRelation(scan, plan, splits, None, session, context, stack)
-            self._filter = relation, stage_input.position_filter.sql
+            self._filter = None if relation.is_streamed else (relation, stage_input.position_filter.sql)
         self._read_ahead = ReadAhead(context)
         self._row_groups: list[RowGroup] = []
         self._listed_row_count = sum(
