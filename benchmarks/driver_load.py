@@ -67,7 +67,7 @@ class StandInWorker:
     async def serve(self, epoch: EpochRecord, secret: bytes) -> None:
         channel = await connect_channel(epoch.host, epoch.port, secret)
         channel.send_message(self._hello)
-        await channel.receive_message(msgspec.msgpack.Decoder(messages.Welcome))
+        await channel.receive_message(msgspec.msgpack.Decoder(messages.HelloAccepted))
         await asyncio.gather(self._receive_orders(channel), self._send_heartbeats(channel))
 
     async def _send_heartbeats(self, channel: Channel) -> None:

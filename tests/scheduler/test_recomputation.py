@@ -186,6 +186,27 @@ def test_blocked_read_alone_causes_no_recomputation(cluster, held_command_types)
     assert sum(command.byte_range is not None for command in cluster.list_commands(CheckFile)) == 1
 
 
+def test_reader_of_a_lost_file_is_stopped_on_an_unhealthy_worker_too(cluster):
+    cluster.submit_job(plans.build_shuffle_plan())
+    block_read(cluster)
+    ((start, *_),) = cluster.blocked_reads.values()
+    cluster.unhealthy_reasons[start.worker_id] = "a read has not returned"
+    cluster.advance_time(50)
+    assert StopAttempt(start.worker_id, start.assignment.attempt.attempt_id) in cluster.commands
+
+
+def test_tasks_that_do_not_read_a_lost_file_keep_starting(cluster):
+    cluster.submit_job(plans.build_fetch_plan(), file_count=32)
+    start = cluster.run_to_set("stage1")
+    (cluster.executors[JOB_ID].job_directory / start.assignment.task.exchange_files["rows"][0].path).unlink()
+    cluster.finish_attempt(start)
+    while consumers := cluster.list_running("stage1"):
+        cluster.finish_attempt(consumers[0])
+    stage = cluster.get_stage("stage1")
+    assert cluster.list_running("stage0") and stage.committed_task_count >= stage.task_count - 2 > 4
+    assert cluster.run_to_commit().recomputed_task_count == 1
+
+
 def test_new_driver_continues_a_running_recomputation(cluster):
     cluster.submit_job(plans.build_shuffle_plan())
     block_read(cluster)

@@ -1,4 +1,4 @@
-"""Every message of the control protocol. A connection starts with a hello, answered by Welcome or Refusal."""
+"""Every message of the control protocol. A connection starts with a hello, answered by HelloAccepted or Refusal."""
 
 from typing import Annotated
 
@@ -30,7 +30,7 @@ class WorkerHello(Record, frozen=True, tag=True):
     running_attempts: tuple[Attempt, ...] = ()
 
 
-class Welcome(Record, frozen=True, tag=True):
+class HelloAccepted(Record, frozen=True, tag=True):
     pass
 
 
@@ -39,7 +39,7 @@ class Refusal(Record, frozen=True, tag=True):
 
 
 Hello = ClientHello | WorkerHello
-HelloReply = Welcome | Refusal
+HelloReply = HelloAccepted | Refusal
 
 
 class Heartbeat(Record, frozen=True, tag=True):

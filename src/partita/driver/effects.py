@@ -1,4 +1,4 @@
-"""Carries out the scheduler's storage commands. The driver's threads and the simulator both run this code."""
+"""Executes the scheduler's storage commands. The driver's threads and the simulator both run this code."""
 
 from contextlib import suppress
 from functools import partial

@@ -144,14 +144,14 @@ class Election:
                 return
 
     async def _read_latest_epoch(self) -> EpochRecord:
-        record = await retry_storage_call(_read_epoch_or_vacancy, self._storage)
+        record = await retry_storage_call(_read_epoch_or_placeholder, self._storage)
         if self.get_seconds_without_storage() > TAKEOVER_SECONDS / 2:
             self._storage_available_at = time.monotonic()
         self._storage_read_at = time.monotonic()
         return record
 
 
-def _read_epoch_or_vacancy(storage: Storage) -> EpochRecord:
+def _read_epoch_or_placeholder(storage: Storage) -> EpochRecord:
     """Returns a record without an address if storage works, but the latest record is missing or unreadable."""
     if record := _try_read_epoch(storage):
         return record

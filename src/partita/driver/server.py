@@ -21,10 +21,10 @@ from partita.control.messages import (
     Heartbeat,
     HeartbeatReply,
     Hello,
+    HelloAccepted,
     JobStatusRequest,
     NotifyJobRequest,
     Refusal,
-    Welcome,
     WorkerHello,
     WorkerMessage,
 )
@@ -77,7 +77,7 @@ class ControlServer:
             if reason := self._find_version_mismatch(hello):
                 channel.send_message(Refusal(reason))
                 raise ProtocolError(reason)
-            channel.send_message(Welcome())
+            channel.send_message(HelloAccepted())
             await (
                 self._serve_worker(channel, hello) if isinstance(hello, WorkerHello) else self._serve_client(channel)
             )

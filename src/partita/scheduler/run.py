@@ -177,6 +177,10 @@ class JobRun:
             return
         # A read of a lost file can block until the mount's timeout, while the producers need its slot.
         self.stop_attempts(find_readers(self.running_tasks.values(), producers))
+        lost_paths = set(producers.values())
+        for running in self._context.pool.list_attempts(self.spec.job_id):
+            if running.task is None and running.blocked_paths & lost_paths:
+                stop_attempt(running, self._context)  # On an unhealthy worker, it would delay its task's retry.
         for producer, path in producers.items():
             producer.recomputation_count += 1
             if producer.recomputation_count > self._context.config.max_task_recomputations:

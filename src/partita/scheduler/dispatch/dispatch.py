@@ -126,8 +126,10 @@ class Dispatcher:
 
     def _is_faster_to_wait(self, run: JobRun, task: TaskState) -> bool:
         """Whether the other workers would finish the task's set before a slow worker finished this task."""
+        if not run.busy_slot_count:
+            return False  # Other jobs hold the other workers.
         statistics, now = task.task_set.statistics, self._context.now
-        bytes_per_slot = (statistics.total_bytes - statistics.committed_bytes) / max(run.busy_slot_count, 1)
+        bytes_per_slot = (statistics.total_bytes - statistics.committed_bytes) / run.busy_slot_count
         return bytes_per_slot < _ASSUMED_SLOWDOWN_FACTOR * task.spec.size_bytes and any(
             worker.slow_until <= now for worker in self._context.pool.active_workers.values()
         )
