@@ -33,5 +33,5 @@ def _connect(host: str) -> socket.socket:
     while True:
         try:
             return socket.create_connection((host, PORT))
-        except ConnectionRefusedError:
+        except OSError:
             time.sleep(0.5)
