@@ -45,7 +45,30 @@ def test_task_on_a_frozen_server_holds_two_slots_and_the_status_names_its_file(c
     assert Counter(map(get_task_id, cluster.list_running())) == {task_id: 2}
     status = cluster.get_status()
     assert (status.state, status.remaining_seconds) == ("stalled", None)
-    assert status.stall_reason.endswith("blocked files (1): /input/frozen")
+    assert status.stall_reason.endswith("reads of /input/frozen")
+    cluster.run_to_commit()
+
+
+def test_status_names_the_file_while_a_retry_approaches_it(cluster):
+    start = start_scan(cluster, 8)
+    cluster.blocked_reads[start.worker_id] = (start, "/input/frozen", cluster.now - 30)
+    cluster.fail_attempt(start, "storage")
+    cluster.finish_attempt(cluster.list_running()[0])
+    for step in range(1, 10):
+        cluster.progress = dict.fromkeys(cluster.running, step / 10)
+        cluster.advance_time(1)
+        status = cluster.get_status()
+        assert "/input/frozen" in status.stall_reason and status.remaining_seconds is None
+
+
+def test_duplicate_that_progresses_beside_a_hung_attempt_prevents_the_stall_timeout(cluster):
+    cluster.submit_job(plans.build_shuffle_plan(kind="single"), stall_timeout_seconds=30)
+    start = cluster.run_to_set("stage1")
+    cluster.blocked_reads[start.worker_id] = (start, "/input/file", cluster.now)
+    cluster.unhealthy_reasons[start.worker_id] = "a read has not returned"
+    for step in range(1, 100):
+        cluster.advance_time(1)
+        cluster.progress = {list(cluster.running)[-1]: step / 100}
     cluster.run_to_commit()
 
 

@@ -1,14 +1,18 @@
-"""Names the intermediate files that a task cannot read, so that the scheduler can decide whether they are lost."""
+"""Names the files that a task cannot read, so that the scheduler can decide whether they are lost."""
 
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from typing import TypeVar
 
 from partita.execution.exchange.format import CorruptDataError
 from partita.model.assignment import BlockedRead, ByteRange
-from partita.model.errors import IntermediateFileError, UnreadableFileError
+from partita.model.errors import IntermediateFileError, StorageUnavailableError, UnreadableFileError
 
+_Result = TypeVar("_Result")
 _MIN_BLOCKED_SECONDS = 5.0
+_MIN_TIMEOUT_SECONDS = 10.0
+_MAX_TIMEOUT_COUNT = 10
 _running_reads: dict[object, tuple[str, ByteRange | None, float]] = {}
 
 
@@ -31,6 +35,24 @@ def track_read(path: str, byte_range: ByteRange | None = None) -> Iterator[None]
         yield
     finally:
         del _running_reads[key]
+
+
+def repeat_failed_read(path: str, read: Callable[[], _Result]) -> _Result:
+    """Tracks the read, and repeats it after timeouts: another attempt would wait too, and then start from nothing.
+
+    The first error need not be a timeout, because that of another read fails all reads of the descriptor.
+    """
+    with track_read(path):
+        with suppress(StorageUnavailableError):
+            return read()
+        for _ in range(_MAX_TIMEOUT_COUNT):
+            started_at = time.monotonic()
+            try:
+                return read()
+            except StorageUnavailableError:
+                if time.monotonic() - started_at < _MIN_TIMEOUT_SECONDS:
+                    raise
+        return read()
 
 
 def list_blocked_reads() -> tuple[BlockedRead, ...]:

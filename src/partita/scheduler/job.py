@@ -16,7 +16,6 @@ from partita.scheduler.reporting.status import build_job_status
 from partita.scheduler.run import JobRun, stop_attempt
 
 _STALL_GRACE_SECONDS = 2.0
-_MAX_NAMED_PATH_COUNT = 8
 
 
 class Job:
@@ -113,12 +112,12 @@ class Job:
         elif is_publishing or (self.run is not None and self.run.phase == "committing"):
             state = "committing"
         status = build_job_status(self.run, state, self._context.now) if self.run else JobStatus(self.job_id, state)
-        if self._stall is None:
-            return status
-        reason = self._stall.reason
-        if paths := self._context.pool.attempt_index.list_blocked_paths(self.job_id):
-            reason += f"; blocked files ({len(paths)}): {', '.join(paths[:_MAX_NAMED_PATH_COUNT])}"
-        return msgspec.structs.replace(status, stall_reason=reason, remaining_seconds=None)
+        reasons = [
+            self._stall.reason if self._stall else None,
+            self.run.blocked_tasks.describe_files() if self.run else None,
+        ]
+        reason = "; ".join(filter(None, reasons))
+        return msgspec.structs.replace(status, stall_reason=reason, remaining_seconds=None) if reason else status
 
     def has_status(self) -> bool:
         """False for a job that ended under another driver, or whose state has not been read yet."""

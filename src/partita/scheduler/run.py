@@ -4,7 +4,7 @@ import heapq
 from collections.abc import Iterable
 from typing import Literal
 
-from partita.model.assignment import AttemptFailure, BlockedRead
+from partita.model.assignment import AttemptFailure, BlockedAttempt, BlockedRead
 from partita.model.job import MAX_PRIORITY, JobSpec, TaskManifest, TaskRecord
 from partita.model.status import JobError
 from partita.scheduler.commands import DeleteFiles, StopAttempt, WriteCheckpoint
@@ -22,7 +22,7 @@ from partita.scheduler.recovery import retry_policy
 from partita.scheduler.recovery.bad_files import BadFileCollector
 from partita.scheduler.recovery.checkpoints import CheckpointBuilder
 from partita.scheduler.recovery.lost_files import LossDetector
-from partita.scheduler.recovery.stall import Stall, StorageFailureTracker
+from partita.scheduler.recovery.stall import BlockedTaskTracker, Stall, StorageFailureTracker
 from partita.scheduler.recovery.storage_requests import StorageRequests
 from partita.scheduler.reporting.timeline import Outcome, Timeline
 from partita.scheduler.resizing import TaskResizer
@@ -49,6 +49,7 @@ class JobRun:
         self.last_dispatch_number = -1
         self.timeline = Timeline()
         self.storage_failures = StorageFailureTracker()
+        self.blocked_tasks = BlockedTaskTracker()
         self.loss_detector = LossDetector(self.spec.job_id, self.graph, requests, context)
         self._bad_files = BadFileCollector(graph)
         self.staging = EarlyStaging(spec, graph.plan.sink, requests, context)
@@ -125,6 +126,7 @@ class JobRun:
         winner_id = record.attempt_id if isinstance(record, TaskManifest) else None
         winner = next((running for running in task.attempts if running.attempt.attempt_id == winner_id), None)
         self.graph.apply_record(task, record)
+        self.blocked_tasks.remove_task(task.task_id)
         if winner is not None and not winner.is_adopted:
             task.task_set.statistics.timings.append((task.spec.size_bytes, now - winner.started_at))
         for running in task.attempts:
@@ -205,6 +207,12 @@ class JobRun:
         self._attempt_progressed_at = self._context.now
         self.storage_failures.record_progress()
 
+    def handle_blocked_attempt(self, blocked: BlockedAttempt) -> None:
+        if task := self._find_unfinished_task(blocked.attempt.task_id, blocked.attempt.generation):
+            self.blocked_tasks.record_reads(task.task_id, blocked.reads, self._context.now)
+        for read in blocked.reads:
+            self.loss_detector.check_read(read)
+
     def delay_task(self, task: TaskState, delay_seconds: float) -> None:
         task.wait_reason = "backoff"
         heapq.heappush(self._backoff_queue, (self._context.now + delay_seconds, task.task_id))
@@ -218,16 +226,9 @@ class JobRun:
 
     def find_storage_stall(self) -> Stall | None:
         """The check of a suspect file does not count towards the stall timeout: a short one would always end it."""
-        stall = self.storage_failures.find_stall(self._context.now) or self._find_read_stall()
+        now = self._context.now
+        stall = self.storage_failures.find_stall(now) or self.blocked_tasks.find_stall(self._attempt_progressed_at, now)
         return stall._replace(observed_at=stall.since) if stall and self.loss_detector.is_verdict_pending else stall
-
-    def _find_read_stall(self) -> Stall | None:
-        pool, job_id = self._context.pool, self.spec.job_id
-        attempts = pool.list_attempts(job_id) if pool.attempt_index.list_blocked_paths(job_id) else ()
-        blocked_attempts = (running.attempt for running in attempts if running.blocked_paths)
-        if not any(self._find_unfinished_task(attempt.task_id, attempt.generation) for attempt in blocked_attempts):
-            return None
-        return Stall(self._attempt_progressed_at, self._context.now, "attempts wait for reads, and none makes progress")
 
     def find_slot_stall(self) -> Stall | None:
         """Nothing runs, because a task needs more slots than any active worker has."""

@@ -177,8 +177,7 @@ class Scheduler:
                     run.adopt_attempt(running)
         for blocked in event.blocked_attempts:
             if (run := self._find_run(blocked.attempt)) is not None and run.is_dispatching:
-                for read in blocked.reads:
-                    run.loss_detector.check_read(read)
+                run.handle_blocked_attempt(blocked)
 
     def _handle_worker_joined(self, event: events.WorkerJoined) -> None:
         now = self._context.now

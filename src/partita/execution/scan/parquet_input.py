@@ -17,7 +17,7 @@ from partita.execution.parquet import text_reader
 from partita.execution.parquet.footer import ParquetFooter
 from partita.execution.parquet.pages import DICTIONARY_PAGE, read_page_header
 from partita.execution.parquet.schema import OPTIONAL, REPETITION
-from partita.execution.read_errors import track_read
+from partita.execution.read_errors import repeat_failed_read
 from partita.execution.scan.prefetch import LocalCopy, take_local_copy
 from partita.execution.scan.read_ahead import ReadAhead
 from partita.execution.scan.snapshot import open_unchanged
@@ -60,7 +60,9 @@ class ParquetInput:
         self._descriptor: int | None = None
         self._local_copy: LocalCopy | None = None
         with ExitStack() as own_stack:
-            descriptor, footer = (stack or own_stack).enter_context(self._open_file())
+            descriptor, footer = repeat_failed_read(
+                split.file.path, lambda: (stack or own_stack).enter_context(self._open_file())
+            )
         assert footer is not None
         self.footer = footer
         self.schema = footer.parse_schema()
@@ -179,13 +181,16 @@ class ParquetInput:
     def read_pages(self, start: int, end: int, pages: pa.Buffer) -> pa.Buffer:
         if self._local_copy and (content := self._local_copy.read_range(start, end, pages)):
             return content
+        return repeat_failed_read(self.split.file.path, lambda: self._read_stored_pages(start, end, pages))
+
+    def _read_stored_pages(self, start: int, end: int, pages: pa.Buffer) -> pa.Buffer:
         try:
-            with track_read(self.split.file.path):
-                if self._descriptor is not None:
-                    return read_pages(self._descriptor, start, end, pages)
-                with self._open_file() as (descriptor, _):
-                    return read_pages(descriptor, start, end, pages)
+            if (descriptor := self._descriptor) is not None:
+                return read_pages(descriptor, start, end, pages)
+            with self._open_file() as (descriptor, _):
+                return read_pages(descriptor, start, end, pages)
         except OSError as error:
+            self._descriptor = None  # A mount may fail all its later reads.
             raise StorageUnavailableError(f"input file {self.split.file.path} is unreadable: {error}") from error
 
     def _open_file(self) -> AbstractContextManager[tuple[int, ParquetFooter | None]]:

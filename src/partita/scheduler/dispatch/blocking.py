@@ -44,10 +44,6 @@ class AttemptIndex:
     def list_attempts(self, job_id: str, task: TaskState) -> Sequence[RunningAttempt]:
         return self._attempts_by_task.get((job_id, task.task_id), ())
 
-    def list_blocked_paths(self, job_id: str) -> list[str]:
-        """The path that has blocked for the longest comes first."""
-        return list(self._blocked_workers.get(job_id, ()))
-
     def is_waiting_for_server(self, running: RunningAttempt) -> bool:
         """Whether a file blocks this attempt and another worker's, so that this worker's mount is not the cause."""
         return any(len(self._blocked_workers[running.attempt.job_id][path]) > 1 for path in running.blocked_paths)

@@ -1,7 +1,14 @@
 """Recognizes that a job cannot make progress."""
 
+import itertools
+from collections.abc import Iterable
 from typing import NamedTuple
 
+from partita.model.assignment import BlockedRead
+
+_MIN_BLOCKED_SECONDS = 10.0
+_REPORT_VALIDITY_SECONDS = 3.0
+_MAX_NAMED_PATH_COUNT = 8
 _MIN_FAILURE_COUNT = 3
 _FAILURE_VALIDITY_SECONDS = 60.0
 
@@ -32,3 +39,27 @@ class StorageFailureTracker:
         if self._stall is None or self._failure_count < _MIN_FAILURE_COUNT:
             return None
         return self._stall if now - self._stall.observed_at <= _FAILURE_VALIDITY_SECONDS else None
+
+
+class BlockedTaskTracker:
+    """The tasks whose attempts wait for a read, or failed while they waited."""
+
+    def __init__(self) -> None:
+        self._reports: dict[str, tuple[float, list[str]]] = {}
+
+    def record_reads(self, task_id: str, reads: Iterable[BlockedRead], now: float) -> None:
+        if paths := [read.path for read in reads if read.seconds >= _MIN_BLOCKED_SECONDS]:
+            self._reports[task_id] = now, paths
+
+    def remove_task(self, task_id: str) -> None:
+        self._reports.pop(task_id, None)
+
+    def find_stall(self, since: float, now: float) -> Stall | None:
+        self._reports = {key: item for key, item in self._reports.items() if now - item[0] < _REPORT_VALIDITY_SECONDS}
+        return Stall(since, now, "no attempt makes progress") if self._reports else None
+
+    def describe_files(self) -> str | None:
+        reports = itertools.islice(self._reports.values(), _MAX_NAMED_PATH_COUNT**2)
+        paths = sorted({path for _, paths in reports for path in paths})
+        suffix = " and others" if len(paths) > _MAX_NAMED_PATH_COUNT else ""
+        return f"storage does not answer reads of {', '.join(paths[:_MAX_NAMED_PATH_COUNT])}{suffix}" if paths else None
