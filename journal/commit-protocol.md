@@ -106,3 +106,55 @@ input's content changes.
 
 For 600,000 input files the manifest has 65 MB, and takes 0.5 s to write and 0.6 s to read on a local disk. A second
 file would spare readers that, but the output would no longer be Parquet files and one manifest. Kept inside.
+
+## Client caches
+
+**Problem.** Directed tests ended in exit code 0 with wrong data. "Gone means published" read the absence of `.aborted`,
+and a failed rename leaves a cached failed lookup of its own target. A reader with a cached entry listed a replaced
+output while cleanup emptied it.
+
+| Option | Verdict |
+|---|---|
+| Refuse mounts with caches | One machine cannot detect them, and they are every file service's default |
+| Wait out the cache before each conclusion | The timeout is unknown, and 60 s on NFS |
+| Revalidate with `link("/", name)`, which the kernel looks up again | Used for liveness and path checks. Not for outcomes: a FUSE daemon may have its own cache. |
+| **Link a fence file to the aborted name, and look at what it holds** | Chosen. Needs no space, and is skipped after a successful rename. |
+| Fence the next round of an overwrite too | Unsound: that name is the source of a rename, so a late driver could publish the fence. A lost race now stages again under a new intent. |
+
+Permanent records did not keep job ids unique, because operators delete them. The submission id is a hash of the
+fingerprint and the submission time, so stored specifications have one too. It is in the names of task records rather
+than in that of the job directory, which stays derivable from the job id.
+
+A driver cannot tell an unmounted mount point from a new directory. Never creating the storage directory would break
+documented first starts, and would miss a storage directory that is the mount point. It uses `/etc/fstab` and the mount
+points of its earlier starts. A first start on a machine with neither still creates the directory, but no longer waits
+60 s for the "successor" that it finds after the mount.
+
+## Staging while the last stage runs
+
+**Problem.** A few thousand files took 7 and 19 s on 400 workers. One client's lookups and links in a directory are serial
+in the kernel, so threads do not help, and 200,000 files would take many minutes.
+
+| Option | Verdict |
+|---|---|
+| The driver links as manifests arrive | The last wave of 12,800 tasks is still serial (by calculation) |
+| Attempts write into the staging directory | A late loser would add a file to the published output |
+| Names by task instead of attempt | Two winners on storage that lost a record would put one's content under the other's manifest |
+| **The winning attempt links its files; the driver tracks the attempts that have not reported** | Chosen |
+
+File names can then hold no serial number, so last stages under 64 tasks keep the old path. Each attempt verifies its
+files anyway, so the commit samples 64 footers. With 128, that sample took 0.38 s of a 1.08 s commit at 3 ms a round trip.
+
+`benchmarks.storage_latency` (3 ms, caches off, 448 input files, 208 last tasks, a loaded machine, one run each):
+
+| Step | Before | After | Change |
+|---|---|---|---|
+| Read permission of each input | 0.59 s | 0.02 s for root | Other users check a sample, and the snapshot tasks the rest |
+| Size and time of each input | 0.95 s | 0.13 s | Read from the open listing |
+| Writing the job | 0.44 s | 0.22 s | Concurrent writes, relative to one open directory |
+| Command start to first task | 3.9 s | 2.2 s | 0.6 s of it is imports |
+| Last task to the client's exit | 1.08 s | 0.85 s | The smaller sample; no deletion of exchange files meanwhile |
+
+A task's commit takes about 115 ms there, of which 85 are the write, fsync and read-back of its record. Linking adds 45 ms.
+Not reading the record again after a successful link would save 17 ms, and was not done: it is the check that does not
+trust the link.

@@ -56,3 +56,23 @@ warning covered for extra rows: `lake/**/*.parquet` with storage in `lake/partit
 The first table rejected a guard because a listing can pass its directory before it exists. That order is harmless in DuckDB,
 which lists a directory's files after its subdirectories: the guard is created before the staged directory and removed
 after it. A pattern that matches the staged files but not the guard, such as `**/day=*/*.parquet`, is not stopped.
+
+## One hidden name instead of long paths
+
+The long paths needed a special case for CephFS, and did not serve clusters. Names that a glob might not enter, tried on
+`**/day=*/*.parquet`:
+
+| Directory name | DuckDB 2.0.1 | DuckDB 1.5.6 | Polars 2.2 |
+|---|---|---|---|
+| With a backslash | skips it | reads it | reads it |
+| Not UTF-8 | fails | not tried | not tried |
+| Ending in a backslash and `..` | did not return in 10 minutes | not tried | not tried |
+
+Chosen: the backslash, for clusters and local runs, with the guard for all other readers. The guard lies in such a
+directory itself, so DuckDB 2 is exact where it used to fail, and it is mirrored into each partition directory. The commit
+directory stays, because it spares other readers of `lake` that error.
+
+- **Found on the way:** Polars skips empty files, so the empty guard had never stopped it. The guard now has six bytes.
+- **Cost:** DuckDB 1 gets an error where the long paths made it exact: if it lists the commit directory itself.
+- **Remaining window:** another reader that lists the guard's directory just before the first matching partition is
+  created, and the staged one just after.

@@ -66,7 +66,7 @@ test suite, which scripts their interleavings instead.
 
 ## Not modelled
 
-The socket layer, the election's timeouts, client-side metadata caches, a file service that loses acknowledged decision
+The socket layer, the election's timeouts, a file service that loses acknowledged decision
 records, and DuckDB. `tests/faults` and `tests/moosefs` cover the first two and the last with real processes.
 
 ## A schedule that did not end
@@ -75,4 +75,4 @@ At 427a74b, seed 1383 with the bug `delete_files_on_unknown_outcome` was stopped
 itself: a job whose output path is taken aborts, each step of that draws a new driver or a resume, and those take more
 steps. It reached driver 1,397 after 26 simulated seconds. The same seed ends without the planted bug, as did all 100,000
 of the campaign. A limit on the faults of one schedule would prevent it, but would change what existing seeds replay, so
-none was added.
+none was added then. There is now one of 100.

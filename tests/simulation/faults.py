@@ -13,6 +13,8 @@ from tests.simulation.nodes import Driver, Worker
 from tests.simulation.world import OUTPUT_DIRECTORY, FaultRates
 
 _RECORD_SUFFIXES = (TASK_SUFFIX, ADAPTIVE_SUFFIX, CHECKPOINT_SUFFIX)
+_MAX_FAULT_COUNT = 100
+"""Faults cause commit steps, which draw further faults."""
 PROFILES = ("mixed",) * 5 + ("publication",) * 3 + ("loss", "kills")
 """A narrow profile reaches the interleavings that need several faults of one kind."""
 
@@ -194,7 +196,8 @@ class FaultInjector:
         cluster.clients.submit_job(job_id)
 
     def _inject_fault(self) -> None:
-        if self._faults:
+        if self._faults and self._world.counters["fault"] < _MAX_FAULT_COUNT:
+            self._world.counters["fault"] += 1
             fault = self._random.choice(self._faults)
             self._kernel.trace(f"fault {fault.__name__}")
             self._world.counters[fault.__name__] += 1

@@ -15,7 +15,7 @@ from partita.storage import layout
 from partita.storage.cleanup import remove_entries, remove_tree
 from partita.storage.interface import Storage, list_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
-from partita.storage.output_manifest import find_output_manifest, list_output_names, read_output_manifest
+from partita.storage.output_manifest import find_output_manifest, list_output_names
 from partita.storage.reserve import ignore_full_storage
 
 GRACE_SECONDS = 600.0
@@ -79,7 +79,7 @@ def _parse_commit_id(backup_path: str) -> str:
 
 def _empty_backup_directory(storage: Storage, backup_path: str) -> int:
     """Remove only the manifest and the files that it lists. Return their number."""
-    manifest = read_output_manifest(storage, backup_path)
+    manifest = find_output_manifest(storage, backup_path)
     paths = [file.path for file in manifest.files] if manifest else []
     with storage.open_directory(backup_path) as directory:
         directory.create_empty_file(layout.TOMBSTONE_NAME)
