@@ -74,7 +74,7 @@ def test_copy_options(options: str, expected: ParquetOptions) -> None:
         ("", "has no output"),
         ("SELECT 1", "has no output"),
         ("SET a = 1;\nSELEC 1", "LINE 2"),
-        (f"{COPY} (FORMAT parquet); {COPY} (FORMAT parquet)", "several COPY"),
+        (f"{COPY} (FORMAT parquet); {COPY} (FORMAT parquet)", "two COPY statements write"),
         (f"{COPY} (FORMAT parquet); SET a = 1", "after COPY"),
         (f"CREATE TABLE t AS SELECT 1; {COPY} (FORMAT parquet)", "CREATE TABLE"),
         (f"INSTALL httpfs; {COPY} (FORMAT parquet)", "INSTALL"),

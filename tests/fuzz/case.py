@@ -1,6 +1,7 @@
 """What a generator hands to the differential check."""
 
 from dataclasses import dataclass
+from pathlib import Path
 
 
 @dataclass(frozen=True)
@@ -19,3 +20,9 @@ class Query:
     """Whether DuckDB takes the input's types from a few rows, or from one of several files that differ in them."""
     is_quadratic: bool = False
     """Whether it joins millions of pairs of rows, which takes minutes with shrunken buffers."""
+    other_outputs: tuple["Query", ...] = ()
+    """Further COPY statements of the script. They have no setup of their own."""
+
+    def locate_outputs(self, directory: Path) -> dict[Path, "Query"]:
+        """Returns the query of each COPY statement by its target."""
+        return {directory / str(index): query for index, query in enumerate((self, *self.other_outputs))}

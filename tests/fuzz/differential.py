@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Literal
 
 import duckdb
+import msgspec
 
 from partita.client.request import JobRequest
 from partita.client.submission import submit_to_cluster
@@ -74,8 +75,10 @@ class DifferentialCheck:
         self._generate_query = create_query_source(generator_name, dataset_index, self._database, directory)
         self._storage_directory = storage_directory
         self._script_path = directory / SCRIPT_NAME
-        self._expected_path = directory / "expected.parquet"
-        self._alternative_path = directory / "alternative.parquet"
+        self._expected_path = directory / "expected"
+        self._alternative_path = directory / "alternative"
+        for path in (self._expected_path, self._alternative_path):
+            path.mkdir(exist_ok=True)
         self._output_directory = directory / "actual"
 
     def check_seed(self, seed: int) -> Outcome:
@@ -90,6 +93,8 @@ class DifferentialCheck:
             late_materialization=generator.choice(["auto", "on", "on", "off"]),
             bucket_output_by=query.bucket_columns if generator.random() < 0.15 else (),
         )
+        if seed % 8 == 5 and not (settings.bucket_output_by or query.other_outputs or query.copy_options):
+            settings = msgspec.structs.replace(settings, shard_count=seed % 7 + 1)
         script = f"{query.setup}\n{_format_copy(query, self._output_directory)}"
         size_factor = generator.choice([1, 1, 1, 1, 1, 100, 10**9])
         buffer_divisor = generator.choice([1, 1, 1 if query.is_quadratic else 8192])
@@ -110,12 +115,19 @@ class DifferentialCheck:
             return Outcome(
                 seed, status, "".join(traceback.format_exception(error, limit=-3, chain=False)), reproduction
             )
-        difference = describe_difference(self._database, query, self._expected_path, self._output_directory)
+        difference = self._describe_difference(query, self._expected_path)
         if difference is None:
             return Outcome(seed, "matched", "", reproduction, tuple(sorted(_find_features(plan))), query.subjects)
         return Outcome(
             seed, "oracle_fault" if self._matches_simpler_plan(query) else "failed", difference, reproduction
         )
+
+    def _describe_difference(self, query: Query, expected_directory: Path) -> str | None:
+        differences = (
+            describe_difference(self._database, output, path, self._output_directory / path.name)
+            for path, output in query.locate_outputs(expected_directory).items()
+        )
+        return next(filter(None, differences), None)
 
     def _generate_valid_query(self, generator: random.Random) -> Query:
         """Returns a query whose output DuckDB wrote and read back. Few of those with an empty result are accepted."""
@@ -126,7 +138,7 @@ class DifferentialCheck:
                     cursor.execute("".join(f"RESET {name};" for name in SETTINGS))
                     query = self._generate_query(cursor, generator)
                     cursor.execute(f"{query.setup} {_format_copy(query, self._expected_path)}")
-                rows = read_rows(self._database, [self._expected_path])
+                rows = read_rows(self._database, [self._expected_path / "0"])
             except (duckdb.InternalException, duckdb.FatalException):
                 self._database = duckdb.connect(config=_ORACLE_SETTINGS)
             except (duckdb.Error, UnicodeError) as error:
@@ -140,8 +152,7 @@ class DifferentialCheck:
         # Without its optimizer, DuckDB would also evaluate the casts of unused columns.
         query = replace(query, setup=query.setup.replace(UNGUARDED, "TRY"), sql=query.sql.replace(UNGUARDED, "TRY"))
         return any(
-            self._run_alternative(query, statements)
-            and not describe_difference(self._database, query, self._alternative_path, self._output_directory)
+            self._run_alternative(query, statements) and not self._describe_difference(query, self._alternative_path)
             for statements in _SIMPLER_PLANS
         )
 
@@ -169,8 +180,11 @@ def _reports_loss(message: str, query: Query) -> bool:
     return "DuckDB would guess" in message or ("which would be lost" in message and query.may_lose_values)
 
 
-def _format_copy(query: Query, path: Path) -> str:
-    return f"COPY ({query.sql}) TO {quote_string(str(path))} (FORMAT parquet, {query.copy_options})"
+def _format_copy(query: Query, directory: Path) -> str:
+    return ";\n".join(
+        f"COPY ({output.sql}) TO {quote_string(str(path))} (FORMAT parquet, {output.copy_options})"
+        for path, output in query.locate_outputs(directory).items()
+    )
 
 
 def _find_features(plan: Plan) -> set[str]:
@@ -180,6 +194,8 @@ def _find_features(plan: Plan) -> set[str]:
     features.update("unique key bypass" for note in plan.notes if "unique key bypass" in note)
     features.update("selected position" for note in plan.notes if "aggregates select" in note)
     features.update("repeated fetch" for note in plan.notes if note.startswith("Each reader"))
+    features.update("fan-out" for stage in plan.stages if stage.fan_out and len(stage.fan_out.targets) > 1)
+    features.update(["shards"] if plan.sink.shard_count else [])
     for stage_input in (stage_input for stage in plan.stages for stage_input in stage.inputs):
         match stage_input:
             case FetchInput():

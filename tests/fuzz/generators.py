@@ -31,7 +31,7 @@ _SELF_CONTAINED_GENERATORS = {
     "parquet": (FileGenerator, FileGenerator.generate_parquet_query),
     "text": (FileGenerator, FileGenerator.generate_text_query),
 }
-GENERATOR_NAMES = (*_SELF_CONTAINED_GENERATORS, "joins", "clauses", "nesting", "selections")
+GENERATOR_NAMES = (*_SELF_CONTAINED_GENERATORS, "joins", "clauses", "nesting", "outputs", "selections")
 _ROTATION = (*GENERATOR_NAMES, "scalars", "scalars", "scalars", "aggregates", "types", "parquet", "parquet", "joins")
 
 
@@ -47,12 +47,13 @@ def create_query_source(
         create_generator, generate_query = _SELF_CONTAINED_GENERATORS[name]
         return lambda cursor, generator: generate_query(create_generator(cursor, directory, generator))
     dataset_generator = random.Random(f"dataset {dataset_index}")
-    if name == "nesting":
+    if name in ("nesting", "outputs"):
         tables = create_tables(directory, dataset_generator)
         tables.append(
             _create_bucketed_table(directory / "bucketed", dataset_generator.choice(tables), dataset_generator)
         )
-        return lambda _, generator: QueryGenerator(generator, tables).generate_query()
+        generate = QueryGenerator.generate_query if name == "nesting" else QueryGenerator.generate_several_outputs
+        return lambda _, generator: generate(QueryGenerator(generator, tables))
     if name == "selections":
         create_page_tables(connection, directory, dataset_generator)
         return lambda _, generator: generate_selection_query(directory, generator)

@@ -4,6 +4,7 @@ import itertools
 import math
 import random
 from collections.abc import Callable, Iterable, Sequence
+from dataclasses import replace
 
 from tests.fuzz.case import Query
 from tests.fuzz.datasets import Field, Relation
@@ -64,6 +65,24 @@ class QueryGenerator:
         settings = [f"SET {name} = {SETTINGS[name]};" for name in setting_names]
         setup = "\n".join([*settings, MACROS, *self._views])
         return Query(setup, f"SELECT {select_list} FROM ({relation.sql}){order}", is_ordered, bucket_columns)
+
+    def generate_several_outputs(self) -> Query:
+        """Each output reads one of a chain of views, through filters and projections or through any construct."""
+        views: list[Relation] = []
+        for _ in range(self._random.choice([1, 1, 2])):
+            child, name = self._generate_relation(self._random.choice([0, 1, 1, 2])), self._create_name("common")
+            self._views.append(f"CREATE TEMP VIEW {name} AS {child.sql};")
+            views.append(Relation(name, child.fields, child.max_row_count))
+            self._tables = [self._tables[0], *views * 6]
+        outputs = []
+        for _ in range(self._random.randint(1, 3)):
+            relation = self._generate_leaf()
+            steps = [self._add_filter, self._add_projection, self._add_guarded_cast]
+            for add_step in self._random.choices(steps, k=self._random.randint(0, 2)):
+                relation = add_step(relation, 0)
+            fields = [field for field in relation.fields if field.family != "collated"]
+            outputs.append(Query("", f"SELECT {format_names(fields) or 1} FROM ({relation.sql})"))
+        return replace(self.generate_query(), bucket_columns=(), other_outputs=tuple(outputs))
 
     def _generate_final_order(self, relation: Relation, is_ranked: bool) -> str:
         """If is_ranked, it follows a ranking whose partition keys are the first sort keys."""

@@ -33,6 +33,7 @@ from partita.model.settings import MAX_BUCKET_COUNT, JobSettings
 from partita.model.task import (
     CompactionTask,
     ExchangeFile,
+    ExchangeRowCounts,
     FileSnapshot,
     FileSplit,
     MergeTask,
@@ -45,6 +46,8 @@ from partita.model.task import (
 )
 from partita.planner import planner
 from partita.planner.planner import plan_job
+from partita.scheduler.graph.checks import check_shards
+from partita.scheduler.graph.indexes import ExchangeIndex
 from partita.storage.staging import select_output_files
 
 planner.CHECKS_EVERY_RULE = True
@@ -112,6 +115,11 @@ class InlineJob:
         ]
         output_files = [file for index in range(len(self.plan.stages)) for file in self._run_stage(index)]
         self.output_files = self._unify_footers(select_output_files(output_files))
+        if shard_count := self.plan.sink.shard_count:
+            shards = itertools.groupby(self.output_files, lambda file: file.key_range)
+            tasks = [CompactionTask(tuple(pieces)) for _, pieces in shards]
+            self.output_files = [file for task in tasks for file in self._execute_task(task).output_files]
+            check_shards(self.output_files, shard_count)
 
     def _unify_footers(self, files: list[OutputFile]) -> list[OutputFile]:
         """The type of a GEOMETRY column depends on the values of the whole output."""
@@ -148,7 +156,8 @@ class InlineJob:
             for part_index in range(2 if divided else 1):
                 part_files = files | ({divided: files[divided][part_index::2]} if divided else {})
                 splits = self._select_splits(stage, key_range)
-                result = self._execute_task(QueryTask(stage_index, key_range, splits, part_files))
+                task = QueryTask(stage_index, key_range, splits, part_files)
+                result = self._execute_task(_add_exchange_row_counts(task))
                 for relation in files:
                     if relation in broadcast:
                         row_counts[relation] = result.input_row_counts[relation]
@@ -226,6 +235,12 @@ class InlineJob:
                 if start < end:
                     yield FileSplit(file, start, end, first_key)
             first_key += row_group_count
+
+
+def _add_exchange_row_counts(task: QueryTask) -> QueryTask:
+    index = ExchangeIndex([file for files in task.exchange_files.values() for file in files])
+    row_counts = ExchangeRowCounts(*map(index.count_rows_below, (task.key_range.start, ROUTING_KEY_COUNT)))
+    return msgspec.structs.replace(task, exchange_row_counts=row_counts)
 
 
 def _cut_key_space(boundaries: Sequence[int]) -> list[KeyRange]:

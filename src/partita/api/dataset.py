@@ -1,7 +1,7 @@
 """A lazy table. Transformations only bind SQL; write_parquet, count and to_arrow each run one job."""
 
 import os
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any
@@ -32,6 +32,32 @@ class DatasetContext:
     catalog: Catalog
     launcher: JobLauncher
     settings: JobSettings
+
+    def build_request(
+        self, outputs: Mapping[str, "Dataset"], options: Mapping[str, SqlValue], **settings: Any
+    ) -> JobRequest:
+        """outputs is by path. settings replace fields of the session's."""
+        definitions = {path: dataset.definition for path, dataset in outputs.items()}
+        script = format_script(self.catalog.statements, definitions, options)
+        settings["bucket_count"] = get_bucket_count(outputs.values()) or self.settings.bucket_count
+        functions = self.catalog.capture_functions(script)
+        if any(function.kind == "batch" for function in functions):  # It receives only the columns that it knows.
+            for definition in definitions.values():
+                self.catalog.check_columns(definition)
+        return JobRequest(script, msgspec.structs.replace(self.settings, **settings), functions=functions)
+
+    def submit_request(self, request: JobRequest, wait: bool, fields: Mapping[str, Any]) -> Job:
+        job = self.launcher.submit(msgspec.structs.replace(request, **fields))
+        if wait:
+            try:
+                job.wait()
+            finally:
+                job.close()
+        return job
+
+
+def get_bucket_count(datasets: Iterable["Dataset"]) -> int | None:
+    return max((dataset.bucket_count for dataset in datasets if dataset.bucket_count), default=None)
 
 
 @dataclass(frozen=True, eq=False)
@@ -98,15 +124,24 @@ class Dataset:
         resume: bool = False,
         force: bool = False,
         max_bad_files: int = 0,
+        shards: int | None = None,
+        shuffle_seed: int | None = None,
         **options: SqlValue,
     ) -> Job:
         """Commits the rows as the directory path. options are those of COPY, such as compression="zstd".
 
-        The result of repartition is written hash-bucketed, as with --bucket-output-by.
+        The result of repartition is written hash-bucketed, as with --bucket-output-by, unless shards is given.
         An unfinished job that calls Python functions is continued only with resume=True.
         """
         fields = {"job_id": job_id, "overwrite": overwrite, "priority": priority, "resume": resume, "force": force}
-        return self._write_output(path, options, None, wait, fields | {"max_bad_files": max_bad_files})
+        request = self.context.build_request(
+            {os.fspath(path): self},
+            options,
+            bucket_output_by=() if shards else self._bucket_columns,
+            shard_count=shards,
+            shuffle_seed=shuffle_seed,
+        )
+        return self.context.submit_request(request, wait, fields | {"max_bad_files": max_bad_files})
 
     def write_delta(
         self,
@@ -125,7 +160,9 @@ class Dataset:
     ) -> Job:
         """Like write_parquet, for a version of the Delta table at path. overwrite reuses the rows that it can."""
         fields = {"job_id": job_id, "overwrite": overwrite, "priority": priority, "resume": resume, "force": force}
-        return self._write_output(path, options, TableOptions(append, full_refresh, purge_deleted), wait, fields)
+        table = TableOptions(append, full_refresh, purge_deleted)
+        request = self.context.build_request({os.fspath(path): self}, options, table=table)
+        return self.context.submit_request(request, wait, fields)
 
     def count(self) -> int:
         return int(self.select("count(*)")._fetch_result(lambda relation: relation.fetchall()[0][0]))
@@ -145,27 +182,12 @@ class Dataset:
 
     def explain(self) -> str:
         """Returns the stages and exchanges of write_parquet, as `partita explain` prints them."""
-        request = self._build_request("output", {}, self.partition_columns if self.is_repartitioned else ())
+        request = self.context.build_request({"output": self}, {}, bucket_output_by=self._bucket_columns)
         return format_plan(plan_job(parse_request(request), request.settings).plan)
 
-    def _write_output(
-        self,
-        path: str | os.PathLike[str],
-        options: Mapping[str, SqlValue],
-        table: TableOptions | None,
-        wait: bool,
-        request_fields: Mapping[str, Any],
-    ) -> Job:
-        bucket_columns = self.partition_columns if self.is_repartitioned and table is None else ()
-        request = self._build_request(os.fspath(path), options, bucket_columns)
-        settings = msgspec.structs.replace(request.settings, table=table)
-        job = self.context.launcher.submit(msgspec.structs.replace(request, settings=settings, **request_fields))
-        if wait:
-            try:
-                job.wait()
-            finally:
-                job.close()
-        return job
+    @property
+    def _bucket_columns(self) -> tuple[str, ...]:
+        return self.partition_columns if self.is_repartitioned else ()
 
     def _define(self, query: str) -> Definition:
         return self.context.catalog.define_query(query, [self.definition])
@@ -183,23 +205,10 @@ class Dataset:
             )
         return tuple(dict.fromkeys(names_by_key[name.lower()] for name in requested_names))
 
-    def _build_request(self, path: str, options: Mapping[str, SqlValue], bucket_columns: tuple[str, ...]) -> JobRequest:
-        catalog = self.context.catalog
-        views = [f"CREATE VIEW {item.view_name} AS\n{item.query}" for item in self.definition.list_dependencies()]
-        script = format_script([*catalog.statements, *views], self.definition.query, path, options)
-        bucket_count = self.bucket_count or self.context.settings.bucket_count
-        settings = msgspec.structs.replace(
-            self.context.settings, bucket_count=bucket_count, bucket_output_by=bucket_columns
-        )
-        functions = catalog.capture_functions(script)
-        if any(function.kind == "batch" for function in functions):  # It receives only the columns that it knows.
-            catalog.check_columns(self.definition)
-        return JobRequest(script, settings, functions=functions)
-
     def _fetch_result(self, fetch: Callable[[Any], Any]) -> Any:
         with self.context.launcher.create_result_directory() as directory:
             path = os.path.join(directory, "output")
-            job = self.context.launcher.submit(self._build_request(path, {}, ()))
+            job = self.context.launcher.submit(self.context.build_request({path: self}, {}))
             try:
                 job.wait()
             except BaseException:

@@ -44,9 +44,13 @@ class Definition:
         return list(dependencies.values())
 
 
-def format_script(statements: Sequence[str], query: str, output_path: str, options: Mapping[str, SqlValue]) -> str:
+def format_script(statements: Sequence[str], outputs: Mapping[str, Definition], options: Mapping[str, SqlValue]) -> str:
+    """outputs is by path."""
+    dependencies = {item.view_name: item for output in outputs.values() for item in output.list_dependencies()}
+    views = [f"CREATE VIEW {name} AS\n{item.query}" for name, item in dependencies.items()]
     option_list = ", ".join(["FORMAT parquet", *(_format_copy_option(name, value) for name, value in options.items())])
-    return ";\n".join([*statements, f"COPY (\n{query}\n) TO {quote_string(output_path)} ({option_list});\n"])
+    copies = [f"COPY (\n{item.query}\n) TO {quote_string(path)} ({option_list})" for path, item in outputs.items()]
+    return ";\n".join([*statements, *views, *copies]) + ";\n"
 
 
 def format_reader_query(function_name: str, paths: SqlValue, options: Mapping[str, SqlValue]) -> str:

@@ -8,7 +8,7 @@ from typing import Any, Literal, Self
 import msgspec
 
 from partita.api.catalog import Catalog
-from partita.api.dataset import Dataset, DatasetContext
+from partita.api.dataset import Dataset, DatasetContext, get_bucket_count
 from partita.api.definition import SqlValue, extract_query, format_reader_query, substitute_datasets
 from partita.api.job import Job, JobLauncher
 from partita.api.partition_check import check_partial_query
@@ -54,7 +54,7 @@ class Session:
         """A SELECT over all rows, in which {0} or {name} is a dataset. Other arguments are replaced as by --var."""
         query, inputs = self._expand_query(query, datasets, arguments)
         definition = self._context.catalog.define_query(query, [dataset.definition for dataset in inputs])
-        return Dataset(self._context, definition, bucket_count=_get_bucket_count(inputs))
+        return Dataset(self._context, definition, bucket_count=get_bucket_count(inputs))
 
     def partial_sql(self, query: str, /, *datasets: Dataset, **arguments: object) -> Dataset:
         """A SELECT over each partition of co-partitioned datasets, with the arguments of sql.
@@ -67,7 +67,7 @@ class Session:
         input_keys = {dataset.definition: dataset.partition_columns for dataset in inputs}
         functions = catalog.capture_functions(";\n".join([*catalog.statements, query]))
         partition_columns = check_partial_query(query, input_keys, catalog.statements, functions)
-        return Dataset(self._context, definition, partition_columns, _get_bucket_count(inputs))
+        return Dataset(self._context, definition, partition_columns, get_bucket_count(inputs))
 
     def execute(self, statements: str, /, **variables: object) -> None:
         """Adds SET, CREATE MACRO and CREATE VIEW statements to every later job of the session."""
@@ -107,6 +107,8 @@ class Session:
         append: bool = False,
         full_refresh: bool = False,
         purge_deleted: bool = False,
+        shards: int | None = None,
+        shuffle_seed: int | None = None,
     ) -> Job:
         """Submits a script that ends with COPY, as `partita run` does, and returns without waiting."""
         catalog = self._context.catalog
@@ -115,7 +117,9 @@ class Session:
         table = build_table_options(
             output_format, append=append, full_refresh=full_refresh, purge_deleted=purge_deleted
         )
-        settings = msgspec.structs.replace(self._context.settings, table=table)
+        settings = msgspec.structs.replace(
+            self._context.settings, table=table, shard_count=shards, shuffle_seed=shuffle_seed
+        )
         request = JobRequest(
             script,
             settings,
@@ -129,9 +133,38 @@ class Session:
         )
         return self._context.launcher.submit(request)
 
+    def write_parquet(
+        self,
+        outputs: Mapping[str | os.PathLike[str], Dataset],
+        *,
+        wait: bool = True,
+        job_id: str | None = None,
+        overwrite: bool = False,
+        priority: int = 0,
+        resume: bool = False,
+        force: bool = False,
+        max_bad_files: int = 0,
+        **options: SqlValue,
+    ) -> Job:
+        """Commits each dataset to its path, in one job. The paths must lie directly under one new directory.
+
+        The other arguments are those of Dataset.write_parquet.
+        """
+        datasets = {os.fspath(path): dataset for path, dataset in outputs.items()}
+        if not outputs or len(datasets) < len(outputs):
+            raise UsageError("outputs must name at least one path, and each path once")
+        self._check_ownership(datasets)
+        fields = {"job_id": job_id, "overwrite": overwrite, "priority": priority, "resume": resume, "force": force}
+        request = self._context.build_request(datasets, options)
+        return self._context.submit_request(request, wait, fields | {"max_bad_files": max_bad_files})
+
     def get_job(self, job_id: str) -> Job:
         """Returns a handle of any job of the shared cluster."""
         return self._context.launcher.open_job(job_id)
+
+    def _check_ownership(self, datasets: Mapping[str, Dataset]) -> None:
+        if any(dataset.context is not self._context for dataset in datasets.values()):
+            raise UsageError("a dataset belongs to another session, whose macros and functions this one lacks")
 
     def _read_files(self, function_name: str, paths: Paths, options: Mapping[str, SqlValue]) -> Dataset:
         query = format_reader_query(function_name, paths, options)
@@ -144,8 +177,7 @@ class Session:
             raise UsageError("a positional argument of a query must be a Dataset. Pass values by name.")
         datasets = {str(index): dataset for index, dataset in enumerate(positional_datasets)}
         datasets |= {name: value for name, value in arguments.items() if isinstance(value, Dataset)}
-        if any(dataset.context is not self._context for dataset in datasets.values()):
-            raise UsageError("a dataset belongs to another session, whose macros and functions this one lacks")
+        self._check_ownership(datasets)
         query = _substitute_values(query, {name: value for name, value in arguments.items() if name not in datasets})
         view_names = {name: dataset.definition.view_name for name, dataset in datasets.items()}
         query, used_names = substitute_datasets(extract_query(query), view_names)
@@ -154,7 +186,3 @@ class Session:
 
 def _substitute_values(text: str, variables: Mapping[str, object]) -> str:
     return substitute_variables(text, {name: str(value) for name, value in variables.items()})
-
-
-def _get_bucket_count(inputs: Sequence[Dataset]) -> int | None:
-    return max((dataset.bucket_count for dataset in inputs if dataset.bucket_count), default=None)

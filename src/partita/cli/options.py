@@ -132,6 +132,13 @@ def add_script_arguments(parser: argparse.ArgumentParser) -> None:
         default=(),
         help="hash-bucket the output by these comma-separated columns",
     )
+    group.add_argument("--shards", metavar="N", type=int, help="write exactly N files with equal row counts")
+    group.add_argument(
+        "--shuffle-seed",
+        metavar="S",
+        type=int,
+        help="shuffle the rows of the shards (default: ORDER BY, or else seed 0)",
+    )
 
 
 def add_cluster_size_options(parser: argparse.ArgumentParser) -> None:
@@ -167,6 +174,8 @@ def read_request(arguments: argparse.Namespace, **fields: Any) -> "JobRequest":
         late_materialization=arguments.late_materialization,
         shuffle_compression=arguments.shuffle_compression,
         bucket_output_by=arguments.bucket_output_by,
+        shard_count=arguments.shards,
+        shuffle_seed=arguments.shuffle_seed,
         sampled_file_share=arguments.sample_files,
         table=build_table_options(
             arguments.output_format,

@@ -47,6 +47,8 @@ def report_outcome(status: JobStatus, arguments: argparse.Namespace) -> ExitCode
         print_outcome(format_json(status))
     elif status.state == "committed":
         print_outcome(f"job {status.job_id} committed {status.output_path}{_describe_output(status)}")
+        for name, member in status.members.items():
+            print_outcome(f"  {name}: {member.row_count:,} rows, {format_size(member.size_bytes)}")
         if status.table is not None:
             print_outcome(status.table.format_summary())
     if status.state == "committed":

@@ -6,7 +6,7 @@ from partita.model.errors import UsageError
 from partita.model.functions import PythonFunction
 from partita.model.job import DEFAULT_STALL_TIMEOUT_SECONDS, MAX_BAD_FILE_COUNT, MAX_PRIORITY
 from partita.model.record import Record
-from partita.model.settings import MAX_BUCKET_COUNT, JobSettings
+from partita.model.settings import MAX_BUCKET_COUNT, MAX_SHARD_COUNT, JobSettings
 from partita.storage.layout import validate_job_id
 
 
@@ -34,6 +34,7 @@ class JobRequest(Record, frozen=True):
         _check_range("the task size in bytes", self.settings.task_size_bytes, 1)
         _check_range("the broadcast limit in bytes", self.settings.broadcast_limit_bytes, 0)
         check_max_bad_files(self.max_bad_files, self.settings)
+        _check_shards(self.settings)
         if (share := self.settings.sampled_file_share) is not None and not 0 < share <= 1:
             raise UsageError(f"the share of sampled files is {share:%}: it must be above 0% and at most 100%")
         if share and (self.settings.table or self.overwrite):
@@ -67,6 +68,17 @@ def check_max_bad_files(max_bad_files: int, settings: JobSettings) -> None:
     _check_range("the maximum number of bad files", max_bad_files, 0, MAX_BAD_FILE_COUNT)
     if max_bad_files and settings.table is not None:
         raise UsageError("--max-bad-files does not apply to a Delta table: move the bad files out of the input")
+
+
+def _check_shards(settings: JobSettings) -> None:
+    if not all(isinstance(value, int | None) for value in (settings.shard_count, settings.shuffle_seed)):
+        raise UsageError("the shard count and the shuffle seed must be integers")
+    _check_range("the shard count", settings.shard_count, 1, MAX_SHARD_COUNT)
+    _check_range("the shuffle seed", settings.shuffle_seed, 0, 2**64 - 1)
+    if settings.shuffle_seed is not None and not settings.shard_count:
+        raise UsageError("--shuffle-seed applies to shards: add --shards")
+    if settings.shard_count and (settings.table or settings.bucket_output_by):
+        raise UsageError("--shards cannot be combined with --output-format delta or --bucket-output-by")
 
 
 def _check_range(name: str, value: float | None, minimum: int, maximum: float = math.inf) -> None:

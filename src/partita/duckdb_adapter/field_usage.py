@@ -21,12 +21,14 @@ _PATTERN_WORDS = ("LIKE", "ILIKE", "GLOB", "SIMILAR", "NOT")
 
 
 def add_field_usage(
-    sources: Sequence[Source], table_prefix: str, query: str, script: Script, binder: Binder
+    sources: Sequence[Source], table_prefix: str, queries: Sequence[str], script: Script, binder: Binder
 ) -> tuple[Source, ...]:
-    """query reads source i from the table table_prefix + i."""
+    """The queries read source i from the table table_prefix + i."""
     can_drift = any(source.file_count > 1 or source.format != "parquet" for source in sources)
-    if not can_drift or _has_column_pattern([query, *(statement.body for statement in script.setup_statements)]):
+    if not can_drift or _has_column_pattern([*queries, *(statement.body for statement in script.setup_statements)]):
         return tuple(sources)
+    row_hashes = (f"SELECT hash(__partita_row) FROM ({query}\n) AS __partita_row" for query in queries)
+    query = " UNION ALL ".join(row_hashes) if len(queries) > 1 else queries[0]
     usages = _find_field_usage(binder, query, [f"{table_prefix}{index}" for index in range(len(sources))])
     return tuple(replace(source, field_usage=usage) for source, usage in zip(sources, usages, strict=True))
 

@@ -40,11 +40,17 @@ _VIRTUAL_COLUMN_ERROR = re.compile(f'(?:Referenced column|column named) "({"|".j
 
 
 @dataclass(frozen=True)
-class BoundScript:
+class BoundQuery:
     plan: bound_plan.Operator
     column_names: tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class BoundScript:
+    queries: tuple[BoundQuery, ...]
+    """One for each output."""
     sources: tuple[Source, ...]
-    """Source i is the table SOURCE_TABLE_PREFIX + i in plan."""
+    """Source i is the table SOURCE_TABLE_PREFIX + i in their plans."""
     listings: tuple[tuple[InputFile, ...], ...]
     setting_statements: tuple[str, ...]
     ignored_settings: tuple[str, ...]
@@ -68,10 +74,21 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
         if statement.kind != "setting" or statement.name not in ignored_settings:
             binder.run_statement(replacer.replace_in_statement(statement))
     replacer.check_calls_unchanged()
-    query = replacer.replace_readers(script.query)
-    sources = add_field_usage(tables.sources, SOURCE_TABLE_PREFIX, query, script, binder)
+    queries = [replacer.replace_readers(output.query) for output in script.outputs]
+    sources = add_field_usage(tables.sources, SOURCE_TABLE_PREFIX, queries, script, binder)
     # The clock stands still within a transaction, so every now() that the planner evaluates is the same.
     binder.run_statement("BEGIN")
+    return BoundScript(
+        tuple(_bind_query(query, binder, tables.sources) for query in queries),
+        sources,
+        tuple(tables.listings),
+        capture_settings(binder, filter(is_semantic_setting, settings)),
+        tuple(ignored_settings),
+        _is_unrepeatable(script),
+    )
+
+
+def _bind_query(query: str, binder: Binder, sources: Sequence[Source]) -> BoundQuery:
     try:
         plan = binder.bind_query(query)
     except PlanningError as error:
@@ -79,21 +96,12 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
             raise refuse_virtual_column(match[1]) from error
         detections = [
             f"\nThe columns detected in {source.description} are {', '.join(c.name for c in source.columns[:20])}"
-            for source in tables.sources
+            for source in sources
             if source.format != "parquet" and re.match(r"(?is)Binder Error.*column", str(error))
         ]
         raise PlanningError(f"{error}{''.join(detections)}") if detections else error from None
     # As in COPY, a subquery renames duplicate columns.
-    column_names = tuple(name for name, _ in binder.describe_query(f"FROM ({query}\n)"))
-    return BoundScript(
-        plan,
-        column_names,
-        sources,
-        tuple(tables.listings),
-        capture_settings(binder, filter(is_semantic_setting, settings)),
-        tuple(ignored_settings),
-        _is_unrepeatable(script),
-    )
+    return BoundQuery(plan, tuple(name for name, _ in binder.describe_query(f"FROM ({query}\n)")))
 
 
 class _SourceTables:
@@ -128,7 +136,8 @@ class _SourceTables:
 def _remove_unused_views(script: Script) -> Script:
     """Binding a view lists its files. A string can name a view too, and query() can compute a name."""
     unused = [statement for statement in script.setup_statements if statement.kind == "view"]
-    texts = [script.query, *(statement.body for statement in script.setup_statements if statement.kind != "view")]
+    texts = [output.query for output in script.outputs]
+    texts += [statement.body for statement in script.setup_statements if statement.kind != "view"]
     while texts and unused:
         text = texts.pop()
         names = _list_names(text)
@@ -170,7 +179,7 @@ def _is_unrepeatable(script: Script) -> bool:
     """Looks at the text, because DuckDB evaluates some calls while it binds. A variable may also read a file."""
     if any(item.kind == "variable" and "from" in _list_names(item.body) for item in script.setup_statements):
         return True
-    texts = (script.query, *(statement.body for statement in script.setup_statements))
+    texts = (*(output.query for output in script.outputs), *(statement.body for statement in script.setup_statements))
     return any(_list_names(text) & _UNREPEATABLE_NAMES for text in texts)
 
 

@@ -1,4 +1,4 @@
-"""Splits a job script into its setup statements, its query and its output, with DuckDB's parser and tokenizer."""
+"""Splits a job script into its setup statements, queries and outputs, with DuckDB's parser and tokenizer."""
 
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -7,6 +7,7 @@ from typing import Literal
 import duckdb
 
 from partita.duckdb_adapter.copy_options import parse_copy_options, parse_output_path
+from partita.duckdb_adapter.copy_targets import find_common_directory
 from partita.duckdb_adapter.databases import borrow_database
 from partita.duckdb_adapter.tokens import Token, find_token, get_text, split_tokens, strip_parentheses, tokenize
 from partita.duckdb_adapter.variables import substitute_variables
@@ -36,6 +37,12 @@ class Script(Record, frozen=True):
     """Absolute."""
     options: ParquetOptions
     functions: tuple[PythonFunction, ...] = ()
+    members: tuple["Script", ...] = ()
+    """One for each of several COPY statements. query is then empty, and output_path is their common directory."""
+
+    @property
+    def outputs(self) -> tuple["Script", ...]:
+        return self.members or (self,)
 
 
 def read_script_file(path: Path) -> str:
@@ -58,14 +65,25 @@ def parse_script(text: str, variables: Mapping[str, str] | None = None) -> Scrip
     copy_indexes = [index for index, tokens in enumerate(statements) if tokens[0].word == "COPY"]
     if not copy_indexes:
         raise PlanningError(f"the script has no output: end it with {_COPY_FORM}")
-    if len(copy_indexes) > 1:
-        raise UnsupportedQueryError(
-            "A script with several COPY statements", "a job commits one output", "run each COPY as its own job"
-        )
-    if copy_indexes[0] != len(statements) - 1:
+    if copy_indexes[-1] != len(statements) - 1:
         raise UnsupportedQueryError("A statement after COPY", "a job ends with its output", "remove it or move it up")
-    setup_statements = tuple(_parse_setup_statement(text, tokens) for tokens in statements[:-1])
-    return _parse_copy(text, statements[-1], setup_statements)
+    setup_statements: list[SetupStatement] = []
+    for index, tokens in enumerate(statements):
+        if index not in copy_indexes:
+            statement = _parse_setup_statement(text, tokens)
+            is_new_name = all(statement.name.lower() != earlier.name.lower() for earlier in setup_statements)
+            if index > copy_indexes[0] and not (statement.kind == "view" and is_new_name):
+                raise UnsupportedQueryError(
+                    f"Defining {statement.name} between COPY statements",
+                    "all of them run with the same definitions, so only a new view may follow the first",
+                    "move it above the first COPY, under a name of its own",
+                )
+            setup_statements.append(statement)
+    copies = tuple(_parse_copy(text, statements[index], tuple(setup_statements)) for index in copy_indexes)
+    if len(copies) == 1:
+        return copies[0]
+    directory = find_common_directory([copy.output_path for copy in copies])
+    return Script(tuple(setup_statements), "", directory, ParquetOptions(), members=copies)
 
 
 def parse_setup_statements(text: str) -> tuple[SetupStatement, ...]:

@@ -124,7 +124,8 @@ class _Diagnosis:
 
 
 def _restore_column_names(message: str, plan: Plan) -> str:
-    columns = [*plan.sink.columns, *(column for source in plan.sources for column in source.columns)]
+    columns = [column for sink in plan.sink.outputs for column in sink.columns]
+    columns += [column for source in plan.sources for column in source.columns]
     names = {format_attribute_prefix(column.name): column.name for column in columns}
     return _ATTRIBUTE_NAME.sub(
         lambda match: match[0] if match[0] in names.values() else quote_identifier(names.get(match[1], match[1])),

@@ -18,6 +18,8 @@ from partita.execution.fetch_reuse import find_written_positions
 from partita.execution.scan.snapshot import snapshot_files, verify_unchanged
 from partita.execution.session import open_session
 from partita.execution.sink.compaction import compact_files
+from partita.execution.sink.members import write_members
+from partita.execution.sink.shards import write_shards
 from partita.execution.sink.sink import write_output
 from partita.execution.stage_query import StageQuery
 from partita.execution.table.steps import RefreshStep
@@ -98,7 +100,15 @@ def _run_query_task(task: QueryTask, plan: Plan, context: TaskContext) -> TaskRe
     with ExitStack() as stack:
         session = stack.enter_context(open_session(plan, context))
         query = StageQuery(task, plan, session, context, stack)
-        if exchange_index is None:
+        if plan.stages[task.stage_index].fan_out:
+            files, written = write_members(query.read_batches(), task, plan, session, context)
+            row_count = written.row_count + sum(file.row_count for file in files)
+            result = msgspec.structs.replace(
+                _build_exchange_result(written), output_row_count=row_count, output_files=files
+            )
+        elif exchange_index is None and plan.sink.shard_count:
+            result = _build_output_result(write_shards(query.read_batches(), task, plan, session, context))
+        elif exchange_index is None:
             kept_files: tuple[OutputFile, ...] = ()
             if task.superseded and (positions := find_written_positions(task, plan, session, context)) is not None:
                 kept_files = task.superseded.output_files

@@ -55,6 +55,8 @@ class StageQuery:
             exchange = plan.exchanges[self._stage.output_exchange_index]
             self._output_columns = exchange.columns
             self._routing_key = f"CAST({exchange.routing_key} AS UINTEGER) AS {ROUTING_KEY_FIELD.name}"
+        if self._stage.fan_out:
+            self._output_columns = self._stage.fan_out.columns
         for item in self._stage.inputs:
             if isinstance(item, ExchangeInput):
                 self._readers[item] = self._open_exchange(
@@ -141,7 +143,7 @@ class StageQuery:
             self._routing_key,
             self._budget.prefetch_bytes // 2,
         )
-        return batches if self._routing_key is None else map(copy_views, batches)
+        return batches if self._stage.writes_output else map(copy_views, batches)
 
     def _run_query(self, sql: str, columns: tuple[Column, ...]) -> Iterator[pa.RecordBatch]:
         query = self._cursor.get_transport(columns).build_encode_query(sql, self._routing_key)

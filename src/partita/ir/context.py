@@ -22,6 +22,8 @@ class PlanContext:
     """These two are indexed by Scan.source_index."""
     shared: dict[int, Operator] = field(default_factory=dict)
     """Subplans that are computed once and read by several SharedScans."""
+    merged_ids: set[int] = field(default_factory=set)
+    """The shared subplans that hold the filters and projections of their readers."""
     notes: list[str] = field(default_factory=list)
     """Optimizer decisions that explain prints."""
     row_count_cache: dict[Operator, float] = field(default_factory=dict)

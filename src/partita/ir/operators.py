@@ -325,11 +325,34 @@ class Output(Unary):
     """With orders: a routing key that never decreases along the order. None sorts in one task."""
     bucket_keys: tuple[Attribute, ...] = ()
     """If set, the rows must be hash-partitioned on exactly these attributes, in this order."""
+    member_index: int = 0
+    """In a plan with several outputs (members.py)."""
 
     @property
     def operands(self) -> tuple[Expression, ...]:
         range_keys = [self.range_key] if self.range_key else []
         return (*self.columns, *(key.attribute for key in self.orders), *range_keys, *self.bucket_keys)
+
+
+@dataclass(frozen=True)
+class TeeTarget:
+    member_index: int
+    columns: tuple[Attribute, ...]
+    condition: Attribute | None = None
+    """Selects the rows, and is never NULL."""
+
+
+@dataclass(frozen=True, eq=False)
+class Tee(Unary):
+    """Ends a shared subplan. It writes rows to members of the sink, and passes on those that meet condition."""
+
+    targets: tuple[TeeTarget, ...]
+    condition: Attribute | None = None
+
+    @property
+    def operands(self) -> tuple[Attribute, ...]:
+        attributes = (attribute for target in self.targets for attribute in (*target.columns, target.condition))
+        return tuple(filter(None, (*attributes, self.condition)))
 
 
 def walk_operators(operator: Operator) -> Iterator[Operator]:

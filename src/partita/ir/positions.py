@@ -68,7 +68,7 @@ class _OriginTracer:
             case op.Project():
                 child, origin = self.trace_origin(operator.child)
                 return replace(operator, child=child, outputs=tuple(dict.fromkeys(operator.outputs + origin))), origin
-            case op.Filter() | op.Window() | op.TopK() | op.Join(kind="semi" | "anti" | "mark"):
+            case op.Filter() | op.Tee() | op.Window() | op.TopK() | op.Join(kind="semi" | "anti" | "mark"):
                 child, origin = self.trace_origin(operator.children[0])
                 return operator.replace_children([child, *operator.children[1:]]), origin
         return self._trace_unordered(operator) if self.must_be_unique else (operator, ())

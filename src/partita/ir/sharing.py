@@ -34,13 +34,13 @@ def share_operator(operator: Operator, context: PlanContext) -> SharedScan:
 
 def is_cheap(operator: Operator) -> bool:
     """Whether running operator again is deterministic, and cheaper than writing its result and reading it back."""
-    return not _skips_invalid_rows(operator) and all(
+    return not skips_invalid_rows(operator) and all(
         isinstance(node, Scan | SharedScan | Constant | DomainScan | Filter | Project) and not calls_python(node)
         for node in walk_operators(operator)
     )
 
 
-def _skips_invalid_rows(operator: Operator) -> bool:
+def skips_invalid_rows(operator: Operator) -> bool:
     """Whether a scan below operator drops rows with invalid values. It checks only the columns that are read."""
     sources = (node.source for node in walk_operators(operator) if isinstance(node, Scan))
     return any(source.format == "csv" and "ignore_errors" in source.options for source in sources)

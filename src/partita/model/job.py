@@ -15,6 +15,7 @@ from partita.model.task import TaskResult
 FORMAT_VERSION = 2
 """Version of every record and output manifest that is written. All earlier versions are read."""
 DEFAULT_STALL_TIMEOUT_SECONDS = 3600.0
+OUTPUT_MANIFEST_NAME = "_manifest.json"
 MAX_PRIORITY = 16
 MAX_BAD_FILE_COUNT = 10_000
 
@@ -285,3 +286,10 @@ class OutputManifest(Record, frozen=True):
     skipped_files: dict[str, str] = {}
     """The defect of each bad input file, by path. The output is the query's result without them."""
     sample: FileSample | None = None
+    members: tuple[str, ...] = ()
+    """The subdirectories that hold the files of several COPY statements. Each has a manifest of its own too."""
+
+    def list_member_files(self, name: str) -> tuple[ManifestFile, ...]:
+        """Their paths are relative to the member's directory."""
+        files = (file for file in self.files if file.path.startswith(f"{name}/"))
+        return tuple(replace(file, path=file.path.removeprefix(f"{name}/")) for file in files)

@@ -5,6 +5,7 @@ In a hash exchange the routing key is the top 32 bits of the key hash. In a scan
 all row groups of the source, in listing order.
 """
 
+import posixpath
 from collections.abc import Iterable
 from typing import Literal
 
@@ -257,6 +258,21 @@ class RowSelection(Record, frozen=True):
     """Output column index to the input column from which the executor takes it by row index."""
 
 
+class FanOutTarget(Record, frozen=True):
+    member_index: int | None
+    """None is the stage's output exchange."""
+    column_names: tuple[str, ...]
+    condition_name: str | None
+    """A BOOLEAN column without NULLs that selects the rows."""
+
+
+class FanOut(Record, frozen=True):
+    """Divides the result of a stage, which has these columns, among members of the sink and the output exchange."""
+
+    columns: tuple[Column, ...]
+    targets: tuple[FanOutTarget, ...]
+
+
 class Stage(Record, frozen=True):
     """One SELECT over named input relations, run by one or more tasks whose key ranges cover ALL_KEYS.
 
@@ -267,7 +283,7 @@ class Stage(Record, frozen=True):
     description: str
     inputs: tuple[StageInput, ...]
     sql: str
-    """Returns the columns of the output exchange or of the sink, in order."""
+    """Returns the columns of fan_out, or else of the output exchange or the sink, in order."""
     output_exchange_index: int | None
     """None writes to the plan's sink."""
     is_row_wise: bool = False
@@ -281,6 +297,11 @@ class Stage(Record, frozen=True):
     """If sql ends in ORDER BY: its rows in any order, after a BLOB column whose byte order is the required order."""
     table_step: TableStep | None = None
     """Runs in place of sql."""
+    fan_out: FanOut | None = None
+
+    @property
+    def writes_output(self) -> bool:
+        return self.output_exchange_index is None or self.fan_out is not None
 
 
 class ParquetOptions(Record, frozen=True):
@@ -306,6 +327,18 @@ class Sink(Record, frozen=True):
     umask: int = 0
     """The submitter's: no file or directory of the output has these mode bits."""
     table: TableOutput | None = None
+    shard_count: int | None = None
+    members: tuple["Sink", ...] = ()
+    """The outputs of a script with several COPY statements, directly under path. This sink then has no columns."""
+
+    @property
+    def name(self) -> str:
+        return posixpath.basename(self.path)
+
+    @property
+    def outputs(self) -> tuple["Sink", ...]:
+        """Indexed by OutputFile.member_index."""
+        return self.members or (self,)
 
 
 class Credentials(Record, frozen=True):

@@ -6,6 +6,7 @@ from partita.model.record import Record
 from partita.model.table import TableOptions
 
 MAX_BUCKET_COUNT = 65_536
+MAX_SHARD_COUNT = 1_000_000
 
 
 class JobSettings(Record, frozen=True):
@@ -26,3 +27,9 @@ class JobSettings(Record, frozen=True):
     table: TableOptions | None = None
     """Writes a version of a Delta table, instead of a directory of Parquet files."""
     shuffle_compression: Literal["auto", "none", "fast", "zstd"] = "auto"
+    shard_count: int | None = None
+    """Writes this many files of equal row counts. Off, because the job must then exchange and sort whole rows.
+
+    Set it for a result that a training run reads (journal/shards.md).
+    """
+    shuffle_seed: int | None = None

@@ -90,6 +90,13 @@ class JobError(Record, frozen=True):
     log: str = ""
 
 
+class MemberStatus(Record, frozen=True):
+    """One output of a script with several COPY statements."""
+
+    row_count: int
+    size_bytes: int
+
+
 class JobStatus(Record, frozen=True):
     job_id: str
     state: JobState
@@ -127,6 +134,8 @@ class JobStatus(Record, frozen=True):
     skipped_files: dict[str, str] = {}
     """The defect of each bad input file that the job skips, by path."""
     sample: SampleStatus | None = None
+    members: dict[str, MemberStatus] = {}
+    """By the name of the directory under output_path."""
     table: TableChange | None = None
     """Set once a version of a Delta table is committed."""
 

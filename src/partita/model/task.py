@@ -104,6 +104,9 @@ class OutputFile(Record, frozen=True, omit_defaults=True):
     """geometry_columns are those of the whole output, and a compaction task has to put them into the footer."""
     file_changes: tuple[FileChange, ...] = ()
     """If set, this is no Parquet file, and holds the deletion vectors of these changes to a table."""
+    member_index: int = 0
+    is_shard: bool = False
+    """The file is a shard, or a piece of one, whose index is key_range.start. It is published even without rows."""
 
 
 def merge_geometry_columns(parts: Iterable[Mapping[str, str]]) -> dict[str, str]:
@@ -131,6 +134,12 @@ class SupersededResult(Record, frozen=True):
     output_files: tuple[OutputFile, ...]
 
 
+class ExchangeRowCounts(Record, frozen=True):
+    preceding: int
+    """In the files whose keys all lie below the task's key range."""
+    total: int
+
+
 class QueryTask(Record, frozen=True, tag="query"):
     """Runs a stage's SQL over one key range. Both dictionaries are keyed by the input's relation name."""
 
@@ -143,6 +152,8 @@ class QueryTask(Record, frozen=True, tag="query"):
     """A file that the previous attempt could not decode. It is read first."""
     memory_failure_count: int = 0
     """See TaskContext."""
+    exchange_row_counts: ExchangeRowCounts | None = None
+    """Set if the stage has one input, an exchange."""
 
 
 class MergeTask(Record, frozen=True, tag="merge"):

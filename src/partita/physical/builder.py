@@ -9,6 +9,7 @@ from partita.duckdb_adapter.function_properties import has_exact_sort_key
 from partita.duckdb_adapter.printer import Select, build_select
 from partita.ir.context import PlanContext
 from partita.ir.expressions import TRUE, Attribute, SortKey, build_sort_key, find_attributes, format_list
+from partita.ir.members import list_member_branches
 from partita.ir.operators import (
     Aggregate,
     Fetch,
@@ -20,6 +21,8 @@ from partita.ir.operators import (
     Scan,
     SharedScan,
     Shuffle,
+    Tee,
+    TeeTarget,
     TopK,
     UnionAll,
     Unnest,
@@ -28,6 +31,7 @@ from partita.ir.operators import (
     find_path,
 )
 from partita.ir.quoting import quote_identifier
+from partita.ir.sharing import walk_plan
 from partita.ir.types import ScalarType, contains_type, get_fixed_width
 from partita.model.errors import UnsupportedQueryError
 from partita.model.plan import (
@@ -35,6 +39,7 @@ from partita.model.plan import (
     Column,
     Exchange,
     ExchangeInput,
+    FanOut,
     FetchInput,
     KeptRows,
     ScanInput,
@@ -44,6 +49,7 @@ from partita.model.plan import (
 )
 from partita.optimizer.distribution.distribution import derive_distribution, format_hash_routing_key
 from partita.optimizer.estimates import estimate_bytes
+from partita.physical.fan_out import describe_targets, lift_tee
 from partita.physical.input_selection import format_input_selection, is_input_selection
 from partita.physical.opaque_columns import find_opaque_columns
 from partita.physical.row_indexes import (
@@ -68,12 +74,17 @@ class StageBuilder:
     source_indexes: list[int] = field(default_factory=list)
     """The sources that some stage reads. The plan refers to a source by its index in this list."""
     _exchange_indexes: dict[Shuffle, int] = field(default_factory=dict)
+    _tee_shuffles: list[Operator] = field(default_factory=list)
+    """The ends of the shared subplans that have a Tee."""
 
     def add_output(self, output: Output) -> None:
-        columns = list(zip(output.columns, map(quote_identifier, output.names), strict=True))
-        self.stages += [
-            self._build_stage(branch, columns, output.orders) for branch in self._split_unions(output.child)
-        ]
+        if list_member_branches(output):
+            self._add_members(output)
+        else:
+            columns = list(zip(output.columns, map(quote_identifier, output.names), strict=True))
+            self.stages += [
+                self._build_stage(branch, columns, output.orders) for branch in self._split_unions(output.child)
+            ]
         self.stages = drop_limits_of_shared_sources(self.stages)
 
     def describe_attributes(self, attributes: Sequence[Attribute], names: Sequence[str]) -> tuple[Column, ...]:
@@ -86,6 +97,33 @@ class StageBuilder:
         types = (self.context.engine.format_type(attribute.type) for attribute in attributes)
         return tuple(map(Column, names, types))
 
+    def _add_members(self, root: Output) -> None:
+        branches, shared = list_member_branches(root), self.context.shared
+        readers = [node for node in walk_plan(root, self.context) if isinstance(node, SharedScan)]
+        self._tee_shuffles = [shared[reader.shared_id] for reader in readers if reader in branches]
+        read_shuffles = {shared[reader.shared_id] for reader in readers if reader not in branches}
+        for shuffle in self._tee_shuffles:
+            if shuffle not in read_shuffles:  # Otherwise its first reader adds it.
+                self.stages += self._build_fan_out_stages(lift_tee(shuffle.children[0]))
+        for output in branches:
+            if isinstance(output, Output):
+                tee = Tee(output.child, (TeeTarget(output.member_index, output.columns),))
+                self.stages += self._build_fan_out_stages(tee, orders=output.orders)
+
+    def _build_fan_out_stages(
+        self,
+        tee: Tee,
+        exchange_attributes: Sequence[Attribute] = (),
+        routing_keys: Sequence[Attribute] = (),
+        orders: Sequence[SortKey] = (),
+    ) -> list[Stage]:
+        names = {attribute: attribute.sql for attribute in (*tee.operands, *exchange_attributes)}
+        columns = self.describe_attributes(list(names), list(names.values()))
+        fan_out = FanOut(columns, describe_targets(tee, exchange_attributes))
+        branches = self._split_unions(tee.child)
+        stages = [self._build_stage(branch, list(names.items()), orders, routing_keys) for branch in branches]
+        return [msgspec.structs.replace(stage, fan_out=fan_out) for stage in stages]
+
     def _add_exchange(self, shuffle: Shuffle) -> int:
         if shuffle in self._exchange_indexes:
             return self._exchange_indexes[shuffle]
@@ -93,7 +131,10 @@ class StageBuilder:
         if not child.attributes:
             child = extend_operator(child, {self.context.create_attribute("is_row", TRUE): TRUE})
         columns = [(attribute, attribute.sql) for attribute in child.attributes]
-        stages = [self._build_stage(branch, columns, (), shuffle.keys) for branch in self._split_unions(child)]
+        if shuffle in self._tee_shuffles:
+            stages = self._build_fan_out_stages(lift_tee(child), child.attributes, shuffle.keys)
+        else:
+            stages = [self._build_stage(branch, columns, (), shuffle.keys) for branch in self._split_unions(child)]
         index = self._exchange_indexes[shuffle] = len(self.exchanges)
         self.exchanges.append(self._describe_exchange(shuffle, child.attributes))
         self.stages += [msgspec.structs.replace(stage, output_exchange_index=index) for stage in stages]

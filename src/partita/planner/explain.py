@@ -1,6 +1,16 @@
 """Formats a plan for people."""
 
-from partita.model.plan import BucketedInput, Exchange, ExchangeInput, FetchInput, KeptRows, Plan, ScanInput, StageInput
+from partita.model.plan import (
+    BucketedInput,
+    Exchange,
+    ExchangeInput,
+    FetchInput,
+    KeptRows,
+    Plan,
+    ScanInput,
+    Sink,
+    StageInput,
+)
 from partita.model.units import format_size
 
 
@@ -9,8 +19,12 @@ def format_plan(plan: Plan) -> str:
     for index, stage in enumerate(plan.stages):
         lines += [f"Stage {index}: {stage.description}"]
         lines += [f"  {item.relation}: {_describe_input(plan, item)}" for item in stage.inputs]
+        for target in stage.fan_out.targets if stage.fan_out else ():
+            if target.member_index is not None:
+                condition = f", where {target.condition_name}" if target.condition_name else ""
+                lines += [f"  output: {_describe_sink(plan.sink.members[target.member_index])}{condition}"]
         if stage.output_exchange_index is None:
-            lines += [f"  output: {plan.sink.path}{', ordered' if plan.sink.is_ordered else ''}"]
+            lines += [] if stage.fan_out else [f"  output: {_describe_sink(plan.sink)}"]
         else:
             exchange = plan.exchanges[stage.output_exchange_index]
             lines += [f"  output: exchange {stage.output_exchange_index}, {_describe_exchange(exchange)}"]
@@ -21,6 +35,11 @@ def format_plan(plan: Plan) -> str:
         lines += [f"The job exchanges about {format_size(sum(item.estimated_bytes for item in plan.exchanges))}"]
     lines += [f"Note: {note}" for note in plan.notes]
     return "\n".join(lines).rstrip()
+
+
+def _describe_sink(sink: Sink) -> str:
+    shards = f", {sink.shard_count:,} shards" if sink.shard_count else ""
+    return f"{sink.path}{', ordered' if sink.is_ordered else ''}{shards}"
 
 
 def _describe_input(plan: Plan, item: StageInput) -> str:

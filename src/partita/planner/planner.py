@@ -1,8 +1,9 @@
 """Plans a job: binds the script, rewrites the operators, places exchanges, cuts stages and checks the result."""
 
 import re
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import replace
 
 import duckdb
 import msgspec
@@ -18,20 +19,21 @@ from partita.duckdb_adapter.script import Script
 from partita.duckdb_adapter.workarounds.simplify_trims import simplify_trims
 from partita.duckdb_adapter.workarounds.wrap_last_values import wrap_last_values
 from partita.ir.context import PlanContext
+from partita.ir.members import build_member_root, list_member_branches
 from partita.ir.operators import Operator, Output
 from partita.ir.sharing import list_shared_ids
-from partita.model.errors import PlanningError
 from partita.model.functions import SINGLE_ROW_SUFFIX
-from partita.model.plan import Bucketing, Plan, PlannedJob, Sink
+from partita.model.plan import Plan, PlannedJob
 from partita.model.settings import JobSettings
 from partita.optimizer.distribution.bucket_output import bucket_output
 from partita.optimizer.distribution.exchanges import insert_exchanges, insert_shared_exchanges
 from partita.optimizer.distribution.group_output_partitions import group_output_partitions
 from partita.optimizer.distribution.partition_global_windows import partition_global_windows
-from partita.optimizer.distribution.partition_ordered_output import partition_ordered_output
+from partita.optimizer.distribution.partition_ordered_output import partition_ordered_members, partition_ordered_output
 from partita.optimizer.distribution.rank_global_quantiles import rank_global_quantiles
 from partita.optimizer.distribution.reduce_hot_keys import reduce_hot_keys
 from partita.optimizer.distribution.reduce_join_inputs import reduce_join_inputs
+from partita.optimizer.distribution.shard_output import exchange_sharded_output, order_sharded_output
 from partita.optimizer.distribution.use_bucketed_inputs import use_bucketed_inputs
 from partita.optimizer.late_materialization.materialize_late import materialize_late
 from partita.optimizer.late_materialization.push_expressions import unpack_structs
@@ -52,12 +54,21 @@ from partita.optimizer.logical.remove_empty_inputs import remove_empty_inputs
 from partita.optimizer.logical.sample_files import sample_files
 from partita.optimizer.logical.simplify_aggregates import simplify_aggregates
 from partita.optimizer.logical.split_distinct_aggregates import split_distinct_aggregates
+from partita.optimizer.members.insert_tees import insert_tees
+from partita.optimizer.members.merge_readers import merge_readers
+from partita.optimizer.members.share_subplans import share_subplans
 from partita.optimizer.pruning import prune_plan
 from partita.optimizer.validation.routing import check_operators
 from partita.optimizer.validation.stages import check_stages
 from partita.optimizer.validation.structure import check_structure
 from partita.physical.builder import StageBuilder
 from partita.physical.compression import choose_compression
+from partita.planner.sinks import (
+    check_output_settings,
+    describe_sink,
+    refuse_reading_members,
+    resolve_partition_columns,
+)
 from partita.planner.table.table_planner import TablePlanner
 from partita.sources.resolve import resolve_source
 
@@ -65,6 +76,7 @@ Rule = Callable[[Operator, PlanContext], Operator]
 """Applied to the Output and to each shared subplan, whose attributes it must keep."""
 
 NORMALIZING_RULES: tuple[Rule, ...] = (
+    share_subplans,
     inline_correlations,
     push_filters,
     decorrelate_subqueries,
@@ -76,6 +88,7 @@ NORMALIZING_RULES: tuple[Rule, ...] = (
     push_filters,
     prune_partitions,
     defer_projections,
+    merge_readers,
     extract_join_keys,
     reuse_definitions,
     break_ties,
@@ -92,13 +105,16 @@ RULES: tuple[Rule, ...] = (
     remove_aliases,
     sample_narrow_filters,
     bucket_output,
+    order_sharded_output,
+    partition_ordered_members,
+    insert_tees,
     use_bucketed_inputs,
     materialize_late,
     use_bucketed_inputs,
     partition_ordered_output,
 )
 """Choices that depend on sizes. The plan is pruned before each one."""
-PHYSICAL_RULES: tuple[Rule, ...] = (reduce_hot_keys, reduce_join_inputs)
+PHYSICAL_RULES: tuple[Rule, ...] = (reduce_hot_keys, reduce_join_inputs, exchange_sharded_output)
 """Applied once the Shuffles are in place."""
 CHECKS_EVERY_RULE = False
 """The tests turn it on, to find the rule that breaks a plan. A job needs only the check of the finished plan, which
@@ -107,31 +123,33 @@ costs a thirtieth as much (journal/duckdb-boundary.md)."""
 
 def plan_job(script: Script, settings: JobSettings, resolve: SourceResolver = resolve_source) -> PlannedJob:
     """Raises PlanningError if the script is invalid, or if no partitioned plan is known to return DuckDB's result."""
+    check_output_settings(script, settings)
     try:
-        return _plan_job(script, settings, resolve)
+        return _plan_job(script, settings, refuse_reading_members(script, resolve))
     except RecursionError as error:
         raise refuse_deep_nesting() from error
 
 
 def _plan_job(script: Script, settings: JobSettings, resolve: SourceResolver) -> PlannedJob:
     with open_logical_plan(script, settings, resolve) as (root, bound, context):
+        members = {item.member_index: item for item in list_member_branches(root) if isinstance(item, Output)}
         root = sample_files(root, context)
         table = TablePlanner(script, bound.setting_statements, context) if settings.table else None
         for rule in RULES:
             if table and rule is bucket_output:  # The earlier rules reveal selections, and the later ones add fetches.
                 root = prune_plan(root, context)
                 assert isinstance(root, Output)
-                root = table.extract_selection(root, _resolve_partition_columns(script, root.names))
+                root = table.extract_selection(root, resolve_partition_columns(script, root.names))
             root = _apply_rules([rule], prune_plan(root, context), context)
         root = table.restore_output(root) if table else root
         root = prune_plan(root, context)
         insert_shared_exchanges(root, context)
         root = _apply_rules(PHYSICAL_RULES, insert_exchanges(root, context), context)
-        assert isinstance(root, Output)
         if not (table and table.has_origins):
-            root = group_output_partitions(root, _resolve_partition_columns(script, root.names), context)
+            root = _group_partitions(root, script, context)
+        assert isinstance(root, Output)
         check_operators(root, context.shared)
-        job = _assemble_job(root, script, bound, context)
+        job = _assemble_job(root, list(members.values()) or [root], script, bound, context)
         check_stages(job.plan, context.engine)
         return table.complete_job(job) if table else job
 
@@ -158,7 +176,11 @@ def open_logical_plan(
         context.listings += bound.listings
         context.notes += [f"SET {name} is ignored: it only tunes a single process" for name in bound.ignored_settings]
         reader = ExpressionReader(Binder(cursor), function_names)
-        root: Operator = lower_plan(bound.plan, bound.column_names, reader, context)
+        outputs = [
+            replace(lower_plan(query.plan, query.column_names, reader, context), member_index=index)
+            for index, query in enumerate(bound.queries)
+        ]
+        root = build_member_root(outputs) if script.members else outputs[0]
         check_round_trip(reader, binder)
         yield _apply_rules(NORMALIZING_RULES, root, context), bound, context
 
@@ -174,47 +196,35 @@ def _apply_rules(rules: Iterable[Rule], root: Operator, context: PlanContext) ->
 
 
 def _find_numeric_suffixes(bound: BoundScript) -> set[int]:
-    names = (*bound.column_names, *(column.name for source in bound.sources for column in source.columns))
+    names = [name for query in bound.queries for name in query.column_names]
+    names += [column.name for source in bound.sources for column in source.columns]
     return {int(match[1]) for name in names if (match := re.search(r"_([0-9]+)$", name))}
 
 
-def _assemble_job(output: Output, script: Script, bound: BoundScript, context: PlanContext) -> PlannedJob:
+def _group_partitions(root: Operator, script: Script, context: PlanContext) -> Operator:
+    if branches := list_member_branches(root):
+        return build_member_root(_group_partitions(branch, script, context) for branch in branches)
+    if not isinstance(root, Output):
+        return root
+    partition_by = resolve_partition_columns(script.outputs[root.member_index], root.names)
+    return group_output_partitions(root, partition_by, context)
+
+
+def _assemble_job(
+    root: Output, outputs: Sequence[Output], script: Script, bound: BoundScript, context: PlanContext
+) -> PlannedJob:
     builder = StageBuilder(context)
-    builder.add_output(output)
-    columns = builder.describe_attributes(output.columns, output.names)
-    bucket_columns = tuple(columns[output.columns.index(key)] for key in output.bucket_keys)
-    sink = Sink(
-        script.output_path,
-        columns,
-        msgspec.structs.replace(script.options, partition_by=_resolve_partition_columns(script, output.names)),
-        bucketing=Bucketing(bucket_columns, duckdb.__version__) if bucket_columns else None,
-        is_ordered=bool(output.orders),
-    )
+    builder.add_output(root)
     compression = choose_compression(context.settings, script.output_path)
     plan = Plan(
         setup_statements=bound.setting_statements,
         sources=tuple(context.sources[index] for index in builder.source_indexes),
         exchanges=tuple(msgspec.structs.replace(exchange, compression=compression) for exchange in builder.exchanges),
         stages=tuple(builder.stages),
-        sink=sink,
+        sink=describe_sink(script, outputs, builder),
         engine_version=duckdb.__version__,
         pins_clock=bound.pins_clock,
         functions=script.functions,
         notes=tuple(context.notes),
     )
     return PlannedJob(plan, tuple(context.listings[index] for index in builder.source_indexes))
-
-
-def _resolve_partition_columns(script: Script, column_names: tuple[str, ...]) -> tuple[str, ...]:
-    names = {name.lower(): name for name in column_names}
-    for name in script.options.partition_by:
-        if name.lower() not in names:
-            raise PlanningError(
-                f"PARTITION_BY names the column {name}, but the query returns {', '.join(column_names)}"
-            )
-    partition_by = tuple(dict.fromkeys(names[name.lower()] for name in script.options.partition_by))
-    if len(partition_by) == len(column_names) and not script.options.write_partition_columns:
-        raise PlanningError(
-            "PARTITION_BY names every column, so the files would have none: add WRITE_PARTITION_COLUMNS"
-        )
-    return partition_by

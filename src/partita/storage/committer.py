@@ -136,7 +136,8 @@ def _complete_output(store: JobStore, result: JobResult, partial_output: Partial
     obsolete_names = [committer.name_file(file, staging.commit_id) for file in linked_files if file.path not in paths]
     content = committer.arrange_files(result._replace(has_linked_files=bool(linked_files)), staging.commit_id)
     # A compacted file is named after another attempt than its neighbours in the key range.
-    is_misordered = result.plan.sink.is_ordered and any(a > b for a, b in itertools.pairwise(content.files))
+    is_ordered = any(output.is_ordered for output in result.plan.sink.outputs)
+    is_misordered = is_ordered and any(a > b for a, b in itertools.pairwise(content.files))
     if (linked_files and is_misordered) or len(obsolete_names) > len(content.files):
         return None
     # A repeated command must not change a directory that an intent may name, so the first one renames it.
@@ -157,4 +158,4 @@ def _list_files(manifests: Iterable[TaskManifest]) -> list[OutputFile]:
 
 def _is_worth_linking(file: OutputFile) -> bool:
     is_small = bool(file.partition_directory) and file.size_bytes < _MIN_PARTITION_FILE_BYTES
-    return file.row_count > 0 and not file.file_changes and not is_small
+    return file.row_count > 0 and not file.file_changes and not file.is_shard and not is_small

@@ -6,6 +6,7 @@ and task records, is flat and lies directly in the storage directory.
 
 import re
 
+from partita.model import job
 from partita.model.errors import UsageError
 
 SECRET_PATH = "secret"
@@ -49,7 +50,7 @@ STAGING_PREFIX = "output-"
 FENCE_SUFFIX = ".fence"
 
 TEMPORARY_SUFFIX = ".tmp"
-OUTPUT_MANIFEST_NAME = "_manifest.json"
+OUTPUT_MANIFEST_NAME = job.OUTPUT_MANIFEST_NAME
 HIDDEN_SUFFIX = ".partita\\unpublished"
 """DuckDB takes a backslash for a separator, so its globs find nothing in a directory that has one in its name."""
 GUARD_DIRECTORY = f"guard{HIDDEN_SUFFIX}"

@@ -49,7 +49,18 @@ def encode_output_manifest(manifest: OutputManifest) -> bytes:
 
 
 def list_output_names(manifest: OutputManifest) -> set[str]:
-    return {OUTPUT_MANIFEST_NAME, *(file.path for file in manifest.files)}
+    member_manifests = (f"{name}/{OUTPUT_MANIFEST_NAME}" for name in manifest.members)
+    return {OUTPUT_MANIFEST_NAME, *member_manifests, *(file.path for file in manifest.files)}
+
+
+def list_present_names(storage: Storage, output_path: str, manifest: OutputManifest) -> set[str]:
+    """List the directory, with the entries of each member in place of the member."""
+    names = set(storage.list_directory(output_path))
+    for member in names.intersection(manifest.members):
+        if storage.get_info(path := posixpath.join(output_path, member)).is_directory:
+            names.remove(member)
+            names.update(f"{member}/{name}" for name in storage.list_directory(path))
+    return names
 
 
 def find_output_manifest(storage: Storage, output_path: str) -> OutputManifest | None:

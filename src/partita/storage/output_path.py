@@ -10,7 +10,7 @@ from partita.model.job import JobSpec, ManifestFile
 from partita.storage import layout
 from partita.storage.commit_directory import read_commit_directory
 from partita.storage.interface import Storage, is_present, translate_storage_errors
-from partita.storage.output_manifest import find_output_manifest, list_output_names
+from partita.storage.output_manifest import find_output_manifest, list_output_names, list_present_names
 from partita.storage.posix import PosixStorage
 
 
@@ -113,11 +113,13 @@ def check_replaceable(parent: Storage, name: str, spec: JobSpec) -> bool:
     if parent.get_info(name).is_directory:
         with parent.open_directory(name) as directory:
             manifest, names = find_output_manifest(directory, ""), directory.list_directory("")
+            if manifest is not None and manifest.members:
+                names = list(list_present_names(directory, "", manifest))
     if not names:
         return False
     if manifest is None:
         reason = "it already exists and only a Partita output can be replaced. Remove it or choose another path."
-    elif any("/" in file.path for file in manifest.files):
+    elif any(file.path.count("/") > bool(manifest.members) for file in manifest.files):
         # DuckDB and PyArrow list one directory at a time and skip an absent one.
         reason = (
             "it already exists and has partition directories, so a reader that lists it during the replacement could "

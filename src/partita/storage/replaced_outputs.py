@@ -6,16 +6,16 @@ a grace period. An empty directory in the trash, named after the job, queues the
 
 import errno
 import posixpath
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 
 from partita.model.errors import CorruptRecordError, FormatVersionError
-from partita.model.job import JobHistory
+from partita.model.job import JobHistory, ManifestFile
 from partita.storage import layout
 from partita.storage.cleanup import remove_entries, remove_tree
 from partita.storage.interface import Storage, list_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
-from partita.storage.output_manifest import find_output_manifest, list_output_names
+from partita.storage.output_manifest import find_output_manifest, list_output_names, list_present_names
 from partita.storage.reserve import ignore_full_storage
 
 GRACE_SECONDS = 600.0
@@ -70,7 +70,9 @@ def is_disposable(storage: Storage, backup_path: str, published_commit_ids: Coll
     """Return whether one of these commits replaced the output in backup_path, and it has no other files."""
     manifest = find_output_manifest(storage, backup_path)
     is_replaced = _parse_commit_id(backup_path) in published_commit_ids
-    return is_replaced and manifest is not None and _list_backup(storage, backup_path) <= list_output_names(manifest)
+    if not is_replaced or manifest is None:
+        return False
+    return list_present_names(storage, backup_path, manifest) <= {layout.TOMBSTONE_NAME, *list_output_names(manifest)}
 
 
 def _parse_commit_id(backup_path: str) -> str:
@@ -80,14 +82,26 @@ def _parse_commit_id(backup_path: str) -> str:
 def _empty_backup_directory(storage: Storage, backup_path: str) -> int:
     """Remove only the manifest and the files that it lists. Return their number."""
     manifest = find_output_manifest(storage, backup_path)
-    paths = [file.path for file in manifest.files] if manifest else []
     with storage.open_directory(backup_path) as directory:
         directory.create_empty_file(layout.TOMBSTONE_NAME)
-        with ignore_full_storage(), suppress(FileExistsError):  # A reader that lists the directory meanwhile must fail.
-            directory.write_file(layout.GLOB_GUARD_NAME, layout.GLOB_GUARD_CONTENT)
-        file_count = remove_entries(directory, "", paths)
-        remove_entries(directory, "", [layout.GLOB_GUARD_NAME])
-        return file_count + remove_entries(directory, "", [layout.OUTPUT_MANIFEST_NAME] if manifest else [])
+        if manifest is None:
+            return remove_entries(directory, "", [layout.GLOB_GUARD_NAME])
+        file_count = 0
+        for name in manifest.members:
+            with suppress(FileNotFoundError):
+                with directory.open_directory(name) as member:
+                    file_count += _remove_listed_files(member, manifest.list_member_files(name))
+                if not directory.list_directory(name):
+                    directory.remove_directory(name)
+        return file_count + _remove_listed_files(directory, () if manifest.members else manifest.files)
+
+
+def _remove_listed_files(directory: Storage, files: Sequence[ManifestFile]) -> int:
+    with ignore_full_storage(), suppress(FileExistsError):  # A reader that lists the directory meanwhile must fail.
+        directory.write_file(layout.GLOB_GUARD_NAME, layout.GLOB_GUARD_CONTENT)
+    file_count = remove_entries(directory, "", [file.path for file in files])
+    remove_entries(directory, "", [layout.GLOB_GUARD_NAME])
+    return file_count + remove_entries(directory, "", [layout.OUTPUT_MANIFEST_NAME])
 
 
 def _list_backup(storage: Storage, backup_path: str) -> set[str]:

@@ -9,6 +9,7 @@ from functools import partial
 from typing import NamedTuple
 
 import msgspec
+import xxhash
 
 from partita.model.assignment import StagingDirectory
 from partita.model.job import (
@@ -22,7 +23,7 @@ from partita.model.job import (
     StageLedger,
     TaskManifest,
 )
-from partita.model.plan import ALL_KEYS, Plan
+from partita.model.plan import ALL_KEYS, Plan, Sink
 from partita.model.table import TableIntent, TableState
 from partita.model.task import FileSnapshot, OutputFile
 from partita.storage import layout
@@ -32,6 +33,9 @@ from partita.storage.interface import Storage
 from partita.storage.job_store import JobStore
 from partita.storage.output_manifest import encode_output_manifest, list_output_names
 from partita.storage.staged_files import LostOutputFilesError, complete_directory, list_directories
+
+_FILE_SUFFIX = "_train.parquet"
+"""Hugging Face `datasets` reads _manifest.json as data, unless files are named after a split, as this default."""
 
 
 class PartialOutput(NamedTuple):
@@ -72,7 +76,7 @@ def format_file_stem(file: OutputFile) -> str:
 
 def name_parquet_file(file: OutputFile, commit_id: str) -> str:
     """The commit id makes a reader that listed a replaced output fail rather than read the new files."""
-    return _add_partition(file, f"part-{format_file_stem(file)}_{commit_id}.parquet")
+    return _add_partition(file, f"part-{format_file_stem(file)}_{commit_id}{_FILE_SUFFIX}")
 
 
 def arrange_parquet_files(result: JobResult, commit_id: str) -> StagedContent:
@@ -83,8 +87,13 @@ def arrange_parquet_files(result: JobResult, commit_id: str) -> StagedContent:
     if result.has_linked_files:
         return StagedContent({name_parquet_file(file, commit_id): file for file in files})
     digit_count = max(5, len(str(len(files) - 1)))
-    names = (f"part-{index:0{digit_count}}-{commit_id}.parquet" for index in range(len(files)))
-    return StagedContent({_add_partition(file, next(names)): file for file in files})
+    return StagedContent(
+        {
+            _add_partition(file, f"part-{index:0{digit_count}}-{commit_id}{_FILE_SUFFIX}"): file
+            for _, member_files in itertools.groupby(files, lambda file: file.member_index)
+            for index, file in enumerate(member_files)
+        }
+    )
 
 
 def stage_directory(
@@ -124,21 +133,27 @@ def stage_directory(
         table=content.table_state,
         skipped_files={file.path: file.defect for files in snapshots for file in files if file.defect},
         sample=next((source.file_sample for source in plan.sources if source.file_sample), None),
+        members=tuple(member.name for member in plan.sink.members),
     )
     with _open_job_directory(store, staging.path) as job_directory:
         # The generated files are written outside the directory, so that its listing need not wait for them.
         prefix = posixpath.basename(staging.path)
         generated_files = {**content.generated_files, layout.OUTPUT_MANIFEST_NAME: encode_output_manifest(manifest)}
+        generated_files.update(_encode_member_manifests(manifest, plan.sink))
+        paths = {
+            name: prefix + (xxhash.xxh3_64_hexdigest(name.encode()) if "/" in name else name)
+            for name in generated_files
+        }
         job_directory.run_concurrently(
             partial(complete_directory, job_directory, staging.path, content.files, obsolete_names),
             partial(job_directory.create_empty_file, staging.path + layout.FENCE_SUFFIX),
-            *(partial(job_directory.write_file, prefix + name, data) for name, data in generated_files.items()),
+            *(partial(job_directory.write_file, paths[name], data) for name, data in generated_files.items()),
         )
         reach_crash_point(CrashPoint.STAGING_BEFORE_MANIFEST)
         for name in generated_files:
-            job_directory.restrict_mode(prefix + name, plan.sink.umask)
+            job_directory.restrict_mode(paths[name], plan.sink.umask)
             with suppress(FileExistsError):  # A resent link.
-                job_directory.link(prefix + name, f"{staging.path}/{name}")
+                job_directory.link(paths[name], f"{staging.path}/{name}")
         _finish_directories(job_directory, list_directories(staging.path, content.files), plan.sink.umask)
     reach_crash_point(CrashPoint.STAGING_AFTER_MANIFEST)
     return intent
@@ -196,9 +211,27 @@ def _add_partition(file: OutputFile, name: str) -> str:
 
 
 def select_output_files(output_files: Sequence[OutputFile]) -> list[OutputFile]:
-    """Order the files by key range and drop those without rows, except one that carries an empty result's schema."""
-    ordered_files = sorted(output_files, key=lambda file: file.key_range.start)
-    return [file for file in ordered_files if file.row_count] or ordered_files[:1]
+    """Order the files by key range and drop those without rows, except one that carries an empty output's schema."""
+    ordered_files = sorted(output_files, key=lambda file: (file.member_index, file.key_range.start))
+    members = (list(files) for _, files in itertools.groupby(ordered_files, lambda file: file.member_index))
+    return [file for files in members for file in [f for f in files if f.row_count or f.is_shard] or files[:1]]
+
+
+def _encode_member_manifests(manifest: OutputManifest, sink: Sink) -> Iterator[tuple[str, bytes]]:
+    """Each member can be verified and read by itself. Only the job's manifest lists the inputs."""
+    for member in sink.members:
+        files = manifest.list_member_files(member.name)
+        member_manifest = msgspec.structs.replace(
+            manifest,
+            columns=member.columns,
+            partition_by=member.options.partition_by,
+            is_ordered=member.is_ordered,
+            row_count=sum(file.row_count for file in files),
+            files=files,
+            inputs=(),
+            members=(),
+        )
+        yield f"{member.name}/{layout.OUTPUT_MANIFEST_NAME}", encode_output_manifest(member_manifest)
 
 
 def _describe_output_file(path: str, file: OutputFile) -> ManifestFile:

@@ -8,6 +8,7 @@ from functools import partial
 from typing import BinaryIO, NamedTuple
 
 import xxhash
+from msgspec.structs import replace
 
 from partita.execution.context import TaskContext
 from partita.execution.exchange.format import CorruptDataError
@@ -42,7 +43,12 @@ def compact_files(files: Sequence[OutputFile], context: TaskContext) -> tuple[Ou
             key_ranges = [item.file.key_range for item in group]
             key_range = KeyRange(min(key_ranges).start, max(key_range.end for key_range in key_ranges))
             requests.append(FileRequest(partial(_concatenate_files, group, context), key_range, directory))
-        return create_output_files(requests, context)
+        results = create_output_files(requests, context)
+    origins = {file.partition_directory: file for file in files}
+    return tuple(
+        replace(file, member_index=origins[file.partition_directory].member_index, is_shard=files[0].is_shard)
+        for file in results
+    )
 
 
 def _open_file(file: OutputFile, context: TaskContext, stack: ExitStack) -> _OpenFile:

@@ -34,12 +34,15 @@ def write_output(
     batches: Iterator[pa.RecordBatch], sink: Sink, key_range: KeyRange, cursor: Cursor, context: TaskContext
 ) -> tuple[OutputFile, ...]:
     """Writes batches, which are in transport encoding."""
-    files = create_output_files(_divide_into_files(filter(len, batches), sink, key_range, cursor, context), context)
+    files = create_output_files(divide_into_files(filter(len, batches), sink, key_range, cursor, context), context)
     if files or key_range.start > 0:
         return files
-    # No row means no partition directory, so the one file keeps the partition columns.
-    write_schema = Encoder(cursor, sink.columns, sink.options, context).write_schema
-    return create_output_files([FileRequest(write_schema, key_range, "")], context)
+    return create_output_files([request_empty_file(sink, key_range, cursor, context)], context)
+
+
+def request_empty_file(sink: Sink, key_range: KeyRange, cursor: Cursor, context: TaskContext) -> FileRequest:
+    """No row means no partition directory, so the file keeps the partition columns."""
+    return FileRequest(Encoder(cursor, sink.columns, sink.options, context).write_schema, key_range, "")
 
 
 def create_output_files(requests: Iterable[FileRequest], context: TaskContext) -> tuple[OutputFile, ...]:
@@ -61,7 +64,7 @@ def create_output_files(requests: Iterable[FileRequest], context: TaskContext) -
     return tuple(files)
 
 
-def _divide_into_files(
+def divide_into_files(
     batches: Iterator[pa.RecordBatch], sink: Sink, key_range: KeyRange, cursor: Cursor, context: TaskContext
 ) -> Iterator[FileRequest]:
     """Each request must be carried out before the next is taken."""

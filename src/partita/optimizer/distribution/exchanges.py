@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from partita.duckdb_adapter.aggregate_states import is_decomposable
 from partita.ir.context import PlanContext
-from partita.ir.expressions import Attribute
+from partita.ir.expressions import TRUE, Attribute
 from partita.ir.operators import (
     SMALL_RELATION_BYTES,
     Aggregate,
@@ -29,6 +29,7 @@ from partita.model.errors import UnsupportedQueryError
 from partita.optimizer.distribution.distribution import Distribution, derive_distribution
 from partita.optimizer.distribution.partial_aggregates import split_aggregate
 from partita.optimizer.estimates import estimate_bytes, estimate_unfiltered_bytes, estimate_width, is_provably_small
+from partita.optimizer.thresholds import WIDE_VALUE_BYTES
 
 DEFAULT_BROADCAST_LIMIT_BYTES = 64 << 20
 _BROADCAST_COST_FACTOR = 24
@@ -48,6 +49,10 @@ def insert_shared_exchanges(root: Operator, context: PlanContext) -> None:
         provided = derive_distribution(operator, context)
         readers = [root, *(context.shared[reader_id] for reader_id in shared_ids[index + 1 :])]
         keys = next((keys for reader in readers for keys in _find_requested_keys(reader, shared_id)), None)
+        if shared_id in context.merged_ids and estimate_width(operator.attributes) < WIDE_VALUE_BYTES:
+            # The scheduler divides one routing key by files, and each reader aggregates before its own exchange.
+            operator, key = context.define_attribute(operator, "constant_key", TRUE)
+            keys = (key,)
         keys = keys or tuple(min(members, key=lambda attribute: attribute.id) for members in provided.hash_keys)
         keys = keys or operator.attributes
         is_single = provided.is_single or not keys

@@ -6,6 +6,7 @@ from itertools import takewhile
 from partita.duckdb_adapter.function_properties import has_exact_sort_key
 from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, SortKey, build_formula
+from partita.ir.members import build_member_root, list_member_branches
 from partita.ir.operators import Aggregate, Filter, Operator, Output, Project, Shuffle, TopK, Window
 from partita.ir.positions import add_position
 from partita.ir.sharing import is_cheap
@@ -23,7 +24,7 @@ _SINGLE_SORT_BYTES = 32 << 20
 
 def partition_ordered_output(root: Operator, context: PlanContext) -> Operator:
     """The ranges are spread evenly over the routing keys, and file names sort by routing key."""
-    if not isinstance(root, Output) or not root.orders or _is_sorted_by_one_task(root, context):
+    if not isinstance(root, Output) or not _needs_ranges(root, context):
         return root
     # The sample may hold rows that a filter on a wide column removes, so that it needs only the keys.
     rows, steps = lift_filters(root.child, WIDE_VALUE_BYTES, {key.attribute for key in root.orders})
@@ -31,11 +32,25 @@ def partition_ordered_output(root: Operator, context: PlanContext) -> Operator:
     separate: Operator = replace(root, child=apply_steps(operator, steps), range_key=range_key)
     notes = list(context.notes)
     separate = materialize_late(separate, context)  # Otherwise the rows that the sample shares would be wide.
-    combined = _group_within_ranges(root, context)
+    combined = None if context.settings.shard_count else _group_within_ranges(root, context)
     if combined is None or estimate_cost(separate, context).total < estimate_cost(combined, context).total:
         return separate
     context.notes = notes
     return combined
+
+
+def partition_ordered_members(root: Operator, context: PlanContext) -> Operator:
+    """The same for a plan with several outputs, of which only the whole can be costed."""
+    outputs = list(list_member_branches(root))
+    for index, output in enumerate(outputs):
+        if isinstance(output, Output) and _needs_ranges(output, context):
+            child, range_key = _add_range_key(output.child, output.orders, context)
+            outputs[index] = replace(output, child=child, range_key=range_key)
+    return build_member_root(outputs) if outputs else root
+
+
+def _needs_ranges(output: Output, context: PlanContext) -> bool:
+    return bool(output.orders) and output.range_key is None and not _is_sorted_by_one_task(output, context)
 
 
 def _add_range_key(child: Operator, orders: tuple[SortKey, ...], context: PlanContext) -> tuple[Operator, Attribute]:

@@ -11,6 +11,7 @@ from partita.ir.operators import (
     Operator,
     Project,
     SharedScan,
+    Tee,
     TopK,
     Unnest,
     Window,
@@ -25,11 +26,11 @@ def list_row_inputs(operator: Operator) -> tuple[Operator, ...]:
             return operator.children if operator.is_symmetric else () if operator.kind == "full" else (operator.left,)
         case Aggregate():
             return operator.children if _get_row_selector(operator) else ()
-    return operator.children if isinstance(operator, Filter | Project | TopK | Window | Unnest) else ()
+    return operator.children if isinstance(operator, Filter | Project | Tee | TopK | Window | Unnest) else ()
 
 
 def is_row_wise(operator: Operator) -> bool:
-    return isinstance(operator, Filter | Project | Unnest)
+    return isinstance(operator, Filter | Project | Tee | Unnest)
 
 
 def replace_row_input(operator: Operator, old_child: Operator, new_child: Operator) -> Operator:

@@ -61,7 +61,8 @@ class _Checker:
                 _check_output(operator, routings[0])
             case _:
                 require_condition(
-                    isinstance(operator, op.Filter | op.Unnest | op.Aggregate | op.TopK), f"{name} is not executable"
+                    isinstance(operator, op.Filter | op.Tee | op.Unnest | op.Aggregate | op.TopK),
+                    f"{name} is not executable",
                 )
         return _map_routing(routings[0], {attribute: attribute for attribute in operator.attributes})
 

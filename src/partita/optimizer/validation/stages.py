@@ -30,6 +30,7 @@ _Query = tuple[str, Mapping[str, Sequence[Column]], Sequence[Column]]
 
 
 def check_stages(plan: Plan, engine: Engine) -> None:
+    _check_fan_outs(plan)
     for index, stage in enumerate(plan.stages):
         _check_inputs(plan, index)
         for query in _list_stage_queries(plan, stage):
@@ -37,6 +38,21 @@ def check_stages(plan: Plan, engine: Engine) -> None:
     for index, exchange in enumerate(plan.exchanges):
         for query in _list_exchange_queries(exchange):
             _check_query(f"exchange {index}", query, engine)
+
+
+def _check_fan_outs(plan: Plan) -> None:
+    written_indexes = set()
+    for stage in plan.stages:
+        if stage.fan_out is None:
+            continue
+        types = {column.name: column.type for column in stage.fan_out.columns}
+        for target in stage.fan_out.targets:
+            if target.member_index is not None:
+                written_indexes.add(target.member_index)
+                member = plan.sink.members[target.member_index]
+                has_types = [types[name] for name in target.column_names] == [item.type for item in member.columns]
+                require_condition(has_types, f"a stage writes other columns than those of {member.path}")
+    require_condition(len(written_indexes) == len(plan.sink.members), "no stage writes one of the outputs")
 
 
 def _list_stage_queries(plan: Plan, stage: Stage) -> Iterator[_Query]:
@@ -84,6 +100,8 @@ def _check_query(owner: str, query: _Query, engine: Engine) -> None:
 
 
 def _get_output_columns(plan: Plan, stage: Stage) -> Sequence[Column]:
+    if stage.fan_out:
+        return stage.fan_out.columns
     return (
         plan.sink.columns
         if stage.output_exchange_index is None

@@ -50,9 +50,17 @@ def _may_end_early(task_set: ResolvedSet, tasks: Sequence[CommittedTask], plan: 
 
 def check_output_schema(files: Sequence[OutputFile]) -> None:
     files = [file for file in files if file.partition_directory not in (CHANGES_DIRECTORY, REJECTED_DIRECTORY)]
+    first_files: dict[int, OutputFile] = {}
     for file in files:
-        if file.schema_hash != files[0].schema_hash:
-            raise IntegrityError(f"the output files {files[0].path} and {file.path} have different schemas")
+        if file.schema_hash != (first_file := first_files.setdefault(file.member_index, file)).schema_hash:
+            raise IntegrityError(f"the output files {first_file.path} and {file.path} have different schemas")
+
+
+def check_shards(files: Sequence[OutputFile], shard_count: int) -> None:
+    _check_equal("shards", len(files), shard_count)
+    size, remainder = divmod(sum(file.row_count for file in files), shard_count)
+    for index, file in enumerate(files):
+        _check_equal(f"rows in shard {index}", file.row_count, size + (index < remainder))
 
 
 def check_coverage(set_name: str, specs: Sequence[TaskSpec], end: int = ROUTING_KEY_COUNT) -> None:

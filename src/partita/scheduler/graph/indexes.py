@@ -40,10 +40,17 @@ class ExchangeIndex:
     def __init__(self, files: Sequence[ExchangeFile]) -> None:
         self.files = files
         self.ranges = RangeIndex([file.key_range for file in files])
+        ends = np.array([file.key_range.end for file in files], np.int64)
+        row_counts = np.array([file.row_count for file in files], np.int64)
+        self._sorted_ends, self._row_count_sums = np.sort(ends), np.append(0, row_counts[ends.argsort()].cumsum())
 
     def select_files(self, key_range: KeyRange, part_index: int = 0, part_count: int = 1) -> tuple[ExchangeFile, ...]:
         indexes = self.ranges.find_overlapping(key_range, part_index, part_count)
         return tuple(map(self.files.__getitem__, indexes.tolist()))
+
+    def count_rows_below(self, routing_key: int) -> int:
+        """Counts the files whose keys are all smaller."""
+        return int(self._row_count_sums[self._sorted_ends.searchsorted(routing_key, "right")])
 
 
 class SourceIndex:

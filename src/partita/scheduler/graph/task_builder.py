@@ -9,6 +9,7 @@ from partita.model.plan import ALL_KEYS, BucketedInput, ExchangeInput, FetchInpu
 from partita.model.task import (
     CompactionTask,
     ExchangeFile,
+    ExchangeRowCounts,
     FileSplit,
     MergeTask,
     OutputFile,
@@ -47,8 +48,19 @@ def build_task(task: TaskState) -> Task:
         if isinstance(declaration, ExchangeInput | FetchInput):
             exchange_files[declaration.relation] = select_exchange_files(task, input_index)
     superseded, suspect_path = _describe_superseded_result(task), min(task.suspect_paths, default=None)
+    row_counts = None
+    if len(task_set.inputs) == 1 and not file_splits:
+        (item,) = task_set.inputs
+        row_counts = ExchangeRowCounts(item.exchange_index.count_rows_below(key_range.start), item.row_count)
     return QueryTask(
-        task_set.plan_index, key_range, file_splits, exchange_files, superseded, suspect_path, task.memory_failure_count
+        task_set.plan_index,
+        key_range,
+        file_splits,
+        exchange_files,
+        superseded,
+        suspect_path,
+        task.memory_failure_count,
+        row_counts,
     )
 
 

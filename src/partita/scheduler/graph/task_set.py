@@ -5,7 +5,7 @@ from __future__ import annotations
 import heapq
 import math
 import sys
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Literal
@@ -151,6 +151,9 @@ class SetStatistics:
     running_task_count: int = 0
     input_row_count: int = 0
     output_row_count: int = 0
+    member_row_counts: Counter[int] = field(default_factory=Counter)
+    member_sizes: Counter[int] = field(default_factory=Counter)
+    """These two count the output files, by member index."""
     memory_failure_count: int = 0
     duplicate_count: int = 0
     """Speculative attempts that are running, or did not win clearly."""
@@ -303,6 +306,9 @@ class TaskSet:
         self.statistics.committed_bytes += sign * task.spec.size_bytes
         self.statistics.input_row_count += sign * sum(manifest.result.input_row_counts.values())
         self.statistics.output_row_count += sign * manifest.result.output_row_count
+        for file in manifest.result.output_files:
+            self.statistics.member_row_counts[file.member_index] += sign * file.row_count
+            self.statistics.member_sizes[file.member_index] += sign * file.size_bytes
 
 
 def add_metrics(first: TaskMetrics, second: TaskMetrics) -> TaskMetrics:

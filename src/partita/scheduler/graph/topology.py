@@ -32,9 +32,9 @@ def create_task_sets(plan: Plan) -> tuple[list[TaskSet], list[TaskSet], TaskSet]
             snapshot_set = None if isinstance(item, ExchangeInput) else snapshot_sets[item.source_index]
             file_sets = producer_sets[item.exchange_index] if isinstance(item, ExchangeInput | FetchInput) else []
             task_set.inputs.append(SetInput(item, snapshot_set, file_sets))
-        if stage.output_exchange_index is None:
+        if stage.writes_output:
             compaction_set.sink_sets.append(task_set)
-        else:
+        if stage.output_exchange_index is not None:
             task_set.histogram = BucketHistogram(plan.exchanges[stage.output_exchange_index].bucket_count)
             producer_sets[stage.output_exchange_index].append(task_set)
         stage_sets.append(task_set)

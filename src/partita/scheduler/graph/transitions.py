@@ -10,7 +10,7 @@ import numpy as np
 
 from partita.model.plan import Plan, StageInput
 from partita.model.task import OutputFile, merge_geometry_columns
-from partita.scheduler.graph.checks import check_output_schema, verify_task_set
+from partita.scheduler.graph.checks import check_output_schema, check_shards, verify_task_set
 from partita.scheduler.graph.indexes import ExchangeIndex, SourceIndex
 from partita.scheduler.graph.results import (
     CommittedTask,
@@ -59,6 +59,8 @@ def build_set_result(
     if resolved.kind == "compaction":
         output_files = list_output_files(resolved.sink_files, tasks)
         check_output_schema(output_files)
+        if plan.sink.shard_count:
+            check_shards(output_files, plan.sink.shard_count)
     else:
         output_files = [file for result in results for file in result.output_files]
     profile = resolved.inputs[0].exchange_profile if resolved.kind == "merge" else None
@@ -106,16 +108,22 @@ def _resolve_input(results: InputResults) -> ResolvedInput:
         exchange_index,
         add_profiles([producer.profile for producer in producers if producer.profile is not None]),
         "+".join(producer.name for producer in producers),
-        sum(producer.output_row_count for producer in producers),
+        sum(file.row_count for file in exchange_index.files),
     )
 
 
 def _list_sink_files(sinks: Iterable[SetResult]) -> tuple[OutputFile, ...]:
     files = select_output_files([file for sink in sinks for file in sink.output_files])
+    members = itertools.groupby(files, lambda file: file.member_index)
+    files = [file for _, member_files in members for file in _unify_geometry_columns(list(member_files))]
+    return tuple(sorted(files, key=lambda file: file.partition_directory))
+
+
+def _unify_geometry_columns(files: list[OutputFile]) -> list[OutputFile]:
     if geometry_columns := merge_geometry_columns(file.geometry_columns for file in files):
         for index, file in enumerate(files):
             if any(file.geometry_columns.get(name, "") != entry for name, entry in geometry_columns.items()):
                 files[index] = msgspec.structs.replace(
                     file, geometry_columns=geometry_columns, has_outdated_footer=True
                 )
-    return tuple(sorted(files, key=lambda file: file.partition_directory))
+    return files

@@ -4,7 +4,7 @@ import functools
 from typing import Literal
 
 from partita.model.plan import ExchangeInput, Plan
-from partita.model.status import JobState, JobStatus, StageStatus
+from partita.model.status import JobState, JobStatus, MemberStatus, StageStatus
 from partita.scheduler.graph.task_set import TaskSet, add_metrics
 from partita.scheduler.reporting.projection import project_sample
 from partita.scheduler.run import JobRun
@@ -40,7 +40,14 @@ def build_job_status(run: JobRun, state: JobState, now: float) -> JobStatus:
         shuffle_bytes=metrics.shuffle_write_bytes,
         shuffle_read_bytes=metrics.shuffle_read_bytes,
         output_bytes=sum(task_set.statistics.metrics.output_bytes for task_set in sink_sets),
-        output_row_count=sum(task_set.statistics.output_row_count for task_set in sink_sets),
+        output_row_count=sum(task_set.statistics.member_row_counts.total() for task_set in sink_sets),
+        members={
+            member.name: MemberStatus(
+                sum(task_set.statistics.member_row_counts[index] for task_set in sink_sets),
+                sum(task_set.statistics.member_sizes[index] for task_set in sink_sets),
+            )
+            for index, member in enumerate(graph.plan.sink.members)
+        },
         files_created=metrics.files_created,
         files_opened=metrics.files_opened,
         peak_task_memory_bytes=metrics.peak_memory_bytes,

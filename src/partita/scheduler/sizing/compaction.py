@@ -17,21 +17,30 @@ from partita.scheduler.graph.results import CommittedTask
 
 def plan_compaction_tasks(files: Sequence[OutputFile], sink: Sink, config: SchedulerConfig) -> list[TaskSpec]:
     """A file with an outdated footer gets a task even if it is not concatenated with another."""
-    specs = _plan_concatenations(files, sink, config)
+    specs = _plan_shards(files) if sink.shard_count else _plan_concatenations(files, sink, config)
     outdated_indexes = {index for index, file in enumerate(files) if file.has_outdated_footer}
     outdated_indexes.difference_update(*(range(spec.key_range.start, spec.key_range.end) for spec in specs))
     return specs + [TaskSpec(KeyRange(index, index + 1), files[index].size_bytes) for index in sorted(outdated_indexes)]
 
 
+def _plan_shards(files: Sequence[OutputFile]) -> list[TaskSpec]:
+    shards = (list(indexes) for _, indexes in itertools.groupby(range(len(files)), lambda i: files[i].key_range))
+    return [
+        TaskSpec(KeyRange(indexes[0], indexes[-1] + 1), sum(files[index].size_bytes for index in indexes))
+        for indexes in shards
+        if len(indexes) > 1
+    ]
+
+
 def _plan_concatenations(files: Sequence[OutputFile], sink: Sink, config: SchedulerConfig) -> list[TaskSpec]:
     """Only adjacent files are concatenated, which keeps the order of the rows and narrow key ranges."""
-    if sink.options.file_size_bytes is None and len(files) <= config.max_uncompacted_file_count:
-        return []
+    has_many_files = len(files) > config.max_uncompacted_file_count
     groups: list[TaskSpec] = []
     first_index = 0
-    for directory, directory_files in itertools.groupby(files, lambda file: file.partition_directory):
-        sizes = [file.size_bytes for file in directory_files]
-        if directory != CHANGES_DIRECTORY and (target_bytes := _choose_target_size(sizes, sink, config)):
+    for (directory, member_index), items in itertools.groupby(files, lambda f: (f.partition_directory, f.member_index)):
+        sizes, output = [file.size_bytes for file in items], sink.outputs[member_index]
+        is_compacted = directory != CHANGES_DIRECTORY and (has_many_files or output.options.file_size_bytes)
+        if is_compacted and (target_bytes := _choose_target_size(sizes, output, config)):
             groups += _group_files(sizes, first_index, target_bytes, config.max_merge_fan_in)
         first_index += len(sizes)
     return [spec for spec in groups if spec.key_range.end - spec.key_range.start > 1]

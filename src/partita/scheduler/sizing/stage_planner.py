@@ -107,7 +107,7 @@ class StagePlanner:
     def _choose_sizes(self, task_set: ResolvedSet, profile: SizeProfile) -> list[float]:
         stage, memory_bytes = self.plan.stages[task_set.plan_index], self.capacity.task_memory_bytes
         max_bytes = float(self.config.max_task_bytes)
-        if stage.output_exchange_index is not None or self.plan.sink.options.partition_by:
+        if not stage.writes_output or any(sink.options.partition_by for sink in self.plan.sink.outputs):
             sorted_bytes = divide_memory(memory_bytes).sort_bytes * _SORT_BUFFER_FILL
             max_bytes = min(max_bytes, max(sorted_bytes, _MIN_PRODUCER_LIMIT_BYTES))
         elif not stage.is_row_wise:
@@ -119,9 +119,7 @@ class StagePlanner:
         if find_scanned_input(task_set) is None:
             file_count = sum(len(item.exchange_index.files) for item in task_set.inputs)
             sizes = sizing.limit_reader_count(sizes, file_count, slot_count, max_bytes, self.config)
-        return (
-            sizes if stage.output_exchange_index is None else sizing.limit_producer_count(sizes, max_bytes, self.config)
-        )
+        return sizes if stage.writes_output else sizing.limit_producer_count(sizes, max_bytes, self.config)
 
     def _align_with_bucketed_files(
         self, task_set: ResolvedSet, profile: SizeProfile, cuts: Keys, task_bytes: float

@@ -1,0 +1,1 @@
+"""Lets the outputs of a script with several COPY statements, the members of its sink, share their work."""
