@@ -56,3 +56,4 @@ guesses that these runs did not contradict. The model does not know the speed of
 ## Other shapes
 
 [Other jobs](other-jobs.md) extends the idea to `arg_max(text, ...)`, to text as the key and to CTEs that are read twice.
+[Column lineage](column-lineage.md) replaced those rules and this one by a single rule.

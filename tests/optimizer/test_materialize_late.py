@@ -257,6 +257,13 @@ def test_repeated_key_expression_is_exchanged_once_and_positions_travel_alone(da
     assert [(item.kind, len(item.columns)) for item in exchanges] == [("hash", 3), ("hash", 1), ("position", 1)]
 
 
+@pytest.mark.parametrize(("other_key", "scan_count"), [("lower(q.url)", 1), ("q.url", 2)])
+def test_self_join_on_one_key_scans_once(other_key, scan_count, data_directory, tmp_path) -> None:
+    query = f"FROM pages p ANTI JOIN pages q ON lower(p.url) = {other_key} AND p.id < q.id WHERE p.code <> '7'"
+    plan = run_query(query, data_directory, tmp_path)
+    assert sum(isinstance(item, ScanInput) for stage in plan.stages for item in stage.inputs) == scan_count
+
+
 PLAIN_ORDER, CHOICE_ORDER = "(FROM pages ORDER BY -id)", "(SELECT DISTINCT ON (url) * FROM pages ORDER BY url, id)"
 
 

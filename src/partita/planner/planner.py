@@ -28,6 +28,7 @@ from partita.model.settings import JobSettings
 from partita.optimizer.distribution.bucket_output import bucket_output
 from partita.optimizer.distribution.exchanges import insert_exchanges, insert_shared_exchanges
 from partita.optimizer.distribution.group_output_partitions import group_output_partitions
+from partita.optimizer.distribution.merge_exchanges import merge_exchanges
 from partita.optimizer.distribution.partition_global_windows import partition_global_windows
 from partita.optimizer.distribution.partition_ordered_output import partition_ordered_members, partition_ordered_output
 from partita.optimizer.distribution.rank_global_quantiles import rank_global_quantiles
@@ -114,7 +115,7 @@ RULES: tuple[Rule, ...] = (
     partition_ordered_output,
 )
 """Choices that depend on sizes. The plan is pruned before each one."""
-PHYSICAL_RULES: tuple[Rule, ...] = (reduce_hot_keys, reduce_join_inputs, exchange_sharded_output)
+PHYSICAL_RULES: tuple[Rule, ...] = (reduce_hot_keys, reduce_join_inputs, merge_exchanges, exchange_sharded_output)
 """Applied once the Shuffles are in place."""
 CHECKS_EVERY_RULE = False
 """The tests turn it on, to find the rule that breaks a plan. A job needs only the check of the finished plan, which

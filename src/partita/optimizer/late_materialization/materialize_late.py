@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Iterator
-from dataclasses import replace
 from functools import partial
 
 from partita.ir.context import PlanContext
@@ -84,9 +83,9 @@ def _fetch_above(operator: Operator, rows: Operator, steps: Steps, root: Operato
     """operator is equivalent to steps over rows."""
     if (lineage := trace_lineage(rows, context)) is None:
         return root
-    lineage = replace(lineage, operator=compute_summaries_early(lineage.operator, context))
     fetched = apply_steps(fetch_derived_attributes(lineage, context), steps)
-    return replace_in_plan(root, operator, Project(fetched, operator.attributes, {}), context)
+    root = replace_in_plan(root, operator, Project(fetched, operator.attributes, {}), context)
+    return compute_summaries_early(root, context)
 
 
 def _decodes_wide_column_twice(plan: Alternative, context: PlanContext) -> bool:

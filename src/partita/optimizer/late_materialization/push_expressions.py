@@ -11,6 +11,7 @@ from partita.duckdb_adapter.function_properties import can_fail
 from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, Call, Expression, find_attributes, substitute_attributes, walk_expression
 from partita.ir.operators import (
+    Fetch,
     Filter,
     Join,
     Operator,
@@ -128,6 +129,10 @@ def _move_into(operator: Operator, value: Expression, context: PlanContext) -> _
     match operator:
         case Project():
             return _move_into_projection(operator, value, context)
+        case Fetch() if find_attributes(value) <= set(operator.child.attributes):
+            child, result = _compute_value(operator.child, value, context)
+            carried = tuple(dict.fromkeys([*operator.child.attributes, result]))
+            return replace(operator, child=Project(child, carried, {})), result
         case SharedScan():
             value = substitute_attributes(value, dict(zip(operator.outputs, operator.origins, strict=True)))
             shared_id = operator.shared_id

@@ -7,7 +7,7 @@ from contextlib import suppress
 from partita.duckdb_adapter.printer import Select, build_select
 from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, Expression, SortKey, build_formula, build_sort_key, find_attributes
-from partita.ir.operators import Filter, Join, Operator, Scan, walk_operators
+from partita.ir.operators import Filter, Join, Operator, Output, Scan, walk_operators
 from partita.ir.quoting import quote_identifier
 from partita.ir.sharing import calls_python, isolate_shared_subplans, walk_plan
 from partita.ir.types import BOOLEAN
@@ -23,9 +23,10 @@ _ROWS_PER_FILE = 256
 
 
 def sample_narrow_filters(root: Operator, context: PlanContext) -> Operator:
-    """A guess such as 5% for status = 200 would make wide rows look few enough to broadcast."""
+    """A guess such as 5% for status = 200 would make wide rows look few enough for a broadcast or one task."""
     is_large = any(source.estimated_bytes >= MIN_SAMPLED_SOURCE_BYTES for source in context.sources)
-    if is_large and any(isinstance(operator, Join) for operator in walk_plan(root, context)):
+    is_sorted = isinstance(root, Output) and bool(root.orders)
+    if is_large and (is_sorted or any(isinstance(operator, Join) for operator in walk_plan(root, context))):
         sample_filters(root, context, WIDE_VALUE_BYTES)
     return root
 
