@@ -55,15 +55,20 @@ def take_views(array: pa.Array, indexes: np.ndarray, is_valid: np.ndarray | None
     return pa.Array.from_buffers(array.type, len(indexes), [validity, pa.py_buffer(views), *array.buffers()[2:]])
 
 
+def get_unaligned_words(content: np.ndarray) -> np.ndarray:
+    """Returns the 32-bit integer at each byte offset, without a copy."""
+    return np.ndarray(max(len(content) - 3, 0), "<u4", content, strides=1)
+
+
 def build_views(content: np.ndarray, starts: np.ndarray, lengths: np.ndarray, view_type: pa.DataType) -> pa.Array:
     """After its length, a view holds a short value itself, or else a prefix, a buffer index and an offset."""
-    views = np.empty((len(starts), 4), "<i4")
-    is_long = lengths > _MAX_INLINE_BYTES
-    byte_indexes = np.arange(_MAX_INLINE_BYTES)
-    is_used = byte_indexes < np.where(is_long, 4, lengths)[:, np.newaxis]
-    views[:, 0] = lengths
-    views.view(np.uint8)[:, 4:] = content.take(starts[:, np.newaxis] + byte_indexes, mode="clip") * is_used
-    views[is_long, 3] = starts[is_long]
+    views = np.zeros((len(starts), 4), "<u4")
+    words = get_unaligned_words(content)
+    views[:, 0], views[:, 1], views[:, 3] = lengths, words[starts.clip(max=len(words) - 1)], starts
+    if len(short_indexes := np.flatnonzero(lengths <= _MAX_INLINE_BYTES)):
+        byte_indexes = np.arange(_MAX_INLINE_BYTES)
+        inline_bytes = content.take(starts[short_indexes, np.newaxis] + byte_indexes, mode="clip")
+        views.view(np.uint8)[short_indexes, 4:] = inline_bytes * (byte_indexes < lengths[short_indexes, np.newaxis])
     return pa.Array.from_buffers(view_type, len(views), [None, pa.py_buffer(views), pa.py_buffer(content)])
 
 

@@ -4,15 +4,16 @@ It handles the plain and dictionary encodings of a column that is not nested. Fo
 content, it raises ValueError, LookupError or OSError.
 """
 
-import struct
+import itertools
 from collections.abc import Iterator
+from contextlib import suppress
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
 from partita.duckdb_adapter.file_system import RangeReader, VirtualFile
-from partita.execution.arrow.string_views import build_views, take_views
+from partita.execution.arrow.string_views import build_views, get_unaligned_words, take_views
 from partita.execution.arrow.utf8 import validate_utf8
 from partita.execution.parquet import pages, thrift
 
@@ -22,7 +23,7 @@ CODECS = frozenset({"ZSTD", "SNAPPY", "GZIP"})
 ENCODINGS = frozenset({"PLAIN", "PLAIN_DICTIONARY", "RLE_DICTIONARY", "RLE", "BIT_PACKED"})
 _ENCODING, _LEVEL_ENCODING, _V2_ENCODING, _V2_LEVEL_BYTES, _V2_REPETITION_BYTES, _V2_IS_COMPRESSED = range(2, 8)
 """Field ids in the two versions of a data page's header."""
-_LENGTH = struct.Struct("<I")
+_LENGTH_BYTES = 4
 _MAX_WHOLE_PAGE_BYTES = 16 << 20
 _PIECE_BYTES = 4 << 20
 """A larger page is decompressed in pieces, unless its codec is Snappy. PyArrow may put 1,024 documents into one."""
@@ -52,7 +53,7 @@ def _decode_data_page(
     if header.type == pages.DATA_PAGE and (header.get_detail(_LEVEL_ENCODING) == pages.RLE or not is_optional):
         encoding = header.get_detail(_ENCODING)
         stream = _open_values(read_range, header.body, codec, header.uncompressed_bytes)
-        levels = stream.read(int.from_bytes(stream.read(_LENGTH.size), "little")) if is_optional else b""
+        levels = stream.read(int.from_bytes(stream.read(_LENGTH_BYTES), "little")) if is_optional else b""
     elif header.type == pages.DATA_PAGE_V2 and not header.get_detail(_V2_REPETITION_BYTES):
         encoding, level_bytes = header.get_detail(_V2_ENCODING), header.get_detail(_V2_LEVEL_BYTES)
         levels = read_range(header.body.start, header.body.start + level_bytes).to_pybytes()
@@ -97,13 +98,13 @@ def _decode_plain(stream: pa.NativeFile, value_count: int, view_type: pa.DataTyp
     remainder = np.empty(0, np.uint8)
     while value_count > 0:
         content = _read_piece(stream, remainder)
-        offsets = _find_values(content.data, value_count)
+        offsets = _find_values(content, value_count)
         remainder, value_count = content[offsets[-1] :], value_count + 1 - len(offsets)
         if view_type == pa.string_view():
-            content[offsets[:-1, np.newaxis] + np.arange(_LENGTH.size)] = 0  # No character can span two values.
+            get_unaligned_words(content)[offsets[:-1]] = 0  # No character can span two values.
             validate_utf8(content[: offsets[-1]])
         if len(offsets) > 1:
-            yield build_views(content, offsets[:-1] + _LENGTH.size, np.diff(offsets) - _LENGTH.size, view_type)
+            yield build_views(content, offsets[:-1] + _LENGTH_BYTES, np.diff(offsets) - _LENGTH_BYTES, view_type)
 
 
 def _read_piece(stream: pa.NativeFile, remainder: NDArray[np.uint8]) -> NDArray[np.uint8]:
@@ -112,7 +113,7 @@ def _read_piece(stream: pa.NativeFile, remainder: NDArray[np.uint8]) -> NDArray[
         buffer = stream.read_buffer()
         content = np.frombuffer(buffer.parent, np.uint8)[-len(buffer) :] if buffer else remainder  # It is writable.
     else:
-        length = int.from_bytes(remainder[: _LENGTH.size].tobytes(), "little")
+        length = int.from_bytes(remainder[:_LENGTH_BYTES].tobytes(), "little")
         content = np.frombuffer(pa.allocate_buffer(length + _PIECE_BYTES), np.uint8)
         content[: len(remainder)] = remainder
         content = content[: len(remainder) + stream.readinto(content[len(remainder) :])]
@@ -121,16 +122,13 @@ def _read_piece(stream: pa.NativeFile, remainder: NDArray[np.uint8]) -> NDArray[
     return content
 
 
-def _find_values(content: memoryview, max_count: int) -> NDArray[np.int64]:
+def _find_values(content: NDArray[np.uint8], max_count: int) -> NDArray[np.int64]:
     """Returns the boundaries of the values that are complete."""
-    offset, offsets, read_length = 0, [0], _LENGTH.unpack_from
-    try:
-        for _ in range(max_count):
-            offset += read_length(content, offset)[0] + 4
-            offsets.append(offset)
-    except struct.error:
-        pass
-    return np.array(offsets if offset <= len(content) else offsets[:-1])
+    offset, offsets, read_length = 0, [0], get_unaligned_words(content).item
+    with suppress(IndexError):
+        for _ in itertools.repeat(None, max_count):
+            offsets.append(offset := offset + read_length(offset) + _LENGTH_BYTES)
+    return np.array(offsets if offset <= len(content) else offsets[:-1], np.int64)
 
 
 def _decode_runs(content: bytes, bit_width: int, count: int) -> NDArray[np.int64]:

@@ -1,5 +1,7 @@
 """Encodes long strings or blobs as plain pages, with one copy of each value. PyArrow's writer makes several."""
 
+import itertools
+
 import numpy as np
 import pyarrow as pa
 
@@ -16,28 +18,41 @@ _PAGE_BYTES = 4 << 20
 
 def write_text_chunk(name: str, column: pa.ChunkedArray, codec: pa.Codec, file: DurableFileWriter) -> thrift.Fields:
     """The column is optional and not nested."""
-    views = column.cast(pa.binary_view()).combine_chunks()
     first_offset = file.size_bytes
     uncompressed_bytes = 0
-    for row_slice in cut_by_size(get_view_lengths(views), _PAGE_BYTES):
-        page = _build_page(values := views[row_slice])
+    for row_count, pieces in _list_pages(column.cast(pa.binary_view()).combine_chunks()):
+        values = pieces.cast(pa.large_binary())
+        page = values.buffers()[2][: values.total_values_length]
         compressed_page = codec.compress(page)
-        header = encode_plain_page_header(len(values), len(page), len(compressed_page))
-        file.write(header)
+        file.write(header := encode_plain_page_header(row_count, len(page), len(compressed_page)))
         file.write(compressed_page)
         uncompressed_bytes += len(header) + len(page)
-    return describe_plain_chunk(name, codec.name, len(views), uncompressed_bytes, file.size_bytes - first_offset)
+        del values, page, compressed_page  # The next page reuses their memory while it is in the cache.
+    return describe_plain_chunk(name, codec.name, len(column), uncompressed_bytes, file.size_bytes - first_offset)
 
 
-def _build_page(values: pa.Array) -> pa.Buffer:
-    """Lists the levels, the lengths and the values as views in the page's order, and lets a cast concatenate them."""
-    is_valid = values.is_valid().to_numpy(zero_copy_only=False)
-    bitmap = np.packbits(is_valid, bitorder="little").tobytes()
-    levels = thrift.encode_varint(2 * len(bitmap) + 1) + bitmap  # One bit-packed run.
+def _list_pages(values: pa.Array) -> list[tuple[int, pa.Array]]:
+    """Returns each page's row count, and its content as views: the levels, and then each length and value."""
+    lengths, is_valid = get_view_lengths(values), values.is_valid().to_numpy(zero_copy_only=False)
+    row_slices = cut_by_size(lengths, _PAGE_BYTES)
     length_views = np.zeros((len(values), 4), "<i4")
-    length_views[:, 0], length_views[:, 1] = 4, get_view_lengths(values)  # A view holds a short value itself.
-    lengths = pa.Array.from_buffers(values.type, len(values), [None, pa.py_buffer(length_views)])
-    pieces = pa.concat_arrays([lengths, values, pa.array([len(levels).to_bytes(4, "little") + levels], values.type)])
-    pairs = np.flatnonzero(is_valid)[:, np.newaxis] + [0, len(values)]
-    page = take_views(pieces, np.append(len(pieces) - 1, pairs)).cast(pa.large_binary())
-    return page.buffers()[2][: page.total_values_length]
+    length_views[:, 0], length_views[:, 1] = 4, lengths  # A view holds a short value itself.
+    length_array = pa.Array.from_buffers(values.type, len(values), [None, pa.py_buffer(length_views)])
+    levels = pa.array([_encode_levels(is_valid[row_slice]) for row_slice in row_slices], values.type)
+    valid_indexes = np.flatnonzero(is_valid)
+    pair_indexes = np.stack([valid_indexes, valid_indexes + len(values)], axis=1).ravel()
+    page_starts, page_indexes = (
+        2 * valid_indexes.searchsorted([rows.start for rows in row_slices]),
+        np.arange(len(levels)),
+    )
+    order = np.insert(pair_indexes, page_starts, 2 * len(values) + page_indexes)
+    pieces = take_views(pa.concat_arrays([length_array, values, levels]), order)
+    bounds = itertools.pairwise([*(page_starts + page_indexes).tolist(), len(pieces)])
+    return [(rows.stop - rows.start, pieces[start:end]) for rows, (start, end) in zip(row_slices, bounds, strict=True)]
+
+
+def _encode_levels(is_valid: np.ndarray) -> bytes:
+    """Returns one bit-packed run, after its length."""
+    bitmap = np.packbits(is_valid, bitorder="little").tobytes()
+    run = thrift.encode_varint(2 * len(bitmap) + 1) + bitmap
+    return len(run).to_bytes(4, "little") + run
