@@ -12,6 +12,7 @@ from benchmarks.measurement import format_seconds, measure_command, select_cores
 from examples.compare import Fingerprint, fingerprint_output
 from partita.duckdb_adapter.script import parse_script
 from partita.model.settings import JobSettings
+from partita.model.units import parse_size
 from partita.planner.planner import plan_job
 
 TABLE_HEADER = "| Job | Speedup | Partita seconds | DuckDB seconds | Its settings | Exchanged MB |\n" + "|---" * 6 + "|"
@@ -33,18 +34,19 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--cores", type=int, default=8)
     parser.add_argument("--duckdb-settings", nargs="+", choices=DUCKDB_SETTINGS, default=DUCKDB_SETTINGS)
     parser.add_argument("--late-materialization", choices=["auto", "on", "off"], default="auto")
+    parser.add_argument("--memory", type=parse_size, help="confines DuckDB, and all of Partita's tasks together")
     return parser
 
 
 def compare_with_duckdb(name: str, script: str, data: Path, args: argparse.Namespace) -> None:
     """Prints a table row. The first round tries all of DuckDB's settings, and later rounds repeat the fastest."""
-    trials = {settings: run_duckdb(script, data, settings, args.cores) for settings in args.duckdb_settings}
+    trials = {settings: run_duckdb(script, data, settings, args) for settings in args.duckdb_settings}
     best_settings = min(trials, key=lambda settings: trials[settings].seconds)
     duckdb_runs, partita_runs = [trials[best_settings]], []
     for index in range(args.repeats):
         if index:
-            duckdb_runs.append(run_duckdb(script, data, best_settings, args.cores))
-        partita_runs.append(run_partita(script, data, args.late_materialization, args.cores))
+            duckdb_runs.append(run_duckdb(script, data, best_settings, args))
+        partita_runs.append(run_partita(script, data, args))
     if len(fingerprints := {run.fingerprint for run in (*duckdb_runs, *partita_runs)}) > 1:
         sys.exit(f"{name}: the outputs differ: {fingerprints}")
     partita_seconds, duckdb_seconds = ([run.seconds for run in runs] for runs in (partita_runs, duckdb_runs))
@@ -53,30 +55,32 @@ def compare_with_duckdb(name: str, script: str, data: Path, args: argparse.Names
     print(f"| {' | '.join(cells)} | {partita_runs[0].exchanged_bytes / 1e6:,.0f} |", flush=True)
 
 
-def run_partita(script: str, data: Path, late_materialization: str, core_count: int) -> Run:
+def run_partita(script: str, data: Path, args: argparse.Namespace) -> Run:
     with tempfile.TemporaryDirectory() as directory:
         script_path, output, report_path = (Path(directory, name) for name in ("job.sql", "output", "report.json"))
         script_path.write_text(_substitute_paths(script, data, output))
-        options = ["--late-materialization", late_materialization, "--report", report_path]
+        options = ["--late-materialization", args.late_materialization, "--report", report_path]
+        options += ["--task-memory", str(args.memory // args.cores)] if args.memory else []
         command = [sys.executable, "-m", "partita", "run", script_path, *options]
-        seconds = measure_command(command, select_cores(core_count)).wall_seconds
+        seconds = measure_command(command, select_cores(args.cores)).wall_seconds
         return Run(seconds, fingerprint_output(output), json.loads(report_path.read_text())["shuffle_bytes"])
 
 
-def run_duckdb(script: str, data: Path, settings: str, core_count: int) -> Run:
+def run_duckdb(script: str, data: Path, settings: str, args: argparse.Namespace) -> Run:
     with tempfile.TemporaryDirectory() as directory:
         output = Path(directory, "output")
         output.mkdir()
         text = _substitute_paths(script, data, output / "rows.parquet")
         sink = plan_job(parse_script(text, {}), JobSettings()).plan.sink
         options = "FORMAT parquet" if settings == "defaults" else "FORMAT parquet, ROW_GROUP_SIZE 10240"
-        statements = f"SET threads = {core_count}; SET temp_directory = '{directory}/spill';"
+        statements = f"SET threads = {args.cores}; SET temp_directory = '{directory}/spill';"
+        statements += f"SET memory_limit = '{args.memory} bytes';" if args.memory else ""
         if settings == "parallel-output" and not sink.is_ordered:
             statements += "SET preserve_insertion_order = false;"
             options += "" if sink.options.partition_by else ", PER_THREAD_OUTPUT"
         text = statements + text.replace("FORMAT parquet", options)
         command = [sys.executable, "-c", "import duckdb, sys; duckdb.execute(sys.argv[1])", text]
-        return Run(measure_command(command, select_cores(core_count)).wall_seconds, fingerprint_output(output))
+        return Run(measure_command(command, select_cores(args.cores)).wall_seconds, fingerprint_output(output))
 
 
 def _substitute_paths(script: str, data: Path, output: Path) -> str:

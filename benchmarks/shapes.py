@@ -36,6 +36,12 @@ def add_map_column(table: pa.Table) -> pa.Table:
     return table.append_column("headers", pa.MapArray.from_arrays(offsets, keys, table["language"].combine_chunks()))
 
 
+def add_uuid_column(table: pa.Table) -> pa.Table:
+    """DuckDB decodes and encodes this type, beside the other columns' libraries."""
+    values = pa.py_buffer(table["page_id"].to_numpy().repeat(2))
+    return table.append_column("record_id", pa.Array.from_buffers(pa.uuid(), len(table), [None, values]))
+
+
 def cast_to_nanoseconds(table: pa.Table) -> pa.Table:
     index = table.schema.get_field_index("fetched_at")
     return table.set_column(index, "fetched_at", table["fetched_at"].cast(pa.timestamp("ns")))
@@ -46,13 +52,18 @@ def edit_script(old_text: str, new_text: str) -> str:
     return SCRIPT.replace(old_text, new_text)
 
 
+MANY_PARTITIONS = edit_script("SELECT newest.*", "SELECT newest.*, hash(url_key) % 2000 AS shard").replace(
+    "COMPRESSION_LEVEL 1", "COMPRESSION_LEVEL 1, PARTITION_BY (shard)"
+)
 SHAPES = {
     "reference": (SCRIPT, None),
     "map_column": (SCRIPT, Layout(add_map_column)),
     "nanosecond_timestamps": (SCRIPT, Layout(cast_to_nanoseconds)),
+    "uuid_column": (SCRIPT, Layout(add_uuid_column)),
     "hive_directories": (edit_script("pages/*", "pages/*/*"), Layout(is_partitioned=True)),
     "small_row_groups": (SCRIPT, Layout(row_group_size=1000)),
     "partitioned_output": (edit_script("COMPRESSION_LEVEL 1", "COMPRESSION_LEVEL 1, PARTITION_BY (language)"), None),
+    "many_partitions": (MANY_PARTITIONS, None),
     "distinct_on": (edit_script(WINDOW, DISTINCT_ON), None),
     "arg_max_struct": (edit_script(WINDOW, ARG_MAX), None),
     "prefix_blocklist": (edit_script("WHERE", PREFIX_FILTER), None),

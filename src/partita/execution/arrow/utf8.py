@@ -4,7 +4,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-_BLOCK_BYTES = 256 << 10
+_BLOCK_BYTES = 128 << 10
 """The temporary arrays of a block stay in the core's cache."""
 _MAX_CONTINUATION_COUNT = 3
 _SECOND_BYTE_RULES = (
