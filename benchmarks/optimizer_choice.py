@@ -4,6 +4,7 @@ import argparse
 import shutil
 import statistics
 import tempfile
+from functools import partial
 from pathlib import Path
 
 import duckdb
@@ -31,7 +32,11 @@ def compare_paths(name: str, condition: str, data: Path, repeat_count: int, core
     script = SCRIPT.format(condition=condition)
     plan = plan_job(parse_script(script, {"data": str(data), "output": "unused"}), JobSettings()).plan
     choice = "on" if any(exchange.kind == "position" for exchange in plan.exchanges) else "off"
-    runs = [(mode, run_partita(script, data, mode, core_count)) for mode in ["on", "off"] * repeat_count]
+    create_options = partial(argparse.Namespace, cores=core_count, memory=None)
+    runs = [
+        (mode, run_partita(script, data, create_options(late_materialization=mode)))
+        for mode in ["on", "off"] * repeat_count
+    ]
     if len({run.fingerprint for _, run in runs}) > 1:
         raise SystemExit(f"{name}: the runs returned different rows")
     seconds = {variant: [run.seconds for mode, run in runs if mode == variant] for variant in ("on", "off")}
