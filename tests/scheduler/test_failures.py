@@ -8,6 +8,7 @@ from partita.model.assignment import AttemptFailure
 from partita.model.job import Resumption
 from partita.scheduler import commands, events
 from partita.scheduler.dispatch.workers import Worker
+from partita.storage.posix import PosixStorage
 from tests.scheduler import plans
 from tests.scheduler.fake_cluster import JOB_ID, FakeCluster, get_task_id
 
@@ -24,6 +25,13 @@ def list_attempts_of(cluster: FakeCluster, start: commands.StartAttempt) -> list
 def finish_all_except(cluster: FakeCluster, start: commands.StartAttempt) -> None:
     while others := [other for other in cluster.list_running() if get_task_id(other) != get_task_id(start)]:
         cluster.finish_attempt(others[0])
+
+
+def test_output_parent_that_the_driver_cannot_write_fails_the_job_before_any_task(cluster, monkeypatch):
+    monkeypatch.setattr(PosixStorage, "is_writable", lambda storage, path: False)
+    cluster.submit_job(plans.build_scan_plan())
+    assert "the driver has no write permission" in cluster.get_store().read_history().failure_message
+    assert not cluster.list_commands(commands.StartAttempt)
 
 
 def test_worker_that_dies_between_commit_and_report_causes_no_rerun(cluster):

@@ -9,8 +9,11 @@ from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.schedule import run_schedule
 from tests.simulation.workloads import SHAPES
 
-RARELY_CAUGHT_BUGS = ("abort_without_rename", "omit_tombstone", "trust_enoent_of_unmounted_storage")
-"""Each needs hundreds of schedules: run them with --bug. tests/storage/test_publish.py scripts their interleavings."""
+RARELY_CAUGHT_BUGS = (
+    *("abort_without_rename", "omit_tombstone", "trust_enoent_of_unmounted_storage"),
+    *("trust_failed_lookup_of_aborted_directory", "retry_unreadable_output_path"),
+)
+"""Each needs hundreds of schedules: run them with --bug. tests/storage scripts their interleavings."""
 REQUIRED_EVENTS = (
     *(f"{shape} plan" for shape in SHAPES),
     *("reused output", "preemption"),
