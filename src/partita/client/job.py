@@ -128,15 +128,15 @@ class JobClient:
         """
         self._check_owner("resume", force)
         history = self.store.read_history()
-        current_limit = history.get_run_options(self.spec).max_bad_files
-        max_bad_files = current_limit if max_bad_files is None else max_bad_files
+        previous = history.get_run_options(self.spec)
+        max_bad_files = previous.max_bad_files if max_bad_files is None else max_bad_files
         check_max_bad_files(max_bad_files, self.spec.settings)
-        if history.state == "failed":
-            resumption = Resumption(get_user_name(), time.time(), max_bad_files, self.find_replaced_files())
-            with self._report_unknown_outcome():
-                history = self.store.commit_latest_decision(resumption)
-        elif history.state == "running" and max_bad_files != current_limit:
-            raise UsageError(f"job {self.spec.job_id} is running with --max-bad-files {current_limit}")
+        if history.state == "running" and max_bad_files != previous.max_bad_files:
+            raise UsageError(f"job {self.spec.job_id} is running with --max-bad-files {previous.max_bad_files}")
+        replaced_files = self.find_replaced_files() if history.state == "failed" else previous.replaced_files
+        with self._report_unknown_outcome():
+            resumption = Resumption(get_user_name(), time.time(), max_bad_files, replaced_files)
+            history = self.store.commit_latest_decision(resumption)
         if history.state in ("cancelled", "expired"):
             reason = "it was cancelled" if history.state == "cancelled" else "gc has removed its saved work"
             raise UsageError(f"job {self.spec.job_id} cannot be resumed because {reason}. Run it as a new job.")

@@ -4,7 +4,7 @@ import os
 import time
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from operator import attrgetter, itemgetter
 from typing import TypeVar
 
@@ -20,12 +20,13 @@ from partita.model.errors import BadFileError, InputFileError, StorageUnavailabl
 from partita.model.plan import FileVersion, InputFile, Plan
 from partita.model.task import FileSnapshot, RowGroups, SnapshotTask
 from partita.sources.read_access import ReadAccess
-from partita.sources.versions import read_file_version
+from partita.sources.versions import read_file_version, read_file_versions
 from partita.storage.file_systems import is_on_network_mount
 
 _Item = TypeVar("_Item")
 _Result = TypeVar("_Result")
-_METADATA_THREAD_COUNT = 8
+_METADATA_THREAD_COUNT = 32
+_MAX_LISTED_FILE_COUNT = 20_000
 _MAX_CLOCK_SKEW_SECONDS = 10
 
 
@@ -39,6 +40,9 @@ def snapshot_files(task: SnapshotTask, plan: Plan, context: TaskContext) -> tupl
             for path, e in entries
         )
     context.counters.files_opened += len(task.files)
+    if task.files and source.file_count <= _MAX_LISTED_FILE_COUNT and is_on_network_mount(task.files[0].path):
+        with suppress(OSError):  # FUSE serializes only the first lookup of a name, which a listing answers.
+            read_file_versions([file.path for file in task.files])
     defects: dict[str, str] = {}
     access = ReadAccess(plan.submitter) if plan.submitter else None
 
