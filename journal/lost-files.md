@@ -54,7 +54,7 @@ but nearly all of the time is timeouts.
 Of the 126 s, the first attempts took 60 s to fail, twice the mount's timeout. The
 check takes 60 s for every six lost files.
 
-## Left
+## What that design left
 
 - **The time is still two minutes**, and hundreds of lost files take half an hour. Starting the check when a worker turns
   unhealthy would save about 45 s, but would start more checks just as a partition begins.
@@ -67,3 +67,40 @@ check takes 60 s for every six lost files.
 - A partition that cuts off all copies of a file for two timeouts causes a recomputation. Only time tells it from a loss.
 - `mfserroronlostchunk` was not tested under faults. A restarted chunkserver registers before it has scanned its disks,
   so the master may briefly call an intact chunk lost.
+
+## Second design: evidence per file
+
+Two more defects decided it. A worker whose mount showed an old copy of the storage reported intact files as missing, and
+each report caused a recomputation: 31 in one job, which then failed. And at 200 TB, one lost file stopped all 12,800
+running attempts, of which 218 read it.
+
+| Question | Options | Choice |
+|---|---|---|
+| Who confirms a loss? | A second worker: several stale workers agree with each other. The driver: one fresh read, but it verifies no checksums. | The driver for missing and unreadable files, a second worker for corrupt ones |
+| When is a blocked read a loss? | After the mount's errors: two timeouts at least, 60 s to several minutes. After a time of our own. | 42 s. The history check accepts a recomputation after 40 s, and the target is 60. |
+| How does evidence survive a takeover? | A record on storage: only after a verdict. In the workers' heartbeats. | Heartbeats carry each blocked read's age, for 60 s beyond a failed attempt |
+| Files lost together | Check all files and hold the job: 23 minutes at 100 TB. Sample while samples find losses. | 256 samples after each loss, four at a time |
+| A worker that writes to its stale copy | A marker file at each join: needs a lifetime and a new handshake step. The driver reads back the first commit. | Read-back: one read per worker and epoch, and again after a loss |
+| Verify exchange files | Always: about 14 ms and a query of every server, in each of three serial waves. Only slow writes. | From 0.25 s between open and fsync. The damage needs all servers to restart in that time. That bound is reasoned, not measured; a miss costs a recomputation. |
+
+Wrong guesses:
+
+- A worker was confirmed by any record that the driver could also read. A stale copy holds other workers' records too, so
+  only the worker's own commit counts. A unit test found this.
+- Samples first ran in one sequential batch after a verdict. On a mount that blocks, the batch hung on its first lost file.
+  With two slots, four lost files were still not all replaced after four minutes. Samples now start when a check is slow,
+  and expire like reported files.
+- The benchmark's first damage had no effect. The files had one block, which a chunkserver apparently keeps in memory.
+- The benchmark waited for each killed driver to exit. Its blocked reads delayed that by 30 s, so there was almost never a
+  driver, and replacement took 143 s. A restarted driver shares its mount with those reads, which is why samples use four
+  threads: twice four stays under the ten of a FUSE mount.
+
+`python -m benchmarks.lost_files`, on a busy machine: `mfstimeout=30`, the driver killed every 10 to 30 s and a worker at
+every second kill. All outputs were exact.
+
+| Lost files | Seconds until all were replaced |
+|---|---|
+@LOST@
+
+Left: with one copy, a server that is frozen for over 42 s causes recomputations that its return would have made needless. A
+driver that never lives for 11 s reaches no verdict on a blocked file.

@@ -50,3 +50,24 @@ repeats, and excluded a healthy worker for 64 s; a loss while the worker is mark
 
 One worker slowed ten times then cost 1.07 (`benchmarks.failure_cost`, 8 workers: 29.6, 29.7 and 33.0 s against 27.8, 27.1
 and 30.1). Other work shared those cores, which probably understates the ratio.
+
+## Duplicates on saturated storage
+
+On 400 workers with two frozen chunkservers, 26 unfinished tasks held 251 slots. The limit of three attempts did not apply:
+a blocked worker turns unhealthy, its attempt no longer counts, and the task starts on the next worker. On 100 workers and
+15 chunkservers without a fault, 66 duplicates made a job take 89.7 s, against 63.4 s without speculation. The servers were
+saturated, so each duplicate's bytes added to the job's time.
+
+| Rule | Reason |
+|---|---|
+| A budget of 1% of a set's tasks | Durations vary threefold with the queue of a file's server, so no threshold separates noise from a slow worker |
+| One refund for a duplicate that wins by a factor of four | A double refund was rejected on paper: if half of the duplicates win, the budget never ends |
+| Every attempt that occupies a slot counts against its task | Ends the chain through unhealthy workers |
+| Delays of 60 s and 5 minutes, not a fixed limit of two | Two hung mounts would otherwise hold a task for ever |
+
+The same job on 100 workers and 20 chunkservers then started 2 extra attempts.
+
+With one chunkserver frozen for 60 s and one copy, that version started 76 extra attempts and ended 19.6 s after the server's
+return. Each read failed after the mount's 30 s timeout, so the attempt's work was lost, and the status forgot the file
+until the retry reached it. Input reads are now repeated within the attempt, on a new descriptor.
+@FROZEN@

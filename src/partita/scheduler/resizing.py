@@ -50,7 +50,9 @@ class TaskResizer:
     def split_task(self, task: TaskState) -> None:
         """The pieces have half of the size limit. A task that cannot be split is no longer is_oversized."""
         task.is_resizing_tried = True
-        piece_count = math.ceil(2 * task.spec.size_bytes / task.task_set.max_task_bytes)
+        task_set = task.task_set
+        piece_bytes = max(task_set.max_task_bytes / 2, task_set.statistics.total_bytes / _MAX_RESIZED_SET_TASK_COUNT)
+        piece_count = round(task.spec.size_bytes / piece_bytes)
         if children := resize_task(task, piece_count, self._plan, self._context.config):
             self._planner.commit_split(task, children)
             self._splitting_tasks.append(task)
@@ -77,7 +79,6 @@ def is_oversized(task: TaskState) -> bool:
         task.spec.size_bytes > task_set.max_task_bytes
         and not (task.is_resizing_tried or task.spec.is_resized)
         and task_set.has_current_inputs
-        and len(task_set.tasks) < _MAX_RESIZED_SET_TASK_COUNT
     )
 
 
