@@ -70,4 +70,5 @@ The same job on 100 workers and 20 chunkservers then started 2 extra attempts.
 With one chunkserver frozen for 60 s and one copy, that version started 76 extra attempts and ended 19.6 s after the server's
 return. Each read failed after the mount's 30 s timeout, so the attempt's work was lost, and the status forgot the file
 until the retry reached it. Input reads are now repeated within the attempt, on a new descriptor.
-@FROZEN@
+On a local MooseFS with 8 workers and one file frozen for 82 s, extra attempts fell from 13 to 3. The task held two slots, and
+the job ended 9.4 s after the return (10.6 s before). Its tasks are tiny, so that time is probably MooseFS's own.

@@ -46,3 +46,11 @@ def test_fast_stage_is_not_split_for_one_slow_worker(tmp_path, slow_worker_ids):
 def test_fixed_cost_does_not_make_tasks_ever_smaller(tmp_path):
     status, _ = run_scan(tmp_path, lambda *_: 200)
     assert status.split_task_count == 4
+
+
+def test_stage_whose_first_batch_takes_minutes_is_split(cluster):
+    cluster.submit_job(plans.build_scan_plan(), file_count=1, row_groups_per_file=1280)
+    cluster.run_to_set("stage0")
+    cluster.progress = dict.fromkeys(cluster.running, 0.1)
+    cluster.advance_time(65)
+    assert cluster.run_to_commit().split_task_count >= 4

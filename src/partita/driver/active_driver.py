@@ -5,6 +5,7 @@ import contextlib
 import gc
 import logging
 import secrets
+import sys
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -60,6 +61,7 @@ _MAX_LOGS_PER_JOB = 200
 _MAX_UNSENT_BYTES = 128 << 20
 _SEND_WAIT_SECONDS = 0.005
 _FULL_COLLECTION_INTERVAL = 20
+_MAX_COLLECTED_OBJECT_COUNT = 1_500_000
 _MAX_COLLECTED_TASK_COUNT = 1000
 """A full garbage collection stops the process for 0.4 s at 150,000 tasks, so it waits until the jobs are small."""
 
@@ -235,11 +237,14 @@ class ActiveDriver:
             await asyncio.sleep(_TIMER_SECONDS)
             self._activity.loop_ran_at = time.monotonic()
             self.handle_event(TimerFired(frozenset(self._waiting_worker_ids)))
-            if (
-                gc.get_count()[2] >= _FULL_COLLECTION_INTERVAL
-                and self.scheduler.count_tasks() < _MAX_COLLECTED_TASK_COUNT
-            ):
-                gc.collect()
+            self._collect_garbage()
+
+    def _collect_garbage(self) -> None:
+        """A job that has just ended holds its memory until a thread has freed it."""
+        is_due = gc.get_count()[2] >= _FULL_COLLECTION_INTERVAL
+        has_few_tasks = is_due and self.scheduler.count_tasks() < _MAX_COLLECTED_TASK_COUNT
+        if has_few_tasks and sys.getallocatedblocks() < _MAX_COLLECTED_OBJECT_COUNT:
+            gc.collect()
 
     async def _publish_activity(self) -> None:
         with contextlib.closing(self._activity):

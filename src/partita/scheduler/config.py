@@ -26,9 +26,9 @@ class SchedulerConfig(Record, frozen=True):
     max_task_input_failures: int = 3
     max_task_worker_losses: int = 6
     max_task_recomputations: int = 6
-    lost_file_seconds: float = 42.0
+    lost_file_seconds: float = 41.0
     """An intermediate file whose read has not succeeded for this long is recomputed, without waiting for an error."""
-    file_check_seconds: float = 10.0
+    file_check_seconds: float = 7.0
     """But only after the driver has tried the same read for this long, while its writes succeeded."""
     quarantine_failure_count: int = 3
     """Consecutive failed attempts after which a worker receives no tasks for a while."""

@@ -11,6 +11,7 @@ from partita.scheduler.planning import TaskPlanner
 from partita.scheduler.sizing.splitting import resize_task
 
 _MIN_OBSERVATION_SECONDS = 15.0
+_SLOW_BATCH_SECONDS = 60.0
 _MAX_PENDING_SPLIT_COUNT = 32
 _MAX_RESIZED_SET_TASK_COUNT = 1 << 19
 """Bounds the driver's memory."""
@@ -84,8 +85,10 @@ def is_oversized(task: TaskState) -> bool:
 
 def _project_duration(running: RunningAttempt, now: float) -> float | None:
     """Return None for an attempt that is new or blocked. The time before its first progress is a fixed cost."""
-    if running.first_progress is None or now - running.progressed_at > _MIN_OBSERVATION_SECONDS:
+    if running.first_progress is None or not running.progress or running.blocked_paths:
         return None
     observed_since, first_progress = running.first_progress
+    if now - running.progressed_at >= _SLOW_BATCH_SECONDS:
+        return (now - observed_since) / running.progress  # A lower bound: progress counts rows once they are read.
     seconds, share = running.progressed_at - observed_since, running.progress - first_progress
     return seconds / share if seconds >= _MIN_OBSERVATION_SECONDS and share > 0 else None

@@ -5,6 +5,7 @@ Its lists are encoded and decoded in pieces: one call for a million files would 
 
 import io
 import posixpath
+from contextlib import suppress
 
 import msgspec
 
@@ -16,10 +17,11 @@ from partita.storage.records import check_format_version
 
 _PLACEHOLDER = b"\0"
 """Occurs in no JSON text."""
-_PIECE_FILE_COUNT = 10_000
+_PIECE_FILE_COUNT = 256
+_HEADER_BYTES = 1024
 
 
-class _ManifestHeader(msgspec.Struct, frozen=True):
+class ManifestHeader(msgspec.Struct, frozen=True):
     """The fields that every format version has."""
 
     format_version: int
@@ -63,6 +65,15 @@ def list_present_names(storage: Storage, output_path: str, manifest: OutputManif
     return names
 
 
+def find_manifest_header(storage: Storage, output_path: str) -> ManifestHeader | None:
+    """Like find_output_manifest, but reads only the start of a manifest that encode_output_manifest wrote."""
+    with suppress(FileNotFoundError, NotADirectoryError, IsADirectoryError, msgspec.DecodeError):
+        start = storage.read_file(posixpath.join(output_path, OUTPUT_MANIFEST_NAME), max_bytes=_HEADER_BYTES)
+        return msgspec.json.decode(start.partition(b',"created_at":')[0] + b"}", type=ManifestHeader)
+    manifest = find_output_manifest(storage, output_path)
+    return ManifestHeader(manifest.format_version, manifest.job_id, manifest.commit_id) if manifest else None
+
+
 def find_output_manifest(storage: Storage, output_path: str) -> OutputManifest | None:
     """Return None unless output_path has a manifest that can be decoded. Its inputs are left out. Raises OSError."""
     try:
@@ -88,7 +99,7 @@ def _read_manifest(storage: Storage, output_path: str, includes_inputs: bool) ->
         return None
     try:
         try:
-            header = msgspec.json.decode(data, type=_ManifestHeader)
+            header = msgspec.json.decode(data, type=ManifestHeader)
         except msgspec.ValidationError:
             return None
         check_format_version(path, header.format_version)

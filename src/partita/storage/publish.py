@@ -16,12 +16,12 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from partita.model.errors import PlanningError
-from partita.model.job import CommitIntent, Failure, JobHistory, JobSpec, OutputManifest, Published
+from partita.model.job import CommitIntent, Failure, JobHistory, JobSpec, Published
 from partita.storage import layout
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.interface import Storage, is_present
 from partita.storage.job_store import JobStore
-from partita.storage.output_manifest import find_output_manifest
+from partita.storage.output_manifest import ManifestHeader, find_manifest_header
 from partita.storage.output_path import check_replaceable, open_output_parent
 from partita.storage.records import create_exclusively, read_recomputable_record
 from partita.storage.replaced_outputs import create_tombstone
@@ -150,9 +150,9 @@ class _Publication:
     def _holds_old_output(self, backup_path: str) -> bool:
         return is_present(self._storage, f"{backup_path}/{layout.OUTPUT_MANIFEST_NAME}")
 
-    def _find_manifest(self) -> OutputManifest | None:
+    def _find_manifest(self) -> ManifestHeader | None:
         self._storage.revalidate(self._spec.output_path)
-        return find_output_manifest(self._storage, self._spec.output_path)
+        return find_manifest_header(self._storage, self._spec.output_path)
 
     def _describe_refusal(self, refusal: _Refusal) -> str:
         if not _is_occupied(refusal):
