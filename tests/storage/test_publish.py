@@ -164,9 +164,10 @@ def test_job_directory_removed_by_hand_is_a_failure(storage, store):
     assert "was removed from storage" in roll_forward(store).failure_message
 
 
-def test_refused_rename_fails_the_job(storage, store, output_path):
+@pytest.mark.parametrize("code", [errno.EXDEV, errno.EDQUOT])
+def test_refused_rename_fails_the_job(storage, store, output_path, code):
     commit_intent(store, [1])
-    client = JobStore(intercept_once(storage, "rename", "clean", fail_before(errno.EXDEV)), "job")
+    client = JobStore(intercept_once(storage, "rename", "clean", fail_before(code)), "job")
     assert (roll_forward(client).state, read_values(output_path)) == ("failed", None)
 
 

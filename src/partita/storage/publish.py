@@ -30,7 +30,7 @@ from partita.storage.staging import restage_output
 
 _OCCUPIED_ERRNOS = (errno.EEXIST, errno.ENOTEMPTY)
 _REFUSED_ERRNOS = (
-    *(errno.EACCES, errno.EPERM, errno.EXDEV, errno.EINVAL),
+    *(errno.EACCES, errno.EPERM, errno.EXDEV, errno.EINVAL, errno.EDQUOT, errno.EMLINK),
     *(errno.ENAMETOOLONG, errno.ELOOP, errno.EBUSY, errno.ENOTDIR),
 )
 
@@ -116,9 +116,7 @@ class _Publication:
             if self._spec.overwrite:
                 with suppress(FileNotFoundError):
                     self._backup_refusal = _capture_refusal(lambda: self._rename_to_backup(parent, name))
-                # Readers find no output until the next rename, so skip the tombstone's fsyncs if none is needed.
-                if not self._holds_old_output(self._backup_paths[-1]):
-                    create_tombstone(self._storage, self._backup_paths[-1])
+                self._occupy_backup_path()
             reach_crash_point(CrashPoint.PUBLISH_BEFORE_RENAME)
             parent.rename(self._storage.resolve_path(self._staged_path), name)
             reach_crash_point(CrashPoint.PUBLISH_AFTER_RENAME)
@@ -129,7 +127,14 @@ class _Publication:
             parent.rename(name, self._storage.resolve_path(self._backup_paths[-1]))
             reach_crash_point(CrashPoint.REPLACE_AFTER_RENAME)
 
+    def _occupy_backup_path(self) -> None:
+        """Readers find no output between the renames, so skip the tombstone's fsync if the old output is there."""
+        if not self._holds_old_output(self._backup_paths[-1]):
+            create_tombstone(self._storage, self._backup_paths[-1])
+
     def _abort(self, refusal: _Refusal) -> None:
+        if self._spec.overwrite:
+            self._occupy_backup_path()
         if _is_occupied(refusal):
             refusal = self._backup_refusal or refusal
         if self._spec.overwrite and _is_occupied(refusal):
