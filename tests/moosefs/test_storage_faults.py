@@ -9,6 +9,9 @@ from pathlib import Path
 
 import pytest
 
+from partita.execution.scan.snapshot import verify_unchanged
+from partita.model.errors import InputFileError
+from partita.sources.versions import read_file_version
 from partita.storage.job_store import JobStore
 from partita.storage.lost_files import find_lost_files
 from partita.storage.posix import PosixStorage
@@ -17,6 +20,7 @@ from tests.moosefs.cluster import JOB_ID, MOUNT_TIMEOUT_SECONDS, MooseFsCluster
 from tests.support.cluster import Node, wait_until
 from tests.support.command import Workspace
 from tests.support.local_job import run_job
+from tests.support.tasks import create_context
 from tools.chaos.checker import check_history
 from tools.chaos.history import Execution, HistoryWriter, read_history
 from tools.chaos.load import SCENARIO_WEIGHTS, LoadOptions, Scenario
@@ -191,7 +195,7 @@ def test_local_run_overwrites_an_output_in_the_root_of_the_mount(cluster: MooseF
     assert [sorted(os.listdir(path)) for path in kept_directory.glob("replaced-*")] == [sorted(old_names)]
 
 
-def test_revalidation_follows_a_directory_that_another_mount_replaced(tmp_path: Path) -> None:
+def test_caches_hide_neither_a_replaced_directory_nor_a_changed_input(tmp_path: Path) -> None:
     if reason := get_skip_reason():
         pytest.skip(reason)
     with run_local_moosefs(tmp_path / "moosefs", 2, has_client_caches=True) as (_, (first, second)):
@@ -199,3 +203,8 @@ def test_revalidation_follows_a_directory_that_another_mount_replaced(tmp_path: 
             (second / "table" / str(index)).mkdir(parents=True)
             assert revalidate_path(str(first / "table")) and os.listdir(first / "table") == [str(index)]
             (second / "table").rename(second / f"old{index}")
+        (second / "input").write_text("old")
+        version = read_file_version(str(first / "input"))
+        (second / "input").write_text("rewritten")
+        with pytest.raises(InputFileError, match="changed"):
+            verify_unchanged([(str(first / "input"), version)], create_context(tmp_path))

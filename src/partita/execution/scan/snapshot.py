@@ -22,6 +22,7 @@ from partita.model.task import FileSnapshot, RowGroups, SnapshotTask
 from partita.sources.read_access import ReadAccess
 from partita.sources.versions import read_file_version, read_file_versions
 from partita.storage.file_systems import is_on_network_mount
+from partita.storage.revalidation import revalidate_entry
 
 _Item = TypeVar("_Item")
 _Result = TypeVar("_Result")
@@ -88,6 +89,7 @@ def verify_unchanged(versions: Sequence[tuple[str, FileVersion]], context: TaskC
 
     def verify_file(path: str, version: FileVersion) -> None:
         with _translate_errors(path, context):
+            revalidate_entry(path)  # Cached attributes would hide a change by another machine.
             _check_version(path, version, read_file_version(path))
 
     map_concurrently(lambda entry: verify_file(*entry), versions, itemgetter(0))
