@@ -19,7 +19,8 @@ REASON_QUERIES = (
     "SELECT * EXCLUDE (reason) FROM v WHERE reason IS NULL",
     "FROM v WHERE reason IS NOT NULL",
     "SELECT reason, count(*), sum(length(text)), count(DISTINCT url) FROM v GROUP BY reason",
-    "SELECT avg(strlen(text)) FROM v WHERE reason IS NULL",
+    "SELECT avg(strlen(text)), count(text) FROM v WHERE reason IS NULL",
+    "SELECT id, strlen(text) AS size FROM v ORDER BY size DESC, id LIMIT 5",
 )
 
 

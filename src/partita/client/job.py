@@ -18,7 +18,7 @@ from partita.control.threads import Result, start_daemon_call
 from partita.model.errors import CorruptRecordError, JobNotFoundError, PartitaError, StorageUnavailableError, UsageError
 from partita.model.job import Cancellation, JobHistory, JobSpec, OutputManifest, Resumption
 from partita.model.plan import FileVersion, PlannedJob
-from partita.model.status import FINAL_JOB_STATES, JobState, JobStatus, SampleStatus
+from partita.model.status import FINAL_JOB_STATES, JobState, JobStatus, MemberStatus, SampleStatus
 from partita.storage import layout
 from partita.storage.cleanup import remove_tree
 from partita.storage.interface import translate_storage_errors
@@ -218,7 +218,14 @@ def add_output_size(status: JobStatus, manifest: OutputManifest) -> JobStatus:
     status = replace(
         status, skipped_files=manifest.skipped_files, sample=SampleStatus(manifest.sample) if manifest.sample else None
     )
-    return replace(status, output_row_count=manifest.row_count, output_bytes=output_bytes, table=change)
+    members = {
+        name: MemberStatus(sum(file.row_count for file in files), sum(file.size_bytes for file in files))
+        for name in manifest.members
+        for files in [manifest.list_member_files(name)]
+    }
+    return replace(
+        status, output_row_count=manifest.row_count, output_bytes=output_bytes, table=change, members=members
+    )
 
 
 def _call_with_deadline(function: Callable[[], Result], deadline: float) -> Result:

@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 
 from partita.ir import operators as op
 from partita.ir.context import Definitions, PlanContext
-from partita.ir.expressions import Attribute, Expression
+from partita.ir.expressions import NULL, TRUE, Attribute, Expression, build_case, build_cast, build_null_test
 from partita.ir.members import build_member_root, list_member_branches, split_row_steps
 from partita.ir.sharing import (
     calls_python,
@@ -109,7 +109,8 @@ def _gains_from_sharing(reader: _Reader) -> bool:
         return False  # A LIMIT ends its own scan early.
     if (isinstance(consumer, op.Output) and not consumer.orders) or any(map(calls_python, reader.steps)):
         return True
-    return isinstance(consumer, op.Aggregate) and estimate_width(reader.operator.attributes) < WIDE_VALUE_BYTES
+    is_summary = isinstance(consumer, op.Aggregate) or estimate_width(reader.leaf.attributes) >= WIDE_VALUE_BYTES
+    return is_summary and estimate_width(reader.operator.attributes) < WIDE_VALUE_BYTES
 
 
 def _is_exchangeable(reader: _Reader) -> bool:
@@ -140,10 +141,12 @@ def _extract_wide_arguments(operator: op.Operator, context: PlanContext) -> op.O
     def extract_value(value: Expression) -> Expression:
         return definitions.define(value, "argument") if estimate_input_width(value) >= WIDE_VALUE_BYTES else value
 
-    calls = {
-        result: replace(
-            call, arguments=tuple(map(extract_value, call.arguments)), filter=call.filter and extract_value(call.filter)
-        )
-        for result, call in operator.calls.items()
-    }
+    calls = {}
+    for result, call in operator.calls.items():
+        arguments = call.arguments
+        if call.name == "count" and not call.is_distinct:
+            tests = (build_null_test(argument, is_null=False) for argument in arguments)
+            arguments = tuple(build_case([(test, TRUE)], build_cast(NULL, TRUE.type)) for test in tests)
+        condition = call.filter and extract_value(call.filter)
+        calls[result] = replace(call, arguments=tuple(map(extract_value, arguments)), filter=condition)
     return replace(operator, child=definitions.extend(operator.child), calls=calls)
