@@ -20,6 +20,7 @@ MAX_SCHEMA_FILE_COUNT = 256
 """Applies where no option can pin what DuckDB detected, so that every task samples the schema files again."""
 _SHORT_DATE = re.compile(r'"\d\d?-\d\d?-\d\d')
 _TEXT_SAMPLE_SIZE = 100
+_MAX_SEARCHED_ROW_COUNT = 100_000
 _FOOTER_THREAD_COUNT = 32
 _MAX_LEADING_BAD_FILE_COUNT = 32
 _SAMPLE_OPTIONS = {"csv": ("files_to_sniff", 10), "json": ("maximum_sample_files", 32)}
@@ -162,7 +163,8 @@ def _can_state_json_types(
     def sample_texts(column: Column, pattern: str) -> list[str]:
         text_options = {"columns": format_type_struct([Column(column.name, "JSON")]), "hive_partitioning": "false"}
         call = format_function_call("json", format_path_list(paths), file_options | text_options)
-        sql = f"FROM {call} AS t(text) WHERE regexp_matches(text, '{pattern}') LIMIT {_TEXT_SAMPLE_SIZE}"
+        rows = f"FROM {call} AS t(text) LIMIT {_MAX_SEARCHED_ROW_COUNT}"
+        sql = f"FROM ({rows}) WHERE regexp_matches(text, '{pattern}') LIMIT {_TEXT_SAMPLE_SIZE}"
         return [text for (text,) in connection.execute(sql).fetchall()]
 
     def needs_detection(column: Column) -> bool:
@@ -170,8 +172,10 @@ def _can_state_json_types(
         may_be_renamed = (base_name in names and suffix.isdigit()) or re.fullmatch(r"C\d+", column.name)
         if "GEOMETRY" in column.type or (may_be_renamed and not sample_texts(column, "")):
             return True
-        dates = sample_texts(column, r"\d-\d+-\d") if re.search("DATE|TIMESTAMP", column.type) else ()
-        return any(map(_SHORT_DATE.search, dates))
+        if not re.search("DATE|TIMESTAMP", column.type):
+            return False
+        dates = sample_texts(column, r"\d-\d+-\d")
+        return any(map(_SHORT_DATE.search, dates)) if dates else len(paths) <= MAX_SCHEMA_FILE_COUNT
 
     return not any(map(needs_detection, columns))
 
