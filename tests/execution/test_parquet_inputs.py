@@ -212,6 +212,25 @@ def test_filtered_scan_of_wide_rows(tmp_path, condition, is_bypass_expected, rea
     assert sum(result.metrics.input_bytes for _, result in job.results) < read_share * path.stat().st_size
 
 
+@pytest.mark.parametrize(
+    ("select_list", "last_value", "has_statistics", "is_decoded"),
+    [
+        ("value IS NULL", "x", True, False),
+        ("value IS NULL", None, True, True),
+        ("value IS NULL", None, False, True),
+        ("value IS NULL, nullif(value, '') IS NULL", "x", True, True),
+        ("value IS NOT NULL, first(value ORDER BY id)", "x", True, True),
+    ],
+)
+def test_null_test_of_a_wide_column(tmp_path, select_list, last_value, has_statistics, is_decoded):
+    values = pa.array([*(os.urandom(500).hex() for _ in range(ROW_COUNT - 1)), last_value])
+    write_with_pyarrow(path := tmp_path / "a.parquet", values, write_statistics=has_statistics)
+    text = f"COPY (SELECT {select_list}, count(*) FROM '{path}' GROUP BY ALL) TO '{tmp_path}/output' (FORMAT parquet)"
+    job = run_script(text)
+    assert_matches_duckdb(text, tmp_path / "output")
+    assert (sum(result.metrics.input_bytes for _, result in job.results) > 100 * ROW_COUNT) == is_decoded
+
+
 @pytest.mark.parametrize("is_corrupt", [False, True])
 def test_page_crcs_are_verified(tmp_path, check_query, is_corrupt):
     path = tmp_path / "a.parquet"

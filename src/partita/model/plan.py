@@ -167,6 +167,8 @@ class ScanInput(Record, frozen=True, tag="scan"):
     """Source columns, and POSITION_COLUMN if the stage uses it. Never empty."""
     position_filter: PositionFilter | None = None
     """Runs before the rows are decoded for a RowSelection."""
+    null_tested_names: tuple[str, ...] = ()
+    """The stage only tests whether these text columns are NULL, so they need no decoding if they have no NULLs."""
 
 
 class BucketedInput(Record, frozen=True, tag="bucketed"):

@@ -51,6 +51,7 @@ from partita.optimizer.distribution.distribution import derive_distribution, for
 from partita.optimizer.estimates import estimate_bytes
 from partita.physical.fan_out import describe_targets, lift_tee
 from partita.physical.input_selection import format_input_selection, is_input_selection
+from partita.physical.null_tests import find_null_tested_columns
 from partita.physical.opaque_columns import find_opaque_columns
 from partita.physical.row_indexes import (
     find_wide_window_input,
@@ -187,7 +188,10 @@ class StageBuilder:
                     can_widen_output=_can_widen_output(root, operator),
                     opaque_columns=find_opaque_columns(root, operator, [a for a, _ in columns], output_keys),
                 )
-                inputs[operator] = item, select
+            elif isinstance(item, ScanInput) and isinstance(operator, Scan):
+                names = find_null_tested_columns(root, operator, {*output_keys, *(a for a, _ in columns)})
+                item = msgspec.structs.replace(item, null_tested_names=names)
+            inputs[operator] = item, select
         selects = {operator: select for operator, (_, select) in inputs.items()}
         select = build_select(root, selects.get)
         unsorted_sql = _format_unsorted_query(select, columns, orders)

@@ -16,7 +16,7 @@ from partita.execution.direct_io import allocate_pages, bypass_page_cache, is_in
 from partita.execution.parquet import text_reader
 from partita.execution.parquet.footer import ParquetFooter
 from partita.execution.parquet.pages import DICTIONARY_PAGE, read_page_header
-from partita.execution.parquet.schema import OPTIONAL, REPETITION
+from partita.execution.parquet.schema import BYTE_ARRAY, OPTIONAL, PHYSICAL_TYPE, REPETITION
 from partita.execution.read_errors import repeat_failed_read
 from partita.execution.scan.prefetch import LocalCopy, take_local_copy
 from partita.execution.scan.read_ahead import ReadAhead
@@ -107,6 +107,15 @@ class ParquetInput:
             )
             sizes += np.diff(shares) * chunk.decoded_bytes
         return sizes
+
+    def has_no_nulls(self, column_name: str) -> bool:
+        """Whether the statistics of the split's row groups prove it."""
+        nodes = [node for node in self.schema.root.children if node.name.lower() == column_name.lower()]
+        if len(nodes) != 1 or nodes[0].name != column_name or nodes[0].get_integer(PHYSICAL_TYPE) != BYTE_ARRAY:
+            return False
+        metadata = self.footer.parse_metadata()
+        statistics = (metadata.row_group(i).column(nodes[0].leaf_indexes[0]).statistics for i in self._row_groups)
+        return all(item is not None and item.null_count == 0 for item in statistics)
 
     def list_text_columns(self, row_group_index: int) -> set[str]:
         return {chunk.column_name for chunk in self._row_groups[row_group_index] if chunk.text_codec}

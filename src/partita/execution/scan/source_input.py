@@ -142,11 +142,13 @@ class SourceRelation:
     def define_scan_view(self, cursor: Cursor, key_range: KeyRange) -> None:
         keys = range(key_range.start, key_range.end) if isinstance(self._input, ScanInput) else range(1 << 63)
         splits = [split for split in self._splits if split.first_routing_key + split.row_group_start in keys]
+        constants = dict.fromkeys(self._list_constant_columns(), "''")
+        source = msgspec.structs.replace(self._source, column_expressions=self._source.column_expressions | constants)
         struct_names = [column.name for column in self._stored_columns if column.type.startswith("STRUCT")]
         for row_group in self._row_groups:
             if row_group.routing_key in keys:
-                row_group.file.schedule_row_group(row_group.index, struct_names)
-        query = build_scan_sql(self._source, self._input.column_names, splits)
+                row_group.file.schedule_row_group(row_group.index, [*struct_names, *constants])
+        query = build_scan_sql(source, self._input.column_names, splits)
         if isinstance(self._input, BucketedInput):
             bounds = f"{key_range.start} AND {key_range.end - 1}"
             query = f"SELECT * FROM ({query}) WHERE ({self._input.routing_key}) BETWEEN {bounds}"
@@ -173,6 +175,11 @@ class SourceRelation:
         if self._position_count is None:  # DuckDB stopped the scan early.
             return self._positions.count_rows(self._positions.key_range)
         return self._position_count
+
+    def _list_constant_columns(self) -> list[str]:
+        """Returns the columns that any value other than NULL can stand for."""
+        names = self._input.null_tested_names if isinstance(self._input, ScanInput) and self._row_groups else ()
+        return [name for name in names if all(file.has_no_nulls(name) for file in {g.file for g in self._row_groups})]
 
     def _open_text(self, splits: Sequence[FileSplit]) -> Sequence[FileSplit]:
         verify_unchanged([(split.file.path, split.file.version) for split in splits], self._context)
