@@ -5,6 +5,8 @@ import json
 from pathlib import Path
 
 import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 import zstandard
 
@@ -93,6 +95,17 @@ def test_values_are_checked_in_each_file_of_a_drifted_schema():
     write_parquet_files("1 AS v", "2::DOUBLE AS v", "2.5::DOUBLE AS v")
     check_query("FROM '*.parquet'", r"2\.parquet.*'2\.5'")
     check_query("FROM read_parquet('*.parquet', union_by_name = true)")
+
+
+@pytest.mark.parametrize("page_version", ["1.0", "2.0"])
+def test_gzip_checksum_of_a_parquet_page(page_version):
+    path, table = Path("a.parquet"), pa.table({"tags": [["tag"] * (index % 3) or None for index in range(9000)]})
+    pq.write_table(table, path, compression="gzip", data_page_version=page_version, use_dictionary=False)
+    check_query("FROM 'a.parquet'")
+    content, chunk = bytearray(path.read_bytes()), pq.read_metadata(path).row_group(0).column(0)
+    content[chunk.data_page_offset + chunk.total_compressed_size - 6] ^= 1
+    path.write_bytes(content)
+    check_query("FROM 'a.parquet'", r'a\.parquet.*column "tags".*gzip')
 
 
 def test_directory_name_is_no_column_of_a_file():

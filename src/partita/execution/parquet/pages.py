@@ -27,6 +27,11 @@ class PageHeader:
     def value_count(self) -> int:
         return self.get_detail(1)
 
+    @property
+    def level_bytes(self) -> int:
+        """Of the definition and repetition levels that precede the compressed bytes."""
+        return self.get_detail(5) + self.get_detail(6) if self.type == DATA_PAGE_V2 else 0
+
     def get_detail(self, field_id: int) -> int:
         return thrift.decode_integer(self.details[field_id])
 

@@ -15,7 +15,7 @@ from partita.execution.context import TaskContext
 from partita.execution.direct_io import allocate_pages, bypass_page_cache, is_in_page_cache, read_pages
 from partita.execution.parquet import text_reader
 from partita.execution.parquet.footer import ParquetFooter
-from partita.execution.parquet.pages import DICTIONARY_PAGE, read_page_header
+from partita.execution.parquet.pages import DICTIONARY_PAGE, PageHeader, read_page_header
 from partita.execution.parquet.schema import BYTE_ARRAY, OPTIONAL, PHYSICAL_TYPE, REPETITION
 from partita.execution.read_errors import repeat_failed_read
 from partita.execution.scan.prefetch import LocalCopy, take_local_copy
@@ -42,6 +42,7 @@ class _Chunk:
     """Set if the chunk has long values that decode_text can read."""
     verified_offset: int
     """The CRCs of the pages before it are verified."""
+    is_gzip: bool
 
 
 class ParquetInput:
@@ -159,6 +160,10 @@ class ParquetInput:
         """A writer gives a CRC to all pages of a chunk or to none."""
         try:
             header = read_page_header(self._read_unverified_range, chunk.verified_offset, self._footer_offset)
+            if header.crc is None and chunk.is_gzip:
+                self._verify_gzip_stream(header)
+                chunk.verified_offset = header.body.stop
+                return
             if header.crc is None:
                 chunk.verified_offset = header.body.stop if header.type == DICTIONARY_PAGE else chunk.end
                 return
@@ -172,6 +177,16 @@ class ParquetInput:
         except ValueError as error:
             raise BadFileError({self.split.file.path: f'column "{chunk.column_name}": {error}'}) from error
         chunk.verified_offset = header.body.stop
+
+    def _verify_gzip_stream(self, header: PageHeader) -> None:
+        """DuckDB ignores its checksum. A page of version 2 may be stored uncompressed."""
+        value_bytes = header.uncompressed_bytes - header.level_bytes
+        if value_bytes and len(header.body) != header.uncompressed_bytes:
+            content = self._read_unverified_range(header.body.start + header.level_bytes, header.body.stop)
+            try:
+                pa.decompress(content, value_bytes, "gzip")
+            except OSError as error:
+                raise ValueError(f"the gzip stream at offset {header.body.start} is damaged") from error
 
     def _read_unverified_range(self, start: int, end: int) -> pa.Buffer:
         return self._read_ahead.read_range(self, start, min(end, self.split.file.size_bytes))
@@ -226,5 +241,12 @@ class ParquetInput:
         )
         decoded_bytes = max(decoded_bytes, _VALUE_BYTES * value_count)
         return _Chunk(
-            column_name, leaf_index, start, end, decoded_bytes, metadata.compression if is_text else None, start
+            column_name,
+            leaf_index,
+            start,
+            end,
+            decoded_bytes,
+            metadata.compression if is_text else None,
+            start,
+            metadata.compression == "GZIP",
         )

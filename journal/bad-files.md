@@ -1,0 +1,48 @@
+# Skipping a bad file, and ending a scan early
+
+## Problem
+
+A corrupt text page shows only in the last stage, after the file's rows have won keys. Without the file, other rows win
+those keys, and they are spread over nearly all fetch tasks. With one lineage per stage, the whole job ran again.
+
+## Design
+
+| Option | Outcome |
+|---|---|
+| Drop the file from the listing | Not built: every later position changes. |
+| Verify all pages in the snapshot | Not built: it decodes the text twice in every clean run. |
+| Keep a fetch task whose positions are equal | Not built: a few new winners per task are enough to rerun all of them. |
+| Lineage per task; the file keeps its routing keys; a fetch task appends the rows that it gained | Chosen. |
+
+A skip needs no new record. It is a generation of the snapshot task, so the manifest's list of skipped files and the
+output cannot disagree. 5,600 simulated schedules, 30% of whose jobs could have damaged files, gave no wrong output. The
+simulator caught the first version, in which the whole snapshot was still part of every task's lineage.
+
+`python -m benchmarks.bad_files`, 3,000 files of 1.8 GB, 8 cores, two runs each:
+
+| Version | Intact | 3 corrupt files | Ratio |
+|---|---|---|---|
+| The failed task waits for the skip | 6.5-7.0 s | 10.6-11.1 s | 1.6 |
+| It is split around the bad file | 6.9-7.4 s | 10.8-10.9 s | 1.5-1.6 |
+| The parts run first | 6.3-6.9 s | 8.9-9.2 s | 1.34-1.41 |
+
+Splitting alone gained nothing: the queue runs large tasks first, so the three confirming attempts of the one-file task
+ran after everything else.
+
+## LIMIT
+
+The partial limit sorted by position, so each task read all its rows. One thread already returns them in that order, so
+the sort is dropped. Ending the scan alone would leave the footers of 100,000 files to read, so the snapshot advances in
+the same rounds. A probe in the planner was considered; it cannot run Python functions, and fails for rare matches.
+
+## Many files in one task
+
+Positions needed one UNION ALL branch for each file with other row groups, hive keys or a text format, and DuckDB's cost grows
+faster than the number of branches. One reader call now looks up each file's layout in lists.
+
+| CPU seconds of the scan stage | 1,000 files | 3,000 | 9,000 |
+|---|---|---|---|
+| One branch per file | 4.2 | 22.4 | 134.5 |
+| One call | 1.4 | 6.2 | 27.3 |
+
+One task over 2,000 JSON files went from over 30 s to 0.5 s.
