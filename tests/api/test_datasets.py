@@ -105,7 +105,7 @@ def test_mistakes_are_reported_before_a_job_runs(
         other_session.sql("FROM {0}", pages)
     session.execute("CREATE MACRO f(x) AS x")
     with pytest.raises(partita.UsageError, match="already defined"):
-        session.execute("CREATE OR REPLACE MACRO F(x) AS x + 1")
+        session.execute("CREATE MACRO F(x) AS x + 1")
     with pytest.raises(partita.UsageError, match="bucket count is 0"):
         partita.connect(cluster.storage.directory, buckets=0)
 

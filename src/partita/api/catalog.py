@@ -7,7 +7,7 @@ import duckdb
 
 from partita.api.definition import Definition
 from partita.duckdb_adapter.binder import Binder
-from partita.duckdb_adapter.functions import register_functions
+from partita.duckdb_adapter.functions import register_functions, remove_function
 from partita.duckdb_adapter.script import parse_setup_statements
 from partita.duckdb_adapter.tokens import tokenize
 from partita.ir.quoting import format_empty_relation
@@ -18,7 +18,7 @@ from partita.sources.delta_scan import define_delta_scan_macro
 
 
 class Catalog:
-    """A name cannot be redefined, because that would change the datasets that already use it."""
+    """A name is redefined only on request, because that also changes the datasets that already use it."""
 
     def __init__(self) -> None:
         self.connection = duckdb.connect(
@@ -27,29 +27,39 @@ class Catalog:
         self.statements: list[str] = []
         self._binder = Binder(self.connection)
         self._functions: dict[str, Callable[[], PythonFunction]] = {}
-        self._defined_names: set[tuple[bool, str]] = set()
+        self._function_names: dict[str, str] = {}
+        """As registered, by lower-case name."""
+        self._definitions: dict[tuple[str, str], str] = {}
+        """The latest statement for each kind and lower-case name."""
 
     def add_statements(self, text: str) -> None:
         self._define_delta_scan(text)
         for statement in parse_setup_statements(text):
-            if statement.sql in self.statements and statement.kind in ("macro", "view"):
+            key = (statement.kind, statement.name.lower())
+            if self._definitions.get(key) == statement.sql:
                 continue
-            key = (statement.kind == "view", statement.name.lower())
-            if statement.kind in ("macro", "view") and key in self._defined_names:
-                raise UsageError(f"{statement.name} is already defined. Choose another name, or open a new session.")
+            if statement.kind == "macro" and statement.name.lower() in self._functions:
+                raise UsageError(f"{statement.name} is already defined as a Python function. Choose another name.")
+            if key in self._definitions and "REPLACE" not in (token.word for token in tokenize(statement.sql)[:3]):
+                raise UsageError(f"{statement.name} is already defined. Use CREATE OR REPLACE, or another name.")
             self._binder.run_statement(statement.sql)
             self.statements.append(statement.sql)
             if statement.kind in ("macro", "view"):
-                self._defined_names.add(key)
+                self._definitions[key] = statement.sql
 
-    def add_function(self, capture_function: Callable[[], PythonFunction]) -> None:
+    def add_function(self, capture_function: Callable[[], PythonFunction], *, replace: bool = False) -> None:
         """capture_function serializes the function with the current values of its variables and files."""
         function = capture_function()
         key = function.name.lower()
-        if key not in self._functions or self._functions[key]() != function:
+        if key in self._functions and replace:
+            remove_function(self.connection, self._function_names[key])
+            del self._functions[key]
+        if key not in self._functions:
             with translate_duckdb_errors():
                 register_functions(self.connection, [function], is_planning=True)
-            self._defined_names.add((False, key))
+            self._function_names[key] = function.name
+        elif self._functions[key]() != function:
+            raise UsageError(f"function {function.name} is already defined. Pass replace=True, or choose another name.")
         self._functions[key] = capture_function
 
     def generate_function_name(self, prefix: str) -> str:
@@ -80,9 +90,9 @@ class Catalog:
 
     def _define_delta_scan(self, text: str) -> None:
         """Only on first use, because registering a Python function imports NumPy."""
-        if "delta_scan" in text.lower() and (False, "delta_scan") not in self._defined_names:
+        if "delta_scan" in text.lower() and ("macro", "delta_scan") not in self._definitions:
             define_delta_scan_macro(self.connection)
-            self._defined_names.add((False, "delta_scan"))
+            self._definitions["macro", "delta_scan"] = ""
 
 
 @contextmanager

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Literal
 
 from partita.client.local_cluster import ClusterSize, LocalCluster
 from partita.model.errors import UsageError
-from partita.model.units import parse_size
+from partita.model.units import convert_duration, convert_size
 
 if TYPE_CHECKING:
     from partita.api.session import Session
@@ -22,17 +22,19 @@ def connect(
     broadcast_limit: int | str | None = None,
     late_materialization: Literal["auto", "on", "off"] = "auto",
     shuffle_compression: Literal["auto", "none", "fast", "zstd"] = "auto",
+    stall_timeout: float | str | None = None,
 ) -> "Session":
     """Returns a session on the cluster that serves storage, or on local clusters if storage is None.
 
-    The keyword arguments mean the same as the options of `partita run`. A size is bytes or text such as "64MB".
+    The keyword arguments mean the same as the options of `partita run`. A size is bytes or text such as "64MB",
+    and a duration is seconds or text such as "10m".
     """
     if storage is not None and (workers, slots, task_memory) != (None, None, None):
         raise UsageError("workers, slots and task_memory size a local cluster, so they cannot be used with storage")
     if any(count is not None and count < 1 for count in (workers, slots)):
         raise UsageError(f"workers is {workers} and slots is {slots}: each must be None or at least 1")
-    task_size_bytes, broadcast_limit_bytes = _convert_size(task_size), _convert_size(broadcast_limit)
-    cluster = LocalCluster(ClusterSize(workers or 1, slots, _convert_size(task_memory))) if storage is None else storage
+    task_size_bytes, broadcast_limit_bytes = convert_size(task_size), convert_size(broadcast_limit)
+    cluster = LocalCluster(ClusterSize(workers or 1, slots, convert_size(task_memory))) if storage is None else storage
     try:
         from partita.api.job import JobLauncher
         from partita.api.session import Session
@@ -45,12 +47,8 @@ def connect(
             late_materialization,
             shuffle_compression=shuffle_compression,
         )
-        return Session(JobLauncher(cluster), settings)
+        return Session(JobLauncher(cluster, convert_duration(stall_timeout)), settings)
     except BaseException:
         if isinstance(cluster, LocalCluster):
             cluster.stop()
         raise
-
-
-def _convert_size(size: int | str | None) -> int | None:
-    return parse_size(size) if isinstance(size, str) else size

@@ -1,10 +1,14 @@
 """Handles of submitted jobs."""
 
 import contextlib
+import logging
 import os
 import tempfile
+import time
 from collections.abc import Callable, Iterator
 from functools import partial
+
+from msgspec.structs import replace
 
 from partita.client.discovery import wait_for_cluster
 from partita.client.job import JobClient
@@ -19,6 +23,11 @@ from partita.storage import layout
 from partita.storage.cleanup import remove_tree
 from partita.storage.commit_directory import create_glob_guard
 from partita.storage.posix import PosixStorage
+
+_STALL_WARNING_SECONDS = 5.0
+"""A shorter stall is normal while a cluster starts."""
+
+_logger = logging.getLogger("partita")
 
 
 class JobFailedError(PartitaError):
@@ -41,6 +50,8 @@ class Job:
         self.job_id = job_id
         self._client = client
         self._local_run = local_run
+        self._logged_stall_reason: str | None = None
+        self._running_at = time.monotonic()
 
     def __repr__(self) -> str:
         return f"Job({self.job_id!r})"
@@ -48,18 +59,23 @@ class Job:
     def wait(self, timeout: float | None = None, on_progress: Callable[[JobStatus], None] | None = None) -> JobStatus:
         """Returns the status of the committed job, and calls on_progress about once a second until then.
 
+        Without on_progress, a stall is logged as a warning.
         Raises JobFailedError, JobCancelledError, OutcomeUnknownError, or TimeoutError after timeout seconds.
         """
         status = self._get_local_outcome()
         if status is None:
             waiter = self._local_run or self._require_client()
             timeout_seconds = float("inf") if timeout is None else timeout
-            status = waiter.wait(on_progress or (lambda status: None), timeout_seconds=timeout_seconds)
+            status = waiter.wait(on_progress or self._log_stall, timeout_seconds=timeout_seconds)
             self.close()
         if status.state == "failed":
             raise JobFailedError(status)
         if status.state == "cancelled":
             raise JobCancelledError(status)
+        if status.function_error_count and on_progress is None:
+            _logger.warning(
+                "job %s: %d function calls failed and returned NULL", self.job_id, status.function_error_count
+            )
         return status
 
     def get_status(self) -> JobStatus:
@@ -91,6 +107,16 @@ class Job:
         elif self._client is not None:
             self._client.close()
 
+    def _log_stall(self, status: JobStatus) -> None:
+        if status.stall_reason is None:
+            self._running_at, self._logged_stall_reason = time.monotonic(), None
+        elif (
+            status.stall_reason != self._logged_stall_reason
+            and time.monotonic() - self._running_at > _STALL_WARNING_SECONDS
+        ):
+            self._logged_stall_reason = status.stall_reason
+            _logger.warning("job %s is stalled: %s", self.job_id, status.stall_reason)
+
     def _get_local_outcome(self) -> JobStatus | None:
         if self._local_run is not None and self._local_run.final_status is not None:
             return self._local_run.final_status
@@ -106,7 +132,10 @@ class Job:
 class JobLauncher:
     """Submits a session's jobs. Each local job has a cluster of its own, and the first one is started in advance."""
 
-    def __init__(self, cluster: LocalCluster | str | os.PathLike[str]) -> None:
+    def __init__(
+        self, cluster: LocalCluster | str | os.PathLike[str], stall_timeout_seconds: float | None = None
+    ) -> None:
+        self._stall_timeout_seconds = stall_timeout_seconds
         self._local_jobs: list[Job] = []
         self._idle_cluster = cluster if isinstance(cluster, LocalCluster) else None
         self._target = (
@@ -116,6 +145,8 @@ class JobLauncher:
         )
 
     def submit(self, request: JobRequest) -> Job:
+        if self._stall_timeout_seconds is not None:
+            request = replace(request, stall_timeout_seconds=self._stall_timeout_seconds)
         return call_unless_blocked(partial(self._submit_request, request), request.stall_timeout_seconds)
 
     def _submit_request(self, request: JobRequest) -> Job:

@@ -1,12 +1,16 @@
 """Serializes users' Python functions, so that workers need none of the user's source files."""
 
+import functools
 import inspect
+import io
+import math
 import os
 import sys
 import sysconfig
 import types
 import typing
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from operator import attrgetter
 from pathlib import Path
 from typing import Any, Literal
 
@@ -14,14 +18,16 @@ import duckdb
 from duckdb.sqltypes import DuckDBPyType
 
 from partita.api.catalog import translate_duckdb_errors
-from partita.duckdb_adapter.functions import PYTHON_VERSION
+from partita.duckdb_adapter.functions import PYTHON_VERSION, restore_cache_wrapper
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError, UsageError
 from partita.model.functions import PythonFunction
 from partita.model.plan import Column
+from partita.model.units import convert_duration, convert_size
 from partita.storage.function_files import describe_function_file
 
 _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep
+_CACHE_WRAPPER_TYPE: Any = type(functools.cache(len))
 _PACKAGE_DIRECTORY_NAMES = {"site-packages", "dist-packages"}
 
 
@@ -32,6 +38,18 @@ def resolve_file_paths(files: Sequence[str | os.PathLike[str]]) -> list[Path]:
     return paths
 
 
+def parse_function_options(timeout: float | str | None, on_error: str, memory: int | str | None) -> dict[str, Any]:
+    """Returns fields of PythonFunction."""
+    timeout_seconds, memory_bytes = convert_duration(timeout), convert_size(memory) or 0
+    if timeout_seconds is not None and not 0 < timeout_seconds < math.inf:
+        raise UsageError(f"timeout is {timeout!r}: it must be None or a positive number of seconds")
+    if not 0 <= memory_bytes < 1 << 63:
+        raise UsageError(f"memory is {memory!r}: it must be None or a size such as '2GB'")
+    if on_error not in ("raise", "null"):
+        raise UsageError(f"on_error is {on_error!r}: use 'raise' or 'null'")
+    return {"timeout_seconds": float(timeout_seconds or 0), "on_error": on_error, "memory_bytes": int(memory_bytes)}
+
+
 def build_sql_function(
     name: str,
     function: Callable[..., Any],
@@ -39,6 +57,7 @@ def build_sql_function(
     parameter_types: Sequence[str] | None,
     return_type: str | None,
     file_paths: Sequence[Path],
+    options: Mapping[str, Any],
 ) -> PythonFunction:
     if kind not in ("scalar", "arrow"):
         raise UsageError(f"kind is {kind!r}: use 'scalar' or 'arrow'")
@@ -48,7 +67,7 @@ def build_sql_function(
         raise UsageError(f"function {name} needs a list of at least one parameter type, such as ['VARCHAR']")
     return_type = return_type or _get_annotated_type(function, "return")
     code, files = _serialize_code(function), tuple(map(describe_function_file, file_paths))
-    return PythonFunction(name, kind, tuple(parameter_types), return_type, code, PYTHON_VERSION, files)
+    return PythonFunction(name, kind, tuple(parameter_types), return_type, code, PYTHON_VERSION, files, **options)
 
 
 def build_batch_function(
@@ -102,6 +121,13 @@ def _serialize_code(value: object) -> bytes:
     """Code from installed packages is stored by name. All other code is stored by value, and so identifies the job."""
     import cloudpickle
 
+    class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+        def reducer_override(self, item: Any) -> Any:
+            """cloudpickle stores a functools.cache wrapper by name. Each executor gets an empty cache instead."""
+            if isinstance(item, _CACHE_WRAPPER_TYPE) and not _is_importable_by_workers(item):
+                return functools.partial(restore_cache_wrapper, **item.cache_parameters()), (item.__wrapped__,)
+            return super().reducer_override(item)
+
     registered_names = cloudpickle.list_registry_pickle_by_value()
     modules = [
         module
@@ -111,7 +137,8 @@ def _serialize_code(value: object) -> bytes:
     for module in modules:
         cloudpickle.register_pickle_by_value(module)
     try:
-        return bytes(cloudpickle.dumps(value))
+        Pickler(file := io.BytesIO()).dump(value)
+        return file.getvalue()
     except Exception as error:  # An object's __reduce__ may raise anything.
         raise UsageError(
             f"the function cannot be sent to workers: {error}. Create connections, locks and models inside it."
@@ -119,6 +146,12 @@ def _serialize_code(value: object) -> bytes:
     finally:
         for module in modules:
             cloudpickle.unregister_pickle_by_value(module)
+
+
+def _is_importable_by_workers(function: Any) -> bool:
+    name, module = function.__module__, sys.modules.get(function.__module__)
+    is_installed = module is not None and name != "__main__" and not _is_user_module(name, module)
+    return is_installed and "<" not in function.__qualname__ and attrgetter(function.__qualname__)(module) is function
 
 
 def _is_user_module(name: str, module: object) -> bool:

@@ -12,7 +12,7 @@ from partita.api.dataset import Dataset, DatasetContext, get_bucket_count
 from partita.api.definition import SqlValue, extract_query, format_reader_query, substitute_datasets
 from partita.api.job import Job, JobLauncher
 from partita.api.partition_check import check_partial_query
-from partita.api.python_functions import build_sql_function, resolve_file_paths
+from partita.api.python_functions import build_sql_function, parse_function_options, resolve_file_paths
 from partita.client.request import JobRequest
 from partita.duckdb_adapter.variables import substitute_variables
 from partita.model.errors import UsageError
@@ -82,15 +82,21 @@ class Session:
         *,
         kind: Literal["scalar", "arrow"] = "scalar",
         files: Sequence[str | os.PathLike[str]] = (),
+        timeout: float | str | None = None,
+        on_error: Literal["raise", "null"] = "raise",
+        memory: int | str | None = None,
+        replace: bool = False,
     ) -> None:
         """Makes a deterministic Python function callable from SQL. The types default to its annotations.
 
         A scalar function is not called if an argument is NULL. An Arrow function receives and returns whole arrays.
         Each submission stores the function, its variables and files; partita.get_file_path locates the copies.
+        timeout limits each call. With on_error="null", a row that raises or times out gives NULL, and is counted in
+        JobStatus.function_error_count. memory is what the function holds in each executor, such as its model.
         """
-        self._context.catalog.add_function(
-            partial(build_sql_function, name, function, kind, parameter_types, return_type, resolve_file_paths(files))
-        )
+        arguments = name, function, kind, parameter_types, return_type, resolve_file_paths(files)
+        options = parse_function_options(timeout, on_error, memory)
+        self._context.catalog.add_function(partial(build_sql_function, *arguments, options), replace=replace)
 
     def submit(
         self,

@@ -54,6 +54,8 @@ def report_outcome(status: JobStatus, arguments: argparse.Namespace) -> ExitCode
     if status.state == "committed":
         for path, defect in status.skipped_files.items():
             print_message(f"warning: the output has no rows of the bad input file {path}: {defect}")
+        if status.function_error_count:
+            print_message(f"warning: {status.function_error_count:,} function calls failed and returned NULL")
         if status.sample is not None:
             print_message(_describe_sample(status.sample))
     if status.error is not None:

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from partita.model.assignment import Assignment, Attempt, AttemptFailure, BlockedAttempt
+from partita.model.assignment import Assignment, Attempt, AttemptFailure, AttemptStall, BlockedAttempt
 from partita.model.job import TaskRecord
 from partita.model.record import Record
 from partita.model.status import JobStatus, WorkerStatus
@@ -47,6 +47,8 @@ class Heartbeat(Record, frozen=True, tag=True):
     """By attempt id, from 0 to 1."""
     unhealthy_reason: str | None
     blocked_attempts: tuple[BlockedAttempt, ...] = ()
+    stalls: dict[str, AttemptStall] = {}
+    """By attempt id."""
 
 
 class AttemptReport(Record, frozen=True, tag=True):

@@ -132,9 +132,11 @@ class ControlServer:
                 self._driver.handle_event(AttemptFinished(worker_id, attempt.attempt_id, record))
             case AttemptReport(attempt, None, failure) if failure is not None:
                 self._driver.handle_failure(worker_id, attempt, failure)
-            case Heartbeat(progress, unhealthy_reason, blocked_attempts):
+            case Heartbeat(progress, unhealthy_reason, blocked_attempts, stalls):
                 channel.send_message(HeartbeatReply())
-                self._driver.handle_event(HeartbeatReceived(worker_id, progress, unhealthy_reason, blocked_attempts))
+                self._driver.handle_event(
+                    HeartbeatReceived(worker_id, progress, unhealthy_reason, blocked_attempts, stalls)
+                )
             case DrainNotice():
                 self._driver.handle_event(WorkerDraining(worker_id))
 

@@ -1,11 +1,10 @@
 """Registers a job's Python functions with a DuckDB connection."""
 
 import inspect
-import os
 import pickle
 import sys
-import threading
 from collections.abc import Callable, Iterable
+from functools import lru_cache, partial
 from itertools import accumulate
 from pathlib import Path
 from typing import Any
@@ -13,21 +12,12 @@ from typing import Any
 import duckdb
 from duckdb.func import FunctionNullHandling, PythonUDFType
 
-from partita.model.errors import PermanentTaskError, UsageError
-from partita.model.functions import SINGLE_ROW_SUFFIX, PythonFunction
+from partita.duckdb_adapter.function_calls import FunctionCaller
+from partita.model.call_record import NO_POSITION
+from partita.model.errors import PermanentTaskError
+from partita.model.functions import POSITIONED_PREFIX, SINGLE_ROW_SUFFIX, PythonFunction
 
 PYTHON_VERSION = f"{sys.version_info.major}.{sys.version_info.minor}"
-
-
-_running_function = threading.local()
-
-
-def get_file_path(name: str | os.PathLike[str]) -> str:
-    """Inside a Python function, returns the path of the job's copy of one of the function's files."""
-    paths: dict[str, str] = getattr(_running_function, "file_paths", {})
-    if (path := paths.get(os.path.basename(name))) is None:
-        raise UsageError(f"{os.fspath(name)!r} is not among the running function's files, which are {list(paths)}")
-    return path
 
 
 def register_functions(
@@ -47,30 +37,47 @@ def register_functions(
             file.name: str(job_directory / function.file_directory / file.name) if job_directory else file.path
             for file in function.files
         }
+        parameter_types = list(map(connection.sqltype, function.parameter_types))
         for name, implementation in _adapt_function(function).items():
-            connection.create_function(
-                name,
-                _wrap_implementation(implementation, len(function.parameter_types), file_paths),
-                [connection.sqltype(parameter_type) for parameter_type in function.parameter_types],
-                connection.sqltype(function.return_type),
-                type=PythonUDFType.NATIVE if function.kind == "scalar" else PythonUDFType.ARROW,
-                null_handling=FunctionNullHandling.SPECIAL,
-                side_effects=function.kind == "batch" and not is_planning,
-            )
+            caller = FunctionCaller(function, implementation, file_paths)
+            for prefix, position_types in (("", []), (POSITIONED_PREFIX, [duckdb.sqltypes.UBIGINT])):
+                types: list[Any] = position_types + parameter_types
+                connection.create_function(
+                    prefix + name,
+                    _build_callable(caller, len(types), has_positions=bool(prefix)),
+                    types,
+                    connection.sqltype(function.return_type),
+                    type=PythonUDFType.NATIVE if function.kind == "scalar" else PythonUDFType.ARROW,
+                    null_handling=FunctionNullHandling.SPECIAL,
+                    side_effects=function.kind == "batch" and not is_planning,
+                )
 
 
-def _wrap_implementation(
-    implementation: Callable[..., Any], parameter_count: int, file_paths: dict[str, str]
-) -> Callable[..., Any]:
-    def call_with_files(*arguments: Any) -> Any:
-        _running_function.file_paths = file_paths
-        return implementation(*arguments)
+def remove_function(connection: duckdb.DuckDBPyConnection, name: str) -> None:
+    for prefix in ("", POSITIONED_PREFIX):
+        connection.remove_function(prefix + name)
 
+
+def restore_cache_wrapper(function: Callable[..., Any], maxsize: int | None, typed: bool) -> Callable[..., Any]:
+    """Stored function code refers to this by name."""
+    return lru_cache(maxsize, typed)(function)
+
+
+def _build_callable(caller: FunctionCaller, parameter_count: int, has_positions: bool) -> Callable[..., Any]:
+    def call_with_arrays(*arrays: Any) -> Any:
+        import numpy as np
+
+        positions = arrays[0].to_numpy() if has_positions else np.full(len(arrays[0]), NO_POSITION)
+        return caller.call_with_arrays(positions, *map(_convert_argument, arrays[has_positions:]))
+
+    function: Callable[..., Any] = call_with_arrays
+    if caller.function.kind == "scalar":
+        function = partial(caller.call_with_values, *([] if has_positions else [NO_POSITION]))
     # DuckDB takes the parameter count from the signature.
-    call_with_files.__signature__ = inspect.Signature(  # type: ignore[attr-defined]
+    function.__signature__ = inspect.Signature(  # type: ignore[attr-defined]
         [inspect.Parameter(f"argument_{index}", inspect.Parameter.POSITIONAL_ONLY) for index in range(parameter_count)]
     )
-    return call_with_files
+    return function
 
 
 def _adapt_function(function: PythonFunction) -> dict[str, Callable[..., Any]]:
@@ -78,7 +85,7 @@ def _adapt_function(function: PythonFunction) -> dict[str, Callable[..., Any]]:
     code = _load_code(function)
     match function.kind:
         case "scalar":
-            return {function.name: _adapt_scalar_function(code)}
+            return {function.name: code}
         case "arrow":
             return {function.name: _adapt_arrow_function(code, function.name, function.return_type)}
         case "batch":
@@ -102,20 +109,11 @@ def _load_code(function: PythonFunction) -> Any:
         ) from error
 
 
-def _adapt_scalar_function(function: Callable[..., Any]) -> Callable[..., Any]:
-    """DuckDB's own NULL propagation forbids NULL results, so NULL arguments are handled here."""
-
-    def call_with_values(*values: Any) -> Any:
-        return None if any(value is None for value in values) else function(*values)
-
-    return call_with_values
-
-
 def _adapt_arrow_function(function: Callable[..., Any], name: str, return_type: str) -> Callable[..., Any]:
     import pyarrow as pa
 
     def call_with_arrays(*arrays: Any) -> Any:
-        result = function(*map(_convert_argument, arrays))
+        result = function(*arrays)
         if len(result) != len(arrays[0]):
             raise ValueError(f"function {name} returned {len(result)} values for {len(arrays[0])} rows")
         if return_type.upper() == "JSON":  # DuckDB casts strings to every other return type.
@@ -136,7 +134,7 @@ def _adapt_batch_function(function: Callable[..., Any], schema: Any, *, is_singl
         return output if output.schema == output_schema else output.cast(output_schema)
 
     def call_with_rows(rows: Any) -> Any:
-        batch = pa.RecordBatch.from_struct_array(_convert_argument(rows))
+        batch = pa.RecordBatch.from_struct_array(rows)
         batches = [batch.slice(index, 1) for index in range(len(batch))] if is_single_row else [batch]
         outputs = list(map(map_batch, batches))
         offsets = accumulate([0, *map(len, outputs), *[0] * (len(batch) - len(outputs))])

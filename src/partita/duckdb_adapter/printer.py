@@ -13,6 +13,7 @@ from partita.ir.expressions import (
     Expression,
     WindowCall,
     build_infix,
+    contains_python_call,
     find_attributes,
     format_list,
     walk_expression,
@@ -87,7 +88,9 @@ def build_select(operator: Operator, read_input: InputReader, filtered: frozense
             if any(map(can_fail, filtered_values)) and _contains_operator(operator.child, Filter | Join, read_input):
                 # DuckDB would substitute the value into the filter above, and evaluate that before the value's guard.
                 child = child.block_filter_pushdown()
-            return replace(child, values=names | {a: value.sql for a, value in operator.definitions.items()})
+            select = replace(child, values=names | {a: value.sql for a, value in operator.definitions.items()})
+            # DuckDB would repeat a Python call in each filter on its result.
+            return select.block_filter_pushdown() if any(map(contains_python_call, operator.operands)) else select
         case Filter():
             if any(map(can_fail, operator.predicates)) and _contains_operator(operator.child, Join, read_input):
                 # DuckDB would move the filter below the join, to rows that the join removes.

@@ -2,8 +2,10 @@
 
 from partita.duckdb_adapter.error_texts import ErrorCause, find_error_cause, remove_query_excerpt, shorten_message
 from partita.duckdb_adapter.file_system import restore_paths
+from partita.duckdb_adapter.function_calls import call_state
 from partita.execution.context import TaskContext
 from partita.model.errors import (
+    FunctionError,
     InputFileError,
     LocalDiskError,
     PartitaError,
@@ -17,6 +19,8 @@ def classify_error(error: Exception, context: TaskContext) -> PartitaError | Non
     """Returns None for an exception that is not expected, which the worker reports as a crash."""
     if isinstance(error, PartitaError):
         return error
+    if call_state.last_error and f"{FunctionError.__name__}: " in str(error):
+        return call_state.last_error
     if isinstance(error, MemoryError):
         return TaskMemoryError(f"an allocation failed: {error}")
     message = remove_query_excerpt(restore_paths(str(error)))

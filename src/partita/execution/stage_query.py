@@ -152,7 +152,8 @@ class StageQuery:
     def _run_oversized_range(self, batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
         """For a key range that exceeds the memory budget and cannot be cut. batches is its result, not yet started."""
         if self._stage.is_row_wise:  # It streams, so there is memory for a second thread.
-            yield from self._read_ahead(batches)
+            # A timeout can interrupt a Python function only on the main thread.
+            yield from batches if self._plan.functions else self._read_ahead(batches)
         elif self._budget.can_hold_sort_partition(self._estimate_row_bytes(self._readers)):
             yield from batches
         elif self._stage.unsorted_sql is None:

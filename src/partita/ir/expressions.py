@@ -183,6 +183,10 @@ def walk_expression(expression: Expression) -> Iterator[Expression]:
             yield from walk_expression(argument)
 
 
+def contains_python_call(expression: Expression) -> bool:
+    return any(isinstance(node, Call) and node.is_python for node in walk_expression(expression))
+
+
 def find_attributes(*expressions: Expression) -> set[Attribute]:
     attributes = set[Attribute]()
     for expression in expressions:

@@ -6,7 +6,7 @@ from dataclasses import fields, is_dataclass, replace
 from typing import Any
 
 from partita.ir.context import PlanContext
-from partita.ir.expressions import Attribute, Call, Expression, walk_expression
+from partita.ir.expressions import Attribute, Call, Expression, contains_python_call
 from partita.ir.operators import (
     Constant,
     DomainScan,
@@ -110,8 +110,7 @@ def replace_in_plan(root: Operator, target: Operator, replacement: Operator, con
 
 
 def calls_python(operator: Operator) -> bool:
-    nodes = (node for operand in operator.operands for node in walk_expression(operand))
-    return any(isinstance(node, Call) and node.is_python for node in nodes)
+    return any(map(contains_python_call, operator.operands))
 
 
 def replace_expressions(value: Any, transform: Callable[[Expression], Expression]) -> Any:

@@ -1,5 +1,6 @@
 """What the driver asks of a worker, and how a worker describes a failure."""
 
+import math
 from typing import Literal
 
 from partita.model.record import Record
@@ -34,6 +35,9 @@ class Assignment(Record, frozen=True):
     """Digest of the content of the task's inputs, to be copied into the manifest."""
     staging: StagingDirectory | None = None
     """If the attempt wins, it links its output files into this directory before it reports."""
+    stall_timeout_seconds: float = math.inf
+    function_memory_bytes: int = 0
+    """The part of the attempt's memory that is left to Python functions."""
 
 
 ByteRange = tuple[int, int]
@@ -50,6 +54,13 @@ class BlockedRead(Record, frozen=True, array_like=True):
 class BlockedAttempt(Record, frozen=True, array_like=True):
     attempt: Attempt
     reads: tuple[BlockedRead, ...]
+
+
+class AttemptStall(Record, frozen=True, array_like=True):
+    seconds: float
+    """Since the attempt's last progress."""
+    reason: str
+    is_in_function: bool
 
 
 FailureKind = Literal["permanent", "input", "memory", "intermediate", "storage", "disk", "crash", "aborted"]

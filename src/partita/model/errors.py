@@ -39,6 +39,17 @@ class BadFileError(InputFileError):
         """By path."""
 
 
+class FunctionError(PartitaError):
+    """A user's Python function raised on a row between two source positions."""
+
+    def __init__(self, function_name: str, positions: tuple[int, int], details: str, is_out_of_memory: bool) -> None:
+        super().__init__(f"function {function_name} failed\n{details}".encode(errors="backslashreplace").decode())
+        self.function_name = function_name
+        self.positions = positions
+        self.details = details
+        self.is_out_of_memory = is_out_of_memory
+
+
 class TaskMemoryError(PartitaError):
     """The task exceeded its memory limit and must be split or given more memory."""
 

@@ -128,6 +128,8 @@ class JobStatus(Record, frozen=True):
     files_opened: int = 0
     peak_task_memory_bytes: int = 0
     cpu_seconds: float = 0.0
+    function_error_count: int = 0
+    """Calls in committed tasks whose error or timeout on_error="null" turned into NULL."""
     stages: tuple[StageStatus, ...] = ()
     ledger: tuple[LedgerEntry, ...] = ()
     """One entry for each input of each complete stage."""

@@ -195,6 +195,7 @@ class TaskMetrics(Record, frozen=True, omit_defaults=True):
     peak_memory_bytes: int = 0
     wall_seconds: float = 0.0
     cpu_seconds: float = 0.0
+    function_error_count: int = 0
 
 
 class TaskResult(Record, frozen=True, omit_defaults=True):

@@ -30,6 +30,14 @@ def parse_duration(text: str) -> float:
     return float(match[1]) * _DURATION_UNITS[match[2].lower()]
 
 
+def convert_size(size: int | str | None) -> int | None:
+    return parse_size(size) if isinstance(size, str) else size
+
+
+def convert_duration(duration: float | str | None) -> float | None:
+    return parse_duration(duration) if isinstance(duration, str) else duration
+
+
 def format_size(size_bytes: float) -> str:
     for unit, scale in (("TB", 1e12), ("GB", 1e9), ("MB", 1e6), ("kB", 1e3)):
         if size_bytes >= scale:

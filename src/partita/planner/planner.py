@@ -46,6 +46,7 @@ from partita.optimizer.logical.defer_projections import defer_projections
 from partita.optimizer.logical.expand_in_subqueries import expand_in_subqueries
 from partita.optimizer.logical.extract_join_keys import extract_join_keys
 from partita.optimizer.logical.inline_correlations import inline_correlations
+from partita.optimizer.logical.isolate_python_calls import isolate_python_calls
 from partita.optimizer.logical.limit_ranks import limit_ranks
 from partita.optimizer.logical.merge_equal_attributes import remove_aliases, reuse_definitions
 from partita.optimizer.logical.order_joins import order_joins
@@ -64,6 +65,7 @@ from partita.optimizer.validation.stages import check_stages
 from partita.optimizer.validation.structure import check_structure
 from partita.physical.builder import StageBuilder
 from partita.physical.compression import choose_compression
+from partita.physical.function_positions import pass_positions_to_functions
 from partita.planner.sinks import (
     check_output_settings,
     describe_sink,
@@ -104,6 +106,7 @@ RULES: tuple[Rule, ...] = (
     select_rows,
     unpack_structs,
     remove_aliases,
+    isolate_python_calls,
     sample_narrow_filters,
     bucket_output,
     order_sharded_output,
@@ -115,7 +118,13 @@ RULES: tuple[Rule, ...] = (
     partition_ordered_output,
 )
 """Choices that depend on sizes. The plan is pruned before each one."""
-PHYSICAL_RULES: tuple[Rule, ...] = (reduce_hot_keys, reduce_join_inputs, merge_exchanges, exchange_sharded_output)
+PHYSICAL_RULES: tuple[Rule, ...] = (
+    reduce_hot_keys,
+    reduce_join_inputs,
+    merge_exchanges,
+    exchange_sharded_output,
+    pass_positions_to_functions,
+)
 """Applied once the Shuffles are in place."""
 CHECKS_EVERY_RULE = False
 """The tests turn it on, to find the rule that breaks a plan. A job needs only the check of the finished plan, which

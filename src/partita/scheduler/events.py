@@ -2,7 +2,7 @@
 
 from typing import Literal
 
-from partita.model.assignment import Attempt, AttemptFailure, BlockedAttempt, StagingDirectory
+from partita.model.assignment import Attempt, AttemptFailure, AttemptStall, BlockedAttempt, StagingDirectory
 from partita.model.job import JobHistory, JobSpec, TaskRecord
 from partita.model.plan import InputFile, Plan
 from partita.model.record import Record
@@ -55,6 +55,8 @@ class HeartbeatReceived(Event, frozen=True):
     """Set while the worker's mount hangs or fails."""
     blocked_attempts: tuple[BlockedAttempt, ...] = ()
     """Includes attempts that failed recently."""
+    stalls: dict[str, AttemptStall] = {}
+    """By attempt id."""
 
 
 class WorkerDraining(Event, frozen=True):

@@ -223,12 +223,15 @@ class Job:
     def _find_stall(self) -> Stall | None:
         now = self._context.now
         stalls = [self._requests.find_stall(now)]
-        progressed_at = 0.0
+        progressed_at, function_stalls = 0.0, []
         if (run := self.run) is not None:
             progressed_at = run.progressed_at
             if run.phase == "running":
                 stalls += [run.find_storage_stall(), self._context.pool.find_stall(now), run.find_slot_stall()]
+                stalls += run.attempt_stalls.list_stalls(is_in_function=False)
+                function_stalls = run.attempt_stalls.list_stalls(is_in_function=True)
         stalls_since_progress = [stall._replace(since=max(stall.since, progressed_at)) for stall in stalls if stall]
+        stalls_since_progress += function_stalls  # The progress of other tasks does not end them.
         longest = max(stalls_since_progress, key=lambda stall: stall.observed_at - stall.since, default=None)
         return longest if longest and now - longest.since >= _STALL_GRACE_SECONDS else None
 

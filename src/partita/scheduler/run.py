@@ -22,7 +22,7 @@ from partita.scheduler.recovery import retry_policy
 from partita.scheduler.recovery.bad_files import BadFileCollector
 from partita.scheduler.recovery.checkpoints import CheckpointBuilder
 from partita.scheduler.recovery.lost_files import LossDetector
-from partita.scheduler.recovery.stall import BlockedTaskTracker, Stall, StorageFailureTracker
+from partita.scheduler.recovery.stall import AttemptStallTracker, BlockedTaskTracker, Stall, StorageFailureTracker
 from partita.scheduler.recovery.storage_requests import StorageRequests
 from partita.scheduler.reporting.timeline import Outcome, Timeline
 from partita.scheduler.resizing import TaskResizer
@@ -50,6 +50,7 @@ class JobRun:
         self.timeline = Timeline()
         self.storage_failures = StorageFailureTracker()
         self.blocked_tasks = BlockedTaskTracker()
+        self.attempt_stalls = AttemptStallTracker()
         self.loss_detector = LossDetector(self.spec.job_id, self.graph, requests, context)
         self._bad_files = BadFileCollector(graph)
         self.staging = EarlyStaging(spec, graph.plan.sink, requests, context)

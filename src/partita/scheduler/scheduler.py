@@ -166,6 +166,8 @@ class Scheduler:
                 is_working = running.progressed_at == now and running.progress and not worker.consecutive_failure_count
                 if is_working and (run := self._find_run(running.attempt)) is not None:
                     run.record_attempt_progress()
+            if attempt_id in event.stalls and (run := self._find_run(running.attempt)) is not None:
+                run.attempt_stalls.record_stall(running, event.stalls[attempt_id], now)
             is_absent = now - running.reported_at > self._context.config.heartbeat_timeout_seconds
             if is_absent:
                 self._pool.remove_attempt(worker, running)

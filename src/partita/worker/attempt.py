@@ -12,6 +12,7 @@ from pathlib import Path
 import duckdb
 import msgspec
 
+from partita.duckdb_adapter.function_calls import call_state
 from partita.execution.context import TaskContext
 from partita.execution.runner import execute_task
 from partita.model import errors
@@ -24,6 +25,7 @@ from partita.storage.committer import link_output_files
 from partita.storage.job_store import JobStore
 from partita.storage.mount import apply_shared_umask
 from partita.storage.posix import PosixStorage
+from partita.worker.function_failures import describe_call
 from partita.worker.pipe import FailureRaised, RecordCommitted, RunAttempt
 
 _MAX_DEFECT_LENGTH = 600
@@ -67,7 +69,10 @@ class AttemptRunner:
         _logger.debug("executing attempt", extra=msgspec.structs.asdict(attempt))
         started_at = time.time()
         job_directory = Path(request.storage_directory, store.job_directory)
-        context = TaskContext(job_directory, attempt.attempt_id, request.memory_limit_bytes, self._spill_directory)
+        memory_bytes = max(
+            request.memory_limit_bytes - assignment.function_memory_bytes, request.memory_limit_bytes // 16
+        )
+        context = TaskContext(job_directory, attempt.attempt_id, memory_bytes, self._spill_directory)
         context.is_recomputation = attempt.generation > 0
         try:
             result = self._execute_task(request, plan, context)
@@ -97,15 +102,22 @@ class AttemptRunner:
         except OSError as error:
             raise errors.LocalDiskError(f"cannot create the spill directory: {error}") from error
         _reset_peak_memory()
+        call_state.begin_task()
         self._context = context
         worker_umask = os.umask(0o077)
         os.umask(worker_umask | plan.sink.umask)
         try:
             result = execute_task(request.assignment.task, plan, context)
+        except errors.FunctionError as error:
+            location = describe_call(error.function_name, error.positions, request.assignment.task)
+            error_type = errors.TaskMemoryError if error.is_out_of_memory else errors.PermanentTaskError
+            raise error_type(f"error in {location}\n{error.details}") from None
         finally:
             self._context = None
             os.umask(worker_umask)
-        metrics = msgspec.structs.replace(result.metrics, peak_memory_bytes=_read_peak_memory())
+        metrics = msgspec.structs.replace(
+            result.metrics, peak_memory_bytes=_read_peak_memory(), function_error_count=call_state.nulled_row_count
+        )
         return msgspec.structs.replace(result, metrics=metrics)
 
 

@@ -1,14 +1,18 @@
 """The main loop of an executor process, which runs one attempt at a time."""
 
 import faulthandler
+import mmap
 import os
+import signal
 import socket
 import threading
 import time
 from pathlib import Path
 
+from partita.duckdb_adapter.function_calls import call_state, interrupt_expired_call
 from partita.execution.read_errors import list_blocked_reads
 from partita.execution.scan.prefetch import InputPrefetcher
+from partita.model.call_record import RECORD_BYTES, STACK_SIGNAL, TIMEOUT_SIGNAL
 from partita.worker.attempt import AttemptRunner
 from partita.worker.pipe import (
     ExecutorReport,
@@ -52,7 +56,10 @@ class _Executor:
             self._connection.sendall(encode_message(report))
 
 
-def serve_attempts(connection: socket.socket, spill_directory: Path) -> None:
+def serve_attempts(connection: socket.socket, spill_directory: Path, state_descriptor: int) -> None:
     """Returns when the supervisor closes the connection."""
-    faulthandler.enable()
+    call_state.record.attach_buffer(mmap.mmap(state_descriptor, RECORD_BYTES))
+    faulthandler.enable(state_descriptor, all_threads=False)
+    faulthandler.register(STACK_SIGNAL, state_descriptor, all_threads=False)
+    signal.signal(TIMEOUT_SIGNAL, interrupt_expired_call)
     _Executor(connection, spill_directory).serve_requests()

@@ -4,17 +4,21 @@ import asyncio
 import contextlib
 import ctypes
 import fcntl
+import mmap
 import os
+import signal
 import socket
 from collections.abc import AsyncIterator
 
 import msgspec
 import psutil
 
+from partita.model.call_record import RECORD_BYTES, STACK_SIGNAL, CallRecord
 from partita.worker.launcher import ExecutorLauncher
 from partita.worker.pipe import SIZE_PREFIX, ExecutorReport, ExecutorRequest, ExecutorStarted, encode_message
 
 _LOG_TAIL_BYTES = 8 << 10
+_MAX_STACK_BYTES = 16 << 10
 _MFD_CLOEXEC = 1
 _REPORT_DECODER: msgspec.msgpack.Decoder[ExecutorReport] = msgspec.msgpack.Decoder(ExecutorReport)
 
@@ -24,9 +28,12 @@ class ExecutorHandle:
 
     def __init__(self, launcher: ExecutorLauncher) -> None:
         self._socket, executor_socket = socket.socketpair()
-        self._log_descriptor = _create_log_file()
+        self._log_descriptor = _create_memory_file()
+        self._state_descriptor = _create_memory_file()
+        os.ftruncate(self._state_descriptor, RECORD_BYTES)
+        self.call_record = CallRecord(mmap.mmap(self._state_descriptor, RECORD_BYTES))
         with executor_socket:
-            launcher.launch_executor(executor_socket, self._log_descriptor)
+            launcher.launch_executor(executor_socket, self._log_descriptor, self._state_descriptor)
         self.prefetch_started_at = 0.0
         self._log_tail = b""
         self._process: psutil.Process | None = None
@@ -85,19 +92,32 @@ class ExecutorHandle:
         os.ftruncate(self._log_descriptor, 0)
         return content[-_LOG_TAIL_BYTES:].decode(errors="replace")
 
+    def send_signal(self, signal_number: int) -> None:
+        if self._process is not None:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                self._process.send_signal(signal_number)
+
+    def request_stack(self) -> None:
+        os.ftruncate(self._state_descriptor, RECORD_BYTES)
+        self.send_signal(STACK_SIGNAL)
+
+    def read_stack(self) -> str:
+        """Returns the Python stack that the executor last wrote, on request or as it crashed."""
+        text = os.pread(self._state_descriptor, _MAX_STACK_BYTES, RECORD_BYTES).decode(errors="replace")
+        return text[max(text.rfind("Fatal Python error"), 0) :]
+
     def kill(self) -> None:
         """Does not wait: a process that is blocked on a hung mount exits only when its call returns."""
         self._is_killed = True
         os.close(self._log_descriptor)
-        if self._process is not None:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                self._process.kill()
+        os.close(self._state_descriptor)
+        self.send_signal(signal.SIGKILL)
 
 
-def _create_log_file() -> int:
+def _create_memory_file() -> int:
     """Returns the descriptor of an in-memory file, which stays readable after a crash and with a full disk."""
     # Interpreters that were built against an old glibc, such as conda-forge's, lack os.memfd_create.
-    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(b"executor-log", _MFD_CLOEXEC)
+    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(b"executor", _MFD_CLOEXEC)
     if descriptor < 0:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
     fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)

@@ -26,7 +26,7 @@ _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
 _libc = ctypes.CDLL(None)
 
-_ExecutorMain = Callable[[socket.socket, Path], None]
+_ExecutorMain = Callable[[socket.socket, Path, int], None]
 
 
 class _ForkServer:
@@ -48,24 +48,27 @@ class _ForkServer:
                     os.read(signal_reader, 4096)
                     self._reap_executors()
                     continue
-                data, descriptors, _, _ = socket.recv_fds(self._requests, 1, 2)
+                data, descriptors, _, _ = socket.recv_fds(self._requests, 1, 3)
                 if not data:
                     return
-                self._fork_executor(socket.socket(fileno=descriptors[0]), descriptors[1])
+                self._fork_executor(socket.socket(fileno=descriptors[0]), *descriptors[1:])
         finally:
             # Does not wait: a process that is blocked on a hung mount exits only when its call returns.
             for process_id in self._sockets:
                 os.kill(process_id, signal.SIGKILL)
 
-    def _fork_executor(self, connection: socket.socket, log_descriptor: int) -> None:
+    def _fork_executor(self, connection: socket.socket, log_descriptor: int, state_descriptor: int) -> None:
         parent_id = os.getpid()
         process_id = os.fork()
         if process_id == 0:
-            self._run_executor(connection, log_descriptor, parent_id)
+            self._run_executor(connection, log_descriptor, state_descriptor, parent_id)
         os.close(log_descriptor)
+        os.close(state_descriptor)
         self._sockets[process_id] = connection
 
-    def _run_executor(self, connection: socket.socket, log_descriptor: int, parent_id: int) -> NoReturn:
+    def _run_executor(
+        self, connection: socket.socket, log_descriptor: int, state_descriptor: int, parent_id: int
+    ) -> NoReturn:
         try:
             _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
             if os.getppid() != parent_id:
@@ -77,7 +80,7 @@ class _ForkServer:
             os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
             os.dup2(log_descriptor, 1)
             os.dup2(log_descriptor, 2)
-            self._serve_attempts(connection, self._spill_root / str(os.getpid()))
+            self._serve_attempts(connection, self._spill_root / str(os.getpid()), state_descriptor)
             os._exit(0)
         except BaseException:
             traceback.print_exc()

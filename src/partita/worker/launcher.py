@@ -22,9 +22,9 @@ class ExecutorLauncher:
         self._arguments = (spill_directory, log_level)
         self._start_fork_server()
 
-    def launch_executor(self, executor_socket: socket.socket, log_descriptor: int) -> None:
+    def launch_executor(self, executor_socket: socket.socket, log_descriptor: int, state_descriptor: int) -> None:
         """Asks for an executor that serves executor_socket. Restarts the fork server if it has died."""
-        descriptors = [executor_socket.fileno(), log_descriptor]
+        descriptors = [executor_socket.fileno(), log_descriptor, state_descriptor]
         try:
             socket.send_fds(self._socket, [b"\0"], descriptors)
         except ConnectionError:

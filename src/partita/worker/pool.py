@@ -11,8 +11,9 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from partita.control.messages import AttemptReport, PrefetchOrder
-from partita.model.assignment import Assignment, Attempt, AttemptFailure
+from partita.model.assignment import Assignment, Attempt, AttemptFailure, AttemptStall
 from partita.model.errors import PartitaError
+from partita.worker.attempt_monitor import AttemptMonitor
 from partita.worker.blocked_reads import BlockedReads
 from partita.worker.executor_handle import ExecutorHandle
 from partita.worker.launcher import ExecutorLauncher
@@ -33,6 +34,8 @@ _logger = logging.getLogger(__name__)
 class _RunningAttempt:
     attempt: Attempt
     memory_limit_bytes: int
+    max_idle_bytes: float
+    monitor: AttemptMonitor
     oom_kill_count: int = field(default_factory=read_oom_kill_count)
     progress: float = 0.0
     checked_cpu_seconds: float = -math.inf
@@ -79,6 +82,10 @@ class ExecutorPool:
     def get_progress(self) -> dict[str, float]:
         return {running.attempt.attempt_id: running.progress for running in self._running.values()}
 
+    def find_stalls(self) -> dict[str, AttemptStall]:
+        stalls = {running.attempt.attempt_id: running.monitor.find_stall() for running in self._running.values()}
+        return {attempt_id: stall for attempt_id, stall in stalls.items() if stall}
+
     def check_storage_suspect(self) -> bool:
         """Returns whether, since the previous call, an attempt has failed on storage or has used almost no CPU."""
         is_suspect, self._has_storage_failed = self._has_storage_failed, False
@@ -89,14 +96,21 @@ class ExecutorPool:
         return is_suspect
 
     def start_attempt(self, storage_directory: str, worker_id: str, assignment: Assignment) -> None:
+        memory_limit_bytes = self._task_memory_bytes * assignment.attempt.slot_count
+        function_bytes = min(assignment.function_memory_bytes, memory_limit_bytes)
+        max_idle_bytes = function_bytes + _MAX_IDLE_MEMORY_SHARE * (memory_limit_bytes - function_bytes)
+        while (
+            self._idle and self._idle[-1].read_resident_bytes() > max_idle_bytes and self._idle[-1] in self._finished_at
+        ):
+            self._retire_executor(self._idle[-1])
         # The executor that finished last has the job's connection and its buffers ready.
         executor = self._idle.pop() if self._idle else self._launch_executor()
         self._finished_at.pop(executor, None)
         # The attempt may use the memory of its other slots, in which idle executors keep their buffers.
         for other_executor in self._idle[::-1][: assignment.attempt.slot_count - 1]:
             self._retire_executor(other_executor)
-        memory_limit_bytes = self._task_memory_bytes * assignment.attempt.slot_count
-        self._running[executor] = _RunningAttempt(assignment.attempt, memory_limit_bytes)
+        monitor = AttemptMonitor(executor, assignment)
+        self._running[executor] = _RunningAttempt(assignment.attempt, memory_limit_bytes, max_idle_bytes, monitor)
         executor.send_request(RunAttempt(storage_directory, worker_id, assignment, memory_limit_bytes))
 
     def start_prefetch(self, order: PrefetchOrder) -> None:
@@ -138,7 +152,8 @@ class ExecutorPool:
             self._count_start_failure(executor)
             running = self._running.get(executor)
             has_oom_killer_run = running is not None and read_oom_kill_count() > running.oom_kill_count
-            self._replace_executor(executor, describe_exit(exit_code, has_oom_killer_run))
+            failure = describe_exit(exit_code, has_oom_killer_run)
+            self._replace_executor(executor, running.monitor.add_location(failure) if running else failure)
 
     def _count_start_failure(self, executor: ExecutorHandle) -> None:
         self._start_failure_count = 0 if executor.has_started else self._start_failure_count + 1
@@ -146,14 +161,15 @@ class ExecutorPool:
             raise PartitaError(f"executor processes do not start. {executor.take_log()}".strip())
 
     def _complete_attempt(self, executor: ExecutorHandle, report: RecordCommitted) -> None:
-        attempt = self._running.pop(executor).attempt
+        running = self._running.pop(executor)
+        attempt = running.attempt
         self.blocked_reads.set_reads(attempt, ())
         self._report_attempt(AttemptReport(attempt, report.record))
         if output := executor.take_log():
             _logger.info("attempt printed output", extra={"attempt_id": attempt.attempt_id, "output": output})
         self._idle.append(executor)
         self._finished_at[executor] = time.monotonic()
-        if executor.read_resident_bytes() > _MAX_IDLE_MEMORY_SHARE * self._task_memory_bytes:
+        if executor.read_resident_bytes() > running.max_idle_bytes:
             self._retire_executor(executor)
         self._fill_slots()
 
@@ -179,7 +195,10 @@ class ExecutorPool:
             resident_bytes, limit_bytes = executor.read_resident_bytes(), running.memory_limit_bytes
             if resident_bytes > limit_bytes:
                 message = f"resident memory of {resident_bytes >> 20} MiB exceeds the limit of {limit_bytes >> 20} MiB"
-                self._replace_executor(executor, AttemptFailure("memory", message))
+                running.monitor.set_failure(AttemptFailure("memory", message))
+            running.monitor.check_progress(running.progress)
+            if failure := running.monitor.find_failure():
+                self._replace_executor(executor, running.monitor.add_location(failure))
 
     def _release_idle_memory(self) -> None:
         now = time.monotonic()

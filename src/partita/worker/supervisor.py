@@ -168,7 +168,8 @@ class Supervisor:
     async def _send_heartbeats(self, channel: Channel) -> None:
         while time.monotonic() - self._last_contact_at < _RECONNECT_SECONDS:
             progress, blocked_attempts = self._pool.get_progress(), self._pool.blocked_reads.list_attempts()
-            channel.send_message(Heartbeat(progress, self._monitor.get_unhealthy_reason(), blocked_attempts))
+            unhealthy_reason = self._monitor.get_unhealthy_reason()
+            channel.send_message(Heartbeat(progress, unhealthy_reason, blocked_attempts, self._pool.find_stalls()))
             await asyncio.sleep(HEARTBEAT_SECONDS)
         raise TimeoutError(f"the driver has not answered for {_RECONNECT_SECONDS:.0f} s")
 

@@ -18,6 +18,7 @@ from partita.ir.expressions import (
     build_not,
     build_null_test,
     build_total_predicate,
+    contains_python_call,
     find_attributes,
     split_conjuncts,
     substitute_attributes,
@@ -38,7 +39,6 @@ from partita.ir.operators import (
     map_children,
     walk_operators,
 )
-from partita.ir.sharing import calls_python
 from partita.ir.types import BOOLEAN
 from partita.ir.uniqueness import split_equality
 from partita.optimizer.estimates import estimate_width
@@ -74,8 +74,10 @@ def _push(operator: Operator, predicates: Predicates) -> Operator:
             # Right above a scan, substituting would only evaluate a definition twice.
             is_above_scan = all(isinstance(n, Project | Filter) or not n.children for n in walk_operators(operator))
             computed = {a for a, value in operator.definitions.items() if is_above_scan and isinstance(value, Call)}
-            computed |= {attribute for attribute, value in operator.definitions.items() if is_volatile(value)}
-            below, above = _split(predicates, lambda p: not find_attributes(p) & computed and _stays_small(p, operator))
+            computed |= {
+                a for a, value in operator.definitions.items() if is_volatile(value) or contains_python_call(value)
+            }
+            below, above = _split(predicates, lambda p: not find_attributes(p) & computed and stays_small(p, operator))
             below = [substitute_attributes(predicate, operator.definitions) for predicate in below]
         case Aggregate() | Window() | TopK() if operator.keys:
             keys = {key for key in operator.keys if has_exact_equality(key.type)}
@@ -87,7 +89,7 @@ def _push(operator: Operator, predicates: Predicates) -> Operator:
     return filter_operator(map_children(operator, lambda child: _push(child, below)), above)
 
 
-def _stays_small(predicate: Expression, project: Project) -> bool:
+def stays_small(predicate: Expression, project: Project) -> bool:
     """Substituting definitions that each use the previous one twice would double the predicate every time."""
     values = (project.definitions.get(node) for node in walk_expression(predicate) if isinstance(node, Attribute))
     return (
@@ -201,20 +203,22 @@ def _is_worth_copying(predicate: Expression, side: Operator, operands: Sequence[
     """Whether the predicate is cheap to evaluate twice, or may be the guard of an expression that can fail."""
     if is_volatile(predicate):
         return False
-    is_cheap = _is_narrow(predicate) and not calls_python(Filter(side, (predicate,)))
-    return is_cheap or _has_failing_operand(side) or any(can_fail(item) for item in operands if item != predicate)
+    failing = [*_find_failing_operands(side), *(item for item in operands if item != predicate and can_fail(item))]
+    if contains_python_call(predicate):
+        return not find_attributes(predicate).isdisjoint(find_attributes(*failing))
+    return _is_narrow(predicate) or bool(failing)
 
 
 def _is_narrow(expression: Expression) -> bool:
     return estimate_width(find_attributes(expression)) < WIDE_VALUE_BYTES
 
 
-def _has_failing_operand(operator: Operator) -> bool:
+def _find_failing_operands(operator: Operator) -> list[Expression]:
     """Searches the operators that a filter on any of their columns can pass."""
     if not isinstance(operator, Project | Filter | Join | Unnest | UnionAll):
-        return False
-    is_failing = not isinstance(operator, Filter) and any(map(can_fail, operator.operands))
-    return is_failing or any(map(_has_failing_operand, operator.children))
+        return []
+    failing = [] if isinstance(operator, Filter) else list(filter(can_fail, operator.operands))
+    return failing + [operand for child in operator.children for operand in _find_failing_operands(child)]
 
 
 def _is_join_key(predicate: Expression, operator: Operator) -> bool:

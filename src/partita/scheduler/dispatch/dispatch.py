@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from typing import Literal
 
 from partita.model.assignment import Assignment, Attempt
+from partita.model.functions import sum_function_memory
 from partita.model.task import Task
 from partita.scheduler.commands import StartAttempt
 from partita.scheduler.context import SchedulerContext
@@ -13,7 +14,7 @@ from partita.scheduler.dispatch.preemption import preempt_attempts
 from partita.scheduler.dispatch.speculation import Straggler, find_stragglers, has_duplicate_budget, would_block
 from partita.scheduler.dispatch.workers import Worker
 from partita.scheduler.graph.task_builder import build_task, count_files, list_intermediate_files
-from partita.scheduler.graph.task_set import RunningAttempt, TaskState
+from partita.scheduler.graph.task_set import RunningAttempt, TaskSet, TaskState
 from partita.scheduler.resizing import is_oversized
 from partita.scheduler.run import JobRun
 
@@ -69,6 +70,7 @@ class Dispatcher:
             if self._postpone_task(run, task):
                 self._remaining_budget -= _ATTEMPT_COST_FILE_COUNT
                 continue
+            self._reserve_function_memory(run, task.task_set)
             slot_count = self._get_slot_count(task)
             excluded_ids = [*reserved_ids, *self._list_avoided_ids(task)]
             worker = pool.active_workers.get(run.prefetcher.get_worker_id(task) or "")
@@ -137,6 +139,16 @@ class Dispatcher:
     def is_own_attempt(self, attempt_id: str) -> bool:
         return attempt_id.rpartition("-")[0] == self._attempt_id_prefix
 
+    def _reserve_function_memory(self, run: JobRun, task_set: TaskSet) -> None:
+        """Gives the set's attempts enough slots for their functions and half a slot for everything else."""
+        function_bytes = _get_function_memory(run, task_set)
+        if (
+            function_bytes
+            and not task_set.statistics.running_task_count
+            and (capacity := self._context.pool.get_capacity())
+        ):
+            task_set.slot_count = max(task_set.slot_count, math.ceil(function_bytes / capacity.task_memory_bytes + 0.5))
+
     def _get_slot_count(self, task: TaskState) -> int:
         slot_count = max(task.slot_count, task.task_set.slot_count)
         return slot_count if slot_count == 1 else min(slot_count, self._context.pool.get_max_slot_count())
@@ -175,11 +187,18 @@ class Dispatcher:
             description,
             task.task_set.get_resolved().get_lineage(task.spec),
             run.staging.offer_directory(task, attempt_id),
+            run.spec.stall_timeout_seconds,
+            _get_function_memory(run, task.task_set),
         )
         running = RunningAttempt(attempt, worker.worker_id, kind, now, now, now)
         self._context.pool.add_attempt(worker, running)
         run.attach_attempt(task, running)
         self._context.outbox.append(StartAttempt(worker.worker_id, assignment))
+
+
+def _get_function_memory(run: JobRun, task_set: TaskSet) -> int:
+    plan = run.graph.plan
+    return sum_function_memory(plan.functions, plan.stages[task_set.plan_index].sql) if task_set.kind == "query" else 0
 
 
 def _reads_lost_file(run: JobRun, description: Task) -> bool:

@@ -4,12 +4,14 @@ import itertools
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from partita.model.assignment import BlockedRead
+from partita.model.assignment import AttemptStall, BlockedRead
+from partita.scheduler.graph.task_set import RunningAttempt
 
 _MIN_BLOCKED_SECONDS = 10.0
 _REPORT_VALIDITY_SECONDS = 3.0
 _MAX_NAMED_PATH_COUNT = 8
 _MIN_FAILURE_COUNT = 3
+_MAX_TRACKED_ATTEMPT_COUNT = 16
 _FAILURE_VALIDITY_SECONDS = 60.0
 
 
@@ -18,6 +20,30 @@ class Stall(NamedTuple):
     observed_at: float
     """The latest evidence. Only the time up to it counts towards the stall timeout."""
     reason: str
+
+
+class AttemptStallTracker:
+    """Attempts that make no progress, according to their workers' latest heartbeats."""
+
+    def __init__(self) -> None:
+        self._stalls: dict[RunningAttempt, tuple[AttemptStall, float]] = {}
+
+    def record_stall(self, running: RunningAttempt, stall: AttemptStall, now: float) -> None:
+        if running in self._stalls or len(self._stalls) < _MAX_TRACKED_ATTEMPT_COUNT:
+            self._stalls[running] = stall, now
+
+    def list_stalls(self, *, is_in_function: bool) -> list[Stall]:
+        """An attempt that waits for a read is left to the detection of lost files."""
+        self._stalls = {
+            running: (stall, reported_at)
+            for running, (stall, reported_at) in self._stalls.items()
+            if running.task is not None and running.reported_at == reported_at and not running.blocked_paths
+        }
+        return [
+            Stall(reported_at - stall.seconds, reported_at, stall.reason)
+            for stall, reported_at in self._stalls.values()
+            if stall.is_in_function == is_in_function
+        ]
 
 
 class StorageFailureTracker:

@@ -52,6 +52,7 @@ def build_job_status(run: JobRun, state: JobState, now: float) -> JobStatus:
         files_opened=metrics.files_opened,
         peak_task_memory_bytes=metrics.peak_memory_bytes,
         cpu_seconds=metrics.cpu_seconds,
+        function_error_count=metrics.function_error_count,
         stages=stages,
         ledger=tuple(entry for task_set in graph.task_sets if task_set.result for entry in task_set.result.ledger),
         skipped_files=dict(graph.skipped_files),

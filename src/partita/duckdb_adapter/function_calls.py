@@ -1,0 +1,128 @@
+"""Calls a user's function: records the call for the supervisor, and applies the function's on_error policy."""
+
+import os
+import reprlib
+import threading
+import traceback
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from partita.model.call_record import RECORD_BYTES, CallRecord
+from partita.model.errors import FunctionError, UsageError
+from partita.model.functions import PythonFunction
+
+_ARGUMENT_FORMAT = reprlib.Repr()
+_ARGUMENT_FORMAT.maxstring = _ARGUMENT_FORMAT.maxother = 200
+
+
+class FunctionTimeout(BaseException):
+    """Not an Exception, so that the function's own handlers do not catch it."""
+
+
+@dataclass(slots=True)
+class CallState:
+    """Of this process, which runs one task at a time."""
+
+    record: CallRecord
+    nulled_row_count: int = 0
+    last_error: FunctionError | None = None
+    """DuckDB reports it only as text."""
+
+    def begin_task(self) -> None:
+        self.record.begin_task()
+        self.nulled_row_count, self.last_error = 0, None
+
+
+call_state = CallState(CallRecord(bytearray(RECORD_BYTES)))
+_running_function = threading.local()
+
+
+def get_file_path(name: str | os.PathLike[str]) -> str:
+    """Inside a Python function, returns the path of the job's copy of one of the function's files."""
+    paths: dict[str, str] = getattr(_running_function, "file_paths", {})
+    if (path := paths.get(os.path.basename(name))) is None:
+        raise UsageError(f"{os.fspath(name)!r} is not among the running function's files, which are {list(paths)}")
+    return path
+
+
+def interrupt_expired_call(*_: object) -> None:
+    """The handler of TIMEOUT_SIGNAL. The call may have returned since the signal was sent."""
+    if call_state.record.is_call_expired and (call := call_state.record.read_call()):
+        raise FunctionTimeout(f"the call exceeded its timeout of {call.timeout_seconds:g} s")
+
+
+@dataclass(frozen=True, slots=True)
+class FunctionCaller:
+    function: PythonFunction
+    implementation: Callable[..., Any]
+    file_paths: dict[str, str]
+
+    def call_with_values(self, position: int, *values: Any) -> Any:
+        """DuckDB's own NULL propagation forbids NULL results, so NULL arguments are handled here."""
+        if None in values:
+            return None
+        try:
+            return self._call(values, position, position)
+        except BaseException as cause:
+            self._handle_failed_row(cause, position, values)
+            return None
+
+    def call_with_arrays(self, positions: Any, *arrays: Any) -> Any:
+        """Halves a batch that fails, until the failing row is alone. positions is a NumPy array."""
+        import pyarrow as pa
+
+        if len(parts := self._call_on_slices(positions, arrays)) == 1:
+            return parts[0]
+        return pa.concat_tables([pa.table({"value": part}) for part in parts], promote_options="permissive")[0]
+
+    def _call_on_slices(self, positions: Any, arrays: Sequence[Any]) -> list[Any]:
+        bounds = int(positions.min()), int(positions.max())
+        try:
+            return [self._call(arrays, *bounds)]
+        except BaseException as error:
+            cause = error
+        if len(positions) == 1:
+            self._handle_failed_row(cause, bounds[0], [array[0].as_py() for array in arrays])
+            return [[None]]
+        parts = []
+        if _can_depend_on_row(cause):
+            for half in (slice(len(positions) // 2), slice(len(positions) // 2, None)):
+                parts += self._call_on_slices(positions[half], [array[half] for array in arrays])
+        if not parts or self.function.on_error == "raise":
+            raise self._build_error(cause, bounds, f"a batch of {len(positions)} rows")
+        return parts
+
+    def _call(self, arguments: Sequence[Any], first_position: int, last_position: int) -> Any:
+        _running_function.file_paths = self.file_paths
+        record = call_state.record
+        record.begin_call(self.function.name, self.function.timeout_seconds, first_position, last_position)
+        try:
+            result = self.implementation(*arguments)
+            record.end_call()
+        except BaseException:  # Unlike finally, this also covers a FunctionTimeout in the first end_call.
+            record.end_call()
+            raise
+        return result
+
+    def _handle_failed_row(self, cause: BaseException, position: int, values: Sequence[Any]) -> None:
+        if self.function.on_error == "raise" or not _can_depend_on_row(cause):
+            raise self._build_error(cause, (position, position), ", ".join(map(_ARGUMENT_FORMAT.repr, values)))
+        call_state.nulled_row_count += 1
+
+    def _build_error(self, cause: BaseException, positions: tuple[int, int], arguments: str) -> FunctionError:
+        details = traceback.TracebackException.from_exception(cause)
+        details.stack[:] = [frame for frame in details.stack if not _is_adapter_frame(frame.filename)]
+        text = f"arguments: {arguments}\n{''.join(details.format())}".rstrip()
+        call_state.last_error = FunctionError(self.function.name, positions, text, isinstance(cause, MemoryError))
+        return call_state.last_error
+
+
+def _is_adapter_frame(file_name: str) -> bool:
+    return os.path.dirname(file_name) == os.path.dirname(__file__)
+
+
+def _can_depend_on_row(cause: BaseException) -> bool:
+    """A fault of the worker or of the function's definition must not turn rows into NULL."""
+    is_system_error = isinstance(cause, OSError) and cause.errno is not None
+    return not is_system_error and not isinstance(cause, MemoryError | ImportError | NameError | UsageError)

@@ -1,0 +1,73 @@
+"""The running call of a Python function, in memory that an executor shares with its supervisor.
+
+The supervisor can read it after the executor has crashed, and while native code holds the executor's GIL.
+"""
+
+import mmap
+import signal
+import struct
+from typing import NamedTuple
+
+RECORD_BYTES = mmap.PAGESIZE
+NO_POSITION = (1 << 64) - 1
+STACK_SIGNAL = signal.SIGUSR1
+"""Makes the executor append its Python stack to the file that holds the record."""
+TIMEOUT_SIGNAL = signal.SIGUSR2
+
+_IS_RUNNING, _CALL_NUMBER, _EXPIRED_CALL_NUMBER, _FIRST_POSITION, _LAST_POSITION = range(5)
+_FUNCTION_OFFSET = 64
+_FUNCTION = struct.Struct("d256p")
+
+
+class FunctionCall(NamedTuple):
+    function_name: str
+    number: int
+    timeout_seconds: float
+    """0 for none."""
+    positions: tuple[int, int]
+    """The source positions of the first and the last row."""
+
+
+class CallRecord:
+    def __init__(self, buffer: mmap.mmap | bytearray) -> None:
+        self.attach_buffer(buffer)
+
+    def attach_buffer(self, buffer: mmap.mmap | bytearray) -> None:
+        self._buffer = buffer
+        self._words = memoryview(buffer).cast("Q")
+        self._function_name = ""
+
+    @property
+    def call_count(self) -> int:
+        return self._words[_CALL_NUMBER]
+
+    @property
+    def is_call_expired(self) -> bool:
+        return bool(self._words[_IS_RUNNING]) and self._words[_EXPIRED_CALL_NUMBER] == self.call_count
+
+    def begin_call(self, function_name: str, timeout_seconds: float, first_position: int, last_position: int) -> None:
+        if function_name is not self._function_name:
+            self._function_name = function_name
+            _FUNCTION.pack_into(self._buffer, _FUNCTION_OFFSET, timeout_seconds, function_name.encode())
+        words = self._words
+        words[_FIRST_POSITION], words[_LAST_POSITION] = first_position, last_position
+        words[_CALL_NUMBER] += 1
+        words[_IS_RUNNING] = 1
+
+    def end_call(self) -> None:
+        self._words[_IS_RUNNING] = 0
+
+    def begin_task(self) -> None:
+        """Another job's function of the same name may have another timeout."""
+        self._function_name = ""
+
+    def expire_call(self, call: FunctionCall) -> None:
+        self._words[_EXPIRED_CALL_NUMBER] = call.number
+
+    def read_call(self) -> FunctionCall | None:
+        words = self._words
+        if not words[_IS_RUNNING]:
+            return None
+        timeout_seconds, name = _FUNCTION.unpack_from(self._buffer, _FUNCTION_OFFSET)
+        positions = words[_FIRST_POSITION], words[_LAST_POSITION]
+        return FunctionCall(name.decode(errors="replace"), self.call_count, timeout_seconds, positions)
