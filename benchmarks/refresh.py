@@ -3,6 +3,7 @@
 import argparse
 import json
 import os
+import random
 import shutil
 import statistics
 import subprocess
@@ -39,6 +40,7 @@ class Crawl:
         self.directory, self.cores = directory, cores
         self.table = directory / "table"
         self.page_paths = sorted((data_directory / "pages").resolve().glob("*.parquet"))
+        random.Random(1).shuffle(self.page_paths)  # New files appear anywhere in the listing.
         self._blocklist = f"'{data_directory}/blocklist/*.parquet'"
         self._percent = 0
         (directory / "blocklist").mkdir()
@@ -78,7 +80,7 @@ class Crawl:
     def check_table(self) -> None:
         expected = fingerprint_script(SCRIPT.read_text(), self.directory)
         rows = duckdb.from_arrow(pa.RecordBatchReader.from_stream(DeltaTable(self.table).scan()))
-        actual = rows.aggregate("count(*), sum(hash(*COLUMNS(*)))").fetchone()
+        actual = rows.aggregate("count(*), sum(hash(*COLUMNS(*)))").fetchall()[0]
         assert actual == (expected.row_count, expected.hash_sum), (actual, expected)
 
 

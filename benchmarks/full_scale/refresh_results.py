@@ -42,8 +42,8 @@ class RefreshModel(ResultModel):
             case "identify_files":
                 row_count, key_range = sum(not s.row_group_start for s in task.file_splits["source"]), KeyRange(0, 1)
             case "locate_rows":
-                bounds = self._first_source_keys.take([keys.start, keys.end], mode="clip")
-                row_count, key_range = counts["table"], KeyRange(*bounds.tolist())
+                start, end = self._first_source_keys.take([keys.start, keys.end], mode="clip").tolist()
+                row_count, key_range = counts["table"], KeyRange(min(start, max(end - 1, 0)), max(end, 1))
             case "find_added":
                 row_count, key_range = counts["selected"] - _count_reused_rows(counts), keys
             case "find_deleted":

@@ -108,11 +108,13 @@ def test_cluster_scans_only_changed_files_and_survives_damaged_retained_files(cr
             assert count_scans(2) == {"reused": 2, "new": 1} and not list_retained_files(0)
             crawl.write_pages("a", "range(10000, 10050)")  # It changes the positions of all other files.
             refresh_table()
-            assert count_scans(3) == {"new": 4}
+            assert count_scans(3) == {"reused": 3, "new": 1}
             for path in list_retained_files(3):
                 path.write_bytes(bytes(path.stat().st_size))
             assert refresh_table().recomputed_task_count >= 4
             refresh_table(crawl.query.replace("BY url", "BY url[:7]"))
             assert count_scans(5) == {"new": 4}
+            refresh_table(crawl.query.replace("BY url", "BY url[:7]"), full_refresh=True)
+            assert count_scans(6) == {"new": 4}
             refresh_table(purge_deleted=True)
             assert not list_retained_files("*")

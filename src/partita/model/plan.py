@@ -293,6 +293,8 @@ class Stage(Record, frozen=True):
     selection: RowSelection | None = None
     """Runs in place of sql."""
     retention: ScanRetention | None = None
+    position_column_index: int | None = None
+    """The exchange column that has the scan's position, if no other value, filter or routing key depends on it."""
     row_limit: int | None = None
     """The scan may end after any of its leading files, once their tasks have written this many rows."""
     unsorted_sql: str | None = None

@@ -77,6 +77,8 @@ class ExchangeFile(Record, frozen=True, array_like=True):
     row_count: int
     key_range: KeyRange
     """Contains the routing keys of all rows."""
+    position_shift: tuple[int, int] | None = None
+    """In a file of an earlier job: the index of a column of positions, and the row groups that readers add to each."""
 
 
 class OutputFile(Record, frozen=True, omit_defaults=True):

@@ -53,6 +53,7 @@ from partita.physical.fan_out import describe_targets, lift_tee
 from partita.physical.input_selection import format_input_selection, is_input_selection
 from partita.physical.null_tests import find_null_tested_columns
 from partita.physical.opaque_columns import find_opaque_columns
+from partita.physical.position_columns import find_position_column
 from partita.physical.row_indexes import (
     find_wide_window_input,
     format_window_query,
@@ -138,7 +139,11 @@ class StageBuilder:
             stages = [self._build_stage(branch, columns, (), shuffle.keys) for branch in self._split_unions(child)]
         index = self._exchange_indexes[shuffle] = len(self.exchanges)
         self.exchanges.append(self._describe_exchange(shuffle, child.attributes))
-        self.stages += [msgspec.structs.replace(stage, output_exchange_index=index) for stage in stages]
+        position_index = find_position_column(child, child.attributes, shuffle.keys)
+        self.stages += [
+            msgspec.structs.replace(stage, output_exchange_index=index, position_column_index=position_index)
+            for stage in stages
+        ]
         return index
 
     def _describe_exchange(self, shuffle: Shuffle, attributes: Sequence[Attribute]) -> Exchange:

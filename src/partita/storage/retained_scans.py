@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from partita.model.errors import CorruptRecordError
 from partita.model.plan import POSITION_COLUMN, Plan, ScanInput, Stage
+from partita.model.record import Record
 from partita.model.table import RetainedRange, ScanRetention
 from partita.model.task import FileSplit, TaskResult
 from partita.model.version import __version__
@@ -36,13 +37,14 @@ def prepare_retention(storage: Storage, plan: Plan, may_reuse: bool) -> Plan:
     prefix = f"{layout.RETAINED_PREFIX}{xxhash.xxh3_64_hexdigest(plan.sink.path.encode())}-"
     directory, previous_directory = f"{prefix}{table.version}", f"{prefix}{table.version - 1}"
     is_retained = bool(table.row_signature) and not table.purge_deleted
-    kept_paths = (directory, previous_directory) if is_retained and may_reuse else ()
+    kept_paths = (directory, previous_directory) if is_retained else ()
     for path in (f"{layout.SCRATCH_DIRECTORY}/{name}" for name in storage.list_directory(layout.SCRATCH_DIRECTORY)):
         if path.startswith(prefix) and path not in kept_paths:
             discard_directory(storage, path)
     if not is_retained:
         return plan
     storage.create_directory(directory)
+    previous_directory += "" if may_reuse else "-absent"
     ranges = defaultdict(list)
     for name in list_if_present(storage, previous_directory):
         if name.endswith(_RESULT_SUFFIX):
@@ -57,6 +59,12 @@ def prepare_retention(storage: Storage, plan: Plan, may_reuse: bool) -> Plan:
     return replace(plan, stages=tuple(stages))
 
 
+class _Entry(Record, frozen=True):
+    result: TaskResult
+    first_key: int
+    """The routing key of the first file of the task, in the job that saved the entry."""
+
+
 class RetainedScan:
     """The entry of one task. Paths in a TaskResult are relative to job_directory."""
 
@@ -66,8 +74,10 @@ class RetainedScan:
         self._storage = storage
         self._job_directory = job_directory
         self._retention = stage.retention
-        if POSITION_COLUMN not in scan.column_names:
-            splits = [replace(split, first_routing_key=0) for split in splits]
+        self._position_index = stage.position_column_index
+        self._first_key = splits[0].first_routing_key
+        if POSITION_COLUMN not in scan.column_names or self._position_index is not None:
+            splits = [replace(split, first_routing_key=split.first_routing_key - self._first_key) for split in splits]
         count = sum(split.row_group_end - split.row_group_start for split in splits)
         first_hash, last_hash = (RetainedRange.hash_path(splits[index].file.path) for index in (0, -1))
         numbers = f"{first_hash}-{splits[0].row_group_start}-{last_hash}-{splits[-1].row_group_end}-{count}"
@@ -78,12 +88,13 @@ class RetainedScan:
         """Link the previous version's exchange file to file_path, and return its result."""
         directory = self._retention.previous_directory
         with suppress(OSError, CorruptRecordError):
-            result: TaskResult = decode_record(
-                self._name, self._storage.read_file(f"{directory}/{self._name}"), TaskResult
-            )
-            if (file := result.exchange_file) is not None:
-                self._storage.link(f"{directory}/{file.path}", f"{self._job_directory}/{file_path}")
-            return replace(result, exchange_file=file and replace(file, path=file_path))
+            entry: _Entry = decode_record(self._name, self._storage.read_file(f"{directory}/{self._name}"), _Entry)
+            if (file := entry.result.exchange_file) is None:
+                return entry.result
+            self._storage.link(f"{directory}/{file.path}", f"{self._job_directory}/{file_path}")
+            distance = self._first_key - entry.first_key + (file.position_shift[1] if file.position_shift else 0)
+            shift = (self._position_index, distance) if distance and self._position_index is not None else None
+            return replace(entry.result, exchange_file=replace(file, path=file_path, position_shift=shift))
         return None
 
     def save_result(self, result: TaskResult) -> None:
@@ -91,7 +102,7 @@ class RetainedScan:
         with suppress(OSError):
             if (file := result.exchange_file) is not None:
                 self._storage.link(f"{self._job_directory}/{file.path}", f"{directory}/{file.path}")
-            replace_file(self._storage, f"{directory}/{self._name}", encode_record(result))
+            replace_file(self._storage, f"{directory}/{self._name}", encode_record(_Entry(result, self._first_key)))
 
 
 def _compute_signature(stage: Stage, plan: Plan) -> str:

@@ -109,6 +109,8 @@ class ExchangeFileReader:
         for index in {0, len(batches) - 1}:
             batches[index] = _trim_batch(batches[index], key_range)
         batches = list(filter(len, batches))
+        if self.file.position_shift is not None:
+            batches = [_shift_positions(batch, *self.file.position_shift) for batch in batches]
         if batches and 2 * sum(map(len, batches)) < stored_row_count:
             return [pa.concat_batches(batches)]  # A slice would keep the whole extent in memory.
         return batches
@@ -152,6 +154,12 @@ def select_blocks(blocks: BlockIndex, key_range: KeyRange) -> BlockIndex:
     """Returns the entries of one file that overlap key_range."""
     start = blocks["last_key"].searchsorted(np.uint32(key_range.start))
     return blocks[start : blocks["first_key"].searchsorted(np.uint32(key_range.end - 1), "right")]
+
+
+def _shift_positions(batch: pa.RecordBatch, column_index: int, row_group_count: int) -> pa.RecordBatch:
+    index = column_index + 1  # The routing key comes first.
+    positions = batch.column(index).to_numpy().view(np.int64) + (row_group_count << 32)
+    return batch.set_column(index, batch.field(index), pa.array(positions.view(np.uint64)))
 
 
 def _trim_batch(batch: pa.RecordBatch, key_range: KeyRange) -> pa.RecordBatch:

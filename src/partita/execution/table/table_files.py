@@ -26,7 +26,7 @@ from partita.storage.delta.log import resolve_log_path
 from partita.storage.delta.schema import format_partition_directory
 from partita.storage.posix import PosixStorage
 
-_DELETED_SHARE_LIMITS = (0.1, 0.3)
+_DELETED_SHARE_LIMITS = (0.05, 0.25)
 """Each file has its own limit in this range, so that files of one age are not all rewritten in one night."""
 _MIN_MERGED_FILE_COUNT = 4
 _BATCH_BYTES = 3 << 20

@@ -82,7 +82,7 @@ def compute_content_digest(tasks: Iterable[CommittedTask]) -> str:
     return compute_digest(
         (
             manifest.task_id,
-            (file := manifest.result.exchange_file) and file.checksum,
+            (file := manifest.result.exchange_file) and (file.checksum, file.position_shift),
             *((output.partition_directory, output.checksum) for output in manifest.result.output_files),
         )
         for _, manifest in tasks
