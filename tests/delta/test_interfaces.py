@@ -6,6 +6,7 @@ import signal
 from collections import Counter
 from pathlib import Path
 
+import pyarrow.parquet as pq
 import pytest
 
 import partita
@@ -118,3 +119,22 @@ def test_cluster_scans_only_changed_files_and_survives_damaged_retained_files(cr
             assert count_scans(6) == {"new": 4}
             refresh_table(purge_deleted=True)
             assert not list_retained_files("*")
+
+
+def test_refresh_omits_whole_bad_files_until_they_are_restored(crawl):
+    crawl.run_job()
+    crawl.write_pages("a", "range(10000, 10100)")
+    path = crawl.directory / "pages-a.parquet"
+    chunk = pq.read_metadata(path).row_group(0).column(3)
+    with path.open("r+b") as file:  # Its keys are intact, and win the deduplication.
+        file.seek(chunk.data_page_offset)
+        file.write(b"\xff" * 100)
+    (crawl.directory / "pages-n.parquet").write_bytes(b"truncated")
+    arguments = ("run", *build_arguments(crawl), "--overwrite", "--slots=2")
+
+    assert "900 rows reused, 0 added, 900 deleted" in run_command(*arguments, "--max-bad-files=2").stdout
+    assert_table_equals(crawl.table_path, crawl.query.replace("*", "m"))
+    crawl.write_pages("a", "range(10000, 10100)")
+    crawl.write_pages("n", "range(1000, 2000)")
+    assert "810 rows reused, 990 added, 90 deleted" in run_command(*arguments).stdout
+    assert_table_equals(crawl.table_path, crawl.query)

@@ -130,7 +130,7 @@ class JobClient:
         history = self.store.read_history()
         previous = history.get_run_options(self.spec)
         max_bad_files = previous.max_bad_files if max_bad_files is None else max_bad_files
-        check_max_bad_files(max_bad_files, self.spec.settings)
+        check_max_bad_files(max_bad_files)
         if history.state == "running" and max_bad_files != previous.max_bad_files:
             raise UsageError(f"job {self.spec.job_id} is running with --max-bad-files {previous.max_bad_files}")
         replaced_files = self.find_replaced_files() if history.state == "failed" else previous.replaced_files

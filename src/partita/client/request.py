@@ -33,7 +33,7 @@ class JobRequest(Record, frozen=True):
         _check_range("the bucket count", self.settings.bucket_count, 1, MAX_BUCKET_COUNT)
         _check_range("the task size in bytes", self.settings.task_size_bytes, 1)
         _check_range("the broadcast limit in bytes", self.settings.broadcast_limit_bytes, 0)
-        check_max_bad_files(self.max_bad_files, self.settings)
+        check_max_bad_files(self.max_bad_files)
         _check_shards(self.settings)
         if (share := self.settings.sampled_file_share) is not None and not 0 < share <= 1:
             raise UsageError(f"the share of sampled files is {share:%}: it must be above 0% and at most 100%")
@@ -64,10 +64,8 @@ class JobRequest(Record, frozen=True):
             )
 
 
-def check_max_bad_files(max_bad_files: int, settings: JobSettings) -> None:
+def check_max_bad_files(max_bad_files: int) -> None:
     _check_range("the maximum number of bad files", max_bad_files, 0, MAX_BAD_FILE_COUNT)
-    if max_bad_files and settings.table is not None:
-        raise UsageError("--max-bad-files does not apply to a Delta table: move the bad files out of the input")
 
 
 def _check_shards(settings: JobSettings) -> None:

@@ -49,6 +49,6 @@ class BadFileCollector:
         lines = [f"input file {path} is unusable: {self._defects[path]}" for path in paths[:_MAX_LISTED_FILE_COUNT]]
         if len(paths) > len(lines):
             lines.append(f"So are at least {len(paths) - len(lines):,} more files.")
-        if self._graph.plan.sink.table is None and not self._lacks_source:
+        if not self._lacks_source:
             lines.append(f"Restore each file and resume the job, or resume it with --max-bad-files {len(paths)}.")
         return "\n".join(lines)
