@@ -100,6 +100,12 @@ def test_filter_of_one_output_guards_its_cast(source):
     run_and_compare(view, queries)
 
 
+def test_filters_of_all_outputs_guard_the_key_of_a_shared_join():
+    view = f"FROM {PAGES} SEMI JOIN range(200) ON code::INTEGER = range"
+    queries = ["FROM v WHERE abs(TRY_CAST(code AS INTEGER)) > 9", "FROM v WHERE code || text < '5'"]
+    assert count_text_reads(run_and_compare(view, queries)) == 1
+
+
 def test_each_output_keeps_its_order():
     queries = ["FROM v ORDER BY id DESC", "SELECT url FROM v ORDER BY url", "FROM v", "FROM v ORDER BY id LIMIT 3"]
     run_and_compare(f"FROM {PAGES} QUALIFY {RANK} = 1", queries)

@@ -26,7 +26,8 @@ def write_shards(
     first_row_index = task.exchange_row_counts.preceding
     if task.key_range.start:
         with ExitStack() as stack:
-            keys, files = KeyRange(0, task.key_range.start), task.exchange_files[item.relation]
+            keys = KeyRange(0, task.key_range.start)
+            files = [file for file in task.exchange_files[item.relation] if file.key_range.end > keys.end]
             reader = open_exchange(plan.exchanges[item.exchange_index], files, keys, session, context, stack)
             first_row_index += reader.count_rows(keys)
     layout, cursor = ShardLayout(task.exchange_row_counts.total, plan.sink.shard_count), session.get_cursor("sink")

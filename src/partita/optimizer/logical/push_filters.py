@@ -203,7 +203,7 @@ def _is_worth_copying(predicate: Expression, side: Operator, operands: Sequence[
     """Whether the predicate is cheap to evaluate twice, or may be the guard of an expression that can fail."""
     if is_volatile(predicate):
         return False
-    failing = [*_find_failing_operands(side), *(item for item in operands if item != predicate and can_fail(item))]
+    failing = [*find_failing_operands(side), *(item for item in operands if item != predicate and can_fail(item))]
     if contains_python_call(predicate):
         return not find_attributes(predicate).isdisjoint(find_attributes(*failing))
     return _is_narrow(predicate) or bool(failing)
@@ -213,12 +213,12 @@ def _is_narrow(expression: Expression) -> bool:
     return estimate_width(find_attributes(expression)) < WIDE_VALUE_BYTES
 
 
-def _find_failing_operands(operator: Operator) -> list[Expression]:
+def find_failing_operands(operator: Operator) -> list[Expression]:
     """Searches the operators that a filter on any of their columns can pass."""
     if not isinstance(operator, Project | Filter | Join | Unnest | UnionAll):
         return []
     failing = [] if isinstance(operator, Filter) else list(filter(can_fail, operator.operands))
-    return failing + [operand for child in operator.children for operand in _find_failing_operands(child)]
+    return failing + [operand for child in operator.children for operand in find_failing_operands(child)]
 
 
 def _is_join_key(predicate: Expression, operator: Operator) -> bool:

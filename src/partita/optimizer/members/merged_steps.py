@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
-from partita.duckdb_adapter.function_properties import can_fail
+from partita.duckdb_adapter.function_properties import can_fail, is_volatile
 from partita.ir.context import PlanContext
 from partita.ir.expressions import (
     FALSE,
@@ -15,11 +15,14 @@ from partita.ir.expressions import (
     build_cast,
     build_coalesce,
     build_infix,
+    build_total_predicate,
     find_attributes,
     substitute_attributes,
 )
 from partita.ir.operators import Filter, Operator, Project, extend_operator, filter_operator
+from partita.ir.sharing import calls_python
 from partita.ir.widths import estimate_input_width
+from partita.optimizer.logical.push_filters import find_failing_operands
 from partita.optimizer.thresholds import WIDE_VALUE_BYTES
 
 Guard = tuple[Attribute, ...]
@@ -90,14 +93,22 @@ class MergedSteps:
         return values[guard]
 
     def filter_rows(self, rows: Operator, guards: Sequence[Guard]) -> Operator:
-        """Removes the rows that cheap predicates on input attributes exclude from all guards."""
+        """Removes the rows that predicates on input attributes exclude from all guards.
+
+        A costly predicate is repeated here only if it may be the guard of an expression in rows that can fail.
+        """
         alternatives = []
         for guard in guards:
-            predicates = (self._expressions.get(symbol, symbol) for symbol in guard)
-            cheap = [p for p in predicates if not _is_costly(p) and find_attributes(p).isdisjoint(self._expressions)]
-            if not cheap:
+            predicates = [
+                build_total_predicate(predicate) if can_fail(predicate) else predicate
+                for predicate in map(self._inline_predicate, guard)
+                if find_attributes(predicate).isdisjoint(self._expressions)
+                and not (is_volatile(predicate) or calls_python(Filter(rows, (predicate,))))
+                and (any(find_failing_operands(rows)) or not _is_costly(predicate))
+            ]
+            if not predicates:
                 return rows
-            alternatives.append(build_infix("AND", cheap))
+            alternatives.append(build_infix("AND", predicates))
         return filter_operator(rows, [build_infix("OR", alternatives)])
 
     def extend_rows(self, rows: Operator) -> Operator:
@@ -105,6 +116,10 @@ class MergedSteps:
         for _, definitions in sorted(self._definitions_by_depth.items()):
             rows = extend_operator(rows, definitions)
         return rows
+
+    def _inline_predicate(self, symbol: Attribute) -> Expression:
+        """Substitutes one level of definitions, because each further one could double the size."""
+        return substitute_attributes(self._expressions.get(symbol, symbol), self._expressions)
 
     def _intern(self, expression: Expression, result: Attribute | None) -> Attribute:
         if isinstance(expression, Attribute):
