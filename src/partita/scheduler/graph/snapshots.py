@@ -13,7 +13,8 @@ _MAX_TASK_FILE_COUNT = 500
 _MAX_TASK_COUNT = 20_000
 _TEXT_TASK_BYTES = 64 << 20
 _FIRST_ROUND_FILE_COUNT = 2
-_ROUND_GROWTH_FACTOR = 4
+_FILE_GROWTH_FACTOR = 4
+_ROW_GROUP_GROWTH_FACTOR = 16
 
 
 def plan_snapshot_tasks(plan: Plan, source_index: int, start: int = 0) -> list[TaskSpec]:
@@ -24,7 +25,7 @@ def plan_snapshot_tasks(plan: Plan, source_index: int, start: int = 0) -> list[T
     source = plan.sources[source_index]
     end = source.file_count
     if has_limited_scan(plan, source_index):
-        end = min(end, max(start * _ROUND_GROWTH_FACTOR, _FIRST_ROUND_FILE_COUNT))
+        end = min(end, max(start * _FILE_GROWTH_FACTOR, _FIRST_ROUND_FILE_COUNT))
     step = min(max(math.isqrt(4 * end), _MIN_TASK_FILE_COUNT), _MAX_TASK_FILE_COUNT)
     if source.format in ("csv", "json"):  # These files are read completely.
         step = min(step // 4, _TEXT_TASK_BYTES * source.file_count // max(source.estimated_bytes, 1))
@@ -42,14 +43,15 @@ def has_limited_scan(plan: Plan, source_index: int) -> bool:
 
 
 def restrict_to_round(layout: StageLayout, stage_set: ResolvedSet, start: int, plan: Plan) -> StageLayout:
-    """Keep the row groups from routing key start to the end of the files that have a snapshot so far."""
-    end = ROUTING_KEY_COUNT
-    for item in stage_set.inputs:
-        scan, index = item.declaration, item.source_index
-        if isinstance(scan, ScanInput) and len(index.files) < plan.sources[scan.source_index].file_count:
-            end = index.row_group_count
-    if (start, end) == (0, ROUTING_KEY_COUNT):
+    """Keep the next round of row groups from routing key start, within the files that have a snapshot so far."""
+    if plan.stages[stage_set.plan_index].row_limit is None:
         return layout
+    ((scan, index),) = [
+        (item.declaration, item.source_index) for item in stage_set.inputs if isinstance(item.declaration, ScanInput)
+    ]
+    end = min(max(start * _ROW_GROUP_GROWTH_FACTOR, 1), index.row_group_count)
+    if end == index.row_group_count and len(index.files) == plan.sources[scan.source_index].file_count:
+        end = ROUTING_KEY_COUNT
     tasks = tuple(
         replace(spec, key_range=KeyRange(max(spec.key_range.start, start), min(spec.key_range.end, end)))
         for spec in layout.tasks
