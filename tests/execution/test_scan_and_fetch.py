@@ -1,6 +1,7 @@
 import errno
 import itertools
 import os
+import threading
 from contextlib import ExitStack, contextmanager
 
 import duckdb
@@ -13,6 +14,7 @@ import pytest
 from partita.duckdb_adapter.script import parse_script
 from partita.execution.context import TaskContext
 from partita.execution.scan import source_input
+from partita.execution.scan.parquet_input import ParquetInput
 from partita.execution.scan.scan_sql import build_scan_sql
 from partita.execution.scan.snapshot import snapshot_files, verify_unchanged
 from partita.execution.scan.source_input import SourceRelation
@@ -180,6 +182,19 @@ def test_a_retry_finds_adjacent_large_rows_by_their_pages(tmp_path):
         with source.open_relation(["x"]) as (_, relation):
             sizes = [batch.nbytes for batch in relation.read_batches()]
         assert len(sizes) < 50 and sum(sizes) > 60e6 and (max(sizes) > 15e6) == has_large_batch
+
+
+def test_decoders_read_pages_on_the_task_s_thread(tmp_path, monkeypatch):
+    def record_read(self, start, end):
+        reads.append((threading.current_thread(), end - start))
+        return read_range(self, start, end)
+
+    reads, read_range = [], ParquetInput.read_range
+    monkeypatch.setattr(ParquetInput, "read_range", record_read)
+    write_row_groups(tmp_path / "a.parquet", "x", [np.arange(200_000)], compression="none", use_dictionary=False)
+    source = SnapshotSource(tmp_path)
+    assert source.fetch(["x"], [199_999]) == [(199_999, 199_999)] and len(source.scan(["x"])) == 200_000
+    assert reads and all(thread is threading.current_thread() and size_bytes < 1.1e6 for thread, size_bytes in reads)
 
 
 def test_fetch_reports_a_failed_read_as_a_storage_error(tmp_path, monkeypatch):

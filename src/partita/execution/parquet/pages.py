@@ -1,6 +1,9 @@
 """The header of a Parquet page. The constants are field ids and values in the format's parquet.thrift."""
 
+import re
 from dataclasses import dataclass
+
+import pyarrow as pa
 
 from partita.duckdb_adapter.file_system import RangeReader
 from partita.execution.parquet import thrift
@@ -9,6 +12,8 @@ DATA_PAGE, DICTIONARY_PAGE, DATA_PAGE_V2 = 0, 2, 3
 PLAIN, PLAIN_DICTIONARY, RLE, RLE_DICTIONARY = 0, 2, 3, 8
 _TYPE, _UNCOMPRESSED_SIZE, _COMPRESSED_SIZE, _CRC = range(1, 5)
 _DETAILS = {DATA_PAGE: 5, DICTIONARY_PAGE: 7, DATA_PAGE_V2: 8}
+_HEADER_WITHOUT_CRC = re.compile(rb"(?:\x15[\x80-\xff]*[\0-\x7f]){3}[\x2c\x5c]")
+"""Three integer fields, and then the details of a data page."""
 _READ_SIZES = (256, 16 << 10, 16 << 20)
 """A header does not state its length, and may hold statistics with whole values."""
 
@@ -53,6 +58,11 @@ def read_page_header(read_range: RangeReader, offset: int, chunk_end: int) -> Pa
         except (LookupError, RecursionError):
             continue
     raise ValueError(f"the page header at offset {offset} is corrupt")
+
+
+def is_data_page_without_crc(content: pa.Buffer) -> bool:
+    """Tests the start of a header, which is much faster than read_page_header. False proves nothing."""
+    return _HEADER_WITHOUT_CRC.match(content) is not None
 
 
 def encode_plain_page_header(value_count: int, uncompressed_bytes: int, compressed_bytes: int) -> bytes:

@@ -157,6 +157,7 @@ class Decoder:
                 pa.PythonFile(VirtualFile(file.read_range, file.split.file.size_bytes), "r"),
                 metadata=file.footer.parse_metadata(names),
                 buffer_size=64 << 10,
+                pre_buffer=False,  # It would read whole chunks, and on other threads.
                 binary_type=pa.large_binary(),
                 list_type=pa.LargeListType,
             )

@@ -15,7 +15,7 @@ from partita.execution.context import TaskContext
 from partita.execution.direct_io import allocate_pages, bypass_page_cache, is_in_page_cache, read_pages
 from partita.execution.parquet import text_reader
 from partita.execution.parquet.footer import ParquetFooter
-from partita.execution.parquet.pages import DICTIONARY_PAGE, PageHeader, read_page_header
+from partita.execution.parquet.pages import DICTIONARY_PAGE, PageHeader, is_data_page_without_crc, read_page_header
 from partita.execution.parquet.schema import BYTE_ARRAY, OPTIONAL, PHYSICAL_TYPE, REPETITION
 from partita.execution.read_errors import repeat_failed_read
 from partita.execution.scan.prefetch import LocalCopy, take_local_copy
@@ -157,7 +157,11 @@ class ParquetInput:
         return self._read_unverified_range(start, end)
 
     def _verify_next_page(self, chunk: _Chunk) -> None:
-        """A writer gives a CRC to all pages of a chunk or to none."""
+        """A writer gives a CRC to all data pages of a chunk or to none."""
+        prefix = self._read_unverified_range(chunk.verified_offset, min(chunk.verified_offset + 32, chunk.end))
+        if is_data_page_without_crc(prefix) and not chunk.is_gzip:
+            chunk.verified_offset = chunk.end
+            return
         try:
             header = read_page_header(self._read_unverified_range, chunk.verified_offset, self._footer_offset)
             if header.crc is None and chunk.is_gzip:

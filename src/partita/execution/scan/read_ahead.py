@@ -16,6 +16,8 @@ from partita.execution.direct_io import allocate_pages
 from partita.model.memory import divide_memory
 
 _BLOCK_BYTES = 4 << 20
+_MAX_COPIED_BLOCK_BYTES = 512 << 10
+"""Copying a larger block from the page cache costs more than a system call for each of its pages."""
 _MAX_GAP_BYTES = 16 << 10
 _MIN_BLOCK_WEIGHT = 256 << 10
 """A smaller block counts as this many bytes, which limits the number of requests."""
@@ -49,7 +51,7 @@ class _Block:
 
 
 class ReadAhead:
-    """The schedule only predicts reads. Any range can be read at any time, and no block is requested twice."""
+    """The schedule only predicts reads. Any range can be read at any time."""
 
     def __init__(self, context: TaskContext) -> None:
         self._context = context
@@ -94,21 +96,25 @@ class ReadAhead:
         self._blocks_by_file.clear()
 
     def _get_content(self, block: _Block) -> pa.Buffer | None:
-        """Returns None for a block that is read on demand, because it is cached or has been discarded."""
+        """Returns None for a large block that is read on demand, because it is cached or has been discarded."""
         if block in self._used_blocks:
             self._used_blocks.move_to_end(block)
             return self._used_blocks[block]
         self._used_tags.add(block.tag)
         if not block.is_requested:
             self._request_block(block)
-        if block not in self._requests:
+        if block in self._requests:
+            self._request_following_blocks(block)
+            content = self._requests.pop(block).result()
+            self._request_following_blocks(block)
+        elif block.end - block.start <= _MAX_COPIED_BLOCK_BYTES:
+            content = block.file.read_pages(block.start, block.end, allocate_pages(block.start, block.end))
+        else:
             return None
-        self._request_following_blocks(block)
-        content = self._used_blocks[block] = self._requests.pop(block).result()
+        self._used_blocks[block] = content
         self._used_bytes += len(content)
         while self._used_bytes > self._capacity_bytes // 2 + len(content):
             self._used_bytes -= len(self._used_blocks.popitem(last=False)[1])
-        self._request_following_blocks(block)
         return content
 
     def _request_following_blocks(self, current: _Block) -> None:
@@ -129,10 +135,9 @@ class ReadAhead:
     def _request_block(self, block: _Block) -> None:
         block.is_requested = True
         self._context.counters.input_bytes += block.end - block.start
-        if block.file.is_cached(block.start, block.end):
-            return
-        pages = allocate_pages(block.start, block.end)  # The allocator reuses memory only within a thread.
-        self._requests[block] = _read_pool.submit(block.file.read_pages, block.start, block.end, pages)
+        if not block.file.is_cached(block.start, block.end):
+            pages = allocate_pages(block.start, block.end)  # The allocator reuses memory only within a thread.
+            self._requests[block] = _read_pool.submit(block.file.read_pages, block.start, block.end, pages)
 
     def _discard_requests(self, blocks: list[_Block]) -> None:
         wait([request for request in map(self._requests.pop, blocks) if not request.cancel()])
