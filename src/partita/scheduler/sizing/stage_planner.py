@@ -147,7 +147,8 @@ class StagePlanner:
             )
             for spec in specs
         ]
-        min_task_count = max(min(self.capacity.slot_count, decoded_bytes // self.config.min_task_bytes), 1)
+        # A level's shape is rounded up, and should still fit the slots in one wave.
+        min_task_count = max(min(self.capacity.slot_count * 3 // 4, decoded_bytes // self.config.min_task_bytes), 1)
         sub_range_bytes = divide_memory(self.capacity.task_memory_bytes).query_input_bytes
         return plan_merge_levels(
             exchange_index.ranges,
