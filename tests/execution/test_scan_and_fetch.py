@@ -1,8 +1,10 @@
 import errno
 import itertools
 import os
+import random
 import threading
 from contextlib import ExitStack, contextmanager
+from datetime import datetime, timedelta
 
 import duckdb
 import numpy as np
@@ -195,6 +197,18 @@ def test_decoders_read_pages_on_the_task_s_thread(tmp_path, monkeypatch):
     source = SnapshotSource(tmp_path)
     assert source.fetch(["x"], [199_999]) == [(199_999, 199_999)] and len(source.scan(["x"])) == 200_000
     assert reads and all(thread is threading.current_thread() and size_bytes < 1.1e6 for thread, size_bytes in reads)
+
+
+def test_all_decoders_return_the_same_rows_of_scattered_row_groups(tmp_path):
+    generator, positions = random.Random(1), []
+    for file_index in range(12):
+        numbers = [(file_index * 9 + index) << 32 | row for index in range(9) for row in range(5)]
+        texts = [str(number) * 600 for number in numbers]
+        table = pa.table({"number": numbers, "text": texts, "time": pa.array(numbers, pa.timestamp("ms"))})
+        pq.write_table(table, tmp_path / f"{file_index:02}.parquet", 5)
+        positions += sorted(generator.sample(numbers, generator.choice([0, 4, 45])))
+    rows = SnapshotSource(tmp_path).fetch(["number", "text", "time"], positions)
+    assert rows == [(n, n, str(n) * 600, datetime(1970, 1, 1) + timedelta(milliseconds=n)) for n in positions]
 
 
 def test_fetch_reports_a_failed_read_as_a_storage_error(tmp_path, monkeypatch):

@@ -76,7 +76,9 @@ def _sort_selection(
     keys, row_indexes = np.divmod(rows[position_column].to_numpy().astype(np.int64), 1 << ROW_INDEX_BITS)
     selected = [row_groups[key] for key in routing_keys]
     first_row_indexes = np.cumsum([0, *(row_group.row_count for row_group in selected)])
-    return _Selection(selected, rows, row_indexes + first_row_indexes[np.searchsorted(routing_keys, keys)])
+    key_indexes = np.searchsorted(routing_keys, keys)
+    assert (np.take(routing_keys, key_indexes) == keys).all(), "the positions are not sorted by routing key"
+    return _Selection(selected, rows, row_indexes + first_row_indexes[key_indexes])
 
 
 def _read_selection(selection: _Selection, decoder: Decoder) -> Iterator[pa.RecordBatch]:
@@ -94,6 +96,7 @@ def _read_selection(selection: _Selection, decoder: Decoder) -> Iterator[pa.Reco
             if start == len(rows):
                 return
             first_row_index += len(batch)
+        raise AssertionError("a position lies beyond its row group")
     except PYARROW_ERRORS:
         if not decoder.reject_failing_column(row_groups, pyarrow_names):
             raise
