@@ -9,7 +9,7 @@ import pyarrow.dataset
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
-from partita.model.errors import PlanningError
+from partita.model.errors import PlanningError, StorageUnavailableError
 from partita.storage.crash_points import CrashPoint
 from partita.storage.delta.vacuum import vacuum_table
 from partita.storage.job_store import JobStore
@@ -42,6 +42,20 @@ def test_refresh_of_a_table_that_was_removed_fails(crawl, is_recreated):
     assert crawl.run_job().version == is_recreated
 
 
+def test_commit_fails_if_the_table_is_removed_just_before_the_link(crawl, monkeypatch):
+    def remove_table(point):
+        if point == CrashPoint.VERSION_BEFORE_LINK:
+            shutil.rmtree(crawl.table_path)
+
+    crawl.run_job()
+    job = crawl.plan_job()
+    with monkeypatch.context() as patch, pytest.raises(StorageUnavailableError):
+        patch.setattr("partita.storage.delta.publish.reach_crash_point", remove_table)
+        job.publish()
+    assert "removed or replaced" in job.publish().failure_message
+    assert crawl.run_job().version == 0
+
+
 def test_commit_is_recognized_after_a_later_version_and_vacuum(crawl, monkeypatch):
     def replace_table(point):
         if point == CrashPoint.VERSION_AFTER_LINK:
@@ -62,10 +76,10 @@ def test_vacuum_keeps_the_retained_versions(crawl):
         os.utime(crawl.table_path / f"_delta_log/{version:020}.json", (0, 0))
 
     assert vacuum_table(crawl.table_path).first_retained_version == 2
-    assert not list(crawl.table_path.glob("_data/1-*"))
+    assert not list(crawl.table_path.glob("_data/1-*/*"))
     assert_table_equals(crawl.table_path, queries[2], version=2)
     assert vacuum_table(crawl.table_path, 0).first_retained_version == 3
-    assert len(os.listdir(crawl.table_path / "_data")) == 1
+    assert not list(crawl.table_path.glob("_data/[012]-*/*"))
 
 
 def test_reader_that_ignores_the_log_gets_no_row(crawl):

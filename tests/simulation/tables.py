@@ -70,6 +70,7 @@ class TableSchedule:
 
     def run(self) -> None:
         world, kernel, random, service = self._world, self._kernel, self._random, self._world.service
+        service.has_client_caches = random.random() < 0.7
         self._start_process("setup", create_layout)
         kernel.run_until(kernel.now + 1)
         world.file_system.sync_all()

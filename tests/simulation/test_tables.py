@@ -10,7 +10,7 @@ PLANTED_BUGS = {
     "any entry is a win": (
         publish._VersionPublication,
         "_is_winner",
-        lambda call, *args: call(*args) is not None or None,
+        lambda call, *args: call(*args) or True,
     ),
 }
 

@@ -1,7 +1,8 @@
 """`partita vacuum`: removes the files that no retained version of a table needs. It is safe beside any writer.
 
 A version's directory has the version in its name. Once the log has that version, a file in the directory that the log
-does not name can never enter the table. The clock only selects the versions to retain.
+does not name can never enter the table. The clock only selects the versions to retain. An emptied directory stays,
+because its writer may not have learned yet that it committed.
 """
 
 import math
@@ -75,7 +76,7 @@ def remove_unneeded_files(table: Storage, cutoff_time: float) -> VacuumReport:
     if manifest is not None:
         kept_directories.add(table.resolve_path(log.get_commit_directory(latest.version, manifest.commit_id)))
     needed_paths |= {f"{directory}/{OUTPUT_MANIFEST_NAME}" for directory in kept_directories}
-    paths = {f"{directory}/{name}" for directory in directories for name in list_if_present(table, directory)}
+    paths = {f"{directory}/{name}" for directory in directories for name in _list_files(table, directory)}
     if any(not name.startswith(("_", ".")) for name in table.list_directory("")):  # Files of other writers.
         removed_paths = _list_paths(table_path, _read_removed_files(table, versions[: index + 1]))
         paths |= {path for path in removed_paths if path.startswith(f"{table_path}/")}
@@ -83,9 +84,6 @@ def remove_unneeded_files(table: Storage, cutoff_time: float) -> VacuumReport:
         results = table.run_parallel(lambda path: _remove_file(table, path), sorted(paths - needed_paths))
     except PermissionError as error:
         raise UsageError(f"cannot remove {error.filename}: {error.strerror}. Run vacuum as its owner.") from error
-    for directory in set(directories) - kept_directories:
-        with suppress(FileNotFoundError):
-            table.remove_directory(directory)
     sizes = [size for size in results if size is not None]
     return VacuumReport(versions[index], latest.version, len(sizes), sum(sizes))
 
@@ -94,6 +92,12 @@ def _select_commit_directories(table_path: str, names: Iterable[str], last_versi
     matches = map(log.COMMIT_DIRECTORY_PATTERN.fullmatch, names)
     names = [match[0] for match in matches if match and int(match[1]) <= last_version]
     return [f"{table_path}/{log.DATA_DIRECTORY}/{name}" for name in names]
+
+
+def _list_files(table: Storage, directory: str) -> list[str]:
+    with suppress(FileNotFoundError, NotADirectoryError):  # A writer that lost removes it, or puts a file there.
+        return table.list_directory(directory)
+    return []
 
 
 def _read_removed_files(table: Storage, versions: Iterable[int]) -> Iterator[TableFile]:
