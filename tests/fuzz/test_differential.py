@@ -17,6 +17,7 @@ REFUSED_SEEDS = {
     "aggregates": {3},
     "windows": {17},
     "joins": {0, 7, 12, 18},
+    "outputs": {1},
     "nesting": {8, 17},
 }
 

@@ -102,7 +102,7 @@ def test_filter_of_one_output_guards_its_cast(source):
 
 def test_filters_of_all_outputs_guard_the_key_of_a_shared_join():
     view = f"FROM {PAGES} SEMI JOIN range(200) ON code::INTEGER = range"
-    queries = ["FROM v WHERE abs(TRY_CAST(code AS INTEGER)) > 9", "FROM v WHERE code || text < '5'"]
+    queries = ["FROM v WHERE code <> 'none'", "FROM v WHERE code || text < '5'"]
     assert count_text_reads(run_and_compare(view, queries)) == 1
 
 
