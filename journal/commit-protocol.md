@@ -158,3 +158,16 @@ files anyway, so the commit samples 64 footers. With 128, that sample took 0.38 
 A task's commit takes about 115 ms there, of which 85 are the write, fsync and read-back of its record. Linking adds 45 ms.
 Not reading the record again after a successful link would save 17 ms, and was not done: it is the check that does not
 trust the link.
+
+Not reading the specification back after the submitting rename saved about 50 ms of the 0.22 s step, and was reverted:
+`status` on that machine then failed while all chunkservers were down, presumably because that read fills the page cache.
+
+`benchmarks.commit_costs`, on MooseFS without added latency:
+
+| Output files | Input files | Completing the directory | Master requests |
+|---|---|---|---|
+| 40,000 | 120,000 | 0.41 s | 348 |
+| 200,000 | 600,000 | 1.87 s | 349 |
+
+The target was 1 s. The requests no longer grow, but the listing and `_manifest.json` do, which has an entry for each of
+the 800,000 files. Writing its input section in advance would need an append operation, and was not tried.

@@ -76,3 +76,24 @@ itself: a job whose output path is taken aborts, each step of that draws a new d
 steps. It reached driver 1,397 after 26 simulated seconds. The same seed ends without the planted bug, as did all 100,000
 of the campaign. A limit on the faults of one schedule would prevent it, but would change what existing seeds replay, so
 none was added then. There is now one of 100.
+
+## Client caches, remounts and stale views
+
+70% of the schedules give each mount caches of up to 30 s, and 40% of those mounts ignore revalidation. Seeds 5,000 to
+22,999 at 9c1f556 gave no report, with 27,000 stale entries, 141,000 stale failed lookups, 400 stale listings, 2,471 workers
+on a copy and 2,029 reused job ids. No cached attribute was ever stale, because no simulated file changes.
+
+| Found in the product | Fix |
+|---|---|
+| After an error from the submitting rename, the client removed its private directory. A cached entry led to the job's records. | Remove it only if another submission won |
+| A cached failed lookup hid the old output, and an overwrite staged again until it expired | Stage again only after reading the other output's manifest |
+| `gc` ended at a replaced output whose manifest it could not read | Report it and continue |
+
+| Planted bug | Reports |
+|---|---|
+| A failed lookup of `.aborted` means published | 3 of 3,000 |
+| No grace period | 34 of 400 |
+| No submission id | 18 of 400 |
+| No check for an enclosing output | 20 of 400 |
+| An unreadable output path is retried | 2 of 400 |
+| Links of recomputed files stay | 22 of 400 |

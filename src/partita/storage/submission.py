@@ -151,4 +151,4 @@ def _create_job(
         clean_up_job(store, store.read_history())  # The winner may have finished before this call's create_directory.
         return winner
     reach_crash_point(CrashPoint.SUBMIT_AFTER_RENAME)
-    return spec
+    return store.read_spec()
