@@ -24,7 +24,7 @@ def read_manifest(workspace):
     return json.loads((workspace.output / "_manifest.json").read_text())
 
 
-@pytest.mark.parametrize(("step", "file_count"), [(10, 8), (300, 32), (1000, FILE_COUNT)])
+@pytest.mark.parametrize(("step", "file_count"), [(10, 32), (300, 32), (1000, FILE_COUNT)])
 def test_limit_ends_the_snapshot_and_the_scan(workspace, step, file_count):
     write_script(workspace, f"WHERE id % {step} = 0 LIMIT 5 OFFSET 1")
     run_job(workspace)

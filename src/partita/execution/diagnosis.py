@@ -63,6 +63,8 @@ class _Diagnosis:
     def locate_error(self) -> PermanentTaskError | None:
         splits = self.task.file_splits[self.stage_input.relation]
         last_read = [split for split in splits if split.file.path == self.context.last_read_path][:1]
+        for split in last_read:
+            self.search_columns(split, ())
         if (failure := self._find_failing_split(last_read) or self._find_failing_split(splits)) is None:
             return None
         split, error = failure

@@ -12,7 +12,8 @@ _MIN_TASK_FILE_COUNT = 8
 _MAX_TASK_FILE_COUNT = 500
 _MAX_TASK_COUNT = 20_000
 _TEXT_TASK_BYTES = 64 << 20
-_FIRST_ROUND_FILE_COUNT = 2
+_FIRST_ROUND_FILE_COUNT = 32
+_FIRST_ROUND_TEXT_FILE_COUNT = 2
 _FILE_GROWTH_FACTOR = 4
 _ROW_GROUP_GROWTH_FACTOR = 16
 
@@ -23,11 +24,12 @@ def plan_snapshot_tasks(plan: Plan, source_index: int, start: int = 0) -> list[T
     The keys are indexes in the listing. The tasks depend only on the plan, so they need no decision record.
     """
     source = plan.sources[source_index]
-    end = source.file_count
+    end, is_text = source.file_count, source.format in ("csv", "json")
     if has_limited_scan(plan, source_index):
-        end = min(end, max(start * _FILE_GROWTH_FACTOR, _FIRST_ROUND_FILE_COUNT))
+        first_count = _FIRST_ROUND_TEXT_FILE_COUNT if is_text else _FIRST_ROUND_FILE_COUNT
+        end = min(end, start * _FILE_GROWTH_FACTOR or first_count)
     step = min(max(math.isqrt(4 * end), _MIN_TASK_FILE_COUNT), _MAX_TASK_FILE_COUNT)
-    if source.format in ("csv", "json"):  # These files are read completely.
+    if is_text:  # These files are read completely.
         step = min(step // 4, _TEXT_TASK_BYTES * source.file_count // max(source.estimated_bytes, 1))
         step = max(step, end // _MAX_TASK_COUNT, 1)
     ranges = [(index, min(index + step, end)) for index in range(start, max(end, 1), step)]

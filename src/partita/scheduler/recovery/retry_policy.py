@@ -62,7 +62,8 @@ def _react_to_input_failure(task: TaskState, failure: AttemptFailure, config: Sc
         task.suspect_paths, task.input_failure_count, task.failure_count = paths, 0, task.failure_count + 1
     task.input_failure_count += 1
     if task.input_failure_count < config.max_task_input_failures:
-        return Retry(compute_backoff_seconds(task.input_failure_count, config))
+        delay_count = task.input_failure_count - bool(paths)  # The whole job waits for the verdict on a bad file.
+        return Retry(compute_backoff_seconds(delay_count, config) if delay_count else 0.0)
     if task.suspect_paths <= task.confirmed_paths:  # Skipping does not help, as for a missing schema file.
         return Fail(failure.message)
     task.confirmed_paths, task.input_failure_count = task.suspect_paths, 0
