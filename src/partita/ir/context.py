@@ -5,8 +5,7 @@ from dataclasses import dataclass, field, replace
 from partita.ir.engine import Engine
 from partita.ir.expressions import AggregateCall, Attribute, Expression, WindowCall, find_attributes
 from partita.ir.operators import Operator, extend_operator
-from partita.ir.types import get_fixed_width
-from partita.ir.widths import DEFAULT_VARIABLE_WIDTH, estimate_value_width
+from partita.ir.widths import estimate_aggregate_width, estimate_value_width
 from partita.model.plan import InputFile, Source
 from partita.model.settings import JobSettings
 
@@ -46,10 +45,7 @@ class PlanContext:
     def create_attribute(self, name: str, value: Expression | AggregateCall | WindowCall) -> Attribute:
         """Returns a new attribute for the result of value, with estimates derived from the attributes that it reads."""
         if isinstance(value, AggregateCall | WindowCall):
-            arguments = (value.function if isinstance(value, WindowCall) else value).arguments
-            width = (
-                get_fixed_width(value.type) or sum(map(estimate_value_width, arguments[:1])) or DEFAULT_VARIABLE_WIDTH
-            )
+            width = estimate_aggregate_width(value.function if isinstance(value, WindowCall) else value)
             return Attribute(self.allocate_id(), name, value.type, width)
         distinct_count = max((attribute.distinct_count for attribute in find_attributes(value)), default=1.0)
         return Attribute(self.allocate_id(), name, value.type, estimate_value_width(value), distinct_count)

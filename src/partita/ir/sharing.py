@@ -16,9 +16,11 @@ from partita.ir.operators import (
     Project,
     Scan,
     SharedScan,
+    Unnest,
     map_children,
     walk_operators,
 )
+from partita.ir.widths import MIN_ELEMENT_WIDTH
 
 
 def make_repeatable(operator: Operator, context: PlanContext) -> Operator:
@@ -35,9 +37,14 @@ def share_operator(operator: Operator, context: PlanContext) -> SharedScan:
 def is_cheap(operator: Operator) -> bool:
     """Whether running operator again is deterministic, and cheaper than writing its result and reading it back."""
     return not skips_invalid_rows(operator) and all(
-        isinstance(node, Scan | SharedScan | Constant | DomainScan | Filter | Project) and not calls_python(node)
+        (isinstance(node, Scan | SharedScan | Constant | DomainScan | Filter | Project) or _unnests_text(node))
+        and not calls_python(node)
         for node in walk_operators(operator)
     )
+
+
+def _unnests_text(operator: Operator) -> bool:
+    return isinstance(operator, Unnest) and any(element.width > MIN_ELEMENT_WIDTH for element in operator.lists)
 
 
 def skips_invalid_rows(operator: Operator) -> bool:

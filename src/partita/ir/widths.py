@@ -1,9 +1,20 @@
 """Estimates the decoded bytes of an expression's value."""
 
-from partita.ir.expressions import Attribute, Call, Expression, Literal, find_attributes, get_integer_value
-from partita.ir.types import get_fixed_width
+from partita.ir.expressions import (
+    AggregateCall,
+    Attribute,
+    Call,
+    Expression,
+    Literal,
+    find_attributes,
+    get_integer_value,
+)
+from partita.ir.types import DataType, get_fixed_width
 
 DEFAULT_VARIABLE_WIDTH = 24.0
+ELEMENTS_PER_LIST = 10
+MIN_ELEMENT_WIDTH = 16.0
+_COLLECTING_AGGREGATES = {"list", "array_agg", "string_agg", "group_concat", "listagg"}
 _WIDTH_LIMITS = {"md5": 36, "sha1": 44, "sha256": 68, "regexp_extract": 64, "array_extract": 64}
 _LENGTH_ARGUMENT_INDEXES = {"left": 1, "right": 1, "substr": 2, "substring": 2, "array_slice": 2}
 
@@ -26,6 +37,16 @@ def estimate_value_width(expression: Expression) -> float:
     if length_index < len(expression.arguments) and (length := get_integer_value(expression.arguments[length_index])):
         return min(width, length + 4) if length > 0 else width
     return min(width, _WIDTH_LIMITS.get(expression.name, width))
+
+
+def estimate_element_width(list_value: Expression, element_type: DataType) -> float:
+    """The elements together are as large as their list."""
+    return get_fixed_width(element_type) or max(MIN_ELEMENT_WIDTH, estimate_value_width(list_value) / ELEMENTS_PER_LIST)
+
+
+def estimate_aggregate_width(call: AggregateCall) -> float:
+    width = get_fixed_width(call.type) or sum(map(estimate_value_width, call.arguments[:1])) or DEFAULT_VARIABLE_WIDTH
+    return width * (ELEMENTS_PER_LIST if call.name in _COLLECTING_AGGREGATES else 1)
 
 
 def estimate_input_width(expression: Expression) -> float:

@@ -34,6 +34,7 @@ from partita.ir.operators import (
 )
 from partita.ir.types import BOOLEAN, DATE, INTERVAL, SMALLINT, TINYINT, USMALLINT, UTINYINT, DataType, ScalarType
 from partita.ir.uniqueness import is_lookup_join, split_equality
+from partita.ir.widths import ELEMENTS_PER_LIST, MIN_ELEMENT_WIDTH
 
 _EQUALITY_SELECTIVITY = 0.05
 _DEFAULT_SELECTIVITY = 0.4
@@ -41,7 +42,6 @@ _PATTERN_SELECTIVITY = 0.1
 _MIN_FILTER_SELECTIVITY = 0.01
 """Limits how far a stack of guesses can shrink an estimate."""
 _MAX_SEMI_JOIN_SELECTIVITY = 0.9
-_ELEMENTS_PER_LIST = 10
 _VALUE_COUNTS: dict[DataType, int] = {BOOLEAN: 2, TINYINT: 2**8, UTINYINT: 2**8, SMALLINT: 2**16, USMALLINT: 2**16}
 _YEAR_COUNT = 10_000
 """Dates are assumed to have four-digit years."""
@@ -130,7 +130,7 @@ def _estimate_element_count(unnest: Unnest) -> int:
     match substitute_attributes(unnest.operands[0], definitions):
         case Call(name="list_value", arguments=elements):
             return len(elements)
-    return _ELEMENTS_PER_LIST
+    return ELEMENTS_PER_LIST
 
 
 def _estimate_filter(predicates: Sequence[Expression], context: PlanContext) -> float:
@@ -241,8 +241,12 @@ def bound_row_count(operator: Operator, context: PlanContext) -> float:
 
 
 def _bound_element_count(unnest: Unnest) -> float:
-    """Assumes that each element takes at least one byte of the attributes that the lists are computed from."""
-    return max(_ELEMENTS_PER_LIST, estimate_width(find_attributes(*unnest.operands)))
+    """Assumes that each element takes at least one byte of the attributes that the lists are computed from.
+
+    The elements cannot be both that many and wide, so a wide element counts as several.
+    """
+    weight = max(1, *(element.width / MIN_ELEMENT_WIDTH for element in unnest.lists))
+    return max(ELEMENTS_PER_LIST, estimate_width(find_attributes(*unnest.operands)) / weight)
 
 
 def _bound_value_count(attribute: Attribute, operator: Operator) -> float:

@@ -16,6 +16,7 @@ from partita.duckdb_adapter.functions import register_functions
 from partita.duckdb_adapter.lowering.query import lower_plan
 from partita.duckdb_adapter.round_trip import check_round_trip
 from partita.duckdb_adapter.script import Script
+from partita.duckdb_adapter.workarounds.index_list_slices import index_list_slices
 from partita.duckdb_adapter.workarounds.simplify_trims import simplify_trims
 from partita.duckdb_adapter.workarounds.wrap_last_values import wrap_last_values
 from partita.ir.context import PlanContext
@@ -97,6 +98,7 @@ NORMALIZING_RULES: tuple[Rule, ...] = (
     break_ties,
     wrap_last_values,
     simplify_trims,
+    index_list_slices,
 )
 RULES: tuple[Rule, ...] = (
     remove_empty_inputs,

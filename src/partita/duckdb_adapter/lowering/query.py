@@ -49,6 +49,7 @@ from partita.ir.positions import add_row_id
 from partita.ir.sampling import sample_scan
 from partita.ir.sharing import copy_operator, has_free_domain, is_cheap, share_operator
 from partita.ir.types import BIGINT, DOUBLE, ArrayType, DataType, ListType, get_fixed_width
+from partita.ir.widths import estimate_element_width
 from partita.model.errors import UnsupportedQueryError
 from partita.model.functions import SINGLE_ROW_SUFFIX
 
@@ -277,7 +278,10 @@ class _Lowering:
         return Relation(unnest, tuple(unnest.lists))
 
     def _build_unnest(self, child: Relation, lists: Sequence[Expression], types: Sequence[DataType]) -> Unnest:
-        elements = [Attribute(self._context.allocate_id(), "element", t, get_fixed_width(t) or 16) for t in types]
+        elements = [
+            Attribute(self._context.allocate_id(), "element", data_type, estimate_element_width(value, data_type))
+            for value, data_type in zip(lists, types, strict=True)
+        ]
         return Unnest(child.operator, dict(zip(elements, lists, strict=True)))
 
     def _create_scan(self, source_index: int, types: Sequence[DataType]) -> Relation:
