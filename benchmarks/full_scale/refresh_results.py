@@ -5,10 +5,12 @@ from msgspec.structs import replace
 
 from benchmarks.full_scale.results import ResultModel, build_output_files, count_rows, count_scanned_rows
 from benchmarks.full_scale.scenarios import Scenario
+from partita.execution.scan.snapshot import snapshot_files
+from partita.model.assignment import Assignment
 from partita.model.histogram import encode_histogram
 from partita.model.plan import ALL_KEYS, KeyRange, PlannedJob, ScanInput
 from partita.model.table import CHANGES_DIRECTORY, FileChange
-from partita.model.task import QueryTask, TaskMetrics, TaskResult
+from partita.model.task import QueryTask, SnapshotTask, TaskMetrics, TaskResult
 
 _DELETED_SHARE = 0.005
 
@@ -25,6 +27,11 @@ class RefreshModel(ResultModel):
         row_group_count = scenario.file_count * scenario.row_groups_per_file
         self._first_source_keys = np.rint(row_starts / row_starts[-1] * row_group_count).astype(int)
         """Of each file of the table, and then the end of the source."""
+
+    def build_result(self, assignment: Assignment) -> TaskResult:
+        if isinstance(task := assignment.task, SnapshotTask) and task.files[0].table_file:  # It reads no file.
+            return TaskResult(TaskMetrics(), snapshots=snapshot_files(task, self._plan, None))
+        return super().build_result(assignment)
 
     def _build_query_result(self, task: QueryTask, attempt_id: str) -> TaskResult:
         stage, keys = self._plan.stages[task.stage_index], task.key_range
