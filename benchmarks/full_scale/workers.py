@@ -54,6 +54,9 @@ class SyntheticPool:
     def check_storage_suspect(self) -> bool:
         return False
 
+    def find_stalls(self) -> dict:
+        return {}
+
     def get_attempts(self) -> tuple[Attempt, ...]:
         return tuple(running.attempt for running in self._running.values())
 
