@@ -32,5 +32,7 @@ async def _run_with_monitor(coroutine) -> None:
 
 if __name__ == "__main__":
     _, _, *sys.argv = sys.argv
-    with mock.patch("asyncio.run", lambda coroutine, run=asyncio.run: run(_run_with_monitor(coroutine))):
+    with mock.patch(
+        "asyncio.Runner.run", lambda self, main, run=asyncio.Runner.run: run(self, _run_with_monitor(main))
+    ):
         runpy.run_module(sys.argv[0], run_name="__main__")

@@ -6,6 +6,7 @@ import gc
 import logging
 import secrets
 import sys
+import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -69,7 +70,7 @@ _logger = logging.getLogger(__name__)
 
 
 class ActiveDriver:
-    """All methods run on the event loop and none blocks: storage commands and computations run in threads."""
+    """Its methods run on the event loop and none blocks: storage commands and computations run in threads."""
 
     def __init__(self, storage: PosixStorage, epoch: EpochRecord, config: SchedulerConfig) -> None:
         self.storage = storage
@@ -80,6 +81,7 @@ class ActiveDriver:
         self._worker_channels: dict[str, Channel] = {}
         self._finish_events: dict[str, set[asyncio.Event]] = {}
         self._orders = CallQueue()
+        self._long_computation_lock = threading.Lock()
         self._messages = CallQueue()
         self._waiting_worker_ids: set[str] = set()
         self._activity = ActivityPublisher(storage, epoch.epoch)
@@ -196,10 +198,15 @@ class ActiveDriver:
                 self._announce_finished_job(job_id)
             case ContinueWork():
                 self._orders.add_call(self._continue_work)
-            case Compute() as computation:
-                self._track_storage_call(run_in_thread(lambda: Computed(computation, computation.function())))
+            case Compute():
+                self._track_storage_call(run_in_thread(self._compute, command))
             case StorageCommand():
                 self._track_storage_call(run_in_thread(run_storage_command, self.storage, command))
+
+    def _compute(self, command: Compute) -> Computed:
+        """Runs in a thread. Each further busy thread would take a share of the GIL from the event loop."""
+        with self._long_computation_lock if command.is_long else contextlib.nullcontext():
+            return Computed(command, command.function())
 
     def _send_order(self, worker_id: str, order: Order) -> None:
         if channel := self._worker_channels.get(worker_id):

@@ -59,7 +59,8 @@ def run_command(arguments: argparse.Namespace) -> int:
             web_host = arguments.web[0]
             advertised_web_host = arguments.advertise if web_host in _WILDCARD_HOSTS else None
             node.enable_web(create_listener(*arguments.web), _choose_advertised_host(web_host, advertised_web_host))
-        asyncio.run(node.run(exits_with_parent=arguments.storage == FROM_PARENT))
+        with asyncio.Runner(loop_factory=lambda: asyncio.SelectorEventLoop(node.selector)) as runner:
+            runner.run(node.run(exits_with_parent=arguments.storage == FROM_PARENT))
     return 0
 
 

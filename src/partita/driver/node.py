@@ -21,6 +21,7 @@ from partita.control.process import (
 )
 from partita.driver.active_driver import ActiveDriver
 from partita.driver.election import Election
+from partita.driver.selector import WorkerThrottlingSelector
 from partita.driver.server import ControlServer
 from partita.model.job import EpochRecord
 from partita.scheduler.config import build_config
@@ -41,6 +42,7 @@ class DriverNode:
     def __init__(self, storage: PosixStorage, listener: socket.socket, advertised_host: str) -> None:
         self.active_driver: ActiveDriver | None = None
         """None while this process is a standby."""
+        self.selector = WorkerThrottlingSelector()
         self.web_url: str | None = None
         self._web_server: contextlib.AbstractAsyncContextManager[None] = contextlib.nullcontext()
         self._storage = storage
@@ -89,7 +91,7 @@ class DriverNode:
             )
             driver = ActiveDriver(self._storage, epoch, config)
             server = ControlServer(
-                driver, self._election.secret, self._engine_version, partial(self._get_status, epoch)
+                driver, self._election.secret, self._engine_version, partial(self._get_status, epoch), self.selector
             )
             self.active_driver, self._server = driver, server
             try:

@@ -29,6 +29,7 @@ from partita.control.messages import (
     WorkerMessage,
 )
 from partita.driver.active_driver import ActiveDriver
+from partita.driver.selector import WorkerThrottlingSelector
 from partita.model.status import JobStatus
 from partita.model.version import __version__
 from partita.scheduler.events import (
@@ -54,9 +55,15 @@ class ControlServer:
     """Serves the connections of one epoch."""
 
     def __init__(
-        self, driver: ActiveDriver, secret: bytes, engine_version: str, get_driver_status: Callable[[], DriverStatus]
+        self,
+        driver: ActiveDriver,
+        secret: bytes,
+        engine_version: str,
+        get_driver_status: Callable[[], DriverStatus],
+        selector: WorkerThrottlingSelector,
     ) -> None:
         self._driver = driver
+        self._selector = selector
         self._secret = secret
         self._engine_version = engine_version
         self._get_driver_status = get_driver_status
@@ -70,6 +77,8 @@ class ControlServer:
 
     async def serve_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self._connections.add(writer)
+        descriptor = writer.get_extra_info("socket").fileno()
+        self._selector.worker_turns.pop(descriptor, None)
         try:
             channel = await self._authenticate_peer(reader, writer)
             async with asyncio.timeout(_CLIENT_IDLE_SECONDS):
@@ -78,9 +87,11 @@ class ControlServer:
                 channel.send_message(Refusal(reason))
                 raise ProtocolError(reason)
             channel.send_message(HelloAccepted())
-            await (
-                self._serve_worker(channel, hello) if isinstance(hello, WorkerHello) else self._serve_client(channel)
-            )
+            if isinstance(hello, WorkerHello):
+                self._selector.worker_turns[descriptor] = 0
+                await self._serve_worker(channel, hello)
+            else:
+                await self._serve_client(channel)
         except ProtocolError as error:
             self._log_refusal(writer, error)
         except CHANNEL_ERRORS:

@@ -46,6 +46,8 @@ class Compute(Record, frozen=True):
 
     job_id: str
     function: Callable[[], object]
+    is_long: bool = False
+    """It may take seconds. Such computations should run one at a time, and no other should wait for them."""
 
 
 class ContinueWork(Record, frozen=True):

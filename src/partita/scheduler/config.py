@@ -46,6 +46,8 @@ class SchedulerConfig(Record, frozen=True):
     max_task_bytes: int = 512 * MEBIBYTE
     max_stage_task_count: int = 32_768
     """Tasks grow beyond max_task_bytes rather than exceed this count."""
+    max_reader_task_count: int = 8192
+    """The same for tasks that read an exchange, each of which opens hundreds of files."""
     max_grown_task_bytes: int = 5120 * MEBIBYTE
     """But not beyond this size, so that a failure loses little work."""
 

@@ -16,6 +16,7 @@ from partita.scheduler.reporting.status import build_job_status
 from partita.scheduler.run import JobRun, stop_attempt
 
 _STALL_GRACE_SECONDS = 2.0
+_LARGE_JOB_FILE_COUNT = 50_000
 
 
 class Job:
@@ -171,6 +172,7 @@ class Job:
     def _load_graph(self, event: events.JobLoaded) -> None:
         self._requests.submission_id = event.spec.submission_id
         options = (self._history or JobHistory()).get_run_options(event.spec)
+        self._requests.is_job_large = sum(map(len, event.listings)) > _LARGE_JOB_FILE_COUNT
         build_graph = partial(JobGraph, event.plan, event.listings, event.saved_work, options, self._requests)
         self._requests.compute(build_graph, partial(self._start_run, event.spec))
 
@@ -180,7 +182,9 @@ class Job:
 
     def _drop_run(self) -> None:
         if self.run is not None:
-            self._context.outbox.append(commands.Compute(self.job_id, self.run.graph.free_memory))
+            self._context.outbox.append(
+                commands.Compute(self.job_id, self.run.graph.free_memory, self._requests.is_job_large)
+            )
             self.run = None
 
     def _stop_attempts(self, run: JobRun) -> None:

@@ -1,8 +1,9 @@
 """Reads and commits the records of one job."""
 
 import heapq
+import threading
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from typing import NamedTuple
 
 import msgspec
@@ -38,6 +39,9 @@ from partita.storage.reserve import find_reserved_decision
 
 _MAX_ADAPTIVE_GENERATION_COUNT = 8
 _SORT_RUN_LENGTH = 20_000
+_LARGE_LISTING_BYTES = 4 << 20
+_large_listing_lock = threading.Lock()
+"""Concurrent decoding would be no faster, and would leave the driver's event loop a smaller share of the GIL."""
 _TASK_CRASH_POINTS = {
     TaskManifest: (CrashPoint.TASK_BEFORE_LINK, CrashPoint.TASK_AFTER_LINK),
     TaskSplit: (CrashPoint.SPLIT_BEFORE_LINK, CrashPoint.SPLIT_AFTER_LINK),
@@ -80,14 +84,16 @@ class JobStore:
 
     def read_plan(self) -> Plan:
         """Raises MigrationError for a job of an earlier format version, until commit_migrated_job."""
-        return self._read_current_record(layout.PLAN_NAME, Plan)
+        return decode_record(*self._read_current_record(layout.PLAN_NAME), Plan)
 
     def read_listings(self) -> tuple[tuple[InputFile, ...], ...]:
         """gc removes the listings of a finished job."""
         # One call that decoded a million entries would hold the GIL, and so the driver's event loop, for a second.
-        listings = self._read_current_record(layout.LISTINGS_NAME, list[list[msgspec.Raw]])
+        path, data = self._read_current_record(layout.LISTINGS_NAME)
         decoder = msgspec.json.Decoder(InputFile)
-        return tuple(tuple(decoder.decode(entry) for entry in listing) for listing in listings)
+        with _large_listing_lock if len(data) > _LARGE_LISTING_BYTES else nullcontext():
+            listings: list[list[msgspec.Raw]] = decode_record(path, data, list[list[msgspec.Raw]])
+            return tuple(tuple(decoder.decode(entry) for entry in listing) for listing in listings)
 
     def read_plan_summary(self) -> PlanSummary:
         return self._read_submitted_record(layout.PLAN_NAME, PlanSummary)
@@ -238,7 +244,8 @@ class JobStore:
             return decode_record(f"{self.record_directory}/{name}", directory.read_file(name), record_type)
 
     @translate_storage_errors()
-    def _read_current_record(self, name: str, record_type: type[Value]) -> Value:
+    def _read_current_record(self, name: str) -> tuple[str, bytes]:
+        """Return the path and the content."""
         path = f"{self.record_directory}/{name}"
         with self._open_record_directory() as directory:
             data: bytes | None = directory.read_file(name)
@@ -247,7 +254,7 @@ class JobStore:
             data = read_if_present(self.storage, path)
         if data is None:
             raise MigrationError(f"job {self.job_id} has no {name} in the current format version")
-        return decode_record(path, data, record_type)
+        return path, data
 
     def _get_migrated_path(self, name: str) -> str:
         return f"{self.record_directory}/{name}-{FORMAT_VERSION}"

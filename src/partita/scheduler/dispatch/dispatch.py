@@ -22,7 +22,7 @@ _BLOCKED_RECHECK_SECONDS = 1.0
 _ASSUMED_SLOWDOWN_FACTOR = 10
 _MAX_DEFERRED_TASK_COUNT = 16
 """Bounds the work per event when the tasks at the head of the queues fit no free worker."""
-_MAX_INSPECTED_TASK_COUNT = 2048
+_MAX_INSPECTED_TASK_COUNT = 1024
 """Running tasks that one timer event looks at."""
 _EVENT_BUDGET_FILE_COUNT = 8192
 """One event builds assignments until they list this many files."""

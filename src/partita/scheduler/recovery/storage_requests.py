@@ -26,6 +26,7 @@ class _Request:
 class StorageRequests:
     def __init__(self, job_id: str, outbox: list[Command], config: SchedulerConfig) -> None:
         self.submission_id = ""
+        self.is_job_large = False
         self._job_id = job_id
         self._outbox = outbox
         self._config = config
@@ -42,7 +43,7 @@ class StorageRequests:
 
     def compute(self, function: Callable[[], Result], callback: Callable[[Result], None]) -> None:
         """Have function called outside the scheduler's events, and give its result to callback in a later event."""
-        command = Compute(self._job_id, function)
+        command = Compute(self._job_id, function, self.is_job_large)
         self._callbacks[command] = callback
         self._outbox.append(command)
 

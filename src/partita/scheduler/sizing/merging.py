@@ -41,8 +41,12 @@ def plan_merge_levels(
     min_task_count: int,
     sub_range_bytes: int,
     config: SchedulerConfig,
+    other_input_bytes: float = 0,
 ) -> list[list[TaskSpec]]:
-    """Return the tasks of each level, or no level if direct reads are cheaper. readers are in key order."""
+    """Return the tasks of each level, or no level if direct reads are cheaper.
+
+    readers are in key order. Their other inputs add sub-ranges, in each of which they read this input too.
+    """
     overlap_counts = files.count_overlapping([reader.key_range for reader in readers]).tolist()
     open_count = sum(count / reader.part_count for count, reader in zip(overlap_counts, readers, strict=True))
     if open_count < config.min_merge_open_count:
@@ -55,6 +59,7 @@ def plan_merge_levels(
         profile.total_bytes,
         min_task_count,
         sub_range_bytes,
+        other_input_bytes,
         config,
     )
     levels = []
@@ -71,15 +76,20 @@ def choose_level_shapes(
     total_bytes: float,
     min_task_count: int,
     sub_range_bytes: int,
+    other_input_bytes: float,
     config: SchedulerConfig,
 ) -> list[LevelShape]:
     """Return the cheapest sequence of up to _MAX_DEPTH levels. Each reader overlaps file_count files."""
     task_count = max(
-        math.ceil(total_bytes / grow_task_limit(config.max_task_bytes, total_bytes, config)), min_task_count
+        math.ceil(
+            total_bytes / grow_task_limit(config.max_task_bytes, total_bytes, config.max_reader_task_count, config)
+        ),
+        min_task_count,
     )
     # Each weight is what a step costs for every file that one of its tasks reads.
-    block_cost = total_bytes / sub_range_bytes * MAX_EXCHANGE_BLOCK_BYTES / config.open_cost_bytes
-    reader_weight, level_weight = reader_count + block_cost, task_count + block_cost
+    block_cost_per_byte = MAX_EXCHANGE_BLOCK_BYTES / config.open_cost_bytes / sub_range_bytes
+    reader_weight = reader_count + (total_bytes + other_input_bytes) * block_cost_per_byte
+    level_weight = task_count + total_bytes * block_cost_per_byte
     best_shapes: list[LevelShape] = []
     best_cost = file_count * reader_weight
     for depth in range(1, _MAX_DEPTH + 1):

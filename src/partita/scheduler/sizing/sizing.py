@@ -38,8 +38,8 @@ def choose_task_sizes(
     return sizes + [remaining_bytes] * slot_count
 
 
-def grow_task_limit(max_bytes: float, total_bytes: float, config: SchedulerConfig) -> float:
-    grown_bytes = min(total_bytes / config.max_stage_task_count, config.max_grown_task_bytes)
+def grow_task_limit(max_bytes: float, total_bytes: float, max_task_count: int, config: SchedulerConfig) -> float:
+    grown_bytes = min(total_bytes / max_task_count, config.max_grown_task_bytes)
     return max(max_bytes, grown_bytes, config.min_task_bytes)
 
 

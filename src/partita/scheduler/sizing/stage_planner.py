@@ -59,7 +59,7 @@ class StagePlanner:
             MergeLevel(input_index, tuple(level))
             for input_index, set_input in enumerate(task_set.inputs)
             if set_input.exchange_profile is not None
-            for level in self._plan_merges(set_input, input_index, profiles.get(input_index), specs)
+            for level in self._plan_merges(set_input, input_index, profiles, specs)
         ]
         return StageLayout(tuple(specs), tuple(merge_levels), buckets)
 
@@ -112,11 +112,13 @@ class StagePlanner:
             max_bytes = min(max_bytes, max(sorted_bytes, _MIN_PRODUCER_LIMIT_BYTES))
         elif not stage.is_row_wise:
             max_bytes = min(max_bytes, memory_bytes / _MEMORY_PER_TASK_BYTE)
-        max_bytes = sizing.grow_task_limit(max_bytes, profile.total_bytes, self.config)
+        is_reader = find_scanned_input(task_set) is None
+        max_count = self.config.max_reader_task_count if is_reader else self.config.max_stage_task_count
+        max_bytes = sizing.grow_task_limit(max_bytes, profile.total_bytes, max_count, self.config)
         broadcast_bytes = count_broadcast_bytes(task_set)
         slot_count = self.capacity.slot_count
         sizes = sizing.choose_task_sizes(profile.total_bytes, slot_count, max_bytes, self.config, broadcast_bytes)
-        if find_scanned_input(task_set) is None:
+        if is_reader:
             file_count = sum(len(item.exchange_index.files) for item in task_set.inputs)
             sizes = sizing.limit_reader_count(sizes, file_count, slot_count, max_bytes, self.config)
         return sizes if stage.writes_output else sizing.limit_producer_count(sizes, max_bytes, self.config)
@@ -133,9 +135,9 @@ class StagePlanner:
         return sizing.snap_cuts(profile, cuts, file_boundaries, task_bytes / 2)
 
     def _plan_merges(
-        self, set_input: ResolvedInput, input_index: int, profile: SizeProfile | None, specs: Sequence[TaskSpec]
+        self, set_input: ResolvedInput, input_index: int, profiles: dict[int, SizeProfile], specs: Sequence[TaskSpec]
     ) -> list[list[TaskSpec]]:
-        exchange_index = set_input.exchange_index
+        exchange_index, profile = set_input.exchange_index, profiles.get(input_index)
         # A merge decodes and encodes every row, so its cost follows the decoded size, not the stored one.
         decoded_bytes = round(get_exchange_profile(set_input).total_bytes)
         if profile is None or not profile.total_bytes:
@@ -150,6 +152,7 @@ class StagePlanner:
         # A level's shape is rounded up, and should still fit the slots in one wave.
         min_task_count = max(min(self.capacity.slot_count * 3 // 4, decoded_bytes // self.config.min_task_bytes), 1)
         sub_range_bytes = divide_memory(self.capacity.task_memory_bytes).query_input_bytes
+        other_bytes = sum(item.total_bytes for index, item in profiles.items() if index != input_index)
         return plan_merge_levels(
             exchange_index.ranges,
             profile.scale_to(decoded_bytes),
@@ -157,4 +160,5 @@ class StagePlanner:
             min_task_count,
             sub_range_bytes,
             self.config,
+            0 if set_input.is_broadcast else other_bytes,
         )

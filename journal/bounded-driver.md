@@ -1,0 +1,43 @@
+# A driver whose events are bounded
+
+## Problem
+
+At 200 TB, 600,000 files and 12,800 slots, single events blocked the driver for 7 to 9 s. The driver and its standby replaced
+each other 14 times in 420 s, and the job did not finish. With 100 million row groups the driver held 13 GB.
+
+The roofline is far away. The job has 200,000 to 400,000 tasks and runs for hours, so the driver must handle about 30
+completions a second, and it can handle thousands. Throughput was never the problem; bursts were. Every stage boundary did
+work in proportion to the stage, and then built 12,800 assignments at once.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Make every long function a generator that the scheduler steps | Not built. Each of sizing, merging, checks and compaction would have to yield, and to tolerate changes between steps. |
+| Run the whole scheduler in a thread or process | Not built. Status would be quick, but one job's layout would still delay every other job. |
+| **A `Compute` command: a function of immutable values, run in a thread** | Chosen. The functions stay plain, the scheduler stays pure, and the simulator delays results at random. |
+| Assignments that name a committed file list | Not built. Each task would start with one more serial read, of a file that all workers read at once. Listing the files costs the driver a few minutes of CPU in the largest plan, spread over hours. |
+| Dispatch a stage while its layout is being committed | Not built. It would save a few round trips in each stage, but a driver that died in between could lose committed tasks. |
+
+## What each step showed
+
+Single runs of `benchmarks.full_scale` on a machine with twice as many runnable processes as cores. The measure is the longest
+delay of a 10 ms timer in the driver's event loop, which also counts garbage collection and waits for the GIL.
+
+| Version | Result | Cause |
+|---|---|---|
+| Computations, a dispatch budget, packed row groups; workers' messages take turns on a lock | No delay over 0.23 s, but a merge level fell to under 100 tasks a second, with 12,000 failed attempts | Each turn cost two loop iterations, and each iteration dispatched a batch. A round of 400 workers exceeded the heartbeat timeout, so the driver dropped live workers. |
+| A time slice for messages; a waiting message counts as a heartbeat; a divided task strides over its files | The job commits in 255 s. Longest delay 0.73 s. | One call encoded or decoded the manifest's 600,000 input files |
+| Manifest in pieces of 10,000 files | 0.33 s at 500 TB | After each system call the loop waits for the other thread's current C call. With hundreds of ready sockets, calls of a few milliseconds add up. Pieces now have 256 files. |
+| | 0.45 s at 500 TB | Publishing scanned the whole manifest for its commit id. It now reads the first kilobyte. |
+| Full garbage collections only while there are few tasks | 0.96 s at 500 TB | The job had ended, but its objects were still being freed |
+| Whole rows, 473,000 tasks | 2.1 GB | Partly copies of the manifest during the commit, and repeated paths and key ranges |
+
+My wrong guess was that moving work to threads is enough. Python hands over the GIL only between bytecodes, so the rule for
+code in a driver's threads is that no single C call may be long: no `sorted`, `join` or decode of a million items.
+
+## Small jobs
+
+With the plan of a 220 GB job on 400 one-slot workers and tasks that take no time, the time from a stage's last result to the
+next stage's first task was 16 to 148 ms, 0.43 s in all over five boundaries, with the layout's commit on a local disk. Up
+to 60 ms of each is computation. That is 1% of the job's 50 s, so I left it.

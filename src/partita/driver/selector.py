@@ -1,0 +1,26 @@
+"""Keeps an iteration of the driver's event loop short when hundreds of workers have sent data at once."""
+
+import itertools
+import selectors
+
+_MAX_WORKER_SOCKET_COUNT = 16
+"""Each read gives up the GIL, and waits for it again if other threads are busy."""
+
+
+class WorkerThrottlingSelector(selectors.EpollSelector):
+    """Reports every other ready descriptor, but only the few workers that have waited longest."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.worker_turns: dict[int, int] = {}
+        """By descriptor: the number of its latest turn. The server updates the keys for each new connection."""
+        self._turn_numbers = itertools.count(1)
+
+    def select(self, timeout: float | None = None) -> list[tuple[selectors.SelectorKey, int]]:
+        ready, turns = super().select(timeout), self.worker_turns
+        if len(ready) <= _MAX_WORKER_SOCKET_COUNT:
+            return ready
+        workers = sorted((item for item in ready if item[0].fd in turns), key=lambda item: turns[item[0].fd])
+        del workers[_MAX_WORKER_SOCKET_COUNT:]
+        turns.update((key.fd, next(self._turn_numbers)) for key, _ in workers)
+        return [item for item in ready if item[0].fd not in turns] + workers
