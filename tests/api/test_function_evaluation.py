@@ -16,6 +16,8 @@ QUERIES = {  # The value selects the rows that the function may receive.
     "SELECT id FROM pages WHERE classify(text).score < 2 OR classify(text).label = 1 OR id >= 70": "id < 70",
     """SELECT id, CASE WHEN id >= 90 THEN -1 WHEN classify(text).label = 1 THEN classify(text).score
         WHEN id % 2 = 0 THEN -2 ELSE -classify(text).score END FROM pages""": "id < 90",
+    "SELECT id, [classify(item).score FOR item IN [text]] AS scores FROM pages WHERE scores[1] > 3": "true",
+    "SELECT id, TRY(classify(text).score) AS score FROM pages WHERE score > 3 AND id < 40": "id < 40",
     "SELECT id, coalesce(nullif(id % 4, 0), classify(text).score) FROM pages": "id % 4 = 0",
     f"SELECT id, result FROM {SCORED} WHERE result.score > 3 QUALIFY id = max(id) OVER (PARTITION BY url)": "true",
     """SELECT id, classify(text) AS result FROM (SELECT DISTINCT ON (url) * FROM pages ORDER BY url, id)

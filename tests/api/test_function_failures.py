@@ -70,6 +70,11 @@ def test_exception_names_function_row_and_line(session, input_glob, kind):
     assert "duckdb_adapter" not in message
 
 
+def test_result_of_the_wrong_type_names_function_and_row(session, input_glob):
+    with pytest.raises(partita.JobFailedError, match=f"{BAD_ROW}\nits result is invalid.*'text'"):
+        define_checked_ids(session, input_glob, lambda: "text").to_arrow()
+
+
 def test_segmentation_fault_names_function_row_and_line(input_glob):
     pattern = f"(?s)Segmentation fault.*{BAD_ROW}.*in read_null_pointer"
     with partita.connect(slots=1) as session, pytest.raises(partita.JobFailedError, match=pattern):

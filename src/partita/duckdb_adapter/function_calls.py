@@ -12,6 +12,7 @@ from partita.model.call_record import RECORD_BYTES, CallRecord
 from partita.model.errors import FunctionError, UsageError
 from partita.model.functions import PythonFunction
 
+_RESULT_ERROR_PREFIXES = ("Invalid Input Error: Python Conversion Failure", "Invalid Input Error: Failed to cast value")
 _ARGUMENT_FORMAT = reprlib.Repr()
 _ARGUMENT_FORMAT.maxstring = _ARGUMENT_FORMAT.maxother = 200
 
@@ -32,6 +33,14 @@ class CallState:
     def begin_task(self) -> None:
         self.record.begin_task()
         self.nulled_row_count, self.last_error = 0, None
+
+    def find_error(self, message: str) -> FunctionError | None:
+        """Returns the function's error that an error message of DuckDB stands for."""
+        if f"{FunctionError.__name__}: " in message:
+            return self.last_error
+        if message.startswith(_RESULT_ERROR_PREFIXES) and (call := self.record.read_last_call()):
+            return FunctionError(call.function_name, call.positions, f"its result is invalid: {message}", False)
+        return None
 
 
 call_state = CallState(CallRecord(bytearray(RECORD_BYTES)))

@@ -5,7 +5,6 @@ from partita.duckdb_adapter.file_system import restore_paths
 from partita.duckdb_adapter.function_calls import call_state
 from partita.execution.context import TaskContext
 from partita.model.errors import (
-    FunctionError,
     InputFileError,
     LocalDiskError,
     PartitaError,
@@ -19,8 +18,8 @@ def classify_error(error: Exception, context: TaskContext) -> PartitaError | Non
     """Returns None for an exception that is not expected, which the worker reports as a crash."""
     if isinstance(error, PartitaError):
         return error
-    if call_state.last_error and f"{FunctionError.__name__}: " in str(error):
-        return call_state.last_error
+    if function_error := call_state.find_error(str(error)):
+        return function_error
     if isinstance(error, MemoryError):
         return TaskMemoryError(f"an allocation failed: {error}")
     message = remove_query_excerpt(restore_paths(str(error)))

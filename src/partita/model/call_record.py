@@ -65,9 +65,14 @@ class CallRecord:
         self._words[_EXPIRED_CALL_NUMBER] = call.number
 
     def read_call(self) -> FunctionCall | None:
+        return self._decode_call() if self._words[_IS_RUNNING] else None
+
+    def read_last_call(self) -> FunctionCall | None:
+        """For the executor: the latest call of its task."""
+        return self._decode_call() if self._function_name else None
+
+    def _decode_call(self) -> FunctionCall:
         words = self._words
-        if not words[_IS_RUNNING]:
-            return None
         timeout_seconds, name = _FUNCTION.unpack_from(self._buffer, _FUNCTION_OFFSET)
         positions = words[_FIRST_POSITION], words[_LAST_POSITION]
         return FunctionCall(name.decode(errors="replace"), self.call_count, timeout_seconds, positions)

@@ -44,7 +44,7 @@ def pass_positions_to_functions(root: Operator, context: PlanContext) -> Operato
 
 def _expose_position(operator: Operator, context: PlanContext) -> tuple[Operator, Attribute] | None:
     match operator:
-        case Scan():
+        case Scan(bucket_keys=()):  # A stage may read several bucketed sources, whose positions overlap.
             return add_scan_position(operator, context)
         case Fetch():
             return operator, operator.position

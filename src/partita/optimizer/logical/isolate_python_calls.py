@@ -64,13 +64,15 @@ class _CallExtractor:
     def extract_calls(self, expression: Expression, guards: _Guards) -> Expression:
         if not isinstance(expression, Call) or not find_attributes(expression) or not contains_python_call(expression):
             return expression
-        if expression.name in ("LAMBDA", "TRY", "FORMULA"):
+        if expression.name == "LAMBDA":
             return expression
+        if expression.name in ("TRY", "FORMULA"):
+            return self._define_value(expression, guards)
         if expression.name in ("CASE", "AND", "OR", "COALESCE") and not expression.is_python:
             return self._extract_from_branches(expression, guards)
         call = replace(expression, arguments=tuple(self.extract_calls(item, guards) for item in expression.arguments))
         is_batch_call = any(call.name.lower().startswith(name) for name in self.context.batch_function_names)
-        return self._define_value(call, guards) if call.is_python and not is_batch_call else call
+        return self._define_value(call, guards) if contains_python_call(call) and not is_batch_call else call
 
     def _extract_from_branches(self, call: Call, guards: _Guards) -> Call:
         branches: Sequence[Expression] = call.arguments
