@@ -5,10 +5,9 @@ Long strings and blobs go to parquet/text_writer.py.
 """
 
 import json
-import tempfile
+import uuid
 from collections.abc import Iterator
 from functools import partial
-from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -147,14 +146,17 @@ class Encoder:
 
     def _encode_with_duckdb(self, table: pa.Table) -> pa.Buffer:
         options = f"FORMAT parquet, COMPRESSION {quote_string(self._options.compression)}, WRITE_BLOOM_FILTER false"
-        options += f", ROW_GROUP_SIZE {max(len(table), _DUCKDB_ROW_GROUP_SIZE)}, USE_TMP_FILE false"
+        options += f", ROW_GROUP_SIZE {len(table) + 2048}, USE_TMP_FILE false"
         if self._options.compression_level is not None:
             options += f", COMPRESSION_LEVEL {self._options.compression_level}"
         self._cursor.define_stream_view(_RELATION, self._duckdb_columns, table.to_batches)
-        with tempfile.NamedTemporaryFile(dir=self._context.spill_directory) as file:
-            self._cursor.connection.execute(f"COPY {_RELATION} TO {quote_string(file.name)} ({options})")
-            self._cursor.release_streams()
-            return pa.py_buffer(Path(file.name).read_bytes())
+        path = self._context.spill_directory / f"{uuid.uuid4()}.parquet"
+        try:
+            self._cursor.connection.execute(f"COPY {_RELATION} TO {quote_string(str(path))} ({options})")
+            self._cursor.release_stream(_RELATION)
+            return pa.py_buffer(path.read_bytes())
+        finally:
+            path.unlink(missing_ok=True)  # ext4 writes a file to disk at once if COPY truncates it.
 
     def _describe_geometry_columns(self, table: pa.Table, content: pa.Buffer) -> dict[str, str]:
         """Returns OutputFile.geometry_columns, without the parts of an entry that depend on the rows."""
