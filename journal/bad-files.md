@@ -25,6 +25,8 @@ simulator caught the first version, in which the whole snapshot was still part o
 | The failed task waits for the skip | 6.5-7.0 s | 10.6-11.1 s | 1.6 |
 | It is split around the bad file | 6.9-7.4 s | 10.8-10.9 s | 1.5-1.6 |
 | The parts run first | 6.3-6.9 s | 8.9-9.2 s | 1.34-1.41 |
+| The same, with the corrupt text in file 2,950 instead of 1,500 (three runs) | 7.1-8.1 s | 10.9-11.7 s | 1.45-1.59 |
+| No delay before the first confirming attempt, and the last file read is decoded first | 7.3-7.7 s | 9.7-10.8 s | 1.34-1.46 |
 
 Splitting alone gained nothing: the queue runs large tasks first, so the three confirming attempts of the one-file task
 ran after everything else.
@@ -34,6 +36,13 @@ ran after everything else.
 The partial limit sorted by position, so each task read all its rows. One thread already returns them in that order, so
 the sort is dropped. Ending the scan alone would leave the footers of 100,000 files to read, so the snapshot advances in
 the same rounds. A probe in the planner was considered; it cannot run Python functions, and fails for rare matches.
+
+The first round was two whole files at first. A function that takes 2 s per vector then ran in eight tasks, for 7.0 s; a first
+round of one row group takes 2.6 s.
+
+Over 100,000 files of 20 rows, `partita explain` takes 2.1 to 2.9 s on a busy machine. A filtered `LIMIT 5` took 1.2 to 1.4
+times that if the first 32 files sufficed (2.2 in one of four runs, which stalled after the job had ended), and 1.46 to 1.63
+times if it needed 128. The rest is a chain of small tasks and layouts, each of which is fsynced.
 
 ## Many files in one task
 
