@@ -79,6 +79,7 @@ class JobGraph:
         self.split_task_count = 0
         self._requests = requests
         self._saved_records = {record.task_id: record for record in saved_work.task_records}
+        saved_work.task_records.clear()  # Each record is freed once it is applied, not all at once in an event.
         self._changed_sets = deque(self.task_sets)
         self._outdated_manifests: deque[TaskManifest] = deque()
         self._ready_sets: list[tuple[tuple[int, ...], TaskSet]] = []
