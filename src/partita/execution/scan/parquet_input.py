@@ -56,6 +56,8 @@ class ParquetInput:
     ) -> None:
         """Checks that the file is unchanged. It stays open until stack closes. Without one, each read opens it."""
         self.split = split
+        self.counts_progress = False
+        """Set if a query reads the file itself, so that no decoder counts its rows."""
         self._read_ahead = read_ahead
         self._context = context
         self._descriptor: int | None = None
@@ -153,6 +155,10 @@ class ParquetInput:
         while index < len(self._chunks) and (chunk := self._chunks[index]).start < end:
             while start < chunk.end and chunk.verified_offset < min(end, chunk.end):
                 self._verify_next_page(chunk)
+            if self.counts_progress and (byte_count := min(end, chunk.end) - max(start, chunk.start)) > 0:
+                self._context.counters.progress_bytes += int(
+                    chunk.decoded_bytes * byte_count / (chunk.end - chunk.start)
+                )
             index += 1
         return self._read_unverified_range(start, end)
 

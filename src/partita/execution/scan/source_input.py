@@ -147,6 +147,7 @@ class SourceRelation:
         struct_names = [column.name for column in self._stored_columns if column.type.startswith("STRUCT")]
         for row_group in self._row_groups:
             if row_group.routing_key in keys:
+                row_group.file.counts_progress = True
                 row_group.file.schedule_row_group(row_group.index, [*struct_names, *constants])
         query = build_scan_sql(source, self._input.column_names, splits)
         if isinstance(self._input, BucketedInput):
