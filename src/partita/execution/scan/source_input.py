@@ -131,6 +131,7 @@ class SourceRelation:
         if (
             not isinstance(self._input, ScanInput)
             or stage.is_row_wise
+            or stage.selection  # It reads read_batches, which returns all rows of the task.
             or self.is_streamed
             or size_bytes + _GROUP_BYTES * self.split_row_count <= self._budget.query_input_bytes
             or size_bytes < _SCAN_BYTES_PER_BROADCAST_BYTE * broadcast_bytes
