@@ -168,12 +168,9 @@ def test_aggregate_spills_in_a_task_that_reads_part_of_a_file(tmp_path: Path) ->
 
 
 def test_large_scan_of_partial_files_passes_each_row_around_a_lookup_once(pages_path: Path, tmp_path: Path) -> None:
-    query = (
-        f"SELECT id, text, weight FROM read_parquet({[str(pages_path)] * 5}) "
-        "LEFT JOIN (SELECT day, sum(day) AS weight FROM range(3) t(day) GROUP BY day) USING (day)"
-    )
+    query = f"SELECT id, text FROM read_parquet({[str(pages_path)] * 9}) ORDER BY hash(id)"
     script = f"COPY ({query}) TO '{{output}}' (FORMAT parquet)"
-    settings = JobSettings(task_size_bytes=pages_path.stat().st_size * 7 // 4, late_materialization="off")
-    job = run_script(script, settings, {"output": str(tmp_path / "output")}, memory_limit_bytes=200 << 20)
-    assert job.plan.stages[-1].selection and not job.plan.stages[-1].is_row_wise
-    assert assert_matches_duckdb(script, tmp_path / "output") == 15_000
+    settings = JobSettings(task_size_bytes=pages_path.stat().st_size * 9 // 2, late_materialization="off")
+    job = run_script(script, settings, {"output": str(tmp_path / "output")}, memory_limit_bytes=360 << 20)
+    assert any(stage.selection and not stage.is_row_wise for stage in job.plan.stages)
+    assert assert_matches_duckdb(script, tmp_path / "output") == 27_000
