@@ -69,8 +69,18 @@ Their plans showed two faults. `rejection_reason` carried `lag(id)` to the fetch
 180 MB, now 29); summaries now move below a fetch too. That fix was in place before its timed run. `join_on_maximum`
 scanned and exchanged the pages three times; `merge_exchanges` now shares two of them.
 
+## A wrong answer that only the benchmark found
+
+`global_shuffle` on 5.9 GB returned 4.4 million rows instead of 3.0. A large scan with a broadcast input is divided at its
+partly read files, and the new path that passes columns around a lookup join read the whole task for each part. The row
+ledger did not notice, because a scan reports its listed rows. The fuzzer had not either: the division needs a scan 32 times
+as large as its broadcast input, in a task that ends inside a file. Such a stage is no longer divided.
+
 ## What remains
 
+- Four of ten phrasings stay under 1.5 times DuckDB, as do the reference job and small row groups. The fetch takes 12 to
+  13 of 17 s in every phrasing, and about half of its samples are in the page codecs. `winning_ids` and `join_on_maximum`
+  are the slowest, with further key stages, and they are the phrasings for which DuckDB sorts no text either.
 - `arg_max(COLUMNS(*), key)` may take each column from another row. It decodes the text twice, and exchanges the other
   23 columns with a sort key each. Null counts from the footers would remove both, but only tasks read all footers.
 - A blocklist of prefixes that is too large to broadcast exchanges each key with each prefix: 1,082 MB, 2.1 times the best.
