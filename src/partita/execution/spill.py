@@ -92,4 +92,4 @@ def load_values(
 
 def _replace_column(batch: pa.RecordBatch, column_index: int, values: list[bytes | None]) -> pa.RecordBatch:
     field = batch.field(column_index)
-    return batch.set_column(column_index, field, pa.array(values, pa.large_binary()).view(field.type))
+    return batch.set_column(column_index, field, pa.array(values, pa.large_binary()).cast(field.type))

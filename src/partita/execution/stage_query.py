@@ -115,6 +115,7 @@ class StageQuery:
         for item, rows in all_slices.items():
             rows.define_view(self._cursor, item.relation, self._compute_row_weight(item))
         if self._stage.selection:
+            assert key_range == self._task.key_range or not self._sources, "a source streams all rows of the task"
             first_input = self._stage.inputs[0]
             first_rows = all_slices[first_input] if isinstance(first_input, ExchangeInput) else self._sources[0]
             batches = self._select_rows(self._stage.selection, first_rows)
