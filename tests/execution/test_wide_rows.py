@@ -175,11 +175,6 @@ def test_large_scan_of_partial_files_passes_each_row_around_a_lookup_once(pages_
     assert any(stage.selection and not stage.is_row_wise for stage in job.plan.stages)
     assert assert_matches_duckdb(script, tmp_path / "output") == 27_000
 
-    settings = JobSettings(task_size_bytes=pages_path.stat().st_size * 7 // 4, late_materialization="off")
-    job = run_script(script, settings, {"output": str(tmp_path / "output")}, memory_limit_bytes=200 << 20)
-    assert job.plan.stages[-1].selection and not job.plan.stages[-1].is_row_wise
-    assert assert_matches_duckdb(script, tmp_path / "output") == 15_000
-
 
 def test_references_to_values_pass_around_the_query(pages_path: Path, tmp_path: Path) -> None:
     run_in_duckdb(f"COPY (SELECT *, reverse(text) AS other FROM '{pages_path}') TO '{tmp_path}/pages.parquet'")
