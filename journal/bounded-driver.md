@@ -29,12 +29,43 @@ delay of a 10 ms timer in the driver's event loop, which also counts garbage col
 | Computations, a dispatch budget, packed row groups; workers' messages take turns on a lock | No delay over 0.23 s, but a merge level fell to under 100 tasks a second, with 12,000 failed attempts | Each turn cost two loop iterations, and each iteration dispatched a batch. A round of 400 workers exceeded the heartbeat timeout, so the driver dropped live workers. |
 | A time slice for messages; a waiting message counts as a heartbeat; a divided task strides over its files | The job commits in 255 s. Longest delay 0.73 s. | One call encoded or decoded the manifest's 600,000 input files |
 | Manifest in pieces of 10,000 files | 0.33 s at 500 TB | After each system call the loop waits for the other thread's current C call. With hundreds of ready sockets, calls of a few milliseconds add up. Pieces now have 256 files. |
-| | 0.45 s at 500 TB | Publishing scanned the whole manifest for its commit id. It now reads the first kilobyte. |
+| | 0.45 s at 500 TB, in a run without a takeover, with a status after 0.96 s and 2.4 GB. It was not repeated after these three fixes. | Publishing scanned the whole manifest for its commit id. It now reads the first kilobyte. |
 | Full garbage collections only while there are few tasks | 0.96 s at 500 TB | The job had ended, but its objects were still being freed |
 | Whole rows, 473,000 tasks | 2.1 GB | Partly copies of the manifest during the commit, and repeated paths and key ranges |
+| Five jobs at once | 1.2 s while they loaded, 0.8 s while they ran, 4.0 s when four ended together. The run took 1,726 s and 5.7 GB, with a status after 5.6 s and one takeover, whose cause I did not trace. | An iteration read up to 400 sockets, and waited for the GIL after each, behind up to ten busy threads |
+| 16 workers' sockets in an iteration; large jobs compute one at a time | 0.44 s, and no single event over 0.23 s, in 4.0 GB. I ended the run after 730 s, early in the last stage, so the commits and a takeover are not measured. | Threads that delete intermediate files |
+| A killed driver, before and after that change | 1.46 s, then 0.54 s; status in 1.58 s, then 0.63 s | The rest is probably the freeing of all saved records in one callback. That has changed since, and was not measured again. |
 
 My wrong guess was that moving work to threads is enough. Python hands over the GIL only between bytecodes, so the rule for
 code in a driver's threads is that no single C call may be long: no `sorted`, `join` or decode of a million items.
+
+On an otherwise idle machine that ran eight scenarios at once, the seven without a fault had delays of 0.11 to 0.17 s in the
+second and third rounds, and 0.25 to 0.51 s in the first, which misses the target of 0.25. The virtual machine touched its
+memory for the first time in that round, which may be the cause; I did not isolate it.
+
+What remains under load is the GIL: an event of 30 ms takes 0.23 s beside two busy threads on oversubscribed cores. Moving
+loading, the commit and cleanup to another process would end that, at the price of serializing a job's files twice.
+
+## Opens and decoded bytes
+
+| Change | Default plan | Whole rows |
+|---|---|---|
+| Tasks of up to 5 GiB, 32,768 readers | 22.2 million opens, at most 1.27 bytes decoded per byte needed | 79.2 million, and 5.6 for the blocklist |
+| 8,192 readers; an input's merge levels are priced with the sub-ranges of the whole stage | 10.0 million, 1.23 | 62.5 million, 1.21 |
+
+Opens are tasks times files per task, and the excess decoding depends only on files per task, so fewer and larger tasks are
+free in that respect. The blocklist was read once for each sub-range of the 480 TB beside it, which its own size did not show.
+I changed both together. By the planner's formula, the first accounts for the default plan and the second for whole rows.
+
+## Task duration
+
+A cap in bytes alone cannot bound the time: 5 GiB is 75 s of CPU, but 30 minutes if 12,800 slots share 60 disk servers. Letting a
+task stop after two minutes and commit a prefix would work only for row-wise stages. The existing split record works for
+every stage, so a stage whose median task is too long is split by its measured rate. The limit of 524,288 tasks protects the
+driver's memory, and leaves tasks of about 5 minutes in that disk model. The driver's memory was not measured at that limit.
+
+The first real run split nothing, although every unit test passed: a scan through DuckDB's reader reported no progress at all.
+With that fixed, a task of 524 MB that would have taken 8 minutes was cut into nine pieces after 17 s.
 
 ## Small jobs
 

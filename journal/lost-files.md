@@ -101,8 +101,8 @@ every second kill. All outputs were exact.
 
 | Lost files | Seconds until all were replaced |
 |---|---|
-| 1 | 48, 49, 61 |
-| 4 | 44, 62 |
+| 1 | 43, 44, 51, 58 |
+| 4 | 43, 43, 45, 60 |
 
 Left: with one copy, a server that is frozen for over 41 s causes recomputations that its return would have made needless. A
 driver that never lives for 8 s reaches no verdict on a blocked file.
