@@ -55,6 +55,21 @@ the log, because both lookups were answered by a cached negative entry. Now the 
 to link at all, and afterwards only the entry's content decides. A removed table is proved by taking the name of the
 version's directory, which is why vacuum leaves emptied directories.
 
+## Figures that fall short
+
+- **A local refresh is 4.1 to 4.5 times as fast as a full run, not 5.** It cannot retain keys. On a busy machine its tasks
+  used these CPU seconds: key scans 6.1, deduplication 2.7, fetch 1.4, all table steps together 1.0. With retained keys
+  the scans take 0.15, and the ratio is 6.1.
+- **A new table cost 0.98, 1.08, 1.07 and 0.98 times plain Parquet** in four series, so the noise exceeds the margin of 5%.
+- **deltalake read the table after 30 nights 1.29 times as long** with rewrite limits of 10% to 30%, and 1.24 to 1.26
+  times with 5% to 25%. Its size fell only from 4,167 to 4,115 MB, so lower limits would mostly add rewriting.
+- **Reuse stops paying at about 70% new bytes**, interpolated between single runs: a refresh took 0.73 of a full run with
+  50% new files and 1.18 with 84%, where it also rewrote most old files. The first limit, 15% unchanged, was too low.
+- **At 200 TB the refresh exceeds the limits of the plain job** (modelled tasks, no retained keys, changes spread over all
+  files): 22.9 million opens for 15, 2.29 GB for 2, and an event of 0.89 s for 0.25 on an overloaded machine. The event was
+  not profiled. Each comparison merges the selected positions for itself, and the update stage gets 65,747 tasks for
+  little work. Sharing those merge levels is the next step.
+
 ## Surprises
 
 - **Polars 2.2 returned deleted rows without an error** when a test put the table at `clean 100%#é`: 1,845 rows for 1,800.

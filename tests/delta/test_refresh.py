@@ -50,12 +50,13 @@ def test_rejected_rows_are_not_fetched_again(crawl):
 
 def test_rewritten_file_with_the_same_size_and_time_is_not_reused(crawl):
     path = crawl.directory / "pages-n.parquet"
-    rows = pq.read_table(path)
+    rows, sizes = pq.read_table(path), set()
     for start in (0, 500):
-        pq.write_table(rows[start : start + 500], path, compression="none")
+        pq.write_table(rows[start : start + 500], path, compression="none", write_statistics=["id"])
+        sizes.add(path.stat().st_size)
         os.utime(path, (1, 1))
         change = crawl.run_job()
-    assert get_counts(change) == ("refresh", 900, 450, 450)
+    assert len(sizes) == 1 and get_counts(change) == ("refresh", 900, 450, 450)
 
 
 @pytest.mark.parametrize(

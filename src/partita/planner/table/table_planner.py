@@ -25,7 +25,7 @@ from partita.storage.delta.snapshot import TableSnapshot, read_latest_snapshot
 from partita.storage.interface import translate_storage_errors
 from partita.storage.posix import PosixStorage
 
-_MIN_UNCHANGED_SHARE = 0.15
+_MIN_UNCHANGED_SHARE = 0.3
 """With fewer unchanged source bytes, a refresh costs more than a rewrite (journal/refresh.md)."""
 _MIN_ROW_WIDTH = 128
 _MAX_NARROW_ROW_COUNT = 2_000_000
