@@ -35,3 +35,10 @@ with two kinds of output, and was not built.
 
 **Wrong guess:** the files would then be the cost. More than half of the 12.2 s was the commit. On a local disk, 2,000
 links and footer reads took 0.65 s on 32 threads and 0.08 s on one; only the directory fsyncs gained from threads.
+
+## Why wide rows miss 1.5 times DuckDB's time
+
+`examples/clean.sql` into 2,000 partitions took 34.3 s on 8 cores of a busy machine, against 19.6 s for DuckDB without a
+memory limit: 1.75 times, from one run each. Three eighths of the input on 3 cores gave 48.5 against 25.0 s. DuckDB
+partitions in memory. Partita writes 8.4 GB to an exchange: per GB, about 3.5 CPU-s to compress and decompress it, and 2.5
+to gather and copy it. An uncompressed exchange on local disks, and an exchange writer that takes string views, were not tried.

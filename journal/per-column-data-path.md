@@ -62,3 +62,18 @@ size, which could otherwise lie beyond the file.
 
 DuckDB's type for a GEOMETRY column depends on all rows of the output. Each file reports what it saw, and compaction
 rewrites those that disagree with the whole.
+
+## What a narrow column costs
+
+CPU time of all tasks of `examples/clean.sql` on one file of 50,000 pages, relative to the unchanged file. Medians of 30
+interleaved rounds on a busy machine; the quartiles lie about 10% to each side.
+
+| Column | Ratio |
+|---|---|
+| MAP | 1.01 |
+| Nanosecond timestamps | 1.03 |
+| Hive key | 1.03 |
+| UUID, TIME | 1.07, 1.08 |
+
+The last two miss the target of 5%. DuckDB decodes and encodes them, at about 7 and 6 ms for each row group. Adding
+them to the table of PyArrow's types would remove that; one query for several row groups would help every type.

@@ -56,3 +56,12 @@ gathering pages 3.2%, narrow columns 4%, finding the values 1.7%, reads 1.1%, va
 |---|---|
 | 12 slots on 8 cores, to hide the fsyncs of the key stages, which use 60 to 75% of the cores | 10.7 and 11.1 s against 11.2 and 11.6 on a busy machine; not kept, because each slot gets a third less memory |
 | `string_split(x, s)[1]` for `split_part`, which repeats `lower(url)` | 1.67 and 1.46 CPU-s against 1.29 and 1.61 |
+
+## Result
+
+Alternating with the previous release on a lightly loaded machine, the job took 7.7 and 8.6 s against 8.2 and 8.1 s. The
+fetch then began to compute `url_key` again, to keep the exchange small, which costs 2.4 CPU-s. With that, all CPU time
+over the time in zstd was 1.80 against the release's 1.79 on a busy machine. **The reference job is no faster than before,
+and 1.75x DuckDB is missed**: it allows about 15% above the roofline, and the fetch stage alone spends 30% outside the text's codec.
+
+With 6.4 GB of memory, half of the decoded input, it took 15.9 and 12.6 s on that machine. DuckDB took over 90 and 87 s.
