@@ -9,6 +9,8 @@ import duckdb
 import pytest
 import xxhash
 
+from partita.client.request import JobRequest
+from partita.client.submission import parse_request, submit_request
 from partita.model.status import JobStatus
 from partita.storage.cluster import read_latest_epoch
 from partita.storage.job_store import JobStore
@@ -98,12 +100,43 @@ def test_repeated_job_id_resumes(cluster, tmp_path):
     assert_output_is_exact(tmp_path / "output")
 
 
-def test_interrupted_job_reads_its_listing_from_its_working_directory(cluster, tmp_path):
+def reopen_failed_job(cluster, directory):
     store = find_job(cluster, "failed")
-    for path in (tmp_path / "storage" / store.record_directory).glob("decision-*"):
+    for path in (directory / "storage" / store.record_directory).glob("decision-*"):
         path.unlink()
+    return store
+
+
+@pytest.mark.parametrize(("is_input_changed", "expected_action"), [(False, "resumed"), (True, "submitted")])
+def test_repeated_request_continues_interrupted_job(cluster, tmp_path, is_input_changed, expected_action):
+    spec = reopen_failed_job(cluster, tmp_path).read_spec()
+    if is_input_changed:
+        os.utime(tmp_path / "input.parquet", (0, spec.submitted_at + 1))
+    request = JobRequest(spec.script, spec.settings)
+    assert submit_request(cluster.storage, request, parse_request(request)).action == expected_action
+
+
+@pytest.mark.parametrize("is_output_present", [False, True])
+def test_interrupted_in_place_update_is_not_applied_again(cluster, tmp_path, is_output_present):
+    store = find_job(cluster, "committed")
+    (tmp_path / "storage" / store.record_directory / "decision-1").unlink()
+    (tmp_path / "storage" / store.job_directory).mkdir(exist_ok=True)
+    edit_records(tmp_path, "spec", '"overwrite":false', '"overwrite":true')
+    edit_records(tmp_path, "spec", "input.parquet", "output/*.parquet")
+    edit_records(tmp_path, "listings", "input.parquet", "output/old.parquet")
+    if is_output_present:
+        (tmp_path / "output").mkdir()
+        write_input(tmp_path / "output" / "new.parquet", 5)
+    spec = store.read_spec()
+    request = JobRequest(spec.script, spec.settings, overwrite=True)
+    assert submit_request(cluster.storage, request, parse_request(request)).job.spec == spec
+
+
+@pytest.mark.parametrize("pattern", ["input*", "./input*", "[i, and ]nput*"])
+def test_interrupted_job_reads_its_listing_from_its_working_directory(cluster, tmp_path, pattern):
+    store = reopen_failed_job(cluster, tmp_path)
     for name in ("spec", "plan"):
-        edit_records(tmp_path, name, re.escape(f"{tmp_path}/input"), "input*")
+        edit_records(tmp_path, name, re.escape(f"{tmp_path}/input"), pattern)
     write_input(tmp_path / "input-added.parquet", 100)
     continue_job(cluster, "wait", store)
     assert_output_is_exact(tmp_path / "output")

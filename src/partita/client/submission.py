@@ -7,6 +7,7 @@ import msgspec
 import xxhash
 
 from partita.client.discovery import wait_for_cluster
+from partita.client.earlier_format import is_continued_by
 from partita.client.in_place_update import list_other_inputs, list_unreported_updates, mark_if_in_place
 from partita.client.job import JobClient
 from partita.client.permissions import check_permissions, read_output_umask
@@ -56,10 +57,10 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
     try:
         planned_job = _plan_request(storage, request, script)
     except PlanningError:  # The input of an in-place update is absent between the two renames of its commit.
-        if submission := _find_unreported_update(storage, request, script, None):
+        if submission := _find_job_by_request(storage, request, script, None):
             return submission
         raise
-    if submission := _find_unreported_update(storage, request, script, planned_job):
+    if submission := _find_job_by_request(storage, request, script, planned_job):
         return submission
     spec = _build_spec(request.job_id or generate_job_id(), request, planned_job)
     if (
@@ -93,10 +94,23 @@ def _plan_request(storage: PosixStorage, request: JobRequest, script: Script) ->
     return msgspec.structs.replace(job, plan=plan)
 
 
-def _find_unreported_update(
+def _find_job_by_request(
     storage: PosixStorage, request: JobRequest, script: Script, planned_job: PlannedJob | None
 ) -> Submission | None:
-    if request.job_id is not None or not (request.overwrite or (request.settings.table and planned_job)):
+    """Finds the unnamed jobs that a fingerprint cannot: those of an earlier format version, and in-place updates."""
+    if request.job_id is not None:
+        return None
+    for job_id in list_open_job_ids(storage) if request.may_reuse_saved_work and not request.max_bad_files else ():
+        with suppress(CorruptRecordError, FormatVersionError, JobNotFoundError):
+            job = JobClient.open(storage, job_id)
+            if (
+                job.spec.partita_version != __version__
+                and job.store.has_earlier_format()
+                and _is_same_request(job, request, script)
+                and is_continued_by(job, planned_job)
+            ):
+                return Submission(job, "resumed")
+    if not (request.overwrite or (request.settings.table and planned_job)):
         return None
     for job in list_unreported_updates(storage):
         if _is_same_request(job, request, script) and (

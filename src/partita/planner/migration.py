@@ -4,9 +4,9 @@ The driver runs this module as a process, with the storage directory and the job
 """
 
 import os
+import re
 import sys
 from collections.abc import Mapping, Sequence
-from fnmatch import fnmatchcase
 
 import duckdb
 from msgspec.structs import replace
@@ -16,6 +16,7 @@ from partita.model.errors import PartitaError, PlanningError, StorageUnavailable
 from partita.model.plan import InputFile, Source
 from partita.model.plan_summary import SourceSummary
 from partita.planner.planner import plan_job
+from partita.sources.listing import match_glob
 from partita.sources.resolve import resolve_source
 from partita.storage.interface import translate_storage_errors
 from partita.storage.job_store import JobStore
@@ -62,20 +63,31 @@ def _find_working_directory(sources: Sequence[SourceSummary], listings: Sequence
     """Format version 1 stores only the patterns as they were written, and the absolute paths that they matched."""
     candidates: set[str] | None = None
     for source, paths in zip(sources, listings, strict=True):
-        pattern = source.description.split(", ")[0].split(" and ")[0]
-        for path in () if pattern.startswith(("/", "~")) else paths:
+        # A description joins up to three patterns, which may themselves contain the separator.
+        description = re.sub(r" and \d+ more$", "", source.description)
+        patterns = {os.path.normpath(os.path.expanduser(text)) for text in (description, *description.split(", "))}
+        for path in paths:
+            if any(_match_pattern(pattern, path) for pattern in patterns if os.path.isabs(pattern)):
+                continue
             parts = path.split("/")
-            indexes = range(1, len(parts)) if "**" in pattern else [len(parts) - pattern.count("/") - 1]
             matches = {
-                "/".join(parts[:index]) or "/"
-                for index in indexes
-                if fnmatchcase("/".join(parts[index:]), pattern.replace("**/", "*"))
+                os.path.normpath("/".join(parts[:index]) or "/")
+                for index in range(1, len(parts))
+                if any(_match_pattern(pattern, "/".join(parts[index:])) for pattern in patterns)
             }
             if matches:
                 candidates = matches if candidates is None else candidates & matches
-    if candidates is not None and len(candidates) != 1:
+                if len(candidates) == 1:
+                    return candidates.pop()
+    if candidates is not None:
         raise PlanningError("the directory of its relative paths is ambiguous. Run the script as a new job.")
-    return candidates.pop() if candidates else "/"
+    return "/"
+
+
+def _match_pattern(pattern: str, path: str) -> bool:
+    """pattern is a normalized glob or directory."""
+    path = os.path.normpath(path)
+    return pattern == "." or path.startswith(f"{pattern}/") or match_glob(pattern, path)
 
 
 def main() -> None:
