@@ -52,8 +52,8 @@ def run_on_cluster(data: Path, output: Path, has_web: bool) -> dict[str, float]:
         url = cluster.client.get_cluster_status().driver.web_url
 
         def request_pages() -> None:
-            for path in ("api/cluster", "api/jobs/main", "metrics") if has_web else ():
-                urllib.request.urlopen(url + path).read()
+            for path in ("api/cluster", "api/jobs", "api/jobs/main", "metrics") if has_web else ():
+                urllib.request.urlopen(url.replace("?", f"{path}?")).read()
 
         os.sync()
         start_cpu_seconds, started_at = sum(driver.cpu_times()[:2]), time.perf_counter()

@@ -19,11 +19,11 @@ REQUEST_COUNT = 20
 
 
 def measure_pages(url: str, screenshot_directory: Path | None) -> None:
-    for path in ("api/cluster", f"api/jobs/{JOB_ID}", "metrics"):
+    for path in ("api/cluster", "api/jobs", f"api/jobs/{JOB_ID}", "metrics"):
         milliseconds = []
         for _ in range(REQUEST_COUNT):
             started_at = time.perf_counter()
-            size_bytes = len(urllib.request.urlopen(url + path).read())
+            size_bytes = len(urllib.request.urlopen(url.replace("?", f"{path}?")).read())
             milliseconds.append((time.perf_counter() - started_at) * 1000)
         median = statistics.median(milliseconds)
         print(f"/{path}: {size_bytes // 1000} kB, median {median:.0f} ms, maximum {max(milliseconds):.0f} ms")

@@ -44,7 +44,8 @@ def test_installed_wheel_runs_a_job_and_serves_the_web_ui(tmp_path: Path, monkey
         url = json.loads(run_installed_command("cluster", "start", "--slots", 1))["web_url"]
         run_installed_command(*workspace.get_arguments())
         assert (
-            b"createJobPage" in urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"{url}app.js").read()
+            b"createJobPage"
+            in urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url.replace("?", "app.js?")).read()
         )
     finally:
         run_installed_command("cluster", "stop")

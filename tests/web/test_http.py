@@ -1,17 +1,15 @@
-import asyncio
-import base64
 import http.client
 import json
+import os
+import subprocess
+import sys
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
 import pytest
-from aiohttp import web
-from aiohttp.test_utils import make_mocked_request
 from prometheus_client.parser import text_string_to_metric_families
 
-from partita.driver.web.access import create_access_middleware
 from partita.driver.web.metrics import format_metrics
 from partita.model.job import Expiration, Failure
 from partita.model.status import JobStatus
@@ -24,7 +22,7 @@ from tests.support.jobs import create_job
 def send_request(url: str, path: str, method: str = "GET", **headers: str) -> tuple[int, str]:
     connection = http.client.HTTPConnection(urlsplit(url).netloc, timeout=60)
     try:
-        connection.request(method, path, headers=headers)
+        connection.request(method, f"{path}?{urlsplit(url).query}", headers=headers)
         response = connection.getresponse()
         return response.status, response.read().decode()
     finally:
@@ -58,16 +56,59 @@ def test_interface_is_read_only_and_serves_only_its_routes(web_cluster: Any) -> 
         assert send_request(web_cluster.url, path)[0] == 404
 
 
-def test_request_for_another_host_name_needs_the_secret(web_cluster: Any) -> None:
+def test_loopback_request_needs_the_token_and_the_secret_is_refused(web_cluster: Any) -> None:
     secret = load_secret(web_cluster.cluster.storage).decode()
-    for path in ("/", "/metrics", "/api/cluster"):
-        assert send_request(web_cluster.url, path, Host="driver.test")[0] == 401
-        assert send_request(web_cluster.url, path, Host="driver.test", Authorization=f"Bearer {secret}")[0] == 200
+    url, token = web_cluster.url.split("?token=")
+    assert token not in secret
+    job_path = f"/api/jobs/{web_cluster.committed_job_id}"
+    for path in ("/", "/metrics", "/api/cluster", "/api/jobs", job_path, f"{job_path}/records"):
+        assert send_request(url, path)[0] == 401
+        for value, expected_status in ((token, 200), (secret, 401), (token[:-1], 401), ("", 401), ("%C3%A4", 401)):
+            assert send_request(f"{url}?token={value}", path)[0] == expected_status
+            assert send_request(url, path, Authorization=f"Bearer {value}")[0] == expected_status
 
 
-@pytest.mark.parametrize("header_name", ["Forwarded", "X-Forwarded-For"])
-def test_forwarded_request_needs_the_secret(web_cluster: Any, header_name: str) -> None:
-    assert send_request(web_cluster.url, "/api/cluster", **{header_name: "unknown"})[0] == 401
+NAMESPACE_CLIENT = """
+import http.client, re, subprocess, sys
+from pathlib import Path
+from tests.support.cluster import Cluster
+
+with Cluster(Path(sys.argv[1])) as cluster:
+    cluster.start_driver("--web", "192.0.2.1:7421")
+    cluster.wait_for_workers(0)
+    command = [Path(sys.executable).with_name("partita"), "status", "--storage", cluster.storage.directory]
+    query = re.search(r"http://192.0.2.1:7421/(.*)", subprocess.check_output(command, text=True))[1]
+    for suffix in (query, "", "?token=" + Path(cluster.storage.resolve_path("secret")).read_text()):
+        connection = http.client.HTTPConnection("192.0.2.1:7421")
+        connection.request("GET", "/api/jobs" + suffix)
+        print(connection.getresponse().status)
+"""
+
+
+def test_non_loopback_request_needs_the_token_that_status_prints(tmp_path: Path) -> None:
+    setup = 'ip link set lo up && ip address add 192.0.2.1/32 dev lo && exec "$@"'
+    launcher = ["unshare", "--map-root-user", "--net", "sh", "-c", setup, "sh"]
+    if subprocess.run([*launcher, "true"], capture_output=True).returncode:
+        pytest.skip("needs the ip command and permission to create a network namespace")
+    command = [*launcher, sys.executable, "-c", NAMESPACE_CLIENT, str(tmp_path)]
+    assert subprocess.check_output(command, cwd=Path(__file__).parents[2], text=True).split() == ["200", "401", "401"]
+
+
+def test_hung_storage_is_reported_and_the_other_routes_answer(tmp_path: Path) -> None:
+    with Cluster(tmp_path) as cluster:
+        store = create_job(cluster.storage, "old", tmp_path / "output")
+        store.commit_latest_decision(Failure("the cause"))
+        fifo_path = cluster.storage.resolve_path(f"{store.record_directory}/status-1")
+        os.mkfifo(fifo_path)  # Opening it for reading blocks, like a call on a hung mount.
+        driver = cluster.start_driver("--web", "127.0.0.1:0")
+        cluster.wait_for_workers(0)
+        url = cluster.get_status().driver.web_url
+        assert "storage has not listed" in json.loads(send_request(url, "/api/jobs")[1])["errors"][0]
+        status_code, message = send_request(url, "/api/jobs/old/records")
+        assert status_code == 503 and "storage has not returned" in message
+        assert [send_request(url, path)[0] for path in ("/", "/metrics", "/api/cluster")] == [200] * 3
+        driver.process.terminate()
+        assert driver.process.wait(timeout=60) == 0
 
 
 def test_records_show_the_outcome_of_a_job_whose_driver_stored_no_status(tmp_path: Path) -> None:
@@ -78,30 +119,4 @@ def test_records_show_the_outcome_of_a_job_whose_driver_stored_no_status(tmp_pat
         cluster.start_driver("--web", "127.0.0.1:0")
         cluster.wait_for_workers(0)
         records = json.loads(send_request(cluster.get_status().driver.web_url, "/api/jobs/old/records")[1])
-    assert (records["state"], records["status"]["error"]["message"]) == ("failed", "the cause")
-
-
-@pytest.mark.parametrize(
-    ("secret", "authorization", "is_allowed"),
-    [
-        (b"abc", "Bearer abc", True),
-        (b"abc", f"Basic {base64.b64encode(b'anyone:abc').decode()}", True),
-        (b"abc", "", False),
-        (b"abc", "Bearer abd", False),
-        (b"abc", "Bearer \u00e4", False),
-        (b"abc", "Basic abc", False),
-        (b"", "", False),
-    ],
-)
-def test_listener_off_loopback_always_needs_the_secret(secret: bytes, authorization: str, is_allowed: bool) -> None:
-    async def handle_request(request: web.Request) -> web.Response:
-        return web.Response()
-
-    async def get_response_status() -> int:
-        request = make_mocked_request("GET", "/", {"Host": "localhost", "Authorization": authorization})
-        try:
-            return (await create_access_middleware("0.0.0.0", lambda: secret)(request, handle_request)).status
-        except web.HTTPException as error:
-            return error.status
-
-    assert asyncio.run(get_response_status()) == (200 if is_allowed else 401)
+    assert (records["status"]["state"], records["status"]["error"]["message"]) == ("failed", "the cause")

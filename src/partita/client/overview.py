@@ -19,6 +19,7 @@ class ClusterOverview(Record, frozen=True):
     driver: DriverStatus | None
     driver_error: str | None
     workers: tuple[WorkerStatus, ...]
+    lost_workers: tuple[WorkerStatus, ...]
     jobs: tuple[JobStatus, ...]
     """In the order of submission."""
     job_errors: tuple[str, ...]
@@ -54,6 +55,7 @@ def read_overview(storage: PosixStorage, finished_job_limit: int | None) -> Clus
         driver=cluster.driver if cluster else None,
         driver_error=driver_error,
         workers=cluster.workers if cluster else (),
+        lost_workers=cluster.lost_workers if cluster else (),
         jobs=tuple(storage.run_parallel(read_status, specs)),
         job_errors=tuple(job_errors),
     )

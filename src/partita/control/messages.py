@@ -128,3 +128,4 @@ class ClusterStatus(Record, frozen=True):
     driver: DriverStatus
     workers: tuple[WorkerStatus, ...]
     jobs: tuple[JobStatus, ...]
+    lost_workers: tuple[WorkerStatus, ...] = ()

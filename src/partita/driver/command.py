@@ -33,7 +33,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--web",
         type=parse_address,
         metavar="HOST:PORT",
-        help="serve the web UI and /metrics; off loopback they require the cluster's secret",
+        help="serve the web UI and /metrics; `partita status` prints the address with its token",
     )
 
 

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import os
 import socket
+from collections.abc import Callable
 from functools import partial
 
 import numpy.ma  # noqa: F401  np.unique imports it on first use, which would delay the first job.
@@ -43,7 +44,7 @@ class DriverNode:
         self.active_driver: ActiveDriver | None = None
         """None while this process is a standby."""
         self.selector = WorkerThrottlingSelector()
-        self.web_url: str | None = None
+        self._get_web_url: Callable[[], str | None] = lambda: None
         self._web_server: contextlib.AbstractAsyncContextManager[None] = contextlib.nullcontext()
         self._storage = storage
         self._listener = listener
@@ -52,9 +53,11 @@ class DriverNode:
         self._server: ControlServer | None = None
 
     def enable_web(self, listener: socket.socket, host: str) -> None:
+        from partita.driver.web.access import derive_token
         from partita.driver.web.server import serve_web  # Takes 0.3 s, which a local run does not pay.
 
-        self.web_url = f"http://{f'[{host}]' if ':' in host else host}:{listener.getsockname()[1]}/"
+        url = f"http://{f'[{host}]' if ':' in host else host}:{listener.getsockname()[1]}/"
+        self._get_web_url = lambda: f"{url}?token={derive_token(self._election.secret)}"
         self._web_server = serve_web(listener, lambda: self._election.secret, lambda: self.active_driver)
 
     async def run(self, exits_with_parent: bool) -> None:
@@ -111,4 +114,4 @@ class DriverNode:
 
     def _get_status(self, epoch: EpochRecord) -> DriverStatus:
         seconds_without_storage = self._election.get_seconds_without_storage()
-        return DriverStatus(epoch.epoch, epoch.driver_id, os.getpid(), seconds_without_storage, self.web_url)
+        return DriverStatus(epoch.epoch, epoch.driver_id, os.getpid(), seconds_without_storage, self._get_web_url())

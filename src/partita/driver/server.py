@@ -171,7 +171,8 @@ class ControlServer:
                 return scheduler.get_job_status(job_id)
             case ClusterStatusRequest():
                 workers, jobs = scheduler.list_worker_statuses(), scheduler.list_job_statuses()
-                return ClusterStatus(self._get_driver_status(), tuple(workers), tuple(jobs))
+                lost_workers = tuple(scheduler.list_lost_workers())
+                return ClusterStatus(self._get_driver_status(), tuple(workers), tuple(jobs), lost_workers)
             case DriverStatusRequest():
                 return self._get_driver_status()
         return None

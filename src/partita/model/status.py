@@ -159,10 +159,11 @@ class AttemptStatus(Record, frozen=True, array_like=True):
 class WorkerStatus(Record, frozen=True):
     worker_id: str
     host: str
-    state: Literal["active", "draining", "unhealthy", "quarantined", "unresponsive"]
+    state: Literal["active", "draining", "unhealthy", "quarantined", "unresponsive", "lost"]
     reason: str | None
     slot_count: int
     busy_slot_count: int
     task_memory_bytes: int
     committed_attempt_count: int
     failed_attempt_count: int
+    lost_at: float | None = None

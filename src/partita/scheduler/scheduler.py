@@ -62,6 +62,9 @@ class Scheduler:
     def list_worker_statuses(self) -> list[WorkerStatus]:
         return [worker.get_status() for worker in self._pool.workers.values()]
 
+    def list_lost_workers(self, since: float = 0.0) -> list[WorkerStatus]:
+        return [worker for worker in self._pool.lost_workers.values() if (worker.lost_at or 0.0) >= since]
+
     def count_tasks(self) -> int:
         return sum(len(job.run.graph.tasks) for job in self._jobs.values() if job.run is not None)
 
@@ -225,6 +228,8 @@ class Scheduler:
             else:
                 run.handle_worker_loss(running, loss_reason)
         self._pool.remove_worker(worker)
+        if loss_reason is not None:
+            self._pool.record_loss(worker, loss_reason, self._context.now)
 
     def _end_attempt(self, worker_id: str, attempt_id: str) -> tuple[Worker, RunningAttempt] | None:
         """Free the attempt's slots. The result of an unknown attempt is found by the task's next attempt."""

@@ -1,6 +1,9 @@
 """`partita cluster start|stop`."""
 
 import argparse
+import socket
+from pathlib import Path
+from urllib.parse import urlsplit
 
 from partita.cli import options
 from partita.cli.terminal import format_json, print_result
@@ -14,7 +17,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_storage_option(parser)
     options.add_json_option(parser)
     parser.add_argument(
-        "--web", metavar="HOST:PORT", default="127.0.0.1:0", help="the web UI's address (default: a free loopback port)"
+        "--web", metavar="HOST:PORT", help="the web UI's address (default: the loopback port of the previous start)"
     )
     options.add_cluster_size_options(parser)
 
@@ -27,11 +30,25 @@ def run_command(arguments: argparse.Namespace) -> None:
         text = f"stopped {process_count} processes. Unfinished jobs continue when a cluster starts again."
     else:
         cluster = BackgroundCluster(initialize_storage(arguments.storage))
-        status = cluster.start(options.get_cluster_size(arguments), ["--web", arguments.web])
+        port_path = cluster.node_directory / "web-port"
+        web_address = arguments.web or f"127.0.0.1:{_choose_web_port(port_path)}"
+        status = cluster.start(options.get_cluster_size(arguments), ["--web", web_address])
         process_ids = {name: process.pid for name, process in cluster.find_processes().items()}
         result = {"process_ids": process_ids, "web_url": status.driver.web_url}
         slot_count = sum(worker.slot_count for worker in status.workers)
         text = f"cluster ready: {len(status.workers)} workers, {slot_count} slots\nlogs: {cluster.node_directory}"
         if status.driver.web_url:
+            port_path.unlink(missing_ok=True)  # Another user may own it.
+            port_path.write_text(str(urlsplit(status.driver.web_url).port))
             text += f"\nweb UI: {status.driver.web_url}"
     print_result(format_json(result) if arguments.json else text)
+
+
+def _choose_web_port(port_path: Path) -> int:
+    """Returns the port in port_path if it is free, and otherwise 0, which selects any free port."""
+    try:
+        port = int(port_path.read_text())
+        socket.create_server(("127.0.0.1", port)).close()
+    except (OSError, ValueError, OverflowError):
+        return 0
+    return port

@@ -43,6 +43,10 @@ def _format_overview(overview: ClusterOverview) -> str:
                 for each in workers
                 if each.state != "active"
             ),
+            *(
+                f"  {each.worker_id} was lost at {format_time(each.lost_at)}: {each.reason}"
+                for each in overview.lost_workers[-10:]
+            ),
         ]
     rows = [
         (

@@ -57,8 +57,8 @@ class _StatusCollector(Collector):
             yield gauge
 
     def _collect_workers(self) -> Iterator[Metric]:
-        workers = self._workers
-        yield _count_states("partita_workers", "Connected workers.", _WORKER_STATES, workers)
+        yield _count_states("partita_workers", "Connected and recently lost workers.", _WORKER_STATES, self._workers)
+        workers = [worker for worker in self._workers if worker.state != "lost"]
         yield GaugeMetricFamily("partita_slots", "Task slots.", sum(worker.slot_count for worker in workers))
         busy_slot_count = sum(worker.busy_slot_count for worker in workers)
         yield GaugeMetricFamily("partita_busy_slots", "Slots that run an attempt.", busy_slot_count)

@@ -1,6 +1,8 @@
 """The HTTP routes. Handlers run on the driver's event loop and read only bounded summaries from the scheduler."""
 
+import asyncio
 import contextlib
+import math
 import socket
 from collections.abc import AsyncIterator, Callable
 from importlib import resources
@@ -12,11 +14,12 @@ from prometheus_client import CONTENT_TYPE_LATEST
 from partita.control.process import run_in_thread
 from partita.driver.active_driver import ActiveDriver
 from partita.driver.web.access import create_access_middleware
+from partita.driver.web.job_index import JobIndex, count_runs, read_stored_status
 from partita.driver.web.metrics import format_metrics
 from partita.model.errors import PartitaError, UsageError
-from partita.model.status import JobStatus
+from partita.model.status import FINAL_JOB_STATES
 from partita.storage.job_store import JobStore
-from partita.storage.reports import read_status
+from partita.storage.posix import PosixStorage
 
 _ASSETS = {
     "/": ("index.html", "text/html"),
@@ -29,7 +32,11 @@ _SECURITY_HEADERS = {
     "Content-Security-Policy": "default-src 'self'; img-src data:; frame-ancestors 'none'; base-uri 'none'",
     "X-Content-Type-Options": "nosniff",
     "Cache-Control": "no-store",
+    "Referrer-Policy": "no-referrer",
 }
+_MAX_LISTED_JOB_COUNT = 500
+_RECORDS_TIMEOUT_SECONDS = 5.0
+_LOST_WORKER_ALERT_SECONDS = 3600.0
 
 
 @contextlib.asynccontextmanager
@@ -38,13 +45,14 @@ async def serve_web(
 ) -> AsyncIterator[None]:
     """get_driver returns None while this process is a standby."""
     routes = _Routes(get_driver)
-    application = web.Application(middlewares=[create_access_middleware(listener.getsockname()[0], get_secret)])
+    application = web.Application(middlewares=[create_access_middleware(get_secret, _ASSETS.keys() - {"/"})])
     application.on_response_prepare.append(_add_security_headers)
     application.add_routes(
         [
             *(web.get(path, routes.get_asset) for path in _ASSETS),
             web.get("/metrics", routes.get_metrics),
             web.get("/api/cluster", routes.get_cluster),
+            web.get("/api/jobs", routes.list_jobs),
             web.get("/api/jobs/{job_id}", routes.get_job),
             web.get("/api/jobs/{job_id}/records", routes.get_job_records),
         ]
@@ -61,6 +69,8 @@ async def serve_web(
 class _Routes:
     def __init__(self, get_driver: Callable[[], ActiveDriver | None]) -> None:
         self._get_driver = get_driver
+        self._job_index = JobIndex()
+        self._record_reads: dict[str, asyncio.Future[dict[str, object]]] = {}
         directory = resources.files("partita.driver.web") / "static"
         self._assets = {path: (directory / name).read_bytes() for path, (name, _) in _ASSETS.items()}
 
@@ -73,17 +83,32 @@ class _Routes:
             body = format_metrics(None, [], [])
         else:
             scheduler = driver.scheduler
-            body = format_metrics(driver.epoch.epoch, scheduler.list_job_statuses(), scheduler.list_worker_statuses())
+            alert_start = driver.get_time() - _LOST_WORKER_ALERT_SECONDS
+            workers = scheduler.list_worker_statuses() + scheduler.list_lost_workers(since=alert_start)
+            body = format_metrics(driver.epoch.epoch, scheduler.list_job_statuses(), workers)
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     async def get_cluster(self, request: web.Request) -> web.Response:
         driver = self._require_driver()
-        jobs = [msgspec.structs.replace(job, stages=(), ledger=()) for job in driver.scheduler.list_job_statuses()]
         return _build_json_response(
             epoch=driver.epoch.epoch,
             storage_directory=driver.storage.directory,
-            jobs=jobs,
             workers=driver.scheduler.list_worker_statuses(),
+            lost_workers=driver.scheduler.list_lost_workers(),
+        )
+
+    async def list_jobs(self, request: web.Request) -> web.Response:
+        """Unfinished jobs come first, then the latest submissions."""
+        driver = self._require_driver()
+        jobs = await self._job_index.list_jobs(driver.storage, driver.scheduler.list_job_statuses())
+        matches = [job for job in jobs if job.matches_search(request.query.get("search", ""))]
+        matches.sort(key=lambda job: (job.status.state in FINAL_JOB_STATES, -(job.submitted_at or math.inf)))
+        return _build_json_response(
+            now=driver.get_time(),
+            jobs=matches[:_MAX_LISTED_JOB_COUNT],
+            match_count=len(matches),
+            unfinished_count=sum(job.status.state not in FINAL_JOB_STATES for job in jobs),
+            errors=self._job_index.errors[:10],
         )
 
     async def get_job(self, request: web.Request) -> web.Response:
@@ -94,22 +119,16 @@ class _Routes:
         return _build_json_response(now=driver.get_time(), status=status, timeline=timeline)
 
     async def get_job_records(self, request: web.Request) -> web.Response:
-        """What storage holds about a job. A page requests it once, so polling causes no storage traffic."""
-        storage = self._require_driver().storage
-
-        def read_records() -> web.Response:
-            store = JobStore(storage, request.match_info["job_id"])
-            spec, history = store.read_spec(), store.read_history()
-            inputs = [
-                {"description": source.description, "file_count": source.file_count}
-                for source in store.read_plan_summary().sources
-            ]
-            if (status := read_status(store, history, JobStatus)) is not None or history.failure_message is not None:
-                status = history.correct_status(status or JobStatus(spec.job_id, history.job_state))
-            return _build_json_response(spec=spec, inputs=inputs, state=history.job_state, status=status)
-
+        """What storage holds about a job. Concurrent requests share one read, which a hung mount may block."""
+        storage, job_id = self._require_driver().storage, request.match_info["job_id"]
+        if (read := self._record_reads.get(job_id)) is None:
+            read = self._record_reads[job_id] = run_in_thread(_read_records, storage, job_id)
+            read.add_done_callback(lambda _: self._record_reads.pop(job_id))
         try:
-            return await run_in_thread(read_records)
+            return _build_json_response(**await asyncio.wait_for(asyncio.shield(read), _RECORDS_TIMEOUT_SECONDS))
+        except TimeoutError as error:
+            message = f"storage has not returned the job's records within {_RECORDS_TIMEOUT_SECONDS:g} seconds"
+            raise web.HTTPServiceUnavailable(text=message) from error
         except UsageError as error:
             raise web.HTTPNotFound(text=str(error)) from error
         except PartitaError as error:
@@ -120,6 +139,17 @@ class _Routes:
         if driver is None:
             raise web.HTTPServiceUnavailable(text="This driver is a standby. `partita status` names the active one.")
         return driver
+
+
+def _read_records(storage: PosixStorage, job_id: str) -> dict[str, object]:
+    store = JobStore(storage, job_id)
+    spec, history = store.read_spec(), store.read_history()
+    inputs = [
+        {"description": source.description, "file_count": source.file_count}
+        for source in store.read_plan_summary().sources
+    ]
+    status = read_stored_status(store, history)
+    return {"spec": spec, "inputs": inputs, "status": status, "run_count": count_runs(history)}
 
 
 async def _add_security_headers(request: web.Request, response: web.StreamResponse) -> None:

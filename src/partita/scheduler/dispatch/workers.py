@@ -4,6 +4,8 @@ from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
 from typing import Literal
 
+from msgspec.structs import replace
+
 from partita.model.status import WorkerStatus
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.dispatch.blocking import AttemptIndex
@@ -13,6 +15,7 @@ from partita.scheduler.sizing.stage_planner import Capacity
 
 _MIN_SLOW_SECONDS = 4.0
 _MAX_SLOW_SECONDS = 64.0
+_MAX_LOST_WORKER_COUNT = 1000
 
 
 @dataclass(eq=False)
@@ -81,6 +84,8 @@ class WorkerPool:
     def __init__(self, config: SchedulerConfig) -> None:
         self.workers: dict[str, Worker] = {}
         self.active_workers: dict[str, Worker] = {}
+        self.lost_workers: dict[str, WorkerStatus] = {}
+        """In the order of their loss. A worker that reconnects is removed."""
         self.confirmed_worker_ids: set[str] = set()
         """The driver has read a record that they committed, so they write to its storage and not to a stale copy."""
         self.attempt_index = AttemptIndex()
@@ -96,6 +101,7 @@ class WorkerPool:
 
     def add_worker(self, worker: Worker) -> None:
         self.workers[worker.worker_id] = worker
+        self.lost_workers.pop(worker.worker_id, None)
         self.update_worker(worker)
 
     def remove_worker(self, worker: Worker) -> None:
@@ -157,6 +163,12 @@ class WorkerPool:
         if worker.is_unresponsive:
             worker.is_unresponsive = False
             self.update_worker(worker)
+
+    def record_loss(self, worker: Worker, reason: str, now: float) -> None:
+        status = replace(worker.get_status(), state="lost", reason=reason, busy_slot_count=0, lost_at=now)
+        self.lost_workers[worker.worker_id] = status
+        if len(self.lost_workers) > _MAX_LOST_WORKER_COUNT:
+            del self.lost_workers[next(iter(self.lost_workers))]
 
     def record_success(self, worker: Worker) -> None:
         self._commit_count += 1

@@ -3,11 +3,12 @@
 import { createBucketChart, createStageGraph, createTimeline } from "./charts.js";
 import {
   createBadge, createFigures, createHtml, createNote, createSection, createTable,
-  formatCount, formatDuration, formatSize, formatTime,
+  formatCount, formatDuration, formatSize, formatTime, updateNode,
 } from "./elements.js";
 
 const POLL_MILLISECONDS = 2000;
 const REQUEST_TIMEOUT_MILLISECONDS = 30_000;
+const TOKEN = new URLSearchParams(location.search).get("token");
 const FINAL_STATES = ["committed", "failed", "cancelled"];
 const SKEW_ACTIONS = {
   split_by_key: "split by key range",
@@ -15,9 +16,13 @@ const SKEW_ACTIONS = {
   isolated: "own task, spills to disk",
 };
 
-async function fetchJson(path) {
+function buildUrl(path, parameters = {}) {
+  return `${path}?${new URLSearchParams({ ...parameters, ...(TOKEN && { token: TOKEN }) })}`;
+}
+
+async function fetchJson(path, parameters) {
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS);
-  const response = await fetch(new URL(path, location.origin + location.pathname), { signal });
+  const response = await fetch(buildUrl(path, parameters), { signal });
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }
@@ -35,36 +40,50 @@ function createTaskProgress(job) {
   return [bar, `${formatCount(job.committed_task_count)}/${formatCount(job.task_count)}`];
 }
 
-function createJobsPage(cluster) {
-  const isFinal = (job) => FINAL_STATES.includes(job.state);
-  const jobs = cluster.jobs.toSorted((left, right) => isFinal(left) - isFinal(right) || right.started_at - left.started_at);
+// From the submission to the end of the latest run.
+function formatTotalTime(status, submittedAt, now) {
+  const end = FINAL_STATES.includes(status.state) ? status.finished_at : now;
+  return formatDuration(submittedAt !== null && end ? Math.max(0, end - submittedAt) : null);
+}
+
+function createJobsPage(cluster, { jobs, now, errors, match_count: matchCount, unfinished_count: unfinishedCount }) {
   const columns = [
-    ["Job", (job) => createHtml("a", { href: `#job/${job.job_id}` }, job.job_id)],
-    ["State", (job) => createBadge(job.state)],
-    ["Tasks", createTaskProgress],
-    ["Started", (job) => formatTime(job.started_at)],
-    ["Time", (job) => formatDuration(job.wall_seconds), "number"],
-    ["Remaining", (job) => formatDuration(job.remaining_seconds), "number"],
-    ["Priority", (job) => job.priority, "number"],
-    ["Output", (job) => job.output_path, "text"],
+    ["Job", ({ status }) => createHtml("a", { href: `#job/${status.job_id}` }, status.job_id), "text"],
+    ["Owner", (job) => job.user],
+    ["State", ({ status }) => createBadge(status.state)],
+    ["Tasks", ({ status }) => createTaskProgress(status)],
+    ["Submitted", (job) => formatTime(job.submitted_at), "time"],
+    ["Total time", (job) => formatTotalTime(job.status, job.submitted_at, now), "number"],
+    ["Remaining", ({ status }) => formatDuration(status.remaining_seconds), "number"],
+    ["Priority", ({ status }) => status.priority, "number"],
+    ["Output", ({ status }) => status.output_path, "text"],
   ];
+  const searchLabel = "Search by id, owner, state or output";
+  const lostCount = cluster.lost_workers.length;
   const figures = {
-    "Unfinished jobs": jobs.filter((job) => !isFinal(job)).length,
-    Workers: formatCount(cluster.workers.length),
+    "Unfinished jobs": unfinishedCount,
+    Workers: [formatCount(cluster.workers.length), " ", lostCount > 0 && createHtml("a", { class: "badge lost", href: "#workers" }, `${lostCount} lost`)],
     "Busy slots": `${formatCount(sumField(cluster.workers, "busy_slot_count"))} of ${formatCount(sumField(cluster.workers, "slot_count"))}`,
     "Driver epoch": cluster.epoch,
   };
   return [
     createHeading("Jobs", cluster.storage_directory),
     createHtml("section", {}, createFigures(figures)),
-    createHtml("section", {}, jobs.length ? createTable(columns, jobs) : createNote("No job since this driver started.")),
+    createHtml(
+      "section",
+      {},
+      createHtml("input", { id: "search", type: "search", placeholder: searchLabel, "aria-label": searchLabel }),
+      errors.map((error) => createHtml("p", { class: "notice stalled" }, `This list may be incomplete: ${error}`)),
+      jobs.length ? createTable(columns, jobs) : createNote("No job was found."),
+      matchCount > jobs.length && createNote(`Showing ${jobs.length} of ${formatCount(matchCount)} jobs. Search to find the others.`),
+    ),
   ];
 }
 
 function createWorkersPage(cluster) {
   const compareIds = new Intl.Collator("en", { numeric: true }).compare;
   const isActive = (worker) => worker.state === "active";
-  const workers = cluster.workers.toSorted((left, right) => isActive(left) - isActive(right) || compareIds(left.worker_id, right.worker_id));
+  const workers = [...cluster.lost_workers, ...cluster.workers].toSorted((left, right) => isActive(left) - isActive(right) || compareIds(left.worker_id, right.worker_id));
   const columns = [
     ["Worker", (worker) => worker.worker_id],
     ["State", (worker) => createBadge(worker.state)],
@@ -72,6 +91,7 @@ function createWorkersPage(cluster) {
     ["Task memory", (worker) => formatSize(worker.task_memory_bytes), "number"],
     ["Committed", (worker) => formatCount(worker.committed_attempt_count), "number"],
     ["Failed", (worker) => formatCount(worker.failed_attempt_count), "number"],
+    ["Lost at", (worker) => formatTime(worker.lost_at)],
     ["Reason", (worker) => worker.reason, "text"],
   ];
   const content = workers.length ? createTable(columns, workers) : createNote("No worker is connected.");
@@ -86,17 +106,20 @@ function createNotices({ error, stall_reason: stallReason }) {
   return [error && createNotice("failed", "Error", error.message, log), stallReason && createNotice("stalled", "Stalled", stallReason)];
 }
 
-function createJobFigures(status) {
+function createJobFigures(status, records, now) {
+  const hasOutput = !["failed", "cancelled"].includes(status.state);
   return createFigures({
-    Time: formatDuration(status.wall_seconds),
+    "Total time": formatTotalTime(status, records.spec.submitted_at, now),
+    Runs: records.run_count,
+    "Latest run": formatDuration(status.wall_seconds),
     Remaining: formatDuration(status.remaining_seconds),
     Tasks: `${formatCount(status.committed_task_count)}/${formatCount(status.task_count)}`,
     "Failed attempts": formatCount(status.failed_attempt_count),
     "Speculative attempts": formatCount(status.speculative_attempt_count),
     Input: formatSize(status.input_bytes),
     Shuffle: formatSize(status.shuffle_bytes),
-    Output: formatSize(status.output_bytes),
-    "Output rows": formatCount(status.output_row_count),
+    Output: hasOutput ? formatSize(status.output_bytes) : "–",
+    "Output rows": hasOutput ? formatCount(status.output_row_count) : "–",
     "Peak task memory": formatSize(status.peak_task_memory_bytes),
     "CPU time": formatDuration(status.cpu_seconds),
     "Files created": formatCount(status.files_created),
@@ -167,59 +190,55 @@ function createLedgerSection(ledger) {
 function createJobPage(records, { status: liveStatus, timeline, now }) {
   const { spec, inputs } = records;
   const status = liveStatus ?? records.status;
-  const bucketedStages = status?.stages.filter((stage) => stage.buckets) ?? [];
+  const bucketedStages = status.stages.filter((stage) => stage.buckets);
   const inputColumns = [["Source", (input) => input.description, "text"], ["Files", (input) => formatCount(input.file_count), "number"]];
   return [
-    createHeading([spec.job_id, " ", createBadge(liveStatus?.state ?? records.state)], `${spec.user}, ${formatTime(spec.submitted_at)}, to ${spec.output_path}`),
-    status && [
-      createNotices(status),
-      createHtml("section", {}, createJobFigures(status)),
+    createHeading([spec.job_id, " ", createBadge(status.state)], `${spec.user}, ${formatTime(spec.submitted_at)}, to ${spec.output_path}`),
+    // The containers keep the indices of later sections constant for updateNode.
+    createHtml("div", {}, createNotices(status)),
+    createHtml("div", {}, [
+      createHtml("section", {}, createJobFigures(status, records, now)),
       status.stages.length > 0 && createStagesSection(status),
       timeline.length > 0 && createTimelineSection(status, timeline, now),
       bucketedStages.length > 0 && createSection("Bucket sizes", bucketedStages.map(createBucketsPart)),
       status.ledger.length > 0 && createLedgerSection(status.ledger),
-    ],
+    ]),
     createSection("Inputs", createTable(inputColumns, inputs)),
     createSection("SQL", createHtml("pre", { id: "script" }, spec.script)),
   ];
 }
 
-let cachedRecords = null;
+let recordCache = null;
 
-// Returns the data of the fragment's page, and the function that draws it.
-async function loadPage(fragment) {
+// Returns the title and the content of the fragment's page.
+async function loadPage(fragment, search) {
+  if (fragment === "#workers") return ["Workers", createWorkersPage(await fetchJson("api/cluster"))];
   if (!fragment.startsWith("#job/")) {
-    return [await fetchJson("api/cluster"), fragment === "#workers" ? createWorkersPage : createJobsPage];
+    return ["Jobs", createJobsPage(...(await Promise.all([fetchJson("api/cluster"), fetchJson("api/jobs", { search })])))];
   }
   const jobId = decodeURIComponent(fragment.slice("#job/".length));
   const path = `api/jobs/${encodeURIComponent(jobId)}`;
   const job = await fetchJson(path);
-  const isStale = job.status === null && !FINAL_STATES.includes(cachedRecords?.state);
-  const records = cachedRecords?.spec.job_id === jobId && !isStale ? cachedRecords : await fetchJson(`${path}/records`);
-  cachedRecords = records;
-  return [[job.status, records.state, jobId], () => createJobPage(records, job)];
+  // The records are constant during a run, and after a commit or a cancellation. A failed job can be resumed.
+  const key = `${jobId} ${job.status?.started_at}`;
+  const isCached = recordCache?.key === key && (job.status || ["committed", "cancelled"].includes(recordCache.records.status.state));
+  const records = isCached ? recordCache.records : await fetchJson(`${path}/records`);
+  recordCache = { key, records };
+  return [`${jobId} (${(job.status ?? records.status).state})`, createJobPage(records, job)];
 }
 
-// Keeps the scroll offsets of the stage graph, the SQL and the log.
-function replaceMain(main) {
-  const listScrollable = () => [...document.querySelectorAll("main .graph, main pre")];
-  const offsets = listScrollable().map((element) => [element.scrollLeft, element.scrollTop]);
-  document.querySelector("main").replaceWith(main);
-  listScrollable().forEach((element, index) => element.scrollTo(...(offsets[index] ?? [0, 0])));
+function getSearch() {
+  return document.getElementById("search")?.value ?? "";
 }
-
-let drawnContent = null;
 
 async function refreshPage() {
-  const fragment = location.hash;
+  const [fragment, search] = [location.hash, getSearch()];
   const connection = document.getElementById("connection");
   try {
-    const [data, createPage] = await loadPage(fragment);
-    const content = JSON.stringify([fragment, data]);
-    if (fragment === location.hash && content !== drawnContent) {
-      drawnContent = content;
-      replaceMain(createHtml("main", {}, createPage(data)));
-    }
+    const [title, content] = await loadPage(fragment, search);
+    if (fragment !== location.hash || search !== getSearch()) return;
+    document.title = `${title} – Partita`;
+    updateNode(document.querySelector("main"), createHtml("main", {}, content));
     connection.hidden = true;
   } catch (error) {
     connection.textContent = `Cannot update this page: ${error.message}`;
@@ -228,17 +247,19 @@ async function refreshPage() {
 }
 
 async function pollDriver() {
-  // Redrawing would drop a selection that the user is about to copy.
-  if (!document.hidden && getSelection().isCollapsed) await refreshPage();
+  if (!document.hidden) await refreshPage();
   setTimeout(pollDriver, POLL_MILLISECONDS);
 }
 
 // If the new page cannot be loaded, the previous one must not be taken for it.
 function changePage() {
-  drawnContent = null;
-  replaceMain(createHtml("main"));
+  recordCache = null;
+  document.title = "Partita";
+  document.querySelector("main").replaceChildren();
   refreshPage();
 }
 
+document.getElementById("metrics").href = buildUrl("metrics");
 addEventListener("hashchange", changePage);
+addEventListener("input", refreshPage);
 pollDriver();

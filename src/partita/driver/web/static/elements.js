@@ -14,6 +14,18 @@ export function createSvg(tag, attributes = {}, ...children) {
   return populate(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }
 
+// Makes node equal to template. Unchanged nodes stay, with their focus, selection and scroll offsets.
+export function updateNode(node, template) {
+  if (node.isEqualNode(template)) return;
+  if (node.nodeName !== template.nodeName || node.nodeType === Node.TEXT_NODE) return node.replaceWith(template);
+  for (const name of node.getAttributeNames()) if (!template.hasAttribute(name)) node.removeAttribute(name);
+  for (const { name, value } of template.attributes) if (node.getAttribute(name) !== value) node.setAttribute(name, value);
+  const children = [...node.childNodes];
+  const templateChildren = [...template.childNodes];
+  templateChildren.forEach((child, index) => (children[index] ? updateNode(children[index], child) : node.append(child)));
+  for (const child of children.slice(templateChildren.length)) child.remove();
+}
+
 export function createSection(title, ...children) {
   return createHtml("section", {}, createHtml("h2", {}, title), children);
 }
@@ -57,5 +69,5 @@ export function formatDuration(seconds) {
 }
 
 export function formatTime(unixTime) {
-  return unixTime === null ? "–" : new Date(unixTime * 1000).toLocaleString("sv-SE");
+  return unixTime === null ? "–" : new Date(unixTime * 1000).toLocaleString("sv-SE", { timeZoneName: "short" });
 }
