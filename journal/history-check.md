@@ -215,3 +215,24 @@ The main job's file was found by second 508, but the rerun fell into the partiti
 find the loss again, because nothing stores it. The ordered job found its files only when their stage had finished, ten
 minutes after the first was damaged. Verifying exchange files as output files are, or storing a confirmed loss, would shorten
 both. Neither has been tried.
+
+## Summary of the run on 0.3.0
+
+Commit 427a74b, on 88 virtual machines with MooseFS under the durability settings and two copies: 44 chunkservers, 2 drivers,
+34 workers with 36 slots, and 6 client machines that ran 14 scenarios at once. Nine workers had no `mfsfileinfo`. Faults
+lasted 575 s. **The checker reported no violation, and all 75 committed outputs were exact.**
+
+| | |
+|---|---|
+| Jobs | 10 on 41 GB of skewed input with default options, and 85 on 0.2 GB with random ones. 71 committed, 19 were cancelled and 5 were refused, as expected. |
+| Kills and pauses | 231 random signals to drivers, workers and executors; 2 killed mounts; pauses of a driver, a worker, a chunkserver and the master |
+| Partitions | Workers from drivers (also one way), workers from storage, each driver from storage, one worker from all, and the cluster into halves |
+| Power loss | One driver, worker and chunkserver; the master; all chunkservers, three times; all workers; both drivers |
+| Second phase | 36 slots gave no job a merge level, so 4 more jobs ran on 41 GB with 136 slots, and committed. They had 150 s of faults: 58 signals, two partitions, a pause, and power loss of all workers and both drivers. |
+| Exercised without any option | 4 fetch stages, 4 merge levels, 5 compactions, 5 divided hot keys, 5 splits for lack of memory and at least 251 speculative attempts |
+| Exercised in all | 50 lost commit races, 16 driver epochs, stall timeouts with a resume, and 116,000 polls |
+| Damaged output files | The stored CRCs rejected 12 attempts. Four more got `ENXIO` on workers without `mfsfileinfo`, probably from their read-back. |
+| Lost exchange files | 8, in 5 jobs, each written across a power loss of all chunkservers and unreadable afterwards. Only their 8 tasks ran again. |
+
+- Not exercised: a full file system, and the last three kinds of evidence for a recomputation. Jobs with merge levels met
+  failing storage servers only on one machine, in two runs with 226 jobs, 8 merge levels and no violation.

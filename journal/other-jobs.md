@@ -5,7 +5,7 @@
 At commit 30a9ba1, three of nine training-data jobs were slower than one DuckDB process: `narrow_rows` 2.3x, `exact_text`
 1.4x and `host_statistics` 1.2x. With the payload shuffle forced, `clean.sql` took 19.3 s where the target needed 17.
 The first changes below left them at 1.6x, 1.2x and 1.3x, and the payload shuffle at 17.2 s. [The later ones](#closing-the-gaps)
-reached 1.26x, 1.03x and 1.21x: see [performance](../docs/performance.md#other-jobs).
+reached 1.26x, 1.03x and 1.21x: see [the runs](earlier-measurements.md#other-jobs).
 The earlier ratios came from a machine with other work on it.
 
 Unless marked *loaded*, the runs here are three alternating rounds on 8 cores of an idle virtual machine at d34ed84, with

@@ -81,3 +81,11 @@ version's directory, which is why vacuum leaves emptied directories.
   Ours needs no clock for safety, because a directory's name has its version.
 - A planted bug that omits the log's fsync was never caught by the simulator: its file system has one ordered journal, so
   the outcome record's fsync covers the link.
+
+## Campaigns
+
+| Check | Result |
+|---|---|
+| `python -m tests.delta.nights 1000 2000`: random queries, changes and interrupted commits | All 12,055 versions equal DuckDB's result in Polars and deltalake |
+| `python -m tests.simulation --table --count 10000`: racing writers, vacuum, client caches and storage faults | No violation |
+| `python -m benchmarks.full_scale --scenarios refresh`: 200 TB with modelled tasks, on a busy machine | Commits after 395,000 tasks and 23 million opens. The driver uses 2.3 GB, and its longest event takes 0.9 s. |

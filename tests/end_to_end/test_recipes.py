@@ -1,4 +1,4 @@
-"""Each recipe of docs/recipes.md returns what DuckDB or an independent implementation returns."""
+"""Each recipe of docs/guide/recipes.md returns what DuckDB or an independent implementation returns."""
 
 import re
 import subprocess

@@ -88,7 +88,7 @@ def list_stray_files(output_path: Path) -> list[Path]:
 
 
 def find_format_problems(output_path: Path) -> Iterator[str]:
-    """Reads a complete output with PyArrow, and compares it with docs/formats.md."""
+    """Reads a complete output with PyArrow, and compares it with docs/internals/formats.md."""
     manifest = json.loads((output_path / "_manifest.json").read_bytes())
     entries = sorted(manifest["files"], key=lambda entry: entry["path"])
     previous_keys = np.zeros(1, np.uint64)

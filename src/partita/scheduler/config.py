@@ -1,4 +1,4 @@
-"""Limits and thresholds of the scheduler. docs/scheduling.md explains them."""
+"""Limits and thresholds of the scheduler. docs/internals/scheduling.md explains them."""
 
 from partita.model.record import Record
 

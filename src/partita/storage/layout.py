@@ -1,4 +1,4 @@
-"""Every name in the storage directory. See docs/formats.md.
+"""Every name in the storage directory. See docs/internals/formats.md.
 
 Each path component costs a round trip to the metadata service, so a job directory, which holds all intermediate files
 and task records, is flat and lies directly in the storage directory.
