@@ -48,7 +48,7 @@ def read_cases() -> list[Case]:
 
 
 def read_documented_cases() -> list[Case]:
-    """Each table row of docs/guide/sql.md whose second cell is a query. The page assumes that pages and hosts are large."""
+    """Each table row of docs/guide/sql.md whose second cell is a query. It assumes that pages and hosts are large."""
     cases = []
     for section in (Path(__file__).parents[2] / "docs" / "guide" / "sql.md").read_text().split("\n## "):
         for name, sql in re.findall(r"^\| (.+?) \| `((?:SELECT|FROM|WITH|SET|PIVOT) .+?)` \|", section, re.MULTILINE):
