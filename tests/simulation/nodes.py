@@ -169,7 +169,7 @@ class Worker:
         self._checker = checker
         self._find_driver = find_driver
         self._slot_count = world.random.choice([1, 2, 4])
-        self._attempts: dict[str, tuple[Attempt, Process]] = {}
+        self.attempts: dict[str, tuple[Attempt, Process]] = {}
         self._workloads: dict[tuple[str, str], Workload] = {}
         """Stands for the cache of plans."""
         self._has_stale_view = False
@@ -180,9 +180,9 @@ class Worker:
         if isinstance(command, commands.StartAttempt):
             attempt = command.assignment.attempt
             executor = Process(attempt.attempt_id, parent=self.process)
-            self._attempts[attempt.attempt_id] = attempt, executor
+            self.attempts[attempt.attempt_id] = attempt, executor
             self._world.kernel.start_thread(executor, lambda: self._run_attempt(command.assignment))
-        elif command.attempt_id in self._attempts:
+        elif command.attempt_id in self.attempts:
             self._report_failure(command.attempt_id, AttemptFailure("aborted", "stopped"))
 
     def mount_stale_copy(self) -> None:
@@ -203,7 +203,7 @@ class Worker:
 
     def _send_heartbeat(self) -> None:
         now, connection, driver = self._world.kernel.now, self.connection, self._find_driver()
-        if self.is_draining and not self._attempts:
+        if self.is_draining and not self.attempts:
             self.kill()
             return
         if connection is not None:
@@ -215,7 +215,7 @@ class Worker:
             self._join_driver(driver)
         if self.connection is not None:
             is_unhealthy = now < self.storage.mount.unavailable_until - 2 * _HEARTBEAT_SECONDS
-            progress = dict.fromkeys(self._attempts, 0.1)
+            progress = dict.fromkeys(self.attempts, 0.1)
             heartbeat = events.HeartbeatReceived(self.worker_id, progress, "mount hangs" if is_unhealthy else None)
             self.connection.send_event(heartbeat)
         delay = _HEARTBEAT_SECONDS if self.connection else _HEARTBEAT_SECONDS / 4
@@ -225,7 +225,7 @@ class Worker:
         if driver.process.paused_until > self._world.kernel.now:
             return
         self.connection = driver.connections[self.worker_id] = Connection(self._world, driver, self)
-        attempts = tuple(attempt for attempt, _ in self._attempts.values())
+        attempts = tuple(attempt for attempt, _ in self.attempts.values())
         driver.handle_event(events.WorkerJoined(self.worker_id, "host", self._slot_count, 64 * ROW_BYTES, attempts))
         while self._unsent_reports:
             self.connection.send_event(self._unsent_reports.pop(0))
@@ -293,7 +293,7 @@ class Worker:
         self._report(attempt_id, events.AttemptFailed(self.worker_id, attempt_id, failure))
 
     def _report(self, attempt_id: str, event: events.Event) -> None:
-        self._attempts.pop(attempt_id)[1].is_alive = False
+        self.attempts.pop(attempt_id)[1].is_alive = False
         if self.connection is not None and self.connection.is_open:
             self.connection.send_event(event)
         else:

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable
+from functools import partial
 
 import pytest
 
@@ -11,12 +12,13 @@ from tests.simulation.faulty_storage import STORAGE_DIRECTORY
 from tests.simulation.schedule import create_world
 
 SEEDS = range(3)
+WORKER_COUNT = 2
 
 
 def run_job(seed: int, shape: str, commit_index: int, inject_fault: Callable[[Cluster], None]) -> Counter[str]:
     """Call inject_fault right after the job's task commit with this index. The checker verifies the rows."""
     with create_world(seed) as world:
-        cluster = Cluster(world, worker_count=2)
+        cluster = Cluster(world, WORKER_COUNT)
         job_id = cluster.add_job("output", shape)
 
         def observe_change(operation: str, paths: tuple[str, ...]) -> None:
@@ -80,11 +82,15 @@ def test_restarted_driver_repeats_no_attempt_name(seed: int) -> None:
 def test_paused_worker_wakes_after_its_retry(seed: int) -> None:
     """spark#21577: both attempts committed."""
 
-    def pause_other_workers(cluster: Cluster) -> None:
-        kernel = cluster.world.kernel
-        for worker in cluster.workers:
-            if worker.process is not kernel.current_process.parent:
-                worker.process.paused_until = kernel.now + kernel.record_delay(30.0)
+    def pause_worker(worker_index: int, cluster: Cluster) -> None:
+        kernel, worker = cluster.world.kernel, cluster.workers[worker_index]
+        worker.process.paused_until = kernel.now + kernel.record_delay(30.0)
+        cluster.world.counters["paused attempt"] += len(worker.attempts)
+        cluster.world.counters["paused after commit"] += worker.process is kernel.current_process.parent
 
-    counters = run_at_every_commit(seed, "divisible_join", pause_other_workers)
-    assert counters["attempt"] > counters["task record"]
+    # The scheduler may place every task on one worker, so each worker is paused in turn.
+    counters = Counter()
+    for worker_index in range(WORKER_COUNT):
+        counters += run_at_every_commit(seed, "divisible_join", partial(pause_worker, worker_index))
+    retry_count = counters["attempt"] - counters["task record"]
+    assert retry_count >= counters["paused attempt"] > counters["paused after commit"] > 0
