@@ -47,8 +47,8 @@ class MooseFsCluster:
             lines = [line for line in node.log_path.read_text().splitlines() if '"debug"' not in line]
             print(f"--- {node.log_path.name}", *lines[-40:], sep="\n")
 
-    def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
-        command = ["partita", *arguments, f"--storage={self.storage_directory}"]
+    def run_command(self, *arguments: str, storage_directory: Path | None = None) -> subprocess.CompletedProcess[str]:
+        command = ["partita", *arguments, f"--storage={storage_directory or self.storage_directory}"]
         return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
 
     def start_job(self, *options: str) -> None:

@@ -1,6 +1,7 @@
 """A job on the real file service survives its faults with exact output, and reruns no saved work."""
 
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -82,13 +83,22 @@ def test_job_survives_a_killed_chunkserver(cluster: MooseFsCluster) -> None:
     assert_saved_work_is_kept(cluster)
 
 
-def test_job_stalls_without_chunkservers_and_continues(cluster: MooseFsCluster) -> None:
+def test_job_stalls_without_chunkservers_and_continues(cluster: MooseFsCluster, tmp_path: Path) -> None:
     """The master still answers, and writes block without an error."""
     cluster.start_job()
+    # To query the driver, `status` reads the secret, the epoch record and the spec. Without chunkservers the mount
+    # serves them only until they leave the page cache, so the command reads a local copy.
+    ignored_names = shutil.ignore_patterns("work-*", "scratch", "activity*", "*.tmp")
+    local_copy = shutil.copytree(cluster.storage_directory, tmp_path / "records", ignore=ignored_names)
     for index in range(3):
         cluster.service.send_signal(f"chunkserver{index}", signal.SIGKILL)
     cluster.signal_workers(signal.SIGCONT)
-    wait_until(lambda: '"stalled"' in cluster.run_command("status", JOB_ID, "--json").stdout, "the job is stalled")
+    wait_until(
+        lambda: '"stalled"' in cluster.run_command("status", JOB_ID, "--json", storage_directory=local_copy).stdout,
+        "the job is stalled",
+    )
+    result = cluster.run_command("status", JOB_ID)
+    assert result.returncode == 0 or (result.returncode == 5 and "storage error" in result.stderr), result.stderr
     for index in range(3):
         cluster.service.start_chunkserver(index)
     cluster.assert_job_commits()
