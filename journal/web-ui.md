@@ -36,3 +36,28 @@ The crawl job at commit 3a8c3f7, on 8 pinned cores of a busy machine, with the t
 
 The UI cannot make a job faster, so the wall times show only the noise. The driver's CPU time is the usable figure, against about
 75 CPU seconds in tasks.
+
+## A token for every request
+
+Loopback needed no credential, so every local user, and everyone behind a proxy that adds no forwarding header, read all SQL. Other
+addresses needed the secret, which also admits code, over plain HTTP. Now all need a token that is an HMAC of the secret. A separate
+token file could be replaced on its own, but needs its own creation, permissions and checks. A cookie would shorten the address, but
+browsers send it to every port of the host, including other users' servers. So the token stays in the query string.
+
+## Remaining time
+
+The first estimate divided all remaining bytes by the run's mean bytes per second. The key stages of the crawl job cost far more per
+byte than its fetch stage, and the estimate rose until the first fetch task committed. Now each stage uses its own recent task
+durations. The table has estimated over true remaining time, for one run each on the 5.9 GB crawl with 4 slots of a busy machine.
+
+| Share of the job's time | 0.1 | 0.15 | 0.25 | 0.4 | 0.6 | 0.75 | 0.9 |
+|---|---|---|---|---|---|---|---|
+| Crawl job, before | 3.2 | 2.5 | 4.9 | 2.2 | 1.9 | 1.5 | 1.6 |
+| Crawl job, after | 2.9 | 1.7 | 1.8 | 1.2 | 1.1 | 1.0 | 0.9 |
+| Aggregate, before | 1.0 | 1.0 | 1.0 | 1.0 | 1.0 | 1.0 | 0.8 |
+| Aggregate, after | 0.9 | 0.9 | 1.0 | 1.0 | 0.9 | 0.8 | 0.6 |
+| Sort, before | 1.0 | 1.1 | 0.8 | 0.7 | 0.5 | 0.3 | 0.3 |
+| Sort, after | 0.9 | 0.8 | 0.7 | 0.6 | 0.4 | 0.1 | 1.1 |
+
+The remaining error is the rate of a stage that has not finished a task, which is borrowed from another stage: too high for a fetch,
+too low for a sort. A cost per kind of operator from the planner might correct it, and was not tried.

@@ -212,6 +212,19 @@ def test_corrupt_layout_record_is_replaced(cluster):
     assert cluster.run_to_end().state == "committed"
 
 
+def test_status_has_no_estimate_while_all_tasks_are_overdue(cluster):
+    cluster.submit_job(PLANS["scan"], file_count=64)
+    cluster.run_to_set("stage0")
+    cluster.advance_time(2)
+    for start in cluster.list_running():
+        cluster.finish_attempt(start)
+    assert cluster.get_status().remaining_seconds is not None
+    cluster.advance_time(20)
+    assert cluster.get_status().remaining_seconds is cluster.get_stage("stage0").remaining_seconds is None
+    cluster.finish_attempt(cluster.list_running()[0])
+    assert cluster.get_status().remaining_seconds is not None
+
+
 def test_status_reports_progress_and_remaining_time(cluster):
     cluster.submit_job(PLANS["scan"], file_count=64)
     cluster.run_to_set("stage0")

@@ -184,3 +184,18 @@ def test_resumed_job_of_an_earlier_driver_stays_current(page: Page, tmp_path: Pa
             expect(page.locator("dl")).to_contain_text(text)
         store.commit_latest_decision(Cancellation())
         expect(page.locator("h1 .badge")).to_have_text("cancelled")
+
+
+def test_stage_table_shows_the_wait_for_a_slot(page: Page, tmp_path: Path) -> None:
+    with Cluster(tmp_path) as cluster:
+        cluster.start_driver("--web", "127.0.0.1:0")
+        cluster.wait_for_workers(0)
+        job = cluster.submit_script(f"COPY (SELECT 1 AS id) TO '{tmp_path}/output' (FORMAT parquet)")
+        page.goto(f"{cluster.get_status().driver.web_url}#job/{job.job_id}")
+        expect(page.locator("h1 .badge")).to_have_text("stalled")
+        waited_seconds = cluster.get_job_status(job).wall_seconds
+        cluster.start_worker()
+        stage = cluster.wait_for_report(job).stages[0]
+        assert stage.slot_wait_seconds >= waited_seconds > 0 and 0 <= stage.off_cpu_seconds <= stage.wall_seconds
+        cell = page.locator("table", has_text="Slot wait").locator("td").last
+        expect(cell).to_have_text(re.compile(r"^[1-9].*s$"))

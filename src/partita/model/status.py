@@ -61,6 +61,10 @@ class StageStatus(Record, frozen=True):
     input_row_count: int
     output_row_count: int
     buckets: BucketSummary | None = None
+    off_cpu_seconds: float | None = None
+    """Run time minus CPU time, over committed tasks: waits for storage, or for a core on an overloaded machine."""
+    slot_wait_seconds: float | None = None
+    """Wall time, up to the latest start of a task, in which the inputs were complete but no task ran."""
 
 
 class LedgerEntry(Record, frozen=True):

@@ -118,7 +118,10 @@ class Job:
             self.run.blocked_tasks.describe_files() if self.run else None,
         ]
         reason = "; ".join(filter(None, reasons))
-        return msgspec.structs.replace(status, stall_reason=reason, remaining_seconds=None) if reason else status
+        if not reason:
+            return status
+        stages = tuple(msgspec.structs.replace(stage, remaining_seconds=None) for stage in status.stages)
+        return msgspec.structs.replace(status, stall_reason=reason, remaining_seconds=None, stages=stages)
 
     def has_status(self) -> bool:
         """False for a job that ended under another driver, or whose state has not been read yet."""

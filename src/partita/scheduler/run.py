@@ -73,6 +73,10 @@ class JobRun:
 
     def attach_attempt(self, task: TaskState, running: RunningAttempt) -> None:
         statistics = task.task_set.statistics
+        if not statistics.running_task_count:
+            input_times = (each.statistics.finished_at or 0.0 for each in task.task_set.list_upstream_sets())
+            ready_at = max(self.started_at, statistics.attempt_ended_at, *input_times)
+            statistics.slot_wait_seconds += self._context.now - ready_at
         statistics.running_task_count += not task.attempts
         if statistics.started_at is None:
             statistics.started_at = self._context.now
@@ -112,6 +116,7 @@ class JobRun:
         self.busy_slot_count -= running.attempt.slot_count
         if not task.attempts:
             task.task_set.statistics.running_task_count -= 1
+            task.task_set.statistics.attempt_ended_at = self._context.now
             del self.running_tasks[task.task_id]
         if outcome is not None:
             self.timeline.record_attempt(task, running, outcome, self._context.now, message)
@@ -230,6 +235,9 @@ class JobRun:
         now = self._context.now
         stall = self.storage_failures.find_stall(now) or self.blocked_tasks.find_stall(self._attempt_progressed_at, now)
         return stall._replace(observed_at=stall.since) if stall and self.loss_detector.is_verdict_pending else stall
+
+    def count_free_slots(self) -> int:
+        return sum(worker.free_slot_count for worker in self._context.pool.active_workers.values())
 
     def find_slot_stall(self) -> Stall | None:
         """Nothing runs, because a task needs more slots than any active worker has."""

@@ -120,7 +120,6 @@ class JobGraph:
             if task.manifest is not None:
                 self.recovered_task_count += 1
                 task_set.statistics.attempt_count += 1
-                task_set.statistics.recovered_bytes += task.spec.size_bytes
         self._changed_sets.append(task_set)
         self._mark_ready(task_set)
 

@@ -144,9 +144,10 @@ class SetStatistics:
 
     started_at: float | None = None
     finished_at: float | None = None
+    attempt_ended_at: float = 0.0
+    slot_wait_seconds: float = 0.0
     total_bytes: int = 0
     committed_bytes: int = 0
-    recovered_bytes: int = 0
     attempt_count: int = 0
     running_task_count: int = 0
     input_row_count: int = 0

@@ -3,10 +3,10 @@
 import functools
 from typing import Literal
 
-from partita.model.plan import ExchangeInput, Plan
 from partita.model.status import JobState, JobStatus, MemberStatus, StageStatus
 from partita.scheduler.graph.task_set import TaskSet, add_metrics
 from partita.scheduler.reporting.projection import project_sample
+from partita.scheduler.reporting.remaining_time import estimate_job_seconds, estimate_stage_seconds
 from partita.scheduler.run import JobRun
 
 
@@ -26,7 +26,7 @@ def build_job_status(run: JobRun, state: JobState, now: float) -> JobStatus:
         priority=run.spec.priority,
         started_at=run.started_at,
         wall_seconds=now - run.started_at,
-        remaining_seconds=_estimate_remaining_seconds(run, now),
+        remaining_seconds=estimate_job_seconds(run, now),
         error=run.error,
         task_count=len(graph.tasks),
         committed_task_count=sum(stage.committed_task_count for stage in stages),
@@ -69,10 +69,6 @@ def _build_stage_status(task_set: TaskSet, now: float) -> StageStatus:
         state = "running"
     finished_at = statistics.finished_at if state == "complete" else None
     wall_seconds = 0.0 if statistics.started_at is None else (finished_at or now) - statistics.started_at
-    processed_bytes = statistics.committed_bytes - statistics.recovered_bytes
-    remaining_seconds = None
-    if state == "running" and processed_bytes > 0:
-        remaining_seconds = wall_seconds * (statistics.total_bytes - statistics.committed_bytes) / processed_bytes
     return StageStatus(
         name=task_set.name,
         kind=task_set.kind,
@@ -88,35 +84,10 @@ def _build_stage_status(task_set: TaskSet, now: float) -> StageStatus:
         finished_at=finished_at,
         wall_seconds=wall_seconds,
         cpu_seconds=statistics.metrics.cpu_seconds,
-        remaining_seconds=remaining_seconds,
+        remaining_seconds=estimate_stage_seconds(statistics, now),
         input_row_count=statistics.input_row_count,
         output_row_count=statistics.output_row_count,
         buckets=task_set.buckets,
+        off_cpu_seconds=max(0.0, statistics.metrics.wall_seconds - statistics.metrics.cpu_seconds),
+        slot_wait_seconds=statistics.slot_wait_seconds,
     )
-
-
-def _estimate_remaining_seconds(run: JobRun, now: float) -> float | None:
-    """Extrapolate the bytes per second of this run. A stage without tasks counts with the planner's estimate."""
-    processed_bytes = remaining_bytes = 0.0
-    started_at = now
-    for task_set in run.graph.task_sets:
-        statistics = task_set.statistics
-        if task_set.kind == "snapshot" or (task_set.kind == "compaction" and not task_set.tasks):
-            continue
-        processed_bytes += statistics.committed_bytes - statistics.recovered_bytes
-        total_bytes = statistics.total_bytes if task_set.tasks else _estimate_stage_bytes(task_set, run.graph.plan)
-        remaining_bytes += total_bytes - statistics.committed_bytes
-        if statistics.started_at is not None:
-            started_at = min(started_at, statistics.started_at)
-    return (now - started_at) * remaining_bytes / processed_bytes if processed_bytes > 0 else None
-
-
-def _estimate_stage_bytes(task_set: TaskSet, plan: Plan) -> float:
-    total_bytes = 0.0
-    for declaration in plan.stages[task_set.plan_index].inputs:
-        if isinstance(declaration, ExchangeInput):
-            total_bytes += plan.exchanges[declaration.exchange_index].estimated_bytes
-        else:
-            source = plan.sources[declaration.source_index]
-            total_bytes += source.estimated_row_count * source.estimate_row_width(declaration.column_names)
-    return total_bytes

@@ -140,6 +140,8 @@ function createStagesSection({ stages: reportedStages, state }) {
     ["Rows out", (stage) => formatCount(stage.output_row_count), "number"],
     ["Time", (stage) => formatDuration(stage.wall_seconds), "number"],
     ["CPU", (stage) => formatDuration(stage.cpu_seconds), "number"],
+    ["Off CPU", (stage) => formatDuration(stage.off_cpu_seconds), "number"],
+    ["Slot wait", (stage) => formatDuration(stage.slot_wait_seconds), "number"],
   ];
   return createSection("Stages", createHtml("div", { class: "graph" }, createStageGraph(stages)), createTable(columns, stages));
 }
