@@ -1,92 +1,116 @@
-"""A model of the crawl job's wall time, fitted to the smaller runs of machine_scaling.py and checked on the others.
+"""A model of the crawl job's wall time, fitted to the largest runs of machine_scaling.py and checked on the others.
 
-    seconds = fixed_seconds + max(core_seconds_per_byte * input_bytes / core_count, storage_seconds)
+    seconds = fixed + listing + max(key stages' CPU, opens at the metadata server) + max(last stage's CPU, storage)
 
-The two coefficients are fitted to runs that are not limited by storage. storage_seconds is the time of a plain copy of
-the job's bytes: probed for a measured run, and computed from assumed bandwidths for a prediction. A prediction adds the
-links of the job commit, which fixed_seconds covers at the measured size. Failures and other jobs are left out.
+The storage time is that of a plain copy, scaled up by the bytes that exchanges write and read. It is measured for a
+run, and computed from assumed bandwidths for a prediction. Failures and other jobs are left out.
 """
 
 import argparse
 import json
-import statistics
 from pathlib import Path
+from statistics import mean, median
 from typing import Any, NamedTuple
 
+from partita.scheduler.config import SchedulerConfig
+
 RESULTS_PATH = Path(__file__).with_name("machine_scaling_results.jsonl")
-MAX_FITTED_NODE_COUNT = 8
-OUTPUT_FILE_BYTES = 1 << 30
-ROUND_TRIPS_PER_LINK = 2
+LISTING_SECONDS_PER_FILE = 0.00015
+MEASURED_FILE_BYTES = 92e6
 ASSUMED_STORAGE_MACHINES = {"slow (disks)": (1e9, 0.25e9), "fast (NVMe)": (20e9, 8e9)}
 """Bytes read and written per second as clients see them, so after replication."""
 
 Result = dict[str, Any]
 
 
-class CapacityModel(NamedTuple):
-    fixed_seconds: float
-    core_seconds_per_byte: float
+class Workload(NamedTuple):
+    input_bytes: float
+    file_count: float
+    core_count: int
+    open_count: float
     shuffle_ratio: float
+    copy_seconds: float
+
+
+class CapacityModel(NamedTuple):
+    key_core_seconds_per_byte: float
+    fetch_core_seconds_per_byte: float
     output_ratio: float
+    fixed_seconds: float = 0
 
-    def predict_seconds(self, input_bytes: float, core_count: int, copy_seconds_per_byte: float) -> float:
-        """copy_seconds_per_byte is the time to read an input byte and write its share of the output."""
-        traffic_factor = 1 + 2 * self.shuffle_ratio / (1 + self.output_ratio)
-        seconds_per_byte = max(self.core_seconds_per_byte / core_count, traffic_factor * copy_seconds_per_byte)
-        return self.fixed_seconds + seconds_per_byte * input_bytes
+    def compute_terms(self, workload: Workload) -> dict[str, float]:
+        bytes_per_core = workload.input_bytes / workload.core_count
+        return {
+            "listing": workload.file_count * LISTING_SECONDS_PER_FILE,
+            "key CPU": self.key_core_seconds_per_byte * bytes_per_core,
+            "opens": workload.open_count / SchedulerConfig().opens_per_second,
+            "fetch CPU": self.fetch_core_seconds_per_byte * bytes_per_core,
+            "storage": workload.copy_seconds * (1 + 2 * workload.shuffle_ratio / (1 + self.output_ratio)),
+        }
+
+    def predict_seconds(self, workload: Workload) -> float:
+        terms = self.compute_terms(workload)
+        stage_seconds = max(terms["key CPU"], terms["opens"]) + max(terms["fetch CPU"], terms["storage"])
+        return self.fixed_seconds + terms["listing"] + stage_seconds
 
 
-def fit_model(runs: list[Result]) -> CapacityModel:
-    slope, intercept = statistics.linear_regression(
-        [run["input_bytes"] / run["compute_core_count"] for run in runs], [run["wall_seconds"] for run in runs]
+def describe_run(run: Result, results: list[Result]) -> Workload:
+    """Each compute node of the runs has one core."""
+    size_bytes, core_count = run["input_bytes"], run["compute_node_count"]
+    copies = [item for item in results if item["run"] == "copy" and item["compute_node_count"] == core_count]
+    return Workload(
+        size_bytes,
+        size_bytes / MEASURED_FILE_BYTES,
+        core_count,
+        run["files_opened"],
+        run["shuffle_bytes"] / size_bytes,
+        median(copy["wall_seconds"] for copy in copies),
     )
-    return CapacityModel(
-        fixed_seconds=intercept,
-        core_seconds_per_byte=slope,
-        shuffle_ratio=statistics.mean(run["shuffle_bytes"] / run["input_bytes"] for run in runs),
-        output_ratio=statistics.mean(run["output_bytes"] / run["input_bytes"] for run in runs),
+
+
+def fit_model(runs: list[Result], results: list[Result]) -> CapacityModel:
+    stage_costs = [[stage[-1] / run["input_bytes"] for stage in run["stages"].values()] for run in runs]
+    model = CapacityModel(
+        mean(sum(costs[:-1]) for costs in stage_costs),
+        mean(costs[-1] for costs in stage_costs),
+        mean(run["output_bytes"] / run["input_bytes"] for run in runs),
     )
+    residuals = [run["wall_seconds"] - model.predict_seconds(describe_run(run, results)) for run in runs]
+    return model._replace(fixed_seconds=median(residuals))
 
 
-def is_fitted(run: Result) -> bool:
-    return run["series"] == "scaling" and run["node_count"] <= MAX_FITTED_NODE_COUNT
-
-
-def print_validation(model: CapacityModel, runs: list[Result], probes: list[Result]) -> None:
-    print("| Series | Machines | Use | Measured seconds | Model seconds | Error |\n|---|---|---|---|---|---|")
-    for run in sorted(runs, key=lambda run: (run["node_count"], run["series"])):
-        probe = max((p for p in probes if p["series"] == run["series"]), key=lambda probe: probe["node_count"])
-        copy_seconds_per_byte = max(probe["copy_seconds"]) / probe["probe_bytes"]
-        seconds = model.predict_seconds(run["input_bytes"], run["compute_core_count"], copy_seconds_per_byte)
-        cells = (run["series"], run["node_count"], "fitted" if is_fitted(run) else "held out", run["wall_seconds"])
-        print(f"| {' | '.join(map(str, cells))} | {seconds:.1f} | {seconds / run['wall_seconds'] - 1:+.0%} |")
-
-
-def print_predictions(model: CapacityModel, args: argparse.Namespace) -> None:
+def print_predictions(model: CapacityModel, shuffle_ratio: float, args: argparse.Namespace) -> None:
     input_bytes = args.terabytes * 1e12
-    link_seconds = input_bytes * model.output_ratio / OUTPUT_FILE_BYTES * ROUND_TRIPS_PER_LINK * args.round_trip_seconds
-    print(f"Model for {args.terabytes:g} TB, with {link_seconds / 60:.1f} minutes of links:")
     for name, (read_bandwidth, write_bandwidth) in ASSUMED_STORAGE_MACHINES.items():
-        copy_seconds_per_byte = (1 / read_bandwidth + model.output_ratio / write_bandwidth) / args.storage_machines
-        seconds = model.predict_seconds(input_bytes, args.cores, copy_seconds_per_byte)
-        limit = "storage" if seconds > model.predict_seconds(input_bytes, args.cores, 0) else "CPU"
-        print(f"  {name} storage: {(seconds + link_seconds) / 60:.0f} minutes, limited by {limit}")
+        copy_seconds = input_bytes * (1 / read_bandwidth + model.output_ratio / write_bandwidth) / args.storage_machines
+        merged_ratio = shuffle_ratio * (1 + args.merge_levels)
+        workload = Workload(input_bytes, args.files, args.cores, args.opens, merged_ratio, copy_seconds)
+        terms = ", ".join(f"{term} {seconds / 60:.1f}" for term, seconds in model.compute_terms(workload).items())
+        print(f"Model, {args.terabytes:g} TB, {name}: {model.predict_seconds(workload) / 60:.0f} minutes ({terms})")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--results", type=Path, default=RESULTS_PATH, help="the output of machine_scaling.py")
+    parser.add_argument("--tree", default="new", help="the name of the runs to use")
     parser.add_argument("--terabytes", type=float, default=200)
+    parser.add_argument("--files", type=int, default=600_000)
     parser.add_argument("--cores", type=int, default=400 * 32)
     parser.add_argument("--storage-machines", type=int, default=60)
-    parser.add_argument("--round-trip-seconds", type=float, default=0.00025, help="to the metadata server")
+    parser.add_argument("--opens", type=float, default=10e6, help="as benchmarks.full_scale counts them")
+    parser.add_argument("--merge-levels", type=int, default=1)
     args = parser.parse_args()
     results = [json.loads(line) for line in args.results.read_text().splitlines()]
-    runs = [result for result in results if result["version"] == "current" and not result["options"]]
-    model = fit_model(list(filter(is_fitted, runs)))
-    print(f"Fixed {model.fixed_seconds:.1f} s, {model.core_seconds_per_byte * 1e9:.1f} core-seconds per GB")
-    print_validation(model, runs, [result for result in results if result["version"] == "probe"])
-    print_predictions(model, args)
+    runs = [result for result in results if result["run"] == args.tree]
+    max_node_count = max(run["compute_node_count"] for run in runs)
+    fitted_runs = [run for run in runs if run["compute_node_count"] == max_node_count]
+    model = fit_model(fitted_runs, results)
+    print(f"{model}\n| Workers | Use | Measured seconds | Model seconds | Error |\n|---|---|---|---|---|")
+    for run in runs:
+        seconds = model.predict_seconds(describe_run(run, results))
+        cells = (run["compute_node_count"], "fitted" if run in fitted_runs else "held out", run["wall_seconds"])
+        print(f"| {' | '.join(map(str, cells))} | {seconds:.1f} | {seconds / run['wall_seconds'] - 1:+.0%} |")
+    print_predictions(model, describe_run(fitted_runs[0], results).shuffle_ratio, args)
 
 
 if __name__ == "__main__":

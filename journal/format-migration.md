@@ -1,19 +1,18 @@
-# Upgrading stored jobs to format version 2
+# Migrating unfinished jobs to format version 2
 
-**Problem.** Plans, task records and exchange files changed, but what 0.3.0 stored must open. Keeping the old execution code
-would have kept its wrong results too, so the driver plans an unfinished job again from its script. That costs its saved work.
+**Problem.** Plans, task records and layouts all changed, and a job that version 1 left unfinished must still end.
 
-## Check with the real release
+| Option | Verdict |
+|---|---|
+| Keep the old executor for old plans | Those plans hold the wrong answers that this version fixes |
+| Submit a new job under a new id | Whoever waits for the old id would never get an outcome |
+| Plan again in the client, on `resume` and `wait` | An unattended job would stall |
+| **The driver plans again in a child process** | Chosen. The driver still imports no DuckDB, and the child may change its working directory. |
 
-0.3.0 wrote 30 small scenarios, and 0.4.0 continued them: an `--overwrite` killed at ten crash points, on a cluster and as a
-local run; new outputs and in-place updates killed around the commit; committed, failed and bucketed jobs; eight spellings of a
-relative path; and Python functions. The stored fixture had passed, but these found two kinds of fault.
+The new plan and listings are created exclusively beside the old ones, so two drivers agree. Old task records read as
+corrupt, which reuses the tested recomputation under a new generation. Deleting them was rejected: a paused migration
+could delete a new record of the same name.
 
-| Fault | Cause | Fix |
-|---|---|---|
-| Five of eight relative paths failed with "no files match": `./in/*`, `in`, `in/`, a name with a comma, and a list that starts with an absolute path | Version 1 stores no working directory, and it was inferred from the first pattern, as a literal glob | Every pattern of the description is normalized, and matched as a glob or directory |
-| Repeating an unnamed job started a second one. One of the two then failed on the taken output path, and an in-place update that was killed after its rename was applied twice. | The fingerprint includes the format version, and version 1 has no marker for in-place updates | An open job of version 1 is matched by its request, paths and modification times |
-
-Two limits remain. `map_batches` generates another script, so its program is refused under the old job id, although
-`partita wait` finishes that job. An in-place update that 0.3.0 had already cleaned up cannot be told from a reported one, and
-is applied again, as it was in 0.3.0.
+Version 1 stores neither the working directory nor the pinned time. The directory is derived from the relative patterns
+and the absolute paths that they matched, and the job fails if that is ambiguous. The time is pinned anew. Files added
+since are left out, and a missing or later modified file fails the job.
