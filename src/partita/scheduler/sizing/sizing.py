@@ -13,7 +13,7 @@ from partita.scheduler.sizing.profile import Keys, SizeProfile
 _TAIL_TASKS_PER_SLOT_SHARE = 32
 """The last tasks are 1/32 to 1/16 of a slot's share of the stage, which bounds the idle time at its end."""
 _TASK_BYTES_PER_REPEATED_BYTE = 8
-_SMALL_PRODUCER_BYTES = 24 << 20
+_SMALL_PRODUCER_BYTES = 96 << 20
 """Combining larger producers delays their stage by more than their readers gain (journal/exchange-pricing.md)."""
 
 
