@@ -92,7 +92,10 @@ class Binder:
             raise PlanningError(str(error)) from error
 
     def format_type(self, data_type: DataType) -> str:
-        return str(self.connection.sqltype(str(data_type)))
+        try:
+            return str(self.connection.sqltype(str(data_type)))
+        except duckdb.Error as error:
+            raise PlanningError(f"DuckDB cannot parse the type {data_type}: {error}") from error
 
     def derive_state_type(self, call: AggregateCall) -> DataType:
         rows = format_empty_relation((attribute.sql, attribute.type) for attribute in find_attributes(*call.operands))

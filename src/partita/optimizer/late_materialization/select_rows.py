@@ -55,7 +55,9 @@ def select_rows(root: Operator, context: PlanContext) -> Operator:
 def _select_row(aggregate: Aggregate, context: PlanContext) -> Operator:
     definitions = Definitions(context)
     match list(aggregate.calls.items()):
-        case [(result, AggregateCall(name="min" | "max", filter=None) as call)] if result.width >= WIDE_VALUE_BYTES:
+        case [(result, AggregateCall(name="min" | "max", arguments=[_], filter=None) as call)] if (
+            result.width >= WIDE_VALUE_BYTES
+        ):
             return _select_extreme_struct(aggregate, result, call, context)
     selections: dict[_Selection, list[Attribute]] = defaultdict(list)
     for result, call in aggregate.calls.items():
