@@ -32,6 +32,8 @@ from partita.model.plan import ALL_KEYS, InputFile, PlannedJob
 from partita.model.settings import JobSettings
 from partita.model.task import ExchangeFile, FileSnapshot, RowGroups, SnapshotTask, TaskMetrics, TaskResult
 from partita.storage.cluster import load_secret, read_latest_epoch
+from partita.storage.job_store import JobStore
+from partita.storage.posix import PosixStorage
 from partita.storage.submission import build_job_spec, submit_job
 from tests.scheduler.plans import build_shuffle_plan
 from tests.support.cluster import Cluster, wait_until
@@ -53,7 +55,10 @@ class Observations:
 
 
 class StandInWorker:
-    def __init__(self, worker_id: str, args: argparse.Namespace, observations: Observations) -> None:
+    def __init__(self, worker_id: str, args: argparse.Namespace, observations: Observations, directory: str) -> None:
+        self._storage = PosixStorage(directory)
+        self._unconfirmed_report_count = args.slots
+        """The driver looks for the records of a worker's first reports on storage."""
         self._hello = messages.WorkerHello(
             __version__, read_engine_version(), worker_id, worker_id, args.slots, 4 << 30
         )
@@ -106,18 +111,21 @@ class StandInWorker:
             result = TaskResult(TaskMetrics(), {"rows": ROW_COUNT}, ROW_COUNT, (), file, self._histogram)
             self._report_times.append(time.monotonic())
         manifest = TaskManifest(attempt.task_id, attempt.generation, attempt.attempt_id, assignment.lineage, result)
+        if self._unconfirmed_report_count:
+            self._unconfirmed_report_count -= 1
+            JobStore(self._storage, attempt.job_id, attempt.submission_id).commit_task(manifest)
         del self._progress[attempt.attempt_id]
         channel.send_message(messages.AttemptReport(attempt, manifest))
 
 
 def run_stand_ins(
-    indexes: range, args: argparse.Namespace, epoch: EpochRecord, secret: bytes, pipe: Connection
+    indexes: range, args: argparse.Namespace, epoch: EpochRecord, secret: bytes, directory: str, pipe: Connection
 ) -> None:
     """Serves until the parent sends a message, and answers it with the observations."""
     observations = Observations()
 
     async def serve_until_asked() -> None:
-        workers = [StandInWorker(f"worker{index}", args, observations) for index in indexes]
+        workers = [StandInWorker(f"worker{index}", args, observations, directory) for index in indexes]
         serving = asyncio.gather(*(worker.serve(epoch, secret) for worker in workers))
         await asyncio.wait([serving, asyncio.create_task(asyncio.to_thread(pipe.recv))], return_when="FIRST_COMPLETED")
         pipe.send(serving.exception() if serving.done() else observations)
@@ -132,7 +140,9 @@ def start_stand_ins(cluster: Cluster, args: argparse.Namespace, stack: contextli
     for index in range(args.processes):
         parent_pipe, child_pipe = multiprocessing.Pipe()
         arguments = (range(index, args.workers, args.processes), args, epoch, load_secret(cluster.storage))
-        process = multiprocessing.Process(target=run_stand_ins, args=(*arguments, child_pipe))
+        process = multiprocessing.Process(
+            target=run_stand_ins, args=(*arguments, cluster.storage.directory, child_pipe)
+        )
         process.start()
         stack.callback(process.kill)
         pipes.append(parent_pipe)
