@@ -16,7 +16,7 @@ demo: $(INSTALLED)
 	$(BIN)/python -m examples.demo
 
 test: $(INSTALLED)
-	$(BIN)/python -m pytest --numprocesses $$(nproc) --maxprocesses 12
+	$(BIN)/python -m pytest --numprocesses $$(nproc) --maxprocesses 12 --dist worksteal
 
 lint: $(INSTALLED)
 	$(BIN)/ruff check .
