@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
@@ -192,6 +193,19 @@ def test_every_client_scenario_keeps_the_guarantees(cluster: MooseFsCluster, tmp
         )
         Scenario(name, options, HistoryWriter(history_path), tmp_path).run()
     assert check_history(read_history(history_path) + cluster.read_node_events()) == []
+
+
+def test_client_reads_the_new_output_as_soon_as_an_overwrite_returns(cluster: MooseFsCluster, tmp_path: Path) -> None:
+    query = f"SELECT count(*) FROM '{cluster.root}/data/pages/*.parquet'"
+    script_path = tmp_path / "job.sql"
+    script_path.write_text(f"COPY ({query}) TO '{cluster.output_path}' (FORMAT parquet)")
+    with ThreadPoolExecutor(1) as pool:
+        for job_id in ("job0", "job1", "job2", "job3"):
+            future = pool.submit(cluster.run_command, "run", str(script_path), "--overwrite", f"--job-id={job_id}")
+            while wait([future], 0.01).not_done:
+                cluster.output_path.exists()  # Keeps the previous output in the mount's directory entry cache.
+            assert future.result().returncode == 0, future.result().stderr
+            assert observe_output(cluster.output_path).job_id == job_id
 
 
 def test_local_run_overwrites_an_output_in_the_root_of_the_mount(cluster: MooseFsCluster, tmp_path: Path) -> None:

@@ -191,8 +191,11 @@ class JobClient:
     def _get_final_status(self, history: JobHistory, live_status: JobStatus | None) -> JobStatus:
         """Takes the state and the error message from history, and the figures from the best status available."""
         state = history.job_state
-        if state == "committed" and self.spec.user == get_user_name():
-            self.mark_reported()
+        if state == "committed":
+            with translate_storage_errors():  # This machine's cached directory entry may lead to the replaced output.
+                self.storage.revalidate(self.spec.output_path)
+            if self.spec.user == get_user_name():
+                self.mark_reported()
         status = live_status
         if status is not None and status.state != state:
             status = self._request_status(_FINAL_STATUS_WAIT_SECONDS) or status
