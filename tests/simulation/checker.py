@@ -204,7 +204,8 @@ class Checker:
         except (KeyError, ValueError) as error:
             raise Violation(f"P1: {path} is visible but incomplete: {error!r}") from None
         if {file["path"]: file["size_bytes"] for file in manifest["files"]} != {n: len(d) for n, d in files.items()}:
-            raise Violation(f"P1: the files in {path} differ from its manifest")
+            names = {file["path"] for file in manifest["files"]} ^ files.keys()
+            raise Violation(f"P1: the files in {path} differ from its manifest: {sorted(names)}")
         expected_rows = self._world.jobs[manifest["job_id"]].workload.expected_rows
         if sorted(rows) != expected_rows or manifest["row_count"] != len(rows):
             missing, extra = Counter(expected_rows) - Counter(rows), Counter(rows) - Counter(expected_rows)

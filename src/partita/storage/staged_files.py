@@ -38,6 +38,9 @@ def link_files(job_directory: Storage, staging_path: str, files: Mapping[str, Ou
                 _create_partition(job_directory, staging_path, posixpath.dirname(name))
                 job_directory.link(files[name].path, f"{staging_path}/{name}")
 
+    # A cached entry would lead a late attempt into the published output. If the name is current now, the files exist
+    # before the driver's rename, after which it removes those of every losing attempt.
+    job_directory.revalidate(staging_path)
     job_directory.run_parallel(link_file, list(files), is_cheap=True)
     with suppress(FileNotFoundError):
         job_directory.run_parallel(job_directory.sync_directory, list_directories(staging_path, files))

@@ -1,0 +1,16 @@
+# A late attempt linked its files into a published output
+
+**Found** by 2 of 100,000 simulated schedules, after 23,000 had passed. An attempt that was still running at the commit won
+its task's name again once the record was gone. Its mount still cached the staging directory's old name, which now led to
+the published output, so its rows appeared there twice. No release had early linking.
+
+The driver removes the files of losing attempts after its rename, but these files were written later.
+
+| Option | Verdict |
+|---|---|
+| Only the driver links | Safe, but the commit took 7 to 19 s on 400 workers |
+| The driver waits for every attempt to end | A paused worker would block the commit |
+| **The attempt revalidates the directory's name after it has written its files** | Chosen. Either it finds the name gone, or its files exist before the driver looks for them. One round trip. |
+
+`tests/moosefs/test_late_links.py` shows the fault on MooseFS with default options when the revalidation is removed. The
+two seeds prove nothing about the fix, because the added call changes their schedules.
