@@ -258,3 +258,18 @@ worst. The load on these 8 cores of an AMD EPYC virtual machine rose during the 
 |---|---|---|---|---|---|
 | Command | 9.88 | 10.96 | 18.21 | 23.11 | 23.51 |
 | Python API | 9.99 | 10.89 | 19.52 | 23.66 | 24.07 |
+
+## The web UI
+
+`python -m benchmarks.web_load` runs one job of 100,000 tasks on 1,000 stand-in workers. With the driver, the stand-ins and
+Chromium sharing 8 cores of a busy AMD EPYC virtual machine:
+
+| Request | Size | Median and maximum of 20 | Page visible after |
+|---|---|---|---|
+| Jobs and workers | 196 kB | 7 and 12 ms | 0.23 s (jobs), 0.49 s (workers) |
+| One job | 460 kB | 21 and 63 ms | 0.39 s |
+| `/metrics` | 155 kB | 56 and 94 ms | |
+
+`python -m benchmarks.interface_cost web DATA` alternates the crawl job without the UI and with all three requests sent twice a
+second. On the same cores, the UI added 0.08 CPU seconds to the driver, which is 0.1% of the job's CPU time. Its effect on wall
+time was below the noise: six pairs ranged from 7% faster to 1% slower.
