@@ -68,3 +68,12 @@ def test_union_by_name_overrides_auto_detect(tmp_path):
     query = f"FROM read_csv('{tmp_path}/*.csv', auto_detect = false, union_by_name = true)"
     run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
     assert sorted(read_output(tmp_path / "output")[1]) == [("1", "a"), ("2", "b")]
+
+
+@pytest.mark.parametrize("clause", ["", "WHERE k > 0", "ORDER BY k", "QUALIFY row_number() OVER (PARTITION BY k) = 1"])
+def test_cast_of_csv_column_applies_to_the_parsed_value(tmp_path, clause):
+    """DuckDB's type_pushdown optimizer would cast the file's text in some plans, and return 1.50 and 3."""
+    (tmp_path / "input.csv").write_text("k,x,y\n1,1.50,2.50\n")
+    query = f"SELECT x::VARCHAR AS x, y::INT AS y FROM read_csv('{tmp_path}/input.csv') {clause}"
+    run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
+    assert read_output(tmp_path / "output")[1] == [("1.5", "2")]
