@@ -1,6 +1,6 @@
 """Time the crawl job on a local MooseFS with emulated round trips, and check every result. Needs root.
 
-The input has the files and row groups of the job in docs/cluster-performance.md, with 1/250 of its rows. The driver's
+The input has the files and row groups of a crawl job over 41 GB, with 1/250 of its rows. The driver's
 size thresholds are divided by the same factor, so the job has about the same tasks and storage calls, and computes
 little. Each run gets new mounts, whose caches are empty. The source trees take turns.
 """

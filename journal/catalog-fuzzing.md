@@ -107,3 +107,17 @@ and skipping `fsync` 3%; neither is worth testing other code than users run. Few
 that the fuzzer exists to test.
 
 Correlated subqueries over 2,100 rows with buffers divided by 8,192 ran for minutes. Large joins keep their buffers now.
+
+## Two large campaigns
+
+50,000 seeds from 1,000,000 on 2b614e7 gave 14 failures, and 45,000 from 7,000,000 on 0865028 gave 16.
+
+| Failure | Example seeds | State |
+|---|---|---|
+| `min(wide_value, n)` crashed the planner | 1029364 | Fixed |
+| `covar_samp` over infinities gives NaN or an infinity, and `ORDER BY` ties 0.0 with -0.0 | 1039348, 7011025, 1030636 | Probably open in SQL; not minimized |
+| `arg_max` of a nested value differs, apparently in the sign of a zero | 7034551, 7007793 | Open |
+| `is_histogram_other_bin` as a partition key gives one group fewer | 7007067 | Open |
+| A snapshot task fails with "Negation of HUGEINT is out of range" on a file that DuckDB reads. The invalid database then fails the process's next seeds. | 1038470, 7000006 | Open |
+| A task fails with "connection has an open result" | 7010128 | Open |
+| Planning fails on a subquery in a join condition, or on an unknown coordinate system | 1041662, 7024785 | Refused |

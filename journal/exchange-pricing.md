@@ -29,18 +29,15 @@ consumers would take 13 s for 0.5 s of computation each.
 |---|---|
 | Merge the keys of a short job | Few opens, but one more wave and a second copy of the keys. Not retimed. |
 | **Fewer consumers**, the square root of CPU seconds × opens per second / files | 71 consumers of 533 files on 400 workers. Exchanges write 2.8% of the input. |
-| Fewer producers too | 100 producers took 8.2 s against 5.2 s for 400. Their consumers took 7.0 s against 15.6 s with 8 read threads, so it won until the next row. Only producers under 24 MiB are combined now. |
-| **32 read threads** instead of 8 | See the final series in [storage congestion](storage-congestion.md) |
+| Fewer producers too | 100 producers took 8.2 s against 5.2 s for 400. Their consumers took 7.0 s against 15.6 s. Chosen: on storage with high latency, producers are combined up to 96 MiB. |
+| 32 read threads instead of 8 | No gain, 17.8 s; see [storage congestion](storage-congestion.md) |
 | Blocks aligned with the consumers' cuts | No excess at all, but cuts on a grid unbalance 100 consumers by up to a quarter. Not built. |
 | Keep each file's boundary block between sub-ranges | Memory grows with the files of a task, and the opens stay. Not built. |
 | **Blocks of at most 256 KiB, four for each expected reader, with the excess priced** | 1.21 to 1.23 decoded bytes per needed byte at 200 TB |
 | Positions as deltas or bitmaps | Not built. Once `url_key` had left that exchange, the total was under 3.5% with zstd alone. |
 
-**Wrong guess: more read threads gain nothing.** The probe ran on idle chunkservers. While idle workers prefetch, each
-read waits in a queue, and 533 files took 15.6 and 17.1 s with eight threads.
-
-**Wrong guess: the measured lookup time is a good unit for a producer's size.** At full size it combined the page scan
-into 100 tasks on 400 slots, probably because the driver measures it while all workers poll for its address.
+**Wrong guess: an open costs the same on busy storage.** The probe ran on idle servers. While idle workers prefetch, 533
+files took 16 to 18 s, not 3. I first blamed the small number of producers, then the read threads; both were wrong.
 
 Opens fall with the task size to the power of 1.5. Whole rows in tasks of 4 GiB needed 98 million opens, and 62.5 million
 in tasks of 5 GiB.

@@ -1,7 +1,7 @@
 # Scaling over machines
 
-**Problem.** All tuning was done on one machine's local disk. The figures are in `docs/cluster-performance.md`; this file
-has what was tried around them.
+**Problem.** All tuning was done on one machine's local disk. The figures are at the end of this file; the rest
+is what was tried around them.
 
 ## First series
 
@@ -136,3 +136,95 @@ no checksum files and `spark.sql.autoBroadcastJoinThreshold=10m`.
 With overlapping reads, the sum of compute and storage time became their maximum. I committed that form (c29c6e7) before
 the final series, but after development runs on 16 machines. No capped run existed then. Neither the form nor the choice
 of fitted runs changed afterwards.
+
+## Figures of version 0.2.0 on 16 machines
+
+### Method
+
+| | |
+|---|---|
+| Input | 41.0 GB in 456 files; 5% of the pages have one URL (`generate_crawl.py --files 448 --hot-fraction 0.05 --seed 517`) |
+| Output | 25.5 GB at zstd level 1. Every run's rows matched plain DuckDB's. |
+| Compute | Up to 16 machines of 4 AMD EPYC cores and 16 GiB, and one for the client and driver |
+| Storage | MooseFS 3.0.117 with two copies, without metadata caches or the durability settings: a master and 48 chunkservers of 2 cores. One was lost, so the third run of each size, the capped runs and the traffic count had 47. |
+| Timing | `partita run` on a running cluster with default settings, after dropping the page cache of every virtual machine |
+| Code | Commit f8c263f. `python -m benchmarks.machine_scaling`; the raw results are in `benchmarks/machine_scaling_results.jsonl`. |
+
+Traffic passes through tunnels with round trips of about 3 ms. The tunnels and the mount take over 40% of the compute
+machines' CPU time, and processor speeds differ by up to a factor of two between machines and over time. A real network is faster.
+
+### Beside Spark
+
+| On 16 machines | Wall seconds | Median, relative | CPU seconds of the machines | Shuffle GB |
+|---|---|---|---|---|
+| Partita | 33.8, 39.0, 38.5 | 1.0 | 1,340 | 1.6 |
+| Partita, `--late-materialization off` (commit 2f806ad) | 68.5 | 1.8 | 3,130 | 40.8 |
+| Spark 4.3 | 135.7, 131.8, 126.0 | 3.4 | 4,530 | on local disks |
+| The baseline commit, e8b799e | 213.0, 205.3 | 5.4 | 5,300 | 91.3 |
+
+Spark ran one executor per machine, started before the timing, with the fastest of
+five configurations. The three Partita runs came after the others, not between
+them; development runs between them took 36 to 54 s as the code improved.
+
+### Scaling
+
+Each run on fewer than 16 machines used a different set of them. The other columns are medians.
+
+| Machines | Wall seconds | Efficiency against 2 machines | Submission and snapshot | Key stages | Last stage | Commit |
+|---|---|---|---|---|---|---|
+| 2 | 166.4, 189.2, 169.8 | 100% | 3.5 | 22.6 | 141.3 | 1.5 |
+| 4 | 95.8, 93.7, 97.9 | 89% | 2.5 | 12.5 | 79.5 | 1.8 |
+| 8 | 50.3, 55.3, 56.6 | **77%** | 2.8 | 8.4 | 41.4 | 2.4 |
+| 16 | 33.8, 39.0, 38.5 | **55%** | 3.0 | 8.6 | 23.3 | 2.7 |
+
+**8 and 16 machines miss the target of 85%, and storage is not saturated there.** About 14 s do not shrink: from 8
+machines on, each key stage is one wave of tasks that mostly wait for round trips. The last stage alone is 89, 85 and 76%
+efficient, and is limited by the compute machines' CPUs.
+
+When storage does saturate, the last stage takes 1.2 times as long as a plain copy of the same bytes through the same mounts:
+
+| Machines | Chunkserver links | Read GB/s | Write GB/s | Seconds of a plain copy | Seconds of the last stage |
+|---|---|---|---|---|---|
+| 8 | Not capped | 2.2 | 2.2 | 25, scaled from half the input | 38.9, 41.4, 42.4 |
+| 16 | Not capped | 3.5 | 2.7 | 17 | 22.7, 23.5, 23.3 |
+| 16 | Capped at 400 Mbit/s | 1.8 | 1.1 | 36 | 43.2, 43.6 |
+
+### Fixed costs, emulated
+
+**These figures come from one machine of 32 cores with emulated latency, and do not replace the efficiencies above.**
+`python -m benchmarks.storage_latency OLD_CHECKOUT .` delays a local MooseFS by 3 ms per round trip, and gives each of 16
+workers of four slots its own mount. The input has the same files and row groups with 1/250 of the rows, so the job makes
+similar storage calls and computes little. The versions ran alternately, and every result was checked. Phases are medians.
+
+| Version | Wall seconds | Submission and snapshot | Key stages | Last stage | Commit | Metadata requests |
+|---|---|---|---|---|---|---|
+| 0.3.0 (427a74b) | 10.3, 10.6, 10.6 | 2.3 | 2.8 | 2.7 | 2.6 | 48,100 |
+| 0.2.0 (bfb83f3) | 11.4, 11.1, 11.5 | 2.6 | 3.2 | 3.0 | 2.5 | 60,200 |
+
+The difference of 0.9 s is far from the 13 s that 85% on 16 machines needs. The commit takes two serial round trips for
+each of the 256 output files, and each key stage waits for one wave of opens and fsyncs. The
+journal has each change's gain, and a filtered scan.
+
+### Traffic at the file service
+
+Traffic is counted at the chunkservers' disks, without MooseFS's own rebalancing. The minimum is to read the input once
+and write the output once; the target is 1.1 times that.
+
+`python -m benchmarks.storage_traffic` ran the job on 8 cores of one idle machine with three chunkservers, from cold
+caches. The input had 5.9 GB (`--hot-fraction 0.05`, seeds 601 to 603), and the variants ran in turn.
+
+| Output verification | GB read | GB written per copy | Times the minimum | Wall seconds |
+|---|---|---|---|---|
+| Stored checksums (commit e9ab07c) | 6.3 | 3.8 | 1.07 | 14.9, 13.9, 15.1 |
+| Read-back, without `mfsfileinfo` | 10.0 | 3.8 | **1.45** | 14.8, 15.9, 16.5 |
+| None (commit f8c263f) | 6.5 | 3.8 | 1.09 | 14.1, 14.7, 14.7 |
+
+One run on 16 machines, without verification and with reads aligned to 64 KiB, counted 1.09 times the minimum:
+
+| | Counted | Minimum | Excess |
+|---|---|---|---|
+| Read | 45.3 GB | 41.0 GB | 2.3 of exchanges, 0.6 of key columns read twice, and 1.4 that no committed task asked for |
+| Written, per copy | 27.1 GB | 25.5 GB | 1.6 of exchanges |
+
+The master counted 68,000 metadata requests in that run, among them 900 creates and 11,800 opens. The compute machines'
+network interfaces counted 1.06 times the minimum on 2 to 8 machines, and 1.07 to 1.08 on 16.
