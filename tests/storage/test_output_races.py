@@ -10,6 +10,7 @@ import pytest
 from partita.model.errors import StorageUnavailableError
 from partita.storage.job_store import JobStore
 from partita.storage.posix import PosixStorage
+from partita.storage.staging import restage_output
 from tests.storage.test_publish import roll_forward
 from tests.support.intercepted_storage import fail_before, intercept_once, run_before
 from tests.support.jobs import commit_intent, commit_job, create_job, read_values
@@ -73,3 +74,24 @@ def test_unreadable_output_path_fails_the_job(storage, store, output_path, overw
     commit_job(store, [1])
     client = intercept_once(storage, "read_file", str(Path("clean", "_manifest.json")), fail_before(errno.EACCES))
     assert (roll_forward(JobStore(client, "late")).state, read_values(output_path)) == ("failed", [1])
+
+
+@pytest.mark.parametrize("is_restaged", [False, True])
+def test_staging_fails_while_a_resent_link_leaves_the_manifest_cached_as_absent(storage, store, is_restaged):
+    class CachingStorage(PosixStorage):
+        def link(self, source, target):
+            super().link(source, target)
+            if target.endswith("/_manifest.json"):
+                raise FileExistsError(errno.EEXIST, "resent link")
+
+        def get_info(self, path):
+            return super().get_info("absent" if path.endswith("/_manifest.json") else path)
+
+    caching_store = JobStore(CachingStorage(storage.directory), "job")
+    intents = commit_intent(store, [1]).intents if is_restaged else store.read_history().intents
+    with pytest.raises(FileNotFoundError if is_restaged else StorageUnavailableError):
+        if is_restaged:
+            restage_output(caching_store, intents[0], f"{store.job_directory}/{intents[0].staging_directory}")
+        else:
+            commit_intent(caching_store, [1])
+    assert store.read_history().intents == intents

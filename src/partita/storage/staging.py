@@ -152,8 +152,7 @@ def stage_directory(
         reach_crash_point(CrashPoint.STAGING_BEFORE_MANIFEST)
         for name in generated_files:
             job_directory.restrict_mode(paths[name], plan.sink.umask)
-            with suppress(FileExistsError):  # A resent link.
-                job_directory.link(paths[name], f"{staging.path}/{name}")
+            _link_staged_file(job_directory, paths[name], f"{staging.path}/{name}")
         _finish_directories(job_directory, list_directories(staging.path, content.files), plan.sink.umask)
     reach_crash_point(CrashPoint.STAGING_AFTER_MANIFEST)
     return intent
@@ -167,8 +166,7 @@ def restage_output(store: JobStore, intent: CommitIntent, aborted_path: str) -> 
     staging_path = generate_sibling_path(store.storage, StagingDirectory(intent.commit_id, intent.staging_directory))
 
     def link_file(name: str) -> None:
-        with suppress(FileExistsError):  # A resent link.
-            job_directory.link(f"{source}/{name}", f"{staging_path}/{name}")
+        _link_staged_file(job_directory, f"{source}/{name}", f"{staging_path}/{name}")
 
     with _open_job_directory(store, staging_path) as job_directory:
         for directory in (directories := list_directories(staging_path, names)):
@@ -199,6 +197,17 @@ def _open_job_directory(store: JobStore, staging_path: str) -> Iterator[Storage]
             ]
             remove_entries(store.storage, store.job_directory, paths)
         raise
+
+
+def _link_staged_file(job_directory: Storage, source: str, target: str) -> None:
+    """Raises FileNotFoundError if a resent link leaves a cached failed lookup of target.
+
+    This mount would otherwise find no manifest in the published output, and could publish another output inside it.
+    """
+    try:
+        job_directory.link(source, target)
+    except FileExistsError:
+        job_directory.get_info(target)
 
 
 def _finish_directories(job_directory: Storage, directories: list[str], umask: int) -> None:
