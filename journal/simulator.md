@@ -97,3 +97,13 @@ on a copy and 2,029 reused job ids. No cached attribute was ever stale, because 
 | No check for an enclosing output | 20 of 400 |
 | An unreadable output path is retried | 2 of 400 |
 | Links of recomputed files stay | 22 of 400 |
+
+## An undone backup rename, and late writes into the trash
+
+- **Seed 7097675 was a false report.** Power loss undid the rename of the old output to its backup directory. Its manifest
+  then became unreadable, and the job failed with the old output whole and in place. The checker still counted the rename.
+  It now forgets one that power loss undid, as it did for the publishing rename; a durable one is reported as before.
+- **Seed 7072177 was a product bug without data loss.** A cached failed lookup hid a cancellation from a driver, and its
+  worker wrote into the trash through a cached entry of the job directory. `rmdir` gave `ENOTEMPTY`, which ended `gc`.
+  Removal now lists the directory again, up to three times. The limit keeps a constant writer or a stale listing from
+  blocking it; past the limit `gc` reports the error, and a later run removes the rest.

@@ -38,7 +38,8 @@ class Checker:
         self._cached_outputs: list[tuple[Directory, set[str], float]] = []
         """Replaced outputs with their file names, and until when a reader's cached entry can lead to them."""
         self._visible_commit_ids: set[str] = set()
-        self._replacing_commit_ids: set[str] = set()
+        self._backups: list[tuple[str, str, Directory]] = []
+        """For each moved output: the id of the commit that replaces it, its backup path and its directory."""
         self._task_winners: dict[str, TaskRecord] = {}
         self._confirmed_at: dict[str, float] = {}
         self._confirmed_histories: dict[str, list[str]] = {}
@@ -127,6 +128,11 @@ class Checker:
             for decision in self.read_decisions(job_id):
                 if decision["type"] == "commit" and self._find(f"work-{job_id}/{decision['staging_directory']}"):
                     self._visible_commit_ids.discard(decision["commit_id"])  # Its rename was not durable.
+        self._backups = [  # Power loss may have undone the rename to a backup path.
+            (commit_id, path, directory)
+            for commit_id, path, directory in self._backups
+            if self._file_system.find(path) is directory or directory.is_removed
+        ]
         self._occupants.clear()
         self.check_all()
         for path, winner in self._task_winners.items():
@@ -222,7 +228,7 @@ class Checker:
             intent = self.get_last_decision(job_id)
             is_publishing = intent["type"] == "commit" and intent["commit_id"] not in self._visible_commit_ids
             if is_publishing and self._world.jobs[job_id].spec.overwrite:
-                self._replacing_commit_ids.add(intent["commit_id"])
+                self._backups.append((intent["commit_id"], target, self._file_system.find(target)))
                 self._world.counters["output replaced"] += 1
                 return
         raise Violation(f"P1: the committed output {path} was removed by a change of {changed_paths}")
@@ -249,7 +255,7 @@ class Checker:
                     raise Violation(f"P5: {job_id} ended with {decision}, but its output was_visible={was_visible}")
                 if (
                     not was_visible
-                    and previous["commit_id"] in self._replacing_commit_ids
+                    and any(commit_id == previous["commit_id"] for commit_id, _, _ in self._backups)
                     and "is kept in" not in decision["message"]
                 ):
                     raise Violation(f"P5: {job_id} failed after it moved the old output")

@@ -180,3 +180,11 @@ def test_gc_continues_when_a_driver_removes_the_same_directory(storage):
     )
     collect_garbage(client, time.time())
     assert storage.list_directory("trash") == []
+
+
+def test_gc_removes_a_file_that_a_late_attempt_writes_into_the_trash(storage):
+    storage.create_directory("trash/discarded")
+    late_path = Path(storage.resolve_path("trash/discarded/late.exchange"))
+    client = intercept_once(storage, "remove_directory", "discarded", run_before(late_path.touch))
+    assert collect_garbage(client, time.time()).removed_file_count == 1
+    assert storage.list_directory("trash") == []

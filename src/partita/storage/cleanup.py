@@ -1,5 +1,6 @@
 """Removes what a finished job no longer needs."""
 
+import errno
 from collections.abc import Sequence
 from contextlib import suppress
 
@@ -9,6 +10,8 @@ from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.interface import Storage, list_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.reserve import ignore_full_storage
+
+_MAX_REMOVAL_RETRIES = 3
 
 
 @translate_storage_errors()
@@ -42,15 +45,22 @@ def discard_directory(storage: Storage, path: str) -> int:
         return remove_tree(root, trash_path)
 
 
-def remove_tree(storage: Storage, path: str) -> int:
+def remove_tree(storage: Storage, path: str, max_retries: int = _MAX_REMOVAL_RETRIES) -> int:
     """Remove a directory tree, which others may be removing too. Return the number of files that this call removed."""
     names = list_if_present(storage, path)
     guard_names = [name for name in names if name in (layout.GLOB_GUARD_NAME, layout.GUARD_DIRECTORY)]
     file_count = remove_entries(storage, path, [name for name in names if name not in guard_names])
     if guard_names:
         remove_entries(storage, path, guard_names)
-    with suppress(FileNotFoundError):
+    try:
         storage.remove_directory(path)
+    except FileNotFoundError:
+        pass
+    except OSError as error:
+        if error.errno != errno.ENOTEMPTY or not max_retries:
+            raise
+        # Until it is removed, a late attempt can reach the directory through a cached entry or an open descriptor.
+        file_count += remove_tree(storage, path, max_retries - 1)
     return file_count
 
 
