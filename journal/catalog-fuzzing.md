@@ -116,7 +116,7 @@ Correlated subqueries over 2,100 rows with buffers divided by 8,192 ran for minu
 |---|---|---|
 | `min(wide_value, n)` crashed the planner | 1029364 | Fixed |
 | `covar_samp` over infinities gives NaN or an infinity, and `ORDER BY` ties 0.0 with -0.0 | 1039348, 7011025, 1030636 | Probably open in SQL; not minimized |
-| `arg_max` of a nested value differs, apparently in the sign of a zero | 7034551, 7007793 | Open |
+| `arg_max` of a nested value differs in the sign of a zero | 7034551, 7007793 | DuckDB returns 0.0 for a stored -0.0, and Partita the stored value |
 | `is_histogram_other_bin` as a partition key gives one group fewer | 7007067 | Open |
 | A snapshot task fails with "Negation of HUGEINT is out of range" on a file that DuckDB reads. The invalid database then fails the process's next seeds. | 1038470, 7000006 | Open |
 | A task fails with "connection has an open result" | 7010128 | Open |

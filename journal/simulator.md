@@ -107,3 +107,14 @@ on a copy and 2,029 reused job ids. No cached attribute was ever stale, because 
   worker wrote into the trash through a cached entry of the job directory. `rmdir` gave `ENOTEMPTY`, which ended `gc`.
   Removal now lists the directory again, up to three times. The limit keeps a constant writer or a stale listing from
   blocking it; past the limit `gc` reports the error, and a later run removes the rest.
+
+## Open violations
+
+100,000 new schedules from seed 9,000,000 on 101703f gave three violations. None is diagnosed, so each may be a fault of
+the product or of the checker.
+
+| Seed | Violation | Trace |
+|---|---|---|
+| 9041809 | P5: a job failed after it moved the old output | Two jobs publish to one path, and renames fail after their effect |
+| 9063712 | The same | Two jobs publish to nested paths |
+| 9021426 | P3: an attempt ran although its task was committed | Not read |
