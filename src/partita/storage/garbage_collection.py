@@ -1,5 +1,6 @@
 """`partita gc`: releases the storage of finished and long-failed jobs. It is safe beside running drivers."""
 
+import math
 from contextlib import suppress
 
 import msgspec
@@ -11,6 +12,7 @@ from partita.storage.cleanup import clean_up_job, discard_directory, remove_tree
 from partita.storage.interface import Storage, list_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.replaced_outputs import remove_replaced_output
+from partita.storage.state.store import StateStore
 from partita.storage.submission import list_job_ids
 
 DEFAULT_RETENTION_SECONDS = 7 * 24 * 3600.0
@@ -43,6 +45,8 @@ def collect_garbage(
         except PermissionError as error:
             report.problems.append(f"some files in {layout.get_record_directory(job_id)} cannot be removed: {error}")
     report.removed_file_count += _remove_abandoned_directories(storage, now, retention_seconds)
+    with suppress(PermissionError):  # Another user runs the cluster, whose driver evicts idle state too.
+        report.removed_file_count += StateStore(storage).evict_entries(now, retention_seconds, math.inf)
     for name in list_if_present(storage, layout.TRASH_DIRECTORY):
         if not name.startswith(layout.REPLACED_PREFIX):
             report.removed_file_count += remove_tree(storage, f"{layout.TRASH_DIRECTORY}/{name}")

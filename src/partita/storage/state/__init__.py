@@ -1,0 +1,1 @@
+"""What later jobs can reuse. All of it can be recomputed. See docs/internals/state.md."""
