@@ -20,6 +20,7 @@ from partita.ir.expressions import (
     AggregateCall,
     Attribute,
     Call,
+    ClockValue,
     Expression,
     FrameBound,
     Literal,
@@ -301,7 +302,9 @@ class ExpressionReader:
         if call.name == "current_setting":
             check_readable_setting(self.binder.evaluate_expression(call.arguments[0].sql))
         text = self.binder.evaluate_expression(f"CAST({call.sql} AS VARCHAR)")
-        return build_cast(NULL if text is None else build_string(text), call.type)
+        value = NULL if text is None else build_string(text)
+        is_clock = get_properties(call).stability == "clock"
+        return build_cast(ClockValue(value.sql, value.type) if is_clock else value, call.type)
 
     def _read_lambda_arguments(self, node: bound.Function, columns: Columns, lambda_depth: int) -> list[Expression]:
         """The body's references are the parameters in reverse, then the captured values that follow the arguments."""

@@ -16,6 +16,9 @@ class PlanContext:
     engine: Engine
     batch_function_names: frozenset[str] = frozenset()
     """In lower case."""
+    function_identities: dict[str, str] = field(default_factory=dict)
+    """For each Python function that maps a row to a value, by lower-case name: what changes with its results."""
+    setting_statements: tuple[str, ...] = ()
     sources: list[Source] = field(default_factory=list)
     listings: list[tuple[InputFile, ...]] = field(default_factory=list)
     """These two are indexed by Scan.source_index."""

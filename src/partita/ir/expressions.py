@@ -43,6 +43,11 @@ class Literal:
 
 
 @dataclass(frozen=True)
+class ClockValue(Literal):
+    """The time of planning, as text. The next run of the same script has another value."""
+
+
+@dataclass(frozen=True)
 class Call:
     """A function, operator, CAST, CASE or lambda. Its SQL is fragments[0], arguments[0], fragments[1], and so on."""
 

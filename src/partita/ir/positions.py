@@ -4,7 +4,7 @@ from dataclasses import dataclass, replace
 
 from partita.ir import operators as op
 from partita.ir.context import Definitions, PlanContext
-from partita.ir.expressions import Attribute, SortKey, build_call, build_integer, build_sort_key
+from partita.ir.expressions import Attribute, Call, SortKey, build_call, build_formula, build_integer, build_sort_key
 from partita.ir.types import BIGINT, UBIGINT, UHUGEINT, ListType, is_nested
 from partita.ir.uniqueness import is_lookup_join
 from partita.model.plan import POSITION_COLUMN
@@ -41,6 +41,11 @@ def add_scan_position(scan: op.Scan, context: PlanContext) -> tuple[op.Scan, Att
             return scan, attribute
     position = Attribute(context.allocate_id(), POSITION_COLUMN, UBIGINT, 8)
     return replace(scan, outputs=(*scan.outputs, position)), position
+
+
+def build_row_group_start(position: Attribute) -> Call:
+    """Returns the position of the first row of the same row group."""
+    return build_formula("{0} >> 32 << 32", [position], UBIGINT)
 
 
 def _add_digest(

@@ -37,6 +37,7 @@ from partita.optimizer.distribution.reduce_hot_keys import reduce_hot_keys
 from partita.optimizer.distribution.reduce_join_inputs import reduce_join_inputs
 from partita.optimizer.distribution.shard_output import exchange_sharded_output, order_sharded_output
 from partita.optimizer.distribution.use_bucketed_inputs import use_bucketed_inputs
+from partita.optimizer.fingerprints import compute_fingerprint
 from partita.optimizer.late_materialization.materialize_late import materialize_late
 from partita.optimizer.late_materialization.push_expressions import unpack_structs
 from partita.optimizer.late_materialization.sampling import sample_narrow_filters
@@ -184,6 +185,10 @@ def open_logical_plan(
         batch_names = frozenset(function.name.lower() for function in script.functions if function.kind == "batch")
         function_names |= {name + SINGLE_ROW_SUFFIX for name in batch_names}
         context = PlanContext(settings, binder, batch_names, reserved_ids=_find_numeric_suffixes(bound))
+        context.function_identities = {
+            item.name.lower(): compute_fingerprint(item) for item in script.functions if item.kind != "batch"
+        }
+        context.setting_statements = bound.setting_statements
         context.sources += bound.sources
         context.listings += bound.listings
         context.notes += [f"SET {name} is ignored: it only tunes a single process" for name in bound.ignored_settings]

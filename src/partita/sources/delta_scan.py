@@ -13,7 +13,8 @@ from partita.model.plan import Column, InputFile, Source
 from partita.model.table import TableFile
 from partita.sources.errors import translate_os_error
 from partita.sources.estimates import estimate_source
-from partita.sources.schema import format_schema_map, format_type_struct
+from partita.sources.reader import format_schema_map
+from partita.sources.schema import format_type_struct
 from partita.sources.versions import read_file_version
 from partita.storage.delta.features import check_readable
 from partita.storage.delta.log import LOG_DIRECTORY, list_versions, resolve_log_path

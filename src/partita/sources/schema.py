@@ -15,6 +15,7 @@ from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.errors import UnsupportedQueryError
 from partita.model.plan import Column
 from partita.sources.hive import parse_partitions, select_representative_paths
+from partita.sources.reader import format_schema_map
 
 MAX_SCHEMA_FILE_COUNT = 256
 """Applies where no option can pin what DuckDB detected, so that every task samples the schema files again."""
@@ -244,13 +245,3 @@ def _build_filename_expressions(column_name: str | None, paths: Sequence[str]) -
 
 def format_type_struct(columns: Iterable[Column]) -> str:
     return "{" + ", ".join(f"{quote_string(column.name)}: {quote_string(column.type)}" for column in columns) + "}"
-
-
-def format_schema_map(columns: Iterable[Column]) -> str:
-    """Returns the schema option, which matches columns by name and reads a missing column as NULL."""
-    entries = (
-        f"{quote_string(column.name)}: "
-        f"{{'name': {quote_string(column.name)}, 'type': {quote_string(column.type)}, 'default_value': NULL}}"
-        for column in columns
-    )
-    return "MAP {" + ", ".join(entries) + "}"

@@ -1,0 +1,57 @@
+"""Canonical fingerprints of the values that a query computes from one source row.
+
+Two values with one fingerprint are equal in every row of a file version, in any job. A fingerprint ignores ids,
+aliases, estimates, paths, unread columns, and how an expression is divided among projections.
+"""
+
+from collections.abc import Mapping
+
+import msgspec
+import xxhash
+
+from partita.ir.context import PlanContext
+from partita.ir.expressions import Attribute, Call, ClockValue, Expression
+from partita.model.functions import POSITIONED_PREFIX
+from partita.model.plan import Source
+from partita.sources.reader import format_schema_map
+
+RESULT_VERSION = 1
+"""Increment it when a change of Partita or DuckDB changes a computed value. Nothing stored is reused after that."""
+
+Fingerprints = Mapping[Attribute, str]
+
+
+def compute_fingerprint(*parts: object) -> str:
+    return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(parts, order="sorted"))
+
+
+def fingerprint_reader(source: Source) -> str:
+    """Omits the options that only list the columns of Parquet files, since each column has its own fingerprint."""
+    if source.format in ("csv", "json"):
+        return compute_fingerprint(source.format, source.options, source.columns, source.schema_versions)
+    options = {name: value for name, value in source.options.items() if name not in ("bound_schema", "hive_types")}
+    stored_columns = (column for column in source.columns if column.name not in source.generated_column_names)
+    if options.get("schema") == format_schema_map(stored_columns):
+        del options["schema"]
+        options.pop("union_by_name", None)
+    return compute_fingerprint(source.format, options)
+
+
+def fingerprint_column(source: Source, column: Attribute) -> str:
+    generation = (column.name in source.generated_column_names, source.column_expressions.get(column.name))
+    return compute_fingerprint(fingerprint_reader(source), column.name, str(column.type), generation)
+
+
+def fingerprint_expression(value: Expression, inputs: Fingerprints, context: PlanContext) -> str | None:
+    """Returns None unless value is a function of inputs alone. A batch function also depends on its batch."""
+    if isinstance(value, Attribute):
+        return inputs.get(value)
+    if not isinstance(value, Call):
+        return None if isinstance(value, ClockValue) else compute_fingerprint(value.sql)
+    function: object = value.fragments
+    arguments = value.arguments
+    if value.is_python:
+        arguments = arguments[value.name.startswith(POSITIONED_PREFIX) :]
+        function = context.function_identities.get(value.name.removeprefix(POSITIONED_PREFIX).lower())
+    parts = [function, *(fingerprint_expression(argument, inputs, context) for argument in arguments)]
+    return None if None in parts else compute_fingerprint(*parts)
