@@ -15,12 +15,12 @@ import pytest
 
 from partita.duckdb_adapter.script import parse_script
 from partita.execution.context import TaskContext
-from partita.execution.scan import source_input
 from partita.execution.scan.parquet_input import ParquetInput
 from partita.execution.scan.scan_sql import build_scan_sql
 from partita.execution.scan.snapshot import snapshot_files, verify_unchanged
 from partita.execution.scan.source_input import SourceRelation
 from partita.execution.session import open_session
+from partita.model import thresholds
 from partita.model.errors import PermanentTaskError, StorageUnavailableError
 from partita.model.plan import ALL_KEYS, POSITION_COLUMN, InputFile, ScanInput
 from partita.model.settings import JobSettings
@@ -156,7 +156,7 @@ def test_a_task_bounds_its_descriptors_and_closes_them(tmp_path, monkeypatch):
     def count_open_inputs():
         return sum(file.path.startswith(str(tmp_path)) for file in psutil.Process().open_files())
 
-    monkeypatch.setattr(source_input, "_MAX_OPEN_FILE_COUNT", 5)
+    monkeypatch.setattr(thresholds, "MAX_OPEN_FILE_COUNT", 5)
     for index in range(30):
         write_row_groups(tmp_path / f"{index:02}.parquet", "x", [[index]])
     with SnapshotSource(tmp_path).open_relation(["x"]) as (_, relation):

@@ -12,6 +12,7 @@ import pytest
 from partita.execution.arrow import utf8
 from partita.execution.parquet import text_reader, text_writer
 from partita.execution.scan.decoder import PYARROW_ERRORS
+from partita.model import thresholds
 from tests.support.inline import run_script
 
 
@@ -48,8 +49,8 @@ def encode_with_pyarrow(texts, **options):
 @pytest.mark.parametrize("is_streamed", [False, True])
 def test_reader_decodes_the_pages_of_both_libraries(tmp_path, monkeypatch, null_fraction, is_streamed):
     if is_streamed:
-        monkeypatch.setattr(text_reader, "_MAX_WHOLE_PAGE_BYTES", 10)
-        monkeypatch.setattr(text_reader, "_PIECE_BYTES", 37)
+        monkeypatch.setattr(thresholds, "MAX_WHOLE_PAGE_BYTES", 10)
+        monkeypatch.setattr(thresholds, "PAGE_PIECE_BYTES", 37)
     texts = generate_texts(1, null_fraction)
     for codec, version, dictionary_bytes in itertools.product(["zstd", "snappy"], ["1.0", "2.0"], [0, 1000, 1 << 30]):
         options = {"use_dictionary": dictionary_bytes > 0, "dictionary_pagesize_limit": dictionary_bytes}

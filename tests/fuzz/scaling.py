@@ -11,34 +11,12 @@ from types import ModuleType
 from typing import Any
 from unittest import mock
 
-from partita.model import memory
+from partita.model import memory, thresholds
 from partita.model.memory import MemoryBudget
 from partita.optimizer.distribution import ranges
 from partita.sources.estimates import SourceEstimate, estimate_source
 
 _PACKAGE_NAMES = ("partita.execution", "partita.optimizer", "partita.physical")
-_THRESHOLD_NAMES = (
-    "BYPASSED_ROW_BYTES",
-    "MIN_TEXT_WIDTH",
-    "NARROW_ROW_BYTES",
-    "WIDE_VALUE_BYTES",
-    "_BATCH_BYTES",
-    "_GROUP_BYTES",
-    "_MAX_EXTENT_BYTES",
-    "_MAX_WHOLE_PAGE_BYTES",
-    "_MIN_BLOCK_BYTES",
-    "_MIN_SAVED_BYTES",
-    "_MIN_SLICE_BYTES",
-    "_MIN_VIEW_WIDTH",
-    "_PAGE_BYTES",
-    "_PIECE_BYTES",
-    "_ROW_GROUP_BYTES",
-    "_SEGMENT_BYTES",
-    "_SINGLE_SORT_BYTES",
-    "_SMALL_FILE_BYTES",
-    "_TAIL_BYTES",
-    "_WIDE_VALUE_BYTES",
-)
 
 
 @contextmanager
@@ -73,9 +51,10 @@ def shrink_buffers(divisor: int) -> Iterator[None]:
         stack.enter_context(
             mock.patch.object(memory, "_DUCKDB_SORT_ROW_COUNT", memory._DUCKDB_SORT_ROW_COUNT * divisor)
         )
-        stack.enter_context(mock.patch("partita.optimizer.distribution.reduce_join_inputs._MAX_TRIAL_KEY_COUNT", 3))
-        for module, name in find_definitions(_THRESHOLD_NAMES):
-            stack.enter_context(mock.patch.object(module, name, getattr(module, name) // divisor + 64))
+        for name, value in vars(thresholds).items():
+            if name.isupper() and divisor > 1:
+                minimum = 64 if name.endswith("_BYTES") else 3
+                stack.enter_context(mock.patch.object(thresholds, name, min(value, value // divisor + minimum)))
         yield
 
 

@@ -10,10 +10,10 @@ import duckdb
 import pytest
 
 from partita.duckdb_adapter.script import parse_script
+from partita.model import thresholds
 from partita.model.errors import PermanentTaskError, PlanningError
 from partita.model.plan import ExchangeInput, Plan
 from partita.model.settings import JobSettings
-from partita.optimizer.distribution import reduce_join_inputs
 from partita.planner.explain import format_plan
 from partita.planner.planner import plan_job
 from tests.planner.tables import build_script, scale_sources
@@ -237,7 +237,7 @@ def test_a_join_input_is_filtered_by_the_groups_of_having_if_they_are_few(
     max_key_count: int, is_reduced: bool, table_directory: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     scale_sources(monkeypatch, lambda source: 10**12)
-    monkeypatch.setattr(reduce_join_inputs, "_MAX_TRIAL_KEY_COUNT", max_key_count)
+    monkeypatch.setattr(thresholds, "MAX_JOIN_FILTER_ROW_COUNT", max_key_count)
     script = build_script("FROM pages WHERE id IN (SELECT id FROM hosts GROUP BY id HAVING sum(id) > 26)")
     variables = {"data": str(table_directory), "output": str(tmp_path / "output")}
     job = run_script(script, JobSettings(bucket_count=4, late_materialization="off"), variables)

@@ -6,8 +6,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from partita.model.memory import MAX_EXCHANGE_BLOCK_BYTES
 from partita.model.plan import ALL_KEYS, ROUTING_KEY_COUNT, KeyRange
+from partita.model.thresholds import MAX_EXCHANGE_BLOCK_BYTES
 from partita.scheduler.config import MEBIBYTE, SchedulerConfig
 from partita.scheduler.graph.checks import IntegrityError, check_coverage
 from partita.scheduler.graph.indexes import RangeIndex

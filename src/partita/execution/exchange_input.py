@@ -16,14 +16,10 @@ from partita.execution.exchange.format import ROUTING_KEY_FIELD
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.session import Session
 from partita.execution.spill import SpillFile, ValueFile
+from partita.model import thresholds
 from partita.model.memory import divide_memory
 from partita.model.plan import ROW_INDEX_COLUMN, Column, Exchange, KeptRows, KeyRange, WindowColumns
 from partita.model.task import ExchangeFile
-
-NARROW_ROW_BYTES = 512
-_NARROW_GROUP_BYTES = 512 << 10
-"""Copying narrow rows costs less than passing many small batches to DuckDB."""
-_GROUP_BYTES = 6 << 20
 
 
 def open_exchange(
@@ -70,7 +66,7 @@ class ExchangeSlice:
         self._key_range = key_range
         self.estimated_row_count = reader.estimate_row_count(key_range)
         self.size_bytes = reader.estimate_size(key_range)
-        is_narrow = self.size_bytes <= NARROW_ROW_BYTES * self.estimated_row_count
+        is_narrow = self.size_bytes <= thresholds.NARROW_ROW_BYTES * self.estimated_row_count
         fields = list(reader.schema)[1:]
         self._view_fields = {
             index: field.with_type(VIEW_TYPES[field.type])
@@ -78,9 +74,11 @@ class ExchangeSlice:
             if is_text_field(field) and not is_narrow
         }
         """String views are combined and selected without a copy of their text."""
-        self._group_bytes = _NARROW_GROUP_BYTES
+        self._group_bytes = thresholds.NARROW_BLOCK_GROUP_BYTES
         if not is_narrow:
-            self._group_bytes = 0 if any(pa.types.is_nested(field.type) for field in fields) else _GROUP_BYTES
+            self._group_bytes = (
+                0 if any(pa.types.is_nested(field.type) for field in fields) else thresholds.WIDE_BLOCK_GROUP_BYTES
+            )
         self._should_cache = self.size_bytes <= cache_limit_bytes
         self._cached_batches: list[pa.RecordBatch] | None = None
         self._selected_indexes: NDArray[np.int64] | None = None

@@ -12,14 +12,14 @@ from partita.execution.arrow.batches import concatenate_batches, group_batches, 
 from partita.execution.arrow.row_sizes import compute_row_sizes, cut_by_size
 from partita.execution.arrow.string_views import copy_views, gather_rows
 from partita.execution.spill import SpillFile
+from partita.model import thresholds
 
-_FAN_IN = 16
 _get_value = methodcaller("as_py")
 
 
 def sort_batches(batches: Iterable[pa.RecordBatch], run_bytes: int, spill_directory: Path) -> Iterator[pa.RecordBatch]:
     """Orders rows by the bytes of their first column, which has no NULLs. It holds about twice run_bytes in memory."""
-    block_bytes = run_bytes // _FAN_IN // 2
+    block_bytes = run_bytes // thresholds.MAX_MERGED_RUN_COUNT // 2
     runs: list[SpillFile] = []
     for group in group_batches(filter(len, batches), run_bytes):
         is_only_run = not runs and sum(map(measure_batch, group)) < run_bytes
@@ -28,8 +28,11 @@ def sort_batches(batches: Iterable[pa.RecordBatch], run_bytes: int, spill_direct
             yield from blocks
             return
         runs.append(SpillFile(map(copy_views, blocks), spill_directory))
-    while len(runs) > _FAN_IN:
-        groups = [runs[start : start + _FAN_IN] for start in range(0, len(runs), _FAN_IN)]
+    while len(runs) > thresholds.MAX_MERGED_RUN_COUNT:
+        groups = [
+            runs[start : start + thresholds.MAX_MERGED_RUN_COUNT]
+            for start in range(0, len(runs), thresholds.MAX_MERGED_RUN_COUNT)
+        ]
         runs = [SpillFile(_merge_runs(group, block_bytes), spill_directory) for group in groups]
     yield from _merge_runs(runs, block_bytes)
 

@@ -18,17 +18,17 @@ from partita.execution.context import TaskContext
 from partita.execution.exchange.format import ROUTING_KEY_FIELD
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.exchange.sorting import divide_key_range
-from partita.execution.exchange_input import NARROW_ROW_BYTES, ExchangeSlice, open_exchange
+from partita.execution.exchange_input import ExchangeSlice, open_exchange
 from partita.execution.external_sort import sort_batches
 from partita.execution.row_wise import select_rows
 from partita.execution.scan.source_input import SourceRelation
 from partita.execution.session import Session
 from partita.execution.spill import ValueFile, load_values
+from partita.model import thresholds
 from partita.model.memory import divide_memory
 from partita.model.plan import ALL_KEYS, Column, ExchangeInput, FetchInput, KeyRange, Plan, RowSelection
 from partita.model.task import QueryTask
 
-_MAX_BATCH_ROW_COUNT = 65_536
 _SORT_KEY = Column("__partita_sort_key", "BLOB")
 _Slices = dict[ExchangeInput, ExchangeSlice]
 
@@ -68,7 +68,7 @@ class StageQuery:
                 self._sources.append(SourceRelation(item, plan, splits, positions, session, context, stack))
         self._estimate_progress()
         row_bytes = self._estimate_row_bytes(item for item in self._readers if item.can_widen_output)
-        self._batch_row_count = min(max(int(self._budget.batch_bytes / row_bytes), 1), _MAX_BATCH_ROW_COUNT)
+        self._batch_row_count = min(max(int(self._budget.batch_bytes / row_bytes), 1), thresholds.MAX_BATCH_ROW_COUNT)
         self._cursor.set_vector_filling(self._budget.can_hold_vector(self._estimate_row_bytes(self._readers)))
 
     def record_fetched_positions(self) -> list[pa.Array]:
@@ -215,7 +215,7 @@ class StageQuery:
     def _compute_row_weight(self, item: ExchangeInput) -> float:
         """DuckDB builds a join's hash table from the input with fewer rows, however long its strings are."""
         widths = [*(source.row_bytes for source in self._sources), *(r.row_bytes for r in self._readers.values())]
-        return self._readers[item].row_bytes / max(widths) if max(widths) > NARROW_ROW_BYTES else 1
+        return self._readers[item].row_bytes / max(widths) if max(widths) > thresholds.NARROW_ROW_BYTES else 1
 
     def _finish_slices(self, slices: dict[ExchangeInput, ExchangeSlice]) -> None:
         for item, rows in slices.items():

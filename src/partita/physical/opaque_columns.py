@@ -7,7 +7,7 @@ from partita.duckdb_adapter.function_registry import get_properties
 from partita.ir.expressions import NULL, Attribute, WindowCall, build_cast, find_attributes
 from partita.ir.operators import Operator, Project, SharedScan, Shuffle, TopK, Window, find_path, walk_operators
 from partita.ir.types import BLOB, VARCHAR
-from partita.optimizer.thresholds import WIDE_VALUE_BYTES
+from partita.model import thresholds
 
 
 def find_opaque_columns(
@@ -36,7 +36,7 @@ def _list_wide_columns(exchange: Shuffle | SharedScan) -> dict[str, set[Attribut
     columns = defaultdict(set)
     origins = exchange.origins if isinstance(exchange, SharedScan) else exchange.attributes
     for attribute, origin in zip(exchange.attributes, origins, strict=True):
-        if origin.type in (VARCHAR, BLOB) and origin.width >= WIDE_VALUE_BYTES:
+        if origin.type in (VARCHAR, BLOB) and origin.width >= thresholds.WIDE_VALUE_BYTES:
             columns[origin.sql].add(attribute)
     return columns
 

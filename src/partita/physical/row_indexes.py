@@ -7,8 +7,8 @@ from partita.duckdb_adapter.printer import Select, build_select
 from partita.ir.expressions import Attribute, find_attributes, format_list
 from partita.ir.operators import Operator, Project, Shuffle, Window
 from partita.ir.types import BIGINT, ScalarType, contains_type
+from partita.model import thresholds
 from partita.model.plan import ROW_INDEX_COLUMN
-from partita.optimizer.thresholds import WIDE_VALUE_BYTES
 
 ROW_INDEX = Attribute(0, ROW_INDEX_COLUMN, BIGINT, 8)
 
@@ -31,7 +31,7 @@ def find_wide_window_input(operator: Operator) -> Shuffle | None:
     if any(contains_type(attribute.type, ScalarType.VARIANT) for attribute in list_window_results(operator, leaf)):
         return None  # The results pass through Arrow.
     payload_bytes = sum(attribute.width for attribute in leaf.attributes if attribute not in operands)
-    return leaf if payload_bytes >= WIDE_VALUE_BYTES else None
+    return leaf if payload_bytes >= thresholds.WIDE_VALUE_BYTES else None
 
 
 def list_window_results(window: Operator, leaf: Operator) -> list[Attribute]:

@@ -13,13 +13,11 @@ from partita.ir.operators import Fetch, Filter, Join, Operator, Project, Scan, f
 from partita.ir.quoting import unquote_identifier
 from partita.ir.sharing import calls_python
 from partita.ir.types import BLOB, VARCHAR, ScalarType, contains_type
+from partita.model import thresholds
 from partita.model.plan import POSITION_COLUMN, ROW_INDEX_COLUMN, PositionFilter, RowSelection, Stage
 from partita.optimizer.distribution.distribution import derive_distribution
 from partita.optimizer.estimates import bound_row_count, estimate_bytes, estimate_unfiltered_bytes, estimate_width
-from partita.optimizer.thresholds import BYPASSED_ROW_BYTES, WIDE_VALUE_BYTES
 from partita.physical.row_indexes import ROW_INDEX, build_indexed_select
-
-_MAX_LOOKUP_BYTES = 4 << 20
 
 
 def plan_row_selection(
@@ -43,7 +41,9 @@ def plan_row_selection(
         for index, (attribute, _) in enumerate(columns)
         if attribute not in routing_keys and (origin := _trace_attribute(root, attribute, leaf))
     }
-    if not origins or (not isinstance(leaf, Fetch) and estimate_width(origins.values()) < BYPASSED_ROW_BYTES):
+    if not origins or (
+        not isinstance(leaf, Fetch) and estimate_width(origins.values()) < thresholds.BYPASSED_ROW_BYTES
+    ):
         return stage
     if isinstance(leaf, Scan):
         predicates = [p for step in find_path(root, leaf)[1:2] if isinstance(step, Filter) for p in step.predicates]
@@ -75,7 +75,7 @@ def _is_small_lookup(operator: Operator, inputs: Mapping[Operator, Select], cont
     has_one_match = operator.is_existence_test or bound_row_count(operator.right, context) <= 1
     return (
         has_one_match
-        and input_bytes + estimate_bytes(operator.right, context) <= _MAX_LOOKUP_BYTES
+        and input_bytes + estimate_bytes(operator.right, context) <= thresholds.MAX_LOOKUP_BYTES
         and not any(map(calls_python, walk_operators(operator.right)))
     )
 
@@ -86,7 +86,7 @@ def _can_stream(scan: Scan) -> bool:
 
 
 def _is_wide_text(attribute: Attribute) -> bool:
-    return attribute.type in (VARCHAR, BLOB) and attribute.width >= WIDE_VALUE_BYTES
+    return attribute.type in (VARCHAR, BLOB) and attribute.width >= thresholds.WIDE_VALUE_BYTES
 
 
 def _build_position_filter(scan: Scan, predicates: tuple[Expression, ...], scan_select: Select) -> PositionFilter:

@@ -20,13 +20,9 @@ from partita.execution.exchange.format import (
     get_routing_keys,
 )
 from partita.execution.read_errors import track_read, translate_read_errors
+from partita.model import thresholds
 from partita.model.plan import ALL_KEYS, KeyRange
 from partita.model.task import ExchangeFile
-
-_TAIL_BYTES = 32 << 10
-"""The first read of a file, which holds the index of a file of up to 600 MB."""
-_SMALL_FILE_BYTES = 128 << 10
-_MIN_DIRECT_READ_BYTES = 256 << 10
 
 
 @dataclass(frozen=True, slots=True)
@@ -68,7 +64,12 @@ class ExchangeFileReader:
     def read_tail(self) -> FileTail:
         size_bytes = self.file.size_bytes
         with translate_read_errors(self.file.path):
-            tail = self._read_range(0 if size_bytes <= _SMALL_FILE_BYTES else size_bytes - _TAIL_BYTES, size_bytes)
+            tail = self._read_range(
+                0
+                if size_bytes <= thresholds.SMALL_EXCHANGE_FILE_BYTES
+                else size_bytes - thresholds.EXCHANGE_TAIL_BYTES,
+                size_bytes,
+            )
             index_bytes = get_index_size(memoryview(tail), size_bytes)
             if index_bytes > tail.size:
                 tail = self._read_range(size_bytes - index_bytes, size_bytes)
@@ -82,7 +83,7 @@ class ExchangeFileReader:
             self.close()
         elif self._key_range != ALL_KEYS:
             # No other task reads these bytes, and filling the page cache costs more than the read.
-            self._should_bypass_cache = self.blocks["stored_bytes"].sum() >= _MIN_DIRECT_READ_BYTES
+            self._should_bypass_cache = self.blocks["stored_bytes"].sum() >= thresholds.MIN_DIRECT_READ_BYTES
 
     def prepare_read(self, blocks: BlockIndex) -> Callable[[], pa.Buffer]:
         """Returns a function that reads the stored bytes of adjacent blocks, on any thread.

@@ -14,6 +14,7 @@ import xxhash
 import zstandard
 from numpy.typing import NDArray
 
+from partita.model import thresholds
 from partita.model.plan import Compression
 
 ROUTING_KEY_FIELD = pa.field("__partita_routing_key", pa.uint32())
@@ -39,8 +40,6 @@ _FAST_ZSTD = zstandard.ZstdCompressor(
         strategy=zstandard.STRATEGY_FAST, window_log=17, hash_log=6, chain_log=6, search_log=1, min_match=7
     )
 )
-_MIN_FAST_ROW_BYTES = 512
-"""A task produces narrower rows more slowly than a local disk writes them."""
 
 BlockIndex = NDArray[np.void]
 
@@ -77,7 +76,7 @@ def encode_block(batch: pa.RecordBatch, compression: Compression, offset: int) -
     message = stored = batch.serialize()
     if compression == "zstd":
         stored = min(message, _ZSTD.compress(message), key=len)
-    elif compression == "fast" and message.size >= _MIN_FAST_ROW_BYTES * batch.num_rows:
+    elif compression == "fast" and message.size >= thresholds.MIN_COMPRESSED_ROW_BYTES * batch.num_rows:
         stored = min(message, pa.py_buffer(_FAST_ZSTD.compress(message)), key=len)
     is_compressed = stored is not message
     keys = get_routing_keys(batch)

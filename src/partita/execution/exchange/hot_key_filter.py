@@ -11,12 +11,11 @@ from numpy.typing import NDArray
 
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.arrow.row_sizes import compute_row_sizes
+from partita.model import thresholds
 from partita.model.plan import HOT_KEY_RELATION, ROW_INDEX_COLUMN, Column, Exchange, HotKeyFilter
 
-_SEGMENT_BYTES = 16 << 20
 _MIN_DROPPED_ROW_COUNT = 8
 _MIN_HOT_SHARE = 1 / 2048
-_MIN_SLICE_BYTES = 128 << 10
 
 
 def filter_hot_keys(batches: Iterable[pa.RecordBatch], exchange: Exchange, cursor: Cursor) -> Iterator[pa.RecordBatch]:
@@ -40,15 +39,15 @@ def filter_hot_keys(batches: Iterable[pa.RecordBatch], exchange: Exchange, curso
 
 
 def _cut_segments(batches: Iterable[pa.RecordBatch]) -> Iterator[list[pa.RecordBatch]]:
-    """A segment ends with the row that takes it to _SEGMENT_BYTES."""
+    """A segment ends with the row that takes it to thresholds.HOT_KEY_SEGMENT_BYTES."""
     segment: list[pa.RecordBatch] = []
-    segment_end = _SEGMENT_BYTES
+    segment_end = thresholds.HOT_KEY_SEGMENT_BYTES
     for batch in filter(len, batches):
         row_ends = np.cumsum(compute_row_sizes(batch))
         start = 0
         while (end := int(np.searchsorted(row_ends, segment_end)) + 1) <= batch.num_rows:
             yield [*segment, batch.slice(start, end - start)]
-            segment, start, segment_end = [], end, int(row_ends[end - 1]) + _SEGMENT_BYTES
+            segment, start, segment_end = [], end, int(row_ends[end - 1]) + thresholds.HOT_KEY_SEGMENT_BYTES
         if start < batch.num_rows:
             segment.append(batch.slice(start))
         segment_end -= int(row_ends[-1])
@@ -80,7 +79,7 @@ def _select_rows(
 def _keep_rows(batch: pa.RecordBatch, is_kept: NDArray[np.bool_]) -> Iterator[pa.RecordBatch]:
     """Slices around a few dropped rows, which copies nothing. Otherwise copies, which frees the dropped rows."""
     dropped_indexes = np.flatnonzero(~is_kept).tolist()
-    if len(dropped_indexes) * _MIN_SLICE_BYTES > batch.nbytes or 8 * len(dropped_indexes) > batch.num_rows:
+    if len(dropped_indexes) * thresholds.MIN_SLICE_BYTES > batch.nbytes or 8 * len(dropped_indexes) > batch.num_rows:
         yield batch.filter(is_kept)
         return
     for previous_index, index in zip([-1, *dropped_indexes], [*dropped_indexes, batch.num_rows], strict=True):

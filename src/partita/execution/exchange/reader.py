@@ -17,10 +17,10 @@ from partita.execution.context import TaskCounters
 from partita.execution.exchange.file_reader import ExchangeFileReader, FileTail, select_blocks
 from partita.execution.exchange.format import INDEX_ENTRY, BlockIndex
 from partita.execution.read_errors import translate_read_errors
+from partita.model import thresholds
 from partita.model.plan import KeyRange
 from partita.model.task import ExchangeFile
 
-_MAX_EXTENT_BYTES = 4 << 20
 _TAIL_CACHE_BYTES = 16 << 20
 _SLOW_READ_SECONDS = 0.0005
 """Threads contend for the GIL, so they pay only for indexes that take longer than this to read, on average."""
@@ -203,7 +203,7 @@ class ExchangeReader:
         return extent.file.decode_extent(content, extent.blocks, key_range, self.schema)
 
     def _list_extents(self, key_range: KeyRange) -> Iterator[_Extent]:
-        max_extent_bytes = min(_MAX_EXTENT_BYTES, self._prefetch_bytes // 4)
+        max_extent_bytes = min(thresholds.MAX_EXTENT_BYTES, self._prefetch_bytes // 4)
         for file in self._files:
             blocks = file.blocks if key_range == self.key_range else select_blocks(file.blocks, key_range)
             start = extent_bytes = 0

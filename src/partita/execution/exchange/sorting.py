@@ -12,9 +12,9 @@ from partita.execution.arrow.row_sizes import OFFSET_BYTES, compute_row_sizes
 from partita.execution.arrow.string_views import VIEW_TYPES
 from partita.execution.exchange.format import BlockIndex, get_routing_keys
 from partita.execution.exchange.reader import ExchangeReader
+from partita.model import thresholds
 from partita.model.plan import KeyRange
 
-_WIDE_VALUE_BYTES = 512
 _MAX_VIEW_BUFFER_BYTES = (1 << 31) - 1
 
 
@@ -73,7 +73,7 @@ def _is_wide_string(column: pa.ChunkedArray) -> bool:
     return (
         column.type in VIEW_TYPES
         and column.num_chunks > 1
-        and column.nbytes >= _WIDE_VALUE_BYTES * len(column)
+        and column.nbytes >= thresholds.WIDE_SORTED_VALUE_BYTES * len(column)
         and all(chunk.get_total_buffer_size() <= _MAX_VIEW_BUFFER_BYTES for chunk in column.chunks)
     )
 

@@ -20,11 +20,11 @@ from partita.execution.exchange.sorting import SortedRows, merge_files
 from partita.execution.file_writer import DurableFileWriter
 from partita.execution.spill import translate_spill_errors
 from partita.execution.write_verifier import WriteVerifier
-from partita.model.memory import MAX_EXCHANGE_BLOCK_BYTES, divide_memory
+from partita.model import thresholds
+from partita.model.memory import divide_memory
 from partita.model.plan import ALL_KEYS, Compression, Exchange, KeyRange
 from partita.model.task import ExchangeFile, KeyHistogram
 
-_MIN_BLOCK_BYTES = 16 << 10
 _BLOCKS_PER_READER = 4
 _READER_COUNTS = (16, 128)
 """The bounds on the assumed readers of a file. The scheduler merges files rather than let many more tasks read them."""
@@ -111,7 +111,10 @@ def _choose_block_size(total_bytes: int, exchange: Exchange) -> int:
     """Balances the fixed cost of a block against the bytes that consumers read beyond their key ranges."""
     producer_count = exchange.estimated_bytes // max(total_bytes, 1)
     reader_count = min(max(producer_count, _READER_COUNTS[0]), _READER_COUNTS[1])
-    return min(max(total_bytes // (_BLOCKS_PER_READER * reader_count), _MIN_BLOCK_BYTES), MAX_EXCHANGE_BLOCK_BYTES)
+    return min(
+        max(total_bytes // (_BLOCKS_PER_READER * reader_count), thresholds.MIN_EXCHANGE_BLOCK_BYTES),
+        thresholds.MAX_EXCHANGE_BLOCK_BYTES,
+    )
 
 
 class _BlockWriter:
@@ -178,7 +181,7 @@ class _SortedRuns:
         path = self._spill_directory / f"{len(self.files)}.run"
         self._stack.callback(path.unlink, missing_ok=True)
         with translate_spill_errors(self._spill_directory), path.open("wb") as file:
-            blocks = _BlockWriter(file.write, MAX_EXCHANGE_BLOCK_BYTES, "none", TaskCounters())
+            blocks = _BlockWriter(file.write, thresholds.MAX_EXCHANGE_BLOCK_BYTES, "none", TaskCounters())
             blocks.add_rows(rows)
             self.files.append(blocks.finish(path.name))
 

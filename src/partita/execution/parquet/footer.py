@@ -9,10 +9,10 @@ import xxhash
 
 from partita.execution.direct_io import read_pages
 from partita.execution.parquet.schema import ParquetSchema, parse_schema, remove_annotations
+from partita.model import thresholds
 
 MAGIC = b"PAR1"
 TRAILER_BYTES = 8  # The metadata length as a little-endian uint32, then the magic number.
-_FIRST_READ_BYTES = 64 << 10
 
 
 @dataclass(frozen=True, slots=True)
@@ -52,7 +52,7 @@ class ParquetFooter:
 
 def read_footer(descriptor: int, size_bytes: int) -> ParquetFooter:
     """Raises ValueError if the file does not end in a Parquet footer."""
-    tail = _read_tail(descriptor, size_bytes, min(size_bytes, _FIRST_READ_BYTES))
+    tail = _read_tail(descriptor, size_bytes, min(size_bytes, thresholds.FOOTER_READ_BYTES))
     footer_bytes = int.from_bytes(tail[-TRAILER_BYTES : -len(MAGIC)], "little") + TRAILER_BYTES
     if not tail.endswith(MAGIC) or footer_bytes > size_bytes - len(MAGIC):
         raise ValueError("it has no Parquet footer, so it is truncated or not a Parquet file")

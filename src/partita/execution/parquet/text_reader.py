@@ -16,17 +16,13 @@ from partita.duckdb_adapter.file_system import RangeReader, VirtualFile
 from partita.execution.arrow.string_views import build_views, get_unaligned_words, take_views
 from partita.execution.arrow.utf8 import validate_utf8
 from partita.execution.parquet import pages, thrift
+from partita.model import thresholds
 
-MIN_TEXT_WIDTH = 512
-"""For values with fewer bytes on average, the work per value costs more than the copies that it saves."""
 CODECS = frozenset({"ZSTD", "SNAPPY", "GZIP"})
 ENCODINGS = frozenset({"PLAIN", "PLAIN_DICTIONARY", "RLE_DICTIONARY", "RLE", "BIT_PACKED"})
 _ENCODING, _LEVEL_ENCODING, _V2_ENCODING, _V2_LEVEL_BYTES, _V2_REPETITION_BYTES, _V2_IS_COMPRESSED = range(2, 8)
 """Field ids in the two versions of a data page's header."""
 _LENGTH_BYTES = 4
-_MAX_WHOLE_PAGE_BYTES = 16 << 20
-_PIECE_BYTES = 4 << 20
-"""A larger page is decompressed in pieces, unless its codec is Snappy. PyArrow may put 1,024 documents into one."""
 
 
 def decode_text_chunk(
@@ -86,7 +82,7 @@ def _decode_data_page(
 def _open_values(read_range: RangeReader, body: range, codec: str | None, size_bytes: int) -> pa.NativeFile:
     if codec is None or not body:
         return pa.BufferReader(bytearray(read_range(body.start, body.stop)))
-    if size_bytes <= _MAX_WHOLE_PAGE_BYTES or codec == "SNAPPY":
+    if size_bytes <= thresholds.MAX_WHOLE_PAGE_BYTES or codec == "SNAPPY":
         return pa.BufferReader(pa.decompress(read_range(body.start, body.stop), size_bytes, codec))
     file = VirtualFile(read_range, body.stop)
     file.seek(body.start)
@@ -114,7 +110,7 @@ def _read_piece(stream: pa.NativeFile, remainder: NDArray[np.uint8]) -> NDArray[
         content = np.frombuffer(buffer.parent, np.uint8)[-len(buffer) :] if buffer else remainder  # It is writable.
     else:
         length = int.from_bytes(remainder[:_LENGTH_BYTES].tobytes(), "little")
-        content = np.frombuffer(pa.allocate_buffer(length + _PIECE_BYTES), np.uint8)
+        content = np.frombuffer(pa.allocate_buffer(length + thresholds.PAGE_PIECE_BYTES), np.uint8)
         content[: len(remainder)] = remainder
         content = content[: len(remainder) + stream.readinto(content[len(remainder) :])]
     if len(content) == len(remainder):

@@ -27,6 +27,7 @@ from partita.execution.parquet.schema import ParquetSchema
 from partita.execution.parquet.types import can_pyarrow_read, convert_array
 from partita.execution.scan.parquet_input import ParquetInput
 from partita.execution.scan.scan_sql import build_scan_sql
+from partita.model import thresholds
 from partita.model.memory import divide_memory
 from partita.model.plan import Column, Source
 from partita.model.task import FileSplit
@@ -42,8 +43,6 @@ _PYARROW_OPTIONS = frozenset(
     | {"utf8_validation"}
 )
 """The options of read_parquet that PyArrow honours. With any other, DuckDB decodes all columns."""
-_BATCH_BYTES = 3 << 20
-_MAX_BATCH_ROW_COUNT = 65_536
 _RETRY_WIDTH_FACTOR = 16
 
 
@@ -83,7 +82,11 @@ class Decoder:
         self._types = {field.name: field.type for field in apply_view_types(transport.schema, view_names)}
         # Small batches decode fastest, and large ones make all later steps cheap. Views join without a copy.
         has_views = list(self._types.values()) != transport.schema.types
-        self.batch_bytes = divide_memory(context.memory_limit_bytes).prefetch_bytes // 2 if has_views else _BATCH_BYTES
+        self.batch_bytes = (
+            divide_memory(context.memory_limit_bytes).prefetch_bytes // 2
+            if has_views
+            else thresholds.DECODED_BATCH_BYTES
+        )
         self._max_batch_bytes = self.batch_bytes * 3 // 2
         has_honoured_options = source.options.keys() <= _PYARROW_OPTIONS
         self._pyarrow_fields = {
@@ -162,7 +165,7 @@ class Decoder:
                 list_type=pa.LargeListType,
             )
             leaf_indexes = [i for node in file.schema.root.children if node.name in names for i in node.leaf_indexes]
-            row_counts = deque(self._list_row_counts(group, _BATCH_BYTES, names))
+            row_counts = deque(self._list_row_counts(group, thresholds.DECODED_BATCH_BYTES, names))
             indexes = [item.index for item in group]
             for batch in reader.iter_batches(row_counts.popleft(), indexes, leaf_indexes, use_threads=False):
                 if row_counts:
@@ -181,7 +184,9 @@ class Decoder:
         sql = build_scan_sql(self._source, [column.name for column in columns], splits)
         # The connection has one thread and preserves the insertion order, so the rows arrive in the order of splits.
         query = self._cursor.get_transport(columns).build_encode_query(sql)
-        row_count = min(self._list_row_counts(row_groups, self._max_batch_bytes)[:-1], default=_MAX_BATCH_ROW_COUNT)
+        row_count = min(
+            self._list_row_counts(row_groups, self._max_batch_bytes)[:-1], default=thresholds.MAX_BATCH_ROW_COUNT
+        )
         for batch in self._cursor.read_batches(query, row_count):
             yield self._convert_batch(batch.rename_columns([column.name for column in columns]))
 
@@ -190,7 +195,7 @@ class Decoder:
     ) -> list[int]:
         """Divides the rows into batches, by the sizes of the columns in names or of all."""
         sizes = [np.broadcast_to(item.estimate_row_sizes(self._context, names), item.row_count) for item in row_groups]
-        slices = cut_by_size(np.concatenate(sizes).clip(batch_bytes / _MAX_BATCH_ROW_COUNT), batch_bytes)
+        slices = cut_by_size(np.concatenate(sizes).clip(batch_bytes / thresholds.MAX_BATCH_ROW_COUNT), batch_bytes)
         return [row_slice.stop - row_slice.start for row_slice in slices]
 
     def _convert_batch(self, batch: pa.RecordBatch) -> pa.RecordBatch:

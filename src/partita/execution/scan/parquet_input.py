@@ -21,6 +21,7 @@ from partita.execution.read_errors import repeat_failed_read
 from partita.execution.scan.prefetch import LocalCopy, take_local_copy
 from partita.execution.scan.read_ahead import ReadAhead
 from partita.execution.scan.snapshot import open_unchanged
+from partita.model import thresholds
 from partita.model.errors import BadFileError, StorageUnavailableError
 from partita.model.task import FileSplit
 from partita.storage.file_systems import is_on_network_mount
@@ -245,7 +246,7 @@ class ParquetInput:
                     header = read_page_header(self._read_unverified_range, start, end)
                     entry_bytes = header.uncompressed_bytes / max(header.value_count, 1)
                     decoded_bytes = max(decoded_bytes, value_count * entry_bytes)
-        is_wide = decoded_bytes >= text_reader.MIN_TEXT_WIDTH * value_count
+        is_wide = decoded_bytes >= thresholds.MIN_TEXT_VALUE_BYTES * value_count
         is_text = (
             is_wide and metadata.compression in text_reader.CODECS and {*metadata.encodings} <= text_reader.ENCODINGS
         )

@@ -13,12 +13,9 @@ import pyarrow as pa
 
 from partita.execution.context import TaskContext
 from partita.execution.direct_io import allocate_pages
+from partita.model import thresholds
 from partita.model.memory import divide_memory
 
-_BLOCK_BYTES = 4 << 20
-_MAX_COPIED_BLOCK_BYTES = 512 << 10
-"""Copying a larger block from the page cache costs more than a system call for each of its pages."""
-_MAX_GAP_BYTES = 16 << 10
 _MIN_BLOCK_WEIGHT = 256 << 10
 """A smaller block counts as this many bytes, which limits the number of requests."""
 _read_pool = ThreadPoolExecutor(8, "input-read")  # Starts its threads on first use, after the fork.
@@ -107,7 +104,7 @@ class ReadAhead:
             self._request_following_blocks(block)
             content = self._requests.pop(block).result()
             self._request_following_blocks(block)
-        elif block.end - block.start <= _MAX_COPIED_BLOCK_BYTES:
+        elif block.end - block.start <= thresholds.MAX_COPIED_BLOCK_BYTES:
             content = block.file.read_pages(block.start, block.end, allocate_pages(block.start, block.end))
         else:
             return None
@@ -144,12 +141,20 @@ class ReadAhead:
 
 
 def _build_blocks(file: RandomAccessFile, ranges: Iterable[range], tag: Hashable) -> list[_Block]:
-    """Cuts the ranges at multiples of _BLOCK_BYTES, and merges neighbours between those."""
+    """Cuts the ranges at multiples of thresholds.READ_BLOCK_BYTES, and merges neighbours between those."""
     blocks: list[_Block] = []
     for byte_range in sorted(filter(None, ranges), key=attrgetter("start")):
-        cuts = range((byte_range.start // _BLOCK_BYTES + 1) * _BLOCK_BYTES, byte_range.stop, _BLOCK_BYTES)
+        cuts = range(
+            (byte_range.start // thresholds.READ_BLOCK_BYTES + 1) * thresholds.READ_BLOCK_BYTES,
+            byte_range.stop,
+            thresholds.READ_BLOCK_BYTES,
+        )
         for start, end in itertools.pairwise([byte_range.start, *cuts, byte_range.stop]):
-            if blocks and start - blocks[-1].end <= _MAX_GAP_BYTES and start % _BLOCK_BYTES:
+            if (
+                blocks
+                and start - blocks[-1].end <= thresholds.MAX_READ_GAP_BYTES
+                and start % thresholds.READ_BLOCK_BYTES
+            ):
                 blocks[-1].end = max(blocks[-1].end, end)
             else:
                 blocks.append(_Block(file, start, end, (start - byte_range.start) / len(byte_range), tag))

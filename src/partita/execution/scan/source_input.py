@@ -21,6 +21,7 @@ from partita.execution.scan.read_ahead import ReadAhead
 from partita.execution.scan.scan_sql import build_scan_sql, list_partial_file_boundaries
 from partita.execution.scan.snapshot import map_concurrently, verify_unchanged
 from partita.execution.session import Session
+from partita.model import thresholds
 from partita.model.memory import divide_memory
 from partita.model.plan import (
     ALL_KEYS,
@@ -36,13 +37,8 @@ from partita.model.plan import (
 from partita.model.task import FileSplit
 from partita.sources.hive import get_hive_path
 
-_MIN_VIEW_WIDTH = 256
 _GROUP_BYTES = 64
 """What an aggregate holds for each group, beside its values."""
-_SCAN_BYTES_PER_BROADCAST_BYTE = 32
-"""Each query reads the broadcast inputs again."""
-_MAX_OPEN_FILE_COUNT = 256
-_POSITION_BATCH_ROW_COUNT = 16_384
 _POSITION = Column(POSITION_COLUMN, "UBIGINT")
 
 
@@ -74,7 +70,9 @@ class SourceRelation:
         self.columns = (*leading_columns, *self._stored_columns)
         """The columns of read_batches."""
         widths = self._source.estimated_column_widths
-        self._view_names = {name for name in stage_input.column_names if widths.get(name, 0) >= _MIN_VIEW_WIDTH}
+        self._view_names = {
+            name for name in stage_input.column_names if widths.get(name, 0) >= thresholds.MIN_VIEW_VALUE_BYTES
+        }
         self._has_deleted_rows = any(
             split.file.table_file and split.file.table_file.deletion_vector for split in splits
         )
@@ -134,7 +132,7 @@ class SourceRelation:
             or stage.selection  # It reads read_batches, which returns all rows of the task.
             or self.is_streamed
             or size_bytes + _GROUP_BYTES * self.split_row_count <= self._budget.query_input_bytes
-            or size_bytes < _SCAN_BYTES_PER_BROADCAST_BYTE * broadcast_bytes
+            or size_bytes < thresholds.MIN_SCAN_TO_BROADCAST_RATIO * broadcast_bytes
         ):
             return [key_range]
         boundaries = [key_range.start, *list_partial_file_boundaries(self._splits), key_range.end]
@@ -194,7 +192,7 @@ class SourceRelation:
         names = [column.name for column in self._stored_columns]
 
         def open_file(index: int) -> ParquetInput:
-            file_stack = stack if index < _MAX_OPEN_FILE_COUNT else None
+            file_stack = stack if index < thresholds.MAX_OPEN_FILE_COUNT else None
             return ParquetInput(splits[index], names, self._read_ahead, self._context, file_stack)
 
         files = map_concurrently(open_file, range(len(splits)), lambda index: splits[index].file.path)
@@ -227,7 +225,7 @@ class SourceRelation:
         if self._filter:
             (relation, sql), cursor = self._filter, self._session.get_cursor("positions")
             relation.define_scan_view(cursor, ALL_KEYS)
-            yield from cursor.read_batches(sql, _POSITION_BATCH_ROW_COUNT)
+            yield from cursor.read_batches(sql, thresholds.POSITION_BATCH_ROW_COUNT)
             return
         for split in self._splits:
             for positions in list_live_positions(split, self._source.table_path):

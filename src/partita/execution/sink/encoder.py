@@ -20,10 +20,10 @@ from partita.execution.arrow.string_views import is_text_field
 from partita.execution.context import TaskContext
 from partita.execution.parquet.assembly import CODEC_IDS, ChunkWriter, FileAssembler, split_file
 from partita.execution.parquet.schema import SchemaNode, encode_schema
-from partita.execution.parquet.text_reader import MIN_TEXT_WIDTH
 from partita.execution.parquet.text_writer import write_text_chunk
 from partita.execution.parquet.types import can_pyarrow_write, convert_array, count_leaves, get_parquet_type
 from partita.ir.quoting import quote_string
+from partita.model import thresholds
 from partita.model.memory import divide_memory
 from partita.model.plan import Column, ParquetOptions
 
@@ -31,8 +31,6 @@ _PYARROW_CODECS = {"zstd": "zstd", "snappy": "snappy", "uncompressed": "none"}
 """PyArrow's name of each DuckDB codec that both write in the same format."""
 _DUCKDB_ZSTD_LEVEL = 3
 _DUCKDB_ROW_GROUP_SIZE = 122_880
-_ROW_GROUP_BYTES = 32 << 20
-_PAGE_BYTES = 1 << 20
 _SAMPLE_ROW_COUNT = 1024
 _MAX_STATISTICS_WIDTH = 256
 _MAX_LEAF_OVERHEAD_BYTES = 64 << 10
@@ -57,7 +55,9 @@ class Encoder:
         max_bytes = context.memory_limit_bytes // 6
         if self._duckdb_columns:  # DuckDB holds a row group as rows, as pages and compressed, beside the stage's query.
             max_bytes = divide_memory(context.memory_limit_bytes).duckdb_bytes // 8
-        requested_bytes = options.row_group_size_bytes or (max_bytes if options.row_group_size else _ROW_GROUP_BYTES)
+        requested_bytes = options.row_group_size_bytes or (
+            max_bytes if options.row_group_size else thresholds.OUTPUT_ROW_GROUP_BYTES
+        )
         self._row_group_bytes = min(requested_bytes, max_bytes)
 
     def cut_row_groups(self, batches: Iterator[pa.RecordBatch]) -> Iterator[list[pa.RecordBatch]]:
@@ -91,7 +91,7 @@ class Encoder:
         sizes = {name: sum(map(compute_array_size, table[name].chunks)) for name in self._pyarrow_names}
         chunks: dict[str, list[ChunkWriter]] = {}
         for name in self._text_names:
-            if sizes[name] >= MIN_TEXT_WIDTH * len(table):
+            if sizes[name] >= thresholds.MIN_TEXT_VALUE_BYTES * len(table):
                 chunks[name] = [
                     partial(write_text_chunk, name, table[name], pa.Codec(self._options.compression, self._level))
                 ]
@@ -138,8 +138,8 @@ class Encoder:
             # PyArrow's bounds ignore NaN, which DuckDB orders above all numbers, so a reader could skip matching rows.
             write_statistics=[name for name in narrow_names if not pa.types.is_floating(table[name].type)],
             # The page size is checked once per write batch.
-            write_batch_size=max(1, min(1024, _PAGE_BYTES * len(table) // max(1, *sizes.values()))),
-            data_page_size=_PAGE_BYTES,
+            write_batch_size=max(1, min(1024, thresholds.OUTPUT_PAGE_BYTES * len(table) // max(1, *sizes.values()))),
+            data_page_size=thresholds.OUTPUT_PAGE_BYTES,
             store_schema=False,
         )
         return content[: stream.tell()]

@@ -17,10 +17,10 @@ from partita.execution.parquet.assembly import FileAssembler
 from partita.execution.sink.encoder import Encoder
 from partita.execution.sink.partitions import divide_rows
 from partita.execution.write_verifier import WriteVerifier
+from partita.model import thresholds
 from partita.model.plan import KeyRange, Sink
 from partita.model.task import OutputFile
 
-_FILE_BYTES = 1 << 30
 _MAX_UNFINISHED_FILE_COUNT = 8
 
 
@@ -78,7 +78,7 @@ def divide_into_files(
         encoder.write_schema(assembler)
         for row_group in row_groups:
             encoder.write_row_group(row_group, assembler)
-            if assembler.file.size_bytes >= (options.file_size_bytes or _FILE_BYTES):
+            if assembler.file.size_bytes >= (options.file_size_bytes or thresholds.OUTPUT_FILE_BYTES):
                 break
 
     for directory, rows in divide_rows(batches, keys, cursor, context) if keys else [("", batches)]:

@@ -25,18 +25,17 @@ from partita.ir.operators import (
     walk_operators,
 )
 from partita.ir.sharing import list_shared_ids
+from partita.model import thresholds
 from partita.model.errors import UnsupportedQueryError
 from partita.optimizer.distribution.distribution import Distribution, derive_distribution
 from partita.optimizer.distribution.partial_aggregates import split_aggregate
 from partita.optimizer.estimates import estimate_bytes, estimate_unfiltered_bytes, estimate_width, is_provably_small
-from partita.optimizer.thresholds import WIDE_VALUE_BYTES
 
 DEFAULT_BROADCAST_LIMIT_BYTES = 64 << 20
 _BROADCAST_COST_FACTOR = 24
 """Every task reads a broadcast input and builds its hash table, so it must be this much smaller than what it saves."""
 _MAX_UNFILTERED_BROADCAST_BYTES = 2 << 30
 """A needless exchange costs a small factor, but a large broadcast is repeated in every task."""
-_NEGLIGIBLE_BYTES = 1 << 20
 _TYPICAL_TASK_BYTES = 256 << 20
 _TOO_LARGE = f"its input may exceed {SMALL_RELATION_BYTES >> 20} MiB, and all of it would go to one task"
 
@@ -49,7 +48,7 @@ def insert_shared_exchanges(root: Operator, context: PlanContext) -> None:
         provided = derive_distribution(operator, context)
         readers = [root, *(context.shared[reader_id] for reader_id in shared_ids[index + 1 :])]
         keys = next((keys for reader in readers for keys in _find_requested_keys(reader, shared_id)), None)
-        if shared_id in context.merged_ids and estimate_width(operator.attributes) < WIDE_VALUE_BYTES:
+        if shared_id in context.merged_ids and estimate_width(operator.attributes) < thresholds.WIDE_VALUE_BYTES:
             # The scheduler divides one routing key by files, and each reader aggregates before its own exchange.
             operator, key = context.define_attribute(operator, "constant_key", TRUE)
             keys = (key,)
@@ -192,7 +191,9 @@ def is_worth_broadcasting(join: Join, context: PlanContext) -> bool:
         return size_bytes <= context.settings.broadcast_limit_bytes
     if estimate_unfiltered_bytes(join.right, context) > _MAX_UNFILTERED_BROADCAST_BYTES:
         return False
-    saved_bytes = max(_NEGLIGIBLE_BYTES, estimate_bytes(join.left, context) / _BROADCAST_COST_FACTOR)
+    saved_bytes = max(
+        thresholds.NEGLIGIBLE_BROADCAST_BYTES, estimate_bytes(join.left, context) / _BROADCAST_COST_FACTOR
+    )
     return size_bytes <= min(DEFAULT_BROADCAST_LIMIT_BYTES, saved_bytes)
 
 

@@ -15,13 +15,12 @@ from partita.ir.expressions import (
 )
 from partita.ir.operators import Fetch, Output, Project, Scan, Shuffle, walk_operators
 from partita.ir.quoting import quote_identifier
+from partita.model import thresholds
 from partita.model.errors import PlanningError
 from partita.optimizer.distribution.distribution import derive_distribution
 from partita.optimizer.estimates import estimate_bytes, estimate_group_count, estimate_row_count, estimate_width
 from partita.sources.reader import format_reader_call
 
-_FILE_COST_BYTES = 1 << 20
-"""Writing and compacting a small file costs as much as exchanging this many bytes (journal/partitioned-output.md)."""
 _MIN_TASK_COUNT = 32
 _MAX_TASK_BYTES = 512 << 20
 _MIN_PARTITION_COUNT = 16
@@ -48,7 +47,11 @@ def count_small_files(output: Output, partition_by: Sequence[str], context: Plan
     partition_count = _sample_partition_count(output, keys, context)
     partition_count = partition_count or estimate_group_count(keys, estimate_row_count(output.child, context))
     task_bytes = min(estimate_bytes(output.child, context) / _MIN_TASK_COUNT, _MAX_TASK_BYTES)
-    return partition_count if partition_count > max(task_bytes / _FILE_COST_BYTES, _MIN_PARTITION_COUNT) else 0
+    return (
+        partition_count
+        if partition_count > max(task_bytes / thresholds.OUTPUT_FILE_COST_BYTES, _MIN_PARTITION_COUNT)
+        else 0
+    )
 
 
 def _get_keys(output: Output, partition_by: Sequence[str]) -> tuple[Attribute, ...]:

@@ -11,15 +11,13 @@ from partita.ir.operators import Aggregate, Filter, Operator, Output, Project, S
 from partita.ir.positions import add_position
 from partita.ir.sharing import is_cheap
 from partita.ir.types import UINTEGER
+from partita.model import thresholds
 from partita.model.plan import ROUTING_KEY_COUNT
 from partita.optimizer.costs import estimate_cost
 from partita.optimizer.distribution.ranges import assign_ranges
 from partita.optimizer.estimates import bound_row_count, estimate_bytes
 from partita.optimizer.late_materialization.lift_filters import apply_steps, lift_filters
 from partita.optimizer.late_materialization.materialize_late import materialize_late
-from partita.optimizer.thresholds import WIDE_VALUE_BYTES
-
-_SINGLE_SORT_BYTES = 32 << 20
 
 
 def partition_ordered_output(root: Operator, context: PlanContext) -> Operator:
@@ -27,7 +25,7 @@ def partition_ordered_output(root: Operator, context: PlanContext) -> Operator:
     if not isinstance(root, Output) or not _needs_ranges(root, context):
         return root
     # The sample may hold rows that a filter on a wide column removes, so that it needs only the keys.
-    rows, steps = lift_filters(root.child, WIDE_VALUE_BYTES, {key.attribute for key in root.orders})
+    rows, steps = lift_filters(root.child, thresholds.WIDE_VALUE_BYTES, {key.attribute for key in root.orders})
     operator, range_key = _add_range_key(rows, root.orders, context)
     separate: Operator = replace(root, child=apply_steps(operator, steps), range_key=range_key)
     notes = list(context.notes)
@@ -94,4 +92,6 @@ def _is_sorted_by_one_task(output: Output, context: PlanContext) -> bool:
         operator = operator.children[0]
     if (isinstance(operator, TopK) and not operator.keys) or bound_row_count(output.child, context) <= 1:
         return True
-    return context.settings.bucket_count is None and estimate_bytes(output.child, context) <= _SINGLE_SORT_BYTES
+    return (
+        context.settings.bucket_count is None and estimate_bytes(output.child, context) <= thresholds.SINGLE_SORT_BYTES
+    )

@@ -18,9 +18,9 @@ from partita.ir.operators import Aggregate, Filter, Join, Operator, TopK, extend
 from partita.ir.positions import add_position
 from partita.ir.sharing import copy_operator, make_repeatable, share_operator
 from partita.ir.types import BIGINT, BLOB, UBIGINT, USMALLINT, ListType
+from partita.model import thresholds
 from partita.optimizer.estimates import estimate_bytes, estimate_row_count
 
-_BYTES_PER_BOUNDARY = 1 << 20
 _BOUNDARY_BITS = range(10, 17)
 _OVERSAMPLING_FACTOR = 20
 """The sample stays large enough if the row count is overestimated by this factor."""
@@ -39,7 +39,7 @@ class RangedRows:
 
 def assign_ranges(child: Operator, orders: tuple[SortKey, ...], context: PlanContext) -> RangedRows:
     """Any boundaries give a valid division; good ones only make the ranges equal in size."""
-    boundary_count = int(estimate_bytes(child, context) / _BYTES_PER_BOUNDARY)
+    boundary_count = int(estimate_bytes(child, context) / thresholds.SORT_RANGE_BYTES)
     bit_count = min(max(boundary_count.bit_length(), _BOUNDARY_BITS[0]), _BOUNDARY_BITS[-1])
     rows = make_repeatable(child, context)
     sample, boundaries = _build_boundaries(rows, orders, (1 << bit_count) - 1, context)

@@ -17,15 +17,13 @@ from partita.ir.operators import (
     transform_bottom_up,
 )
 from partita.ir.sharing import copy_operator, share_operator
+from partita.model import thresholds
 from partita.optimizer.distribution.distribution import derive_distribution
 from partita.optimizer.distribution.exchanges import is_worth_broadcasting
 from partita.optimizer.estimates import estimate_bytes, estimate_row_count, estimate_unfiltered_bytes
 
 _MAX_MATCHING_SHARE = 0.5
 _MIN_SIZE_RATIO = 4
-_MIN_SAVED_BYTES = 64 << 20
-"""The reduction adds a stage and makes the large side wait for the small one."""
-_MAX_TRIAL_KEY_COUNT = 100_000
 
 
 def reduce_join_inputs(root: Operator, context: PlanContext) -> Operator:
@@ -52,7 +50,10 @@ def _reduce_side(
     if not isinstance(large, Shuffle) or large.kind != "hash":
         return None
     routing_keys = tuple(next(key.right for key in keys if key.left == attribute) for attribute in large.keys)
-    is_large = estimate_bytes(large, context) >= _MIN_SAVED_BYTES or context.settings.broadcast_limit_bytes
+    is_large = (
+        estimate_bytes(large, context) >= thresholds.MIN_REDUCED_JOIN_INPUT_BYTES
+        or context.settings.broadcast_limit_bytes
+    )
     if not is_large or not derive_distribution(small, context).is_hashed_on(routing_keys):
         return None
     small_keys = tuple(dict.fromkeys(key.right for key in keys))
@@ -97,11 +98,11 @@ def _filters_groups(operator: Operator, context: PlanContext) -> bool:
 def _filter_by_few_keys(
     rows: Operator, key_rows: Operator, keys: tuple[JoinKey, ...], context: PlanContext
 ) -> Operator:
-    """Keeps the rows that match key_rows, or all rows if key_rows turn out to exceed _MAX_TRIAL_KEY_COUNT."""
-    first_rows = TopK(key_rows, (), (), _MAX_TRIAL_KEY_COUNT + 1, is_partial=True)
+    """Keeps the rows that match key_rows, or all rows if key_rows turn out to exceed MAX_JOIN_FILTER_ROW_COUNT."""
+    first_rows = TopK(key_rows, (), (), thresholds.MAX_JOIN_FILTER_ROW_COUNT + 1, is_partial=True)
     collected = share_operator(Shuffle(first_rows, "broadcast"), context)
-    kept = TopK(collected, (), (), _MAX_TRIAL_KEY_COUNT)
-    excess = TopK(copy_operator(collected, context)[0], (), (), 1, offset=_MAX_TRIAL_KEY_COUNT)
+    kept = TopK(collected, (), (), thresholds.MAX_JOIN_FILTER_ROW_COUNT)
+    excess = TopK(copy_operator(collected, context)[0], (), (), 1, offset=thresholds.MAX_JOIN_FILTER_ROW_COUNT)
     has_match, has_excess = (context.create_attribute(name, TRUE) for name in ("has_match", "has_excess"))
     marked = Join(rows, Shuffle(kept, "broadcast"), "mark", keys=keys, mark=has_match)
     marked = Join(marked, Shuffle(excess, "broadcast"), "mark", mark=has_excess)

@@ -18,9 +18,9 @@ from partita.ir.positions import add_scan_position
 from partita.ir.sharing import calls_python, copy_operator, share_operator
 from partita.ir.types import INTEGER, ScalarType, contains_type
 from partita.ir.widths import estimate_input_width
+from partita.model import thresholds
 from partita.optimizer.estimates import estimate_width
 from partita.optimizer.late_materialization.row_flow import list_row_inputs, read_shared_attribute, replace_row_input
-from partita.optimizer.thresholds import WIDE_VALUE_BYTES
 
 
 @dataclass(frozen=True)
@@ -128,11 +128,11 @@ class _Tracer:
     def _is_derived(self, result: Attribute, value: Expression, derived: Set[Attribute], is_used: bool) -> bool:
         """A value is computed a second time only if that is cheap, or if it is too wide to carry."""
         inputs = find_attributes(value)
-        is_summary = result.width < WIDE_VALUE_BYTES <= estimate_input_width(value)
+        is_summary = result.width < thresholds.WIDE_VALUE_BYTES <= estimate_input_width(value)
         if is_used and (is_summary or calls_python(Filter(Operator(), (value,)))):
             return False
         return inputs <= derived or (
-            not self.is_self_contained and estimate_width(inputs & derived) >= WIDE_VALUE_BYTES
+            not self.is_self_contained and estimate_width(inputs & derived) >= thresholds.WIDE_VALUE_BYTES
         )
 
     def _trace_renamed(

@@ -7,6 +7,7 @@ from functools import partial
 from partita.ir.context import PlanContext
 from partita.ir.operators import Fetch, Filter, Operator, Output, Project, Scan, SharedScan, walk_operators
 from partita.ir.sharing import replace_in_plan, walk_plan
+from partita.model import thresholds
 from partita.model.units import format_size
 from partita.optimizer.costs import Alternative, build_alternative
 from partita.optimizer.estimates import estimate_width
@@ -16,7 +17,6 @@ from partita.optimizer.late_materialization.push_expressions import compute_summ
 from partita.optimizer.late_materialization.row_flow import is_row_wise, list_row_inputs
 from partita.optimizer.late_materialization.sampling import sample_filters
 from partita.optimizer.late_materialization.split_groups import find_wide_groupings, split_groups
-from partita.optimizer.thresholds import NARROW_VALUE_BYTES, POSITION_COST_BYTES, WIDE_VALUE_BYTES
 
 
 def materialize_late(root: Operator, context: PlanContext) -> Operator:
@@ -61,11 +61,14 @@ def _add_fetches(plan: Alternative, context: PlanContext) -> Alternative:
 
 
 def _generate_alternatives(root: Operator, context: PlanContext) -> Iterator[Alternative]:
-    min_width = 0 if context.settings.late_materialization == "on" else POSITION_COST_BYTES
+    min_width = 0 if context.settings.late_materialization == "on" else thresholds.POSITION_COST_BYTES
     for operator in list(walk_plan(root, context)):
         if estimate_width(operator.attributes) < min_width or not _may_end_stage(operator):
             continue
-        splits = (lift_filters(operator, width) for width in (math.inf, WIDE_VALUE_BYTES, NARROW_VALUE_BYTES))
+        splits = (
+            lift_filters(operator, width)
+            for width in (math.inf, thresholds.WIDE_VALUE_BYTES, thresholds.NARROW_VALUE_BYTES)
+        )
         for split in {tuple(step.operands for step in steps): (rows, steps) for rows, steps in splits}.values():
             alternative = build_alternative(root, context, partial(_fetch_above, operator, *split))
             if alternative.has_fetch:
@@ -94,6 +97,6 @@ def _decodes_wide_column_twice(plan: Alternative, context: PlanContext) -> bool:
         for node in walk_plan(plan.adopt(context), context)
         if isinstance(node, Scan | Fetch)
         for attribute in (node.outputs if isinstance(node, Scan) else node.fetched)
-        if attribute.width >= WIDE_VALUE_BYTES
+        if attribute.width >= thresholds.WIDE_VALUE_BYTES
     ]
     return len(set(columns)) < len(columns)

@@ -26,6 +26,7 @@ from partita.ir.operators import (
 from partita.ir.sharing import list_shared_ids, replace_expressions, walk_plan
 from partita.ir.structs import MEMBER_FUNCTIONS, PACKING_FUNCTIONS, fold_members
 from partita.ir.widths import estimate_value_width
+from partita.model import thresholds
 from partita.optimizer.estimates import estimate_width
 from partita.optimizer.late_materialization.row_flow import (
     is_row_wise,
@@ -33,7 +34,6 @@ from partita.optimizer.late_materialization.row_flow import (
     read_shared_attribute,
     replace_row_input,
 )
-from partita.optimizer.thresholds import NARROW_VALUE_BYTES
 
 _MAX_INLINED_NODE_COUNT = 100
 _Computed = tuple[Operator, Attribute]
@@ -43,7 +43,7 @@ def compute_summaries_early(root: Operator, context: PlanContext) -> Operator:
     """Moves each expression that is much narrower than its inputs, such as md5(text), in shared subplans too."""
 
     def is_summary(call: Call) -> bool:
-        return estimate_value_width(call) + NARROW_VALUE_BYTES < estimate_width(find_attributes(call))
+        return estimate_value_width(call) + thresholds.NARROW_VALUE_BYTES < estimate_width(find_attributes(call))
 
     return _push_expressions(root, is_summary, context)
 

@@ -12,11 +12,11 @@ from partita.ir.quoting import quote_identifier
 from partita.ir.sharing import calls_python, isolate_shared_subplans, walk_plan
 from partita.ir.types import BOOLEAN
 from partita.ir.widths import estimate_input_width
+from partita.model import thresholds
 from partita.model.errors import PlanningError
 from partita.optimizer.estimates import estimate_width
 from partita.optimizer.late_materialization.lineage import trace_lineage
 from partita.optimizer.pruning import prune_attributes
-from partita.optimizer.thresholds import MIN_SAMPLED_SOURCE_BYTES, WIDE_VALUE_BYTES
 from partita.sources.reader import format_reader_call
 
 _ROWS_PER_FILE = 256
@@ -24,17 +24,17 @@ _ROWS_PER_FILE = 256
 
 def sample_narrow_filters(root: Operator, context: PlanContext) -> Operator:
     """A guess such as 5% for status = 200 would make wide rows look few enough for a broadcast or one task."""
-    is_large = any(source.estimated_bytes >= MIN_SAMPLED_SOURCE_BYTES for source in context.sources)
+    is_large = any(source.estimated_bytes >= thresholds.MIN_SAMPLED_SOURCE_BYTES for source in context.sources)
     is_sorted = isinstance(root, Output) and bool(root.orders)
     if is_large and (is_sorted or any(isinstance(operator, Join) for operator in walk_plan(root, context))):
-        sample_filters(root, context, WIDE_VALUE_BYTES)
+        sample_filters(root, context, thresholds.WIDE_VALUE_BYTES)
     return root
 
 
 def sample_filters(root: Operator, context: PlanContext, max_width: float = math.inf) -> None:
     """Measures each predicate on wide rows that reads only one source row, and no value of max_width or more."""
     for operator in walk_plan(root, context):
-        if isinstance(operator, Filter) and estimate_width(operator.attributes) >= WIDE_VALUE_BYTES:
+        if isinstance(operator, Filter) and estimate_width(operator.attributes) >= thresholds.WIDE_VALUE_BYTES:
             _sample_filter(operator, max_width, context)
 
 

@@ -25,9 +25,9 @@ from partita.ir.operators import Aggregate, Operator, Project, TopK, transform_b
 from partita.ir.positions import add_row_id, add_source_order
 from partita.ir.structs import PACKING_FUNCTIONS, list_members
 from partita.ir.widths import estimate_value_width
+from partita.model import thresholds
 from partita.optimizer.estimates import estimate_width
 from partita.optimizer.late_materialization.row_flow import list_row_inputs, select_attributes
-from partita.optimizer.thresholds import POSITION_COST_BYTES, WIDE_VALUE_BYTES
 
 
 @dataclass(frozen=True)
@@ -56,7 +56,7 @@ def _select_row(aggregate: Aggregate, context: PlanContext) -> Operator:
     definitions = Definitions(context)
     match list(aggregate.calls.items()):
         case [(result, AggregateCall(name="min" | "max", arguments=[_], filter=None) as call)] if (
-            result.width >= WIDE_VALUE_BYTES
+            result.width >= thresholds.WIDE_VALUE_BYTES
         ):
             return _select_extreme_struct(aggregate, result, call, context)
     selections: dict[_Selection, list[Attribute]] = defaultdict(list)
@@ -68,10 +68,13 @@ def _select_row(aggregate: Aggregate, context: PlanContext) -> Operator:
     widest = max(selections, key=lambda selection: estimate_width(selections[selection]), default=None)
     if widest is None:
         return aggregate
-    is_wide = estimate_width(selections[widest]) >= WIDE_VALUE_BYTES or context.settings.late_materialization == "on"
+    is_wide = (
+        estimate_width(selections[widest]) >= thresholds.WIDE_VALUE_BYTES
+        or context.settings.late_materialization == "on"
+    )
     # A partial aggregate exchanges a sort key for each call, and a TopK only the attributes.
     state_width = estimate_width([*selections[widest], *(key.attribute for key in widest.orders)])
-    if not is_wide and (len(selections[widest]) < len(aggregate.calls) or state_width < POSITION_COST_BYTES):
+    if not is_wide and (len(selections[widest]) < len(aggregate.calls) or state_width < thresholds.POSITION_COST_BYTES):
         return aggregate
     flags = {
         selection: definitions.define(build_coalesce([build_infix("AND", selection.conditions), FALSE]), "is_candidate")
@@ -107,7 +110,8 @@ def _select_extreme_struct(
     if packing is None or is_normalized_for_sorting(struct.type):
         return aggregate
     leading = takewhile(
-        lambda v: has_exact_sort_key(v.type) and estimate_value_width(v) < WIDE_VALUE_BYTES, packing.arguments
+        lambda v: has_exact_sort_key(v.type) and estimate_value_width(v) < thresholds.WIDE_VALUE_BYTES,
+        packing.arguments,
     )
     definitions, is_descending = Definitions(context), call.name == "max"
     keys = [*list_members(struct)[: len(list(leading))], struct]

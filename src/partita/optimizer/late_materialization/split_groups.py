@@ -28,11 +28,11 @@ from partita.ir.operators import (
 )
 from partita.ir.sharing import copy_operator, replace_in_plan, share_operator, walk_plan
 from partita.ir.types import BIGINT, BOOLEAN, UBIGINT
+from partita.model import thresholds
 from partita.optimizer.estimates import estimate_group_count, estimate_row_count, estimate_width
 from partita.optimizer.late_materialization.lineage import fetch_derived_attributes, trace_lineage
 from partita.optimizer.late_materialization.row_flow import select_attributes
 from partita.optimizer.late_materialization.sampling import confirm_width
-from partita.optimizer.thresholds import WIDE_VALUE_BYTES
 
 _MIN_REPEATED_SHARE = 0.2
 """The assumed share of rows whose key repeats, unless the footers suggest more. A small sample cannot measure it."""
@@ -49,13 +49,13 @@ def find_wide_groupings(root: Operator, context: PlanContext) -> list[Grouping]:
         for operator in walk_plan(root, context)
         if isinstance(operator, Grouping)
         and operator.keys
-        and estimate_width(keys := _list_compared_attributes(operator)) >= WIDE_VALUE_BYTES
+        and estimate_width(keys := _list_compared_attributes(operator)) >= thresholds.WIDE_VALUE_BYTES
         and (context.settings.late_materialization == "on" or confirm_width(operator.child, keys, context))
     ]
 
 
 def split_groups(grouping: Grouping, root: Operator, context: PlanContext) -> Operator:
-    if isinstance(grouping, TopK) and estimate_width(grouping.keys) < WIDE_VALUE_BYTES:
+    if isinstance(grouping, TopK) and estimate_width(grouping.keys) < thresholds.WIDE_VALUE_BYTES:
         unique, repeated = _split_by_ties(grouping, context)
     else:
         unique, repeated = _split_by_hashes(grouping, context)
@@ -67,11 +67,14 @@ def _list_compared_attributes(grouping: Grouping) -> tuple[Attribute, ...]:
     """Returns the keys, and the wide values that break the ties of a narrow sort key."""
     if not isinstance(grouping, TopK) or grouping.count != 1 or not _list_narrow_orders(grouping):
         return grouping.keys
-    return (*grouping.keys, *(key.attribute for key in grouping.orders if key.attribute.width >= WIDE_VALUE_BYTES))
+    return (
+        *grouping.keys,
+        *(key.attribute for key in grouping.orders if key.attribute.width >= thresholds.WIDE_VALUE_BYTES),
+    )
 
 
 def _list_narrow_orders(top: TopK) -> tuple[SortKey, ...]:
-    return tuple(takewhile(lambda key: key.attribute.width < WIDE_VALUE_BYTES, top.orders))
+    return tuple(takewhile(lambda key: key.attribute.width < thresholds.WIDE_VALUE_BYTES, top.orders))
 
 
 def _split_by_ties(top: TopK, context: PlanContext) -> tuple[Operator, Operator]:

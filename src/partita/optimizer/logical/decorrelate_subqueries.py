@@ -32,10 +32,10 @@ from partita.ir.operators import (
 from partita.ir.sharing import copy_operator, has_free_domain, make_repeatable
 from partita.ir.types import is_integer_widening
 from partita.ir.uniqueness import split_equality
+from partita.model import thresholds
 from partita.optimizer.estimates import estimate_row_count
 from partita.optimizer.late_materialization.lift_filters import Steps, apply_steps, lift_filters
 from partita.optimizer.late_materialization.sampling import sample_narrow_filters
-from partita.optimizer.thresholds import WIDE_VALUE_BYTES
 
 _SELECTIVE_DOMAIN_RATIO = 10
 """A domain this many times smaller than the rows that it is joined with is worth computing, to filter them."""
@@ -73,7 +73,7 @@ def decorrelate_subqueries(root: Operator, context: PlanContext) -> Operator:
     if scans:
         if not any(can_fail(value) for node in (join, *walk_operators(join.right)) for value in node.operands):
             # The domain may hold the values of rows that a filter on a wide column removes.
-            left, steps = lift_filters(join.left, WIDE_VALUE_BYTES, find_attributes(*join.operands))
+            left, steps = lift_filters(join.left, thresholds.WIDE_VALUE_BYTES, find_attributes(*join.operands))
             join = replace(join, left=left)
         join = _compute_domain(join, scans, context)
     join = replace(join, right=decorrelate_subqueries(join.right, context), domain_id=None, domain=())

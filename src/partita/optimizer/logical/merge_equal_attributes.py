@@ -16,8 +16,8 @@ from partita.ir.operators import (
     walk_operators,
 )
 from partita.ir.sharing import replace_expressions
+from partita.model import thresholds
 from partita.optimizer.late_materialization.row_flow import list_row_inputs
-from partita.optimizer.thresholds import WIDE_VALUE_BYTES
 
 
 def reuse_definitions(root: Operator, context: PlanContext) -> Operator:
@@ -54,7 +54,7 @@ def remove_aliases(root: Operator, context: PlanContext) -> Operator:
 def _find_definitions(operator: Operator) -> dict[Expression, Attribute]:
     known = {value: a for child in list_row_inputs(operator) for value, a in _find_definitions(child).items()}
     for attribute, value in operator.definitions.items() if isinstance(operator, Project) else ():
-        is_narrow_call = isinstance(value, Call) and attribute.width < WIDE_VALUE_BYTES
+        is_narrow_call = isinstance(value, Call) and attribute.width < thresholds.WIDE_VALUE_BYTES
         if is_narrow_call and find_attributes(value) and not is_volatile(value):
             known[value] = attribute
     return known

@@ -41,8 +41,8 @@ from partita.ir.operators import (
 )
 from partita.ir.types import BOOLEAN
 from partita.ir.uniqueness import split_equality
+from partita.model import thresholds
 from partita.optimizer.estimates import estimate_width
-from partita.optimizer.thresholds import WIDE_VALUE_BYTES
 
 Predicates = Sequence[Expression]
 _MAX_ADDED_NODE_COUNT = 300
@@ -210,7 +210,7 @@ def _is_worth_copying(predicate: Expression, side: Operator, operands: Sequence[
 
 
 def _is_narrow(expression: Expression) -> bool:
-    return estimate_width(find_attributes(expression)) < WIDE_VALUE_BYTES
+    return estimate_width(find_attributes(expression)) < thresholds.WIDE_VALUE_BYTES
 
 
 def find_failing_operands(operator: Operator) -> list[Expression]:

@@ -19,12 +19,12 @@ from partita.ir.sharing import (
 )
 from partita.ir.types import ScalarType, contains_type
 from partita.ir.widths import estimate_input_width
+from partita.model import thresholds
 from partita.optimizer.estimates import estimate_width
 from partita.optimizer.logical.prune_partitions import prune_partitions
 from partita.optimizer.logical.push_filters import push_filters
 from partita.optimizer.members.merged_steps import MergedSteps
 from partita.optimizer.pruning import prune_plan
-from partita.optimizer.thresholds import WIDE_VALUE_BYTES
 
 
 @dataclass(frozen=True)
@@ -109,8 +109,10 @@ def _gains_from_sharing(reader: _Reader) -> bool:
         return False  # A LIMIT ends its own scan early.
     if (isinstance(consumer, op.Output) and not consumer.orders) or any(map(calls_python, reader.steps)):
         return True
-    is_summary = isinstance(consumer, op.Aggregate) or estimate_width(reader.leaf.attributes) >= WIDE_VALUE_BYTES
-    return is_summary and estimate_width(reader.operator.attributes) < WIDE_VALUE_BYTES
+    is_summary = (
+        isinstance(consumer, op.Aggregate) or estimate_width(reader.leaf.attributes) >= thresholds.WIDE_VALUE_BYTES
+    )
+    return is_summary and estimate_width(reader.operator.attributes) < thresholds.WIDE_VALUE_BYTES
 
 
 def _is_exchangeable(reader: _Reader) -> bool:
@@ -139,7 +141,11 @@ def _extract_wide_arguments(operator: op.Operator, context: PlanContext) -> op.O
     definitions = Definitions(context)
 
     def extract_value(value: Expression) -> Expression:
-        return definitions.define(value, "argument") if estimate_input_width(value) >= WIDE_VALUE_BYTES else value
+        return (
+            definitions.define(value, "argument")
+            if estimate_input_width(value) >= thresholds.WIDE_VALUE_BYTES
+            else value
+        )
 
     calls = {}
     for result, call in operator.calls.items():

@@ -22,8 +22,8 @@ from partita.ir.expressions import (
 from partita.ir.operators import Filter, Operator, Project, extend_operator, filter_operator
 from partita.ir.sharing import calls_python
 from partita.ir.widths import estimate_input_width
+from partita.model import thresholds
 from partita.optimizer.logical.push_filters import find_failing_operands
-from partita.optimizer.thresholds import WIDE_VALUE_BYTES
 
 Guard = tuple[Attribute, ...]
 """The symbols of predicates, in the order of their evaluation. It selects the rows that meet all of them."""
@@ -139,4 +139,4 @@ class MergedSteps:
 
 
 def _is_costly(expression: Expression) -> bool:
-    return can_fail(expression) or estimate_input_width(expression) >= WIDE_VALUE_BYTES
+    return can_fail(expression) or estimate_input_width(expression) >= thresholds.WIDE_VALUE_BYTES

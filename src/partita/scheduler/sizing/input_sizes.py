@@ -5,13 +5,12 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from partita.model import thresholds
 from partita.model.plan import BucketedInput, ExchangeInput, FetchInput, Plan, ScanInput, Source
 from partita.scheduler.graph.indexes import SourceIndex
 from partita.scheduler.graph.results import ResolvedInput, ResolvedSet
 from partita.scheduler.sizing.profile import Keys, SizeProfile, Sizes, build_profile, build_range_profile
 
-_FILE_COST_BYTES = 64 << 10
-"""Opening an input file and parsing its footer takes about as long as processing this many bytes."""
 _MAX_UNPACKED_FILE_COUNT = 16_384
 """The row groups of a file that holds less than one part in this many of its source count as equal in size."""
 _MIN_FETCHED_SHARE = 0.1
@@ -52,9 +51,9 @@ def _iterate_segments(index: SourceIndex, expansion: float) -> Iterator[tuple[in
         count, size_bytes = file.row_groups.count, file.row_groups.size_bytes
         if count > 1 and size_bytes * _MAX_UNPACKED_FILE_COUNT >= index.size_bytes:
             for row_group_index, size in enumerate(file.row_group_sizes):
-                yield 1, size * expansion + (_FILE_COST_BYTES if row_group_index == 0 else 0)
+                yield 1, size * expansion + (thresholds.INPUT_FILE_COST_BYTES if row_group_index == 0 else 0)
         elif count:
-            yield count, size_bytes * expansion + _FILE_COST_BYTES
+            yield count, size_bytes * expansion + thresholds.INPUT_FILE_COST_BYTES
 
 
 def get_exchange_profile(set_input: ResolvedInput) -> SizeProfile:

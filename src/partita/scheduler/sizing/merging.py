@@ -11,7 +11,7 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from partita.model.memory import MAX_EXCHANGE_BLOCK_BYTES
+from partita.model import thresholds
 from partita.model.plan import KeyRange
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.graph.indexes import RangeIndex
@@ -87,7 +87,7 @@ def choose_level_shapes(
         min_task_count,
     )
     # Each weight is what a step costs for every file that one of its tasks reads.
-    block_cost_per_byte = MAX_EXCHANGE_BLOCK_BYTES / config.open_cost_bytes / sub_range_bytes
+    block_cost_per_byte = thresholds.MAX_EXCHANGE_BLOCK_BYTES / config.open_cost_bytes / sub_range_bytes
     reader_weight = reader_count + (total_bytes + other_input_bytes) * block_cost_per_byte
     level_weight = task_count + total_bytes * block_cost_per_byte
     best_shapes: list[LevelShape] = []

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from partita.model import thresholds
 from partita.model.plan import ROUTING_KEY_COUNT, KeyRange
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.graph.layout import TaskSpec
@@ -13,8 +14,6 @@ from partita.scheduler.sizing.profile import Keys, SizeProfile
 _TAIL_TASKS_PER_SLOT_SHARE = 32
 """The last tasks are 1/32 to 1/16 of a slot's share of the stage, which bounds the idle time at its end."""
 _TASK_BYTES_PER_REPEATED_BYTE = 8
-_SMALL_PRODUCER_BYTES = 96 << 20
-"""Combining larger producers delays their stage by more than their readers gain (journal/exchange-pricing.md)."""
 
 
 def choose_task_sizes(
@@ -57,7 +56,7 @@ def limit_reader_count(
 
 def limit_producer_count(sizes: list[float], max_bytes: float, config: SchedulerConfig) -> list[float]:
     """Every reader opens each task's file. Return fewer tasks if there are many that are small."""
-    min_bytes = min(config.tail_task_bytes / 2, max_bytes / 2, _SMALL_PRODUCER_BYTES)
+    min_bytes = min(config.tail_task_bytes / 2, max_bytes / 2, thresholds.SMALL_PRODUCER_BYTES)
     task_count = max(min(sum(sizes) / min_bytes, config.max_stage_task_count), sum(sizes) / max_bytes)
     return _reduce_task_count(sizes, max(math.isqrt(config.min_merge_open_count), math.ceil(task_count), 1))
 

@@ -6,6 +6,7 @@ from collections.abc import Collection
 import msgspec
 import numpy as np
 
+from partita.model import thresholds
 from partita.model.plan import Plan
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.graph.layout import TaskSpec, divide_task
@@ -23,8 +24,6 @@ from partita.scheduler.sizing.skew import isolate_hot_keys
 
 _CHILD_COUNT = 4
 _MAX_PIECE_COUNT = 64
-_MIN_PIECE_BYTES_PER_FILE = 64 << 10
-"""Every piece opens the exchange files of the whole task."""
 
 
 def isolate_files(task: TaskState, paths: Collection[str]) -> tuple[TaskSpec, ...]:
@@ -60,7 +59,9 @@ def resize_task(task: TaskState, piece_count: int, plan: Plan, config: Scheduler
     """Like split_task, with up to piece_count pieces. Each has more rows to process than its fixed cost is worth."""
     task_set = task.task_set.get_resolved()
     file_count = sum(len(item.exchange_index.ranges.find_overlapping(task.spec.key_range)) for item in task_set.inputs)
-    min_bytes = max(config.min_task_bytes, count_broadcast_bytes(task_set), file_count * _MIN_PIECE_BYTES_PER_FILE)
+    min_bytes = max(
+        config.min_task_bytes, count_broadcast_bytes(task_set), file_count * thresholds.MIN_SPLIT_FILE_BYTES
+    )
     piece_count = min(piece_count, _MAX_PIECE_COUNT, int(task.spec.size_bytes / min_bytes))
     if piece_count < 2 or requires_single_task(task_set, plan):
         return ()

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from partita.model import thresholds
 from partita.model.memory import divide_memory
 from partita.model.plan import ALL_KEYS, BucketedInput, ExchangeInput, Plan
 from partita.model.settings import JobSettings
@@ -29,8 +30,6 @@ _MEMORY_PER_TASK_BYTE = 3
 """A task of this fraction of the memory limit sorts or joins its rows without spilling."""
 _SORT_BUFFER_FILL = 0.8
 """A producer whose rows fit its sort buffer writes them once. The rest allows for whole row groups and estimates."""
-_MIN_PRODUCER_LIMIT_BYTES = 64 << 20
-"""Smaller producers cost their consumers more in opens than spilling would cost them."""
 
 
 class Capacity(NamedTuple):
@@ -109,7 +108,7 @@ class StagePlanner:
         max_bytes = float(self.config.max_task_bytes)
         if not stage.writes_output or any(sink.options.partition_by for sink in self.plan.sink.outputs):
             sorted_bytes = divide_memory(memory_bytes).sort_bytes * _SORT_BUFFER_FILL
-            max_bytes = min(max_bytes, max(sorted_bytes, _MIN_PRODUCER_LIMIT_BYTES))
+            max_bytes = min(max_bytes, max(sorted_bytes, thresholds.MIN_PRODUCER_LIMIT_BYTES))
         elif not stage.is_row_wise:
             max_bytes = min(max_bytes, memory_bytes / _MEMORY_PER_TASK_BYTE)
         is_reader = find_scanned_input(task_set) is None
