@@ -3,14 +3,17 @@
 import os
 import re
 import shutil
+import tarfile
 from pathlib import Path
 
 import duckdb
+import polars
 import pytest
 import xxhash
 
 from partita.client.request import JobRequest
 from partita.client.submission import parse_request, submit_request
+from partita.duckdb_adapter.functions import PYTHON_VERSION
 from partita.model.status import JobStatus
 from partita.storage.cluster import read_latest_epoch
 from partita.storage.job_store import JobStore
@@ -18,10 +21,10 @@ from partita.storage.output_manifest import read_output_manifest
 from partita.storage.reports import read_status
 from partita.storage.submission import list_job_ids
 from partita.storage.verification import verify_output
+from tests.storage.write_fixture import ARCHIVE_NAME, FIXTURES_DIRECTORY, LATEST_ROWS, SCENARIOS, connect_session
 from tests.support.cluster import Cluster
 from tests.support.command import run_command
 
-FIXTURES_DIRECTORY = Path(__file__).parent / "fixtures"
 EXPECTED_ROWS = [(key, 15 + key) for key in range(5)]
 
 
@@ -36,6 +39,8 @@ def cluster(fixture_directory, tmp_path):
     shutil.copytree(fixture_directory / "storage", tmp_path / "storage")
     edit_records(tmp_path, "*", r"/tmp/tmp\w+", str(tmp_path))
     write_input(tmp_path / "input.parquet", 20)
+    if (fixture_directory / "input.parquet").exists():  # Later format versions store the size of an input file.
+        os.utime(shutil.copy(fixture_directory / "input.parquet", tmp_path), (0, 0))
     with Cluster(tmp_path) as cluster:
         yield cluster
 
@@ -135,8 +140,9 @@ def test_interrupted_in_place_update_is_not_applied_again(cluster, tmp_path, is_
 @pytest.mark.parametrize("pattern", ["input*", "./input*", "[i, and ]nput*"])
 def test_interrupted_job_reads_its_listing_from_its_working_directory(cluster, tmp_path, pattern):
     store = reopen_failed_job(cluster, tmp_path)
-    for name in ("spec", "plan"):
-        edit_records(tmp_path, name, re.escape(f"{tmp_path}/input"), pattern)
+    edit_records(tmp_path, "spec", re.escape(f"{tmp_path}/input"), pattern)
+    edit_records(tmp_path, "plan", re.escape(f'"description":"{tmp_path}/input'), f'"description":"{pattern}')
+    edit_records(tmp_path, "plan", re.escape(f"{tmp_path}/input"), f"{tmp_path}/{pattern}")
     write_input(tmp_path / "input-added.parquet", 100)
     continue_job(cluster, "wait", store)
     assert_output_is_exact(tmp_path / "output")
@@ -148,3 +154,81 @@ def test_job_whose_input_changed_fails(cluster, tmp_path):
     os.utime(tmp_path / "input.parquet", (0, store.read_spec().submitted_at + 1))
     assert "input.parquet has changed" in continue_job(cluster, "resume", store, exit_code=1).stderr
     assert not (tmp_path / "output").exists()
+
+
+@pytest.fixture(params=sorted(FIXTURES_DIRECTORY.glob(f"*/{ARCHIVE_NAME}")), ids=lambda path: path.parent.name)
+def scenario_cluster(request, name, tmp_path, monkeypatch):
+    """Has no node yet. The test runs in the scenario's directory, and the nodes outside it."""
+    with tarfile.open(request.param) as archive:
+        archive.extractall(tmp_path, [item for item in archive if Path(item.name).parts[0] == name])
+    edit_records(tmp_path / name, "*", rf"/tmp/tmp\w+(?=/{name})", str(tmp_path))
+    edit_records(tmp_path / name, "listings", r'("planned_version":\[\d+),\d+', r"\1,0")  # tar rounds the times.
+    for path in tmp_path.rglob("*"):
+        os.utime(path, (0, 0))
+    monkeypatch.chdir(tmp_path / name)
+    with Cluster(tmp_path / name) as cluster:
+        cluster.python_command = ["env", "--chdir=/", *cluster.python_command]
+        yield cluster
+
+
+def read_scenario_rows(name):
+    frame = polars.read_delta("table") if SCENARIOS[name].options else polars.read_parquet("output/*.parquet")
+    return sorted(frame.rows())
+
+
+def compute_scenario_rows(name):
+    table_query = LATEST_ROWS.replace("*", "[01]")
+    query = SCENARIOS[name].query.replace("shout", "upper").replace("FROM delta_scan('table')", table_query)
+    return sorted(duckdb.sql(f"({table_query}) UNION ALL {query}" if "append" in name else query).fetchall())
+
+
+def refresh_table(cluster):
+    scenario = SCENARIOS["failed_refresh"]
+    with connect_session(cluster) as session:
+        return session.submit(scenario.script, **scenario.options, force=True).wait().table
+
+
+@pytest.mark.parametrize("name", SCENARIOS)
+def test_unfinished_job_commits(scenario_cluster, name):
+    scenario = SCENARIOS[name]
+    store = find_job(scenario_cluster, scenario.state)
+    if any(function.python_version != PYTHON_VERSION for function in store.read_plan_summary().functions):
+        pytest.skip("the function was serialized by another version of Python")
+    assert read_status(store, store.read_history(), JobStatus).job_id == store.job_id
+    continue_job(scenario_cluster, "resume" if scenario.state == "failed" else "wait", store)
+    assert read_scenario_rows(name) == compute_scenario_rows(name)
+    run_command("verify", scenario.output_name)
+    assert {path.stat().st_mode & 0o027 for path in Path(scenario.output_name).rglob("part-*")} == {0}
+
+
+@pytest.mark.parametrize("name", ["publishing_append"])
+def test_repeated_append_is_applied_once(scenario_cluster, name):
+    store = find_job(scenario_cluster, "publishing")
+    scenario_cluster.start_driver()
+    scenario_cluster.start_worker()
+    scenario_cluster.wait_for_cleanup(store)
+    with connect_session(scenario_cluster) as session:
+        session.submit(SCENARIOS[name].script, **SCENARIOS[name].options, force=True).wait()
+    assert read_scenario_rows(name) == compute_scenario_rows(name)
+
+
+@pytest.mark.parametrize("name", ["failed_refresh"])
+def test_table_is_refreshed_and_an_older_job_cannot_replace_it(scenario_cluster, name):
+    run_command("verify", "table")
+    store = find_job(scenario_cluster, "failed")
+    scenario_cluster.start_driver()
+    scenario_cluster.start_worker()
+    assert refresh_table(scenario_cluster).version == 2
+    assert refresh_table(scenario_cluster).reused_row_count == 296
+    result = run_command("resume", store.job_id, "--storage", "storage", "--force", exit_code=1)
+    assert "table has changed" in result.stderr
+    assert read_scenario_rows(name) == compute_scenario_rows(name)
+    assert "day1" in run_command("status", "--all", "--storage", "storage").stdout
+
+
+@pytest.mark.parametrize("name", ["running_table_scan"])
+def test_job_reads_the_table_version_of_its_submission(scenario_cluster, name):
+    Path("job.sql").write_text(SCENARIOS["failed_refresh"].script)
+    run_command("run", "job.sql", "--output-format", "delta", "--overwrite", "--force")
+    continue_job(scenario_cluster, "wait", find_job(scenario_cluster, "running"))
+    assert read_scenario_rows(name) == compute_scenario_rows(name)

@@ -125,7 +125,9 @@ def main():
     with tempfile.TemporaryDirectory() as directory, tarfile.open(fixture_directory / ARCHIVE_NAME, "w:gz") as archive:
         for name, scenario in SCENARIOS.items():
             _write_scenario(path := Path(directory, name), scenario)
-            archive.add(path, name, filter=lambda item: None if any(map(Path(item.name).match, ignored_names)) else item)
+            archive.add(
+                path, name, filter=lambda item: None if any(map(Path(item.name).match, ignored_names)) else item
+            )
 
 
 if __name__ == "__main__":

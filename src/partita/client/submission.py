@@ -7,7 +7,7 @@ import msgspec
 import xxhash
 
 from partita.client.discovery import wait_for_cluster
-from partita.client.earlier_format import is_continued_by
+from partita.client.earlier_format import has_same_other_inputs, is_continued_by
 from partita.client.in_place_update import list_other_inputs, list_unreported_updates, mark_if_in_place
 from partita.client.job import JobClient
 from partita.client.permissions import check_permissions, read_output_umask
@@ -113,13 +113,16 @@ def _find_job_by_request(
     if not (request.overwrite or (request.settings.table and planned_job)):
         return None
     for job in list_unreported_updates(storage):
-        if _is_same_request(job, request, script) and (
-            planned_job is None
-            or list_other_inputs(planned_job.listings, script.output_path)
-            == list_other_inputs(job.store.read_listings(), script.output_path)
-        ):
+        if _is_same_request(job, request, script) and (planned_job is None or _has_same_inputs(job, planned_job)):
             return Submission(job, "resumed")
     return None
+
+
+def _has_same_inputs(job: JobClient, planned_job: PlannedJob) -> bool:
+    if job.store.has_earlier_format():
+        return has_same_other_inputs(job, planned_job)
+    path = job.spec.output_path
+    return list_other_inputs(planned_job.listings, path) == list_other_inputs(job.store.read_listings(), path)
 
 
 def _is_same_request(job: JobClient, request: JobRequest, script: Script) -> bool:

@@ -12,7 +12,7 @@ from partita.model.status import FINAL_JOB_STATES, JobError, JobState, JobStatus
 from partita.model.table import TableIntent, TableState
 from partita.model.task import TaskResult
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 """Version of every record and output manifest that is written. All earlier versions are read."""
 DEFAULT_STALL_TIMEOUT_SECONDS = 3600.0
 OUTPUT_MANIFEST_NAME = "_manifest.json"
@@ -45,8 +45,11 @@ class JobSpec(Record, frozen=True):
 
     @property
     def submission_id(self) -> str:
-        """Distinguishes this job from one that had its id earlier, or has it in another storage directory."""
-        return xxhash.xxh3_64_hexdigest(f"{self.fingerprint} {self.submitted_at!r}".encode())
+        """Distinguishes this job from one that had its id earlier, or has it in another storage directory.
+
+        It changes with FORMAT_VERSION, so that a migrated job finds no task record of its earlier plan.
+        """
+        return xxhash.xxh3_64_hexdigest(f"{self.fingerprint} {self.submitted_at!r} {FORMAT_VERSION}".encode())
 
 
 class EpochRecord(Record, frozen=True):

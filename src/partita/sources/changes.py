@@ -1,10 +1,11 @@
 """Finds the input files that were replaced since a job was submitted, and whether its plan still fits them."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from partita.duckdb_adapter.databases import borrow_database
 from partita.model.errors import PlanningError
 from partita.model.plan import FileVersion, PlannedJob, Source
+from partita.model.plan_summary import ListedFile
 from partita.sources.resolve import resolve_source
 from partita.sources.versions import read_file_versions
 from partita.storage.interface import translate_storage_errors
@@ -32,6 +33,18 @@ def find_replaced_files(job: PlannedJob) -> dict[str, FileVersion]:
             _check_source_unchanged(source, list(changes))
         replaced_files |= changes
     return replaced_files
+
+
+def find_changed_paths(job: PlannedJob, submitted_files: Mapping[str, ListedFile], submitted_at: float) -> set[str]:
+    """Returns the input files of job that a job of an earlier format version lacks, or has in another version."""
+    return {
+        file.path
+        for source, listing in zip(job.plan.sources, job.listings, strict=True)
+        if source.format != "table"
+        for file in listing
+        if file.path not in submitted_files
+        or not submitted_files[file.path].is_unchanged(file.planned_version, submitted_at)
+    }
 
 
 def _check_source_unchanged(source: Source, changed_paths: Sequence[str]) -> None:

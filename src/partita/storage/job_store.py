@@ -21,7 +21,7 @@ from partita.model.job import (
     TaskSplit,
 )
 from partita.model.plan import InputFile, Plan, PlannedJob
-from partita.model.plan_summary import ListedFile, PlanSummary
+from partita.model.plan_summary import ListedFile, PlanSummary, SourceSummary
 from partita.storage import layout
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.interface import Storage, is_present, read_if_present, translate_storage_errors
@@ -98,9 +98,11 @@ class JobStore:
     def read_plan_summary(self) -> PlanSummary:
         return self._read_submitted_record(layout.PLAN_NAME, PlanSummary)
 
-    def read_submitted_paths(self) -> list[list[str]]:
+    def read_submitted_inputs(self) -> list[tuple[SourceSummary, list[ListedFile]]]:
+        """For a job of an earlier format version. Omits the files of the table that the job replaces."""
         listings = self._read_submitted_record(layout.LISTINGS_NAME, list[list[ListedFile]])
-        return [[file.path for file in listing] for listing in listings]
+        inputs = zip(self.read_plan_summary().sources, listings, strict=True)
+        return [(source, listing) for source, listing in inputs if source.format != "table"]
 
     @translate_storage_errors()
     def has_earlier_format(self) -> bool:

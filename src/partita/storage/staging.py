@@ -173,7 +173,7 @@ def restage_output(store: JobStore, intent: CommitIntent, aborted_path: str) -> 
             job_directory.create_directory(directory)
         job_directory.run_parallel(link_file, names)
         job_directory.create_empty_file(staging_path + layout.FENCE_SUFFIX)
-        _finish_directories(job_directory, directories, store.read_plan().sink.umask)
+        _finish_directories(job_directory, directories, store.read_plan_summary().sink.umask)
     return CommitIntent(intent.commit_id, staging_path, time.time())
 
 
