@@ -11,7 +11,7 @@ import msgspec
 from partita.api.catalog import Catalog, translate_duckdb_errors
 from partita.api.definition import Definition, SqlValue, format_column_list, format_script
 from partita.api.job import Job, JobLauncher
-from partita.api.python_functions import build_batch_function, resolve_file_paths
+from partita.api.python_functions import build_batch_function, parse_function_options, resolve_file_paths
 from partita.api.result_types import choose_stored_type
 from partita.client.request import JobRequest
 from partita.client.submission import parse_request
@@ -98,18 +98,23 @@ class Dataset:
         return Dataset(self.context, definition, columns, bucket_count or self.bucket_count, is_repartitioned=True)
 
     def map_batches(
-        self, function: Callable[[Any], Any], schema: Any = None, *, files: Sequence[str | os.PathLike[str]] = ()
+        self,
+        function: Callable[[Any], Any],
+        schema: Any = None,
+        *,
+        files: Sequence[str | os.PathLike[str]] = (),
+        version: str | None = None,
     ) -> "Dataset":
         """Replaces each pyarrow.RecordBatch by the RecordBatch, Table or dictionary of columns that function returns.
 
         schema is the pyarrow.Schema of the result, by default that of the input. function may add and drop rows, but
         what it makes of a row must not depend on the other rows of the batch. Ends a declared partitioning.
+        files and version are those of Session.create_function.
         """
-        catalog = self.context.catalog
+        catalog, options = self.context.catalog, parse_function_options(version)
         name, paths = catalog.generate_function_name("map_batches"), resolve_file_paths(files)
-        catalog.add_function(
-            partial(build_batch_function, catalog.connection, name, function, self.definition.columns, schema, paths)
-        )
+        arguments = catalog.connection, name, function, self.definition.columns, schema, paths, options
+        catalog.add_function(partial(build_batch_function, *arguments))
         call = f"{name}(struct_pack({format_column_list(list(self.schema))}))"
         return self._derive(f"SELECT result.* FROM (SELECT unnest({call}) AS result FROM {self.definition.view_name})")
 

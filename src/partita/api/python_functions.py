@@ -10,14 +10,17 @@ import sysconfig
 import types
 import typing
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from operator import attrgetter
 from pathlib import Path
 from typing import Any, Literal
 
 import duckdb
+import xxhash
 from duckdb.sqltypes import DuckDBPyType
 
 from partita.api.catalog import translate_duckdb_errors
+from partita.api.code_digest import CodeHasher
 from partita.duckdb_adapter.functions import PYTHON_VERSION, restore_cache_wrapper
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError, UsageError
@@ -38,7 +41,9 @@ def resolve_file_paths(files: Sequence[str | os.PathLike[str]]) -> list[Path]:
     return paths
 
 
-def parse_function_options(timeout: float | str | None, on_error: str, memory: int | str | None) -> dict[str, Any]:
+def parse_function_options(
+    version: str | None, timeout: float | str | None = None, on_error: str = "raise", memory: int | str | None = None
+) -> dict[str, Any]:
     """Returns fields of PythonFunction."""
     timeout_seconds, memory_bytes = convert_duration(timeout), convert_size(memory) or 0
     if timeout_seconds is not None and not 0 < timeout_seconds < math.inf:
@@ -47,7 +52,14 @@ def parse_function_options(timeout: float | str | None, on_error: str, memory: i
         raise UsageError(f"memory is {memory!r}: it must be None or a size such as '2GB'")
     if on_error not in ("raise", "null"):
         raise UsageError(f"on_error is {on_error!r}: use 'raise' or 'null'")
-    return {"timeout_seconds": float(timeout_seconds or 0), "on_error": on_error, "memory_bytes": int(memory_bytes)}
+    if version is not None and not (isinstance(version, str) and version.strip() and version.isprintable()):
+        raise UsageError(f"version is {version!r}: it must be None or a line of text, such as '1'")
+    return {
+        "version": version or "",
+        "timeout_seconds": float(timeout_seconds or 0),
+        "on_error": on_error,
+        "memory_bytes": int(memory_bytes),
+    }
 
 
 def build_sql_function(
@@ -66,8 +78,7 @@ def build_sql_function(
     if isinstance(parameter_types, str) or not parameter_types:
         raise UsageError(f"function {name} needs a list of at least one parameter type, such as ['VARCHAR']")
     return_type = return_type or _get_annotated_type(function, "return")
-    code, files = _serialize_code(function), tuple(map(describe_function_file, file_paths))
-    return PythonFunction(name, kind, tuple(parameter_types), return_type, code, PYTHON_VERSION, files, **options)
+    return _build_function(name, kind, tuple(parameter_types), return_type, function, file_paths, options)
 
 
 def build_batch_function(
@@ -77,6 +88,7 @@ def build_batch_function(
     columns: Sequence[Column],
     schema: Any,
     file_paths: Sequence[Path],
+    options: Mapping[str, Any],
 ) -> PythonFunction:
     """schema is a pyarrow.Schema, or None if the function returns the columns that it receives."""
     for column in columns:
@@ -91,8 +103,22 @@ def build_batch_function(
             relation = connection.from_arrow(schema.empty_table())
         output_columns = list(map(Column, relation.columns, map(str, relation.types)))
     parameter_type, return_type = _format_row_type(columns), f"{_format_row_type(output_columns)}[]"
-    code, files = _serialize_code((function, schema)), tuple(map(describe_function_file, file_paths))
-    return PythonFunction(name, "batch", (parameter_type,), return_type, code, PYTHON_VERSION, files)
+    return _build_function(name, "batch", (parameter_type,), return_type, (function, schema), file_paths, options)
+
+
+def _build_function(
+    name: str,
+    kind: Literal["scalar", "arrow", "batch"],
+    parameter_types: tuple[str, ...],
+    return_type: str,
+    value: object,
+    file_paths: Sequence[Path],
+    options: Mapping[str, Any],
+) -> PythonFunction:
+    (code, digest), files = _serialize_code(value), tuple(map(describe_function_file, file_paths))
+    return PythonFunction(
+        name, kind, parameter_types, return_type, code, PYTHON_VERSION, files, code_digest=digest, **options
+    )
 
 
 def _is_changed_by_arrow(data_type: DuckDBPyType) -> bool:
@@ -117,8 +143,8 @@ def _get_annotated_type(function: Callable[..., Any], name: str) -> str:
         ) from error
 
 
-def _serialize_code(value: object) -> bytes:
-    """Code from installed packages is stored by name. All other code is stored by value, and so identifies the job."""
+def _serialize_code(value: object) -> tuple[bytes, str]:
+    """Returns the pickle and its digest. Code from installed packages is stored by name, and all other by value."""
     import cloudpickle
 
     class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
@@ -137,8 +163,11 @@ def _serialize_code(value: object) -> bytes:
     for module in modules:
         cloudpickle.register_pickle_by_value(module)
     try:
-        Pickler(file := io.BytesIO()).dump(value)
-        return file.getvalue()
+        (pickler := Pickler(file := io.BytesIO())).dump(value)
+        digest = xxhash.xxh3_128_hexdigest(file.getbuffer())
+        with suppress(RecursionError):  # Pickle reaches deeper. Its bytes may differ for equal code, never the reverse.
+            digest = CodeHasher(pickler).compute_digest(value)
+        return file.getvalue(), digest
     except Exception as error:  # An object's __reduce__ may raise anything.
         raise UsageError(
             f"the function cannot be sent to workers: {error}. Create connections, locks and models inside it."

@@ -82,6 +82,7 @@ class Session:
         *,
         kind: Literal["scalar", "arrow"] = "scalar",
         files: Sequence[str | os.PathLike[str]] = (),
+        version: str | None = None,
         timeout: float | str | None = None,
         on_error: Literal["raise", "null"] = "raise",
         memory: int | str | None = None,
@@ -91,11 +92,12 @@ class Session:
 
         A scalar function is not called if an argument is NULL. An Arrow function receives and returns whole arrays.
         Each submission stores the function, its variables and files; partita.get_file_path locates the copies.
+        A refresh reuses its results only if it has a version, and that, its code and its files are unchanged.
         timeout limits each call. With on_error="null", a row that raises or times out gives NULL, and is counted in
         JobStatus.function_error_count. memory is what the function holds in each executor, such as its model.
         """
         arguments = name, function, kind, parameter_types, return_type, resolve_file_paths(files)
-        options = parse_function_options(timeout, on_error, memory)
+        options = parse_function_options(version, timeout, on_error, memory)
         self._context.catalog.add_function(partial(build_sql_function, *arguments, options), replace=replace)
 
     def submit(

@@ -21,6 +21,7 @@ from partita.model.errors import (
     StorageUnavailableError,
     UsageError,
 )
+from partita.model.functions import PythonFunction
 from partita.model.job import JobSpec
 from partita.model.plan import PlannedJob
 from partita.model.version import __version__
@@ -127,16 +128,18 @@ def _has_same_inputs(job: JobClient, planned_job: PlannedJob) -> bool:
 
 def _is_same_request(job: JobClient, request: JobRequest, script: Script) -> bool:
     spec, functions = job.spec, job.store.read_plan_summary().functions
-    requested = (request.script, request.settings, script.output_path, request.overwrite, request.functions)
-    return requested == (spec.script, spec.settings, spec.output_path, spec.overwrite, functions)
+    requested = (request.script, request.settings, script.output_path, request.overwrite, len(request.functions))
+    stored = (spec.script, spec.settings, spec.output_path, spec.overwrite, len(functions))
+    return requested == stored and all(map(PythonFunction.is_same_as, request.functions, functions))
 
 
 def _build_spec(job_id: str, request: JobRequest, planned_job: PlannedJob) -> JobSpec:
     plan = planned_job.plan
     schemas = [(source.columns, source.options) for source in plan.sources]
     table = plan.sink.table and plan.sink.table.previous_entry_hash
+    functions = [function.identity for function in request.functions]
     # The setup statements hold settings that come from the environment, such as the time zone.
-    identity = (schemas, () if plan.pins_clock else plan.setup_statements, request.functions, plan.sink.umask)
+    identity = (schemas, () if plan.pins_clock else plan.setup_statements, functions, plan.sink.umask)
     return build_job_spec(
         job_id,
         request.script,

@@ -4,7 +4,9 @@ import os
 from collections.abc import Iterable
 from typing import Literal
 
+import msgspec
 import xxhash
+from msgspec.structs import replace
 
 from partita.model.record import Record
 
@@ -42,11 +44,42 @@ class PythonFunction(Record, frozen=True):
     on_error: Literal["raise", "null"] = "raise"
     memory_bytes: int = 0
     """What the function holds in each executor, such as its model."""
+    version: str = ""
+    """The user changes it whenever anything that the function reads changes, apart from its code and files."""
+    code_digest: str = ""
+    """Unlike code, the same in every process. Empty in format versions 1 and 2."""
+
+    @property
+    def identity(self) -> str:
+        """Equal if two submissions belong to the same job."""
+        files = tuple(FunctionFile(*item) for item in sorted((file.name, file.content_hash) for file in self.files))
+        portable = replace(self, code=b"" if self.code_digest else self.code, files=files)
+        return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(portable))
+
+    @property
+    def reuse_identity(self) -> str | None:
+        """Equal if a later job may reuse the function's results. None if no job may."""
+        return replace(self, memory_bytes=0).identity if self.version else None
+
+    def is_same_as(self, stored: "PythonFunction") -> bool:
+        return (self if stored.code_digest else replace(self, code_digest="")).identity == stored.identity
 
     @property
     def file_directory(self) -> str:
         """Holds the copies of files, relative to the job directory. Other contents have another directory."""
         return f"function-files-{xxhash.xxh3_128_hexdigest(ascii(self.files).encode())}"
+
+
+def explain_missing_version(functions: Iterable[PythonFunction]) -> str:
+    """Returns why the results of these functions cannot be reused, or "" if they can."""
+    for function in functions:
+        if function.reuse_identity is None:
+            method_name = "map_batches" if function.kind == "batch" else "create_function"
+            return (
+                f'the Python function {function.name} has no version. Pass version="1" to {method_name}, '
+                "and change it whenever a file, module or package that the function reads changes"
+            )
+    return ""
 
 
 def sum_function_memory(functions: Iterable[PythonFunction], sql: str) -> int:

@@ -1,0 +1,104 @@
+"""A function's identity follows its code and variables, and nothing of the process that submits it."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+import partita
+from partita.api.python_functions import build_sql_function, parse_function_options
+
+MODULE = """
+import enum
+WORDS = {f"word{index}" for index in range(30)}
+class Label(enum.Enum):
+    KEEP = 1
+    DROP = 2
+    REVIEW = 3
+def is_even(number):
+    return number == 0 or is_odd(number - 1)
+def is_odd(number):
+    return number != 0 and is_even(number - 1)
+"""
+PROGRAM = """
+import abc, collections, dataclasses, functools, os, re, numpy, rules
+from partita.api.python_functions import build_sql_function, resolve_file_paths
+class WordSet(set):
+    pass
+@dataclasses.dataclass
+class Scorer(abc.ABC):
+    words: frozenset = frozenset(rules.WORDS)
+    def score_text(self, text):
+        return Scorer and text in self.words and text in {"a", "b", "c", "d"}
+@functools.cache
+def load_model():
+    return 0.25
+text = "ab" * len(rules.WORDS)
+VARIABLES = [
+    {word: len(word) for word in rules.WORDS}, collections.Counter(rules.WORDS), WordSet(rules.WORDS), set(rules.Label),
+    collections.defaultdict(int, dict.fromkeys(rules.WORDS, 7)), collections.OrderedDict(x=1, y=2), re.compile("a+"),
+    numpy.arange(5), Scorer().score_text,
+    (text, text if os.environ["PYTHONHASHSEED"] == "1" else "ab" * len(rules.WORDS)),
+]
+VARIABLES.append(VARIABLES)
+def build_function(limit):
+    return lambda text, weight=1: (VARIABLES, rules, load_model(), limit)
+paths = resolve_file_paths(list({"model.bin", "words.txt"}))
+print(build_sql_function("f", build_function(100), "scalar", ["TEXT"], "TEXT", paths, {"version": "1"}).reuse_identity)
+"""
+EDITS = [
+    ("range(30)", "range(31)"),
+    ("REVIEW = 3", "REVIEW = 4"),
+    ("number != 0", "number > 0"),
+    ('"c", "d"', '"c", "e"'),
+    ("0.25", "0.5"),
+    (", 7)", ", 8)"),
+    ("x=1, y=2", "y=2, x=1"),
+    ('"a+"', '"a+", re.I'),
+    ("arange(5)", "arange(1, 6)"),
+    ("weight=1", "weight=True"),
+    ("(100)", "(101)"),
+    ('"version": "1"', '"version": "2"'),
+    ("weights", "new weights"),
+]
+
+
+def compute_identity(directory, hash_seed, edit=("", "")):
+    directory.mkdir()
+    padding = "# A comment.\n" * hash_seed
+    texts = {"rules.py": padding + MODULE, "program.py": padding + PROGRAM, "model.bin": "weights", "words.txt": ""}
+    for name, text in texts.items():
+        (directory / name).write_text(text.replace(*edit))
+    environment = os.environ | {"PYTHONHASHSEED": str(hash_seed)}
+    return subprocess.check_output([sys.executable, "program.py"], cwd=directory, env=environment)
+
+
+def test_identity_is_independent_of_hash_seed_path_and_line_numbers(tmp_path):
+    assert len({compute_identity(tmp_path / str(seed), seed) for seed in range(1, 5)}) == 1
+
+
+def test_each_edit_changes_the_identity(tmp_path):
+    identities = {compute_identity(tmp_path / str(index), 1, edit) for index, edit in enumerate([("", ""), *EDITS])}
+    assert len(identities) == len(EDITS) + 1
+
+
+def build_function(value, version):
+    return build_sql_function("f", lambda _: value, "scalar", ["TEXT"], "TEXT", [], parse_function_options(version))
+
+
+def test_function_without_version_has_no_reuse_identity():
+    assert build_function(1, None).reuse_identity is None
+
+
+def test_deeply_nested_variable_is_part_of_the_identity():
+    values = [1, 2]
+    for _ in range(400):
+        values = [{"child": value} for value in values]
+    assert len({build_function(value, "1").reuse_identity for value in values}) == 2
+
+
+@pytest.mark.parametrize("version", ["", 1, False])
+def test_invalid_version_is_refused(version):
+    with pytest.raises(partita.UsageError, match="version is"):
+        build_function(1, version)
