@@ -1,7 +1,10 @@
+import hashlib
 import os
+import zlib
 
 import pytest
 
+from partita.execution.moosefs_checksums import BlockChecksums
 from partita.model.errors import StorageUnavailableError
 from partita.storage.posix import PosixStorage
 from partita.storage.records import create_exclusively
@@ -53,3 +56,19 @@ def test_record_that_was_damaged_before_fsync_returned_is_not_linked(tmp_path, m
     with pytest.raises(OSError, match="differs from what was written"):
         create_exclusively(PosixStorage(tmp_path), "record", b"the record's content")
     assert not (tmp_path / "record").exists()
+
+
+@pytest.mark.parametrize(
+    ("line", "is_confirmed"),
+    [("copy 1: host:9422 ({})", True), ("copy 1: host:9422 ; {}", True), ("EC part DF0: host:9422 ; {}", False)],
+    ids=["MooseFS 3", "MooseFS 4", "erasure coding"],
+)
+def test_stored_checksums_are_parsed(tmp_path, monkeypatch, line, is_confirmed):
+    block = b"x" * 65536
+    digest = hashlib.md5(zlib.crc32(block).to_bytes(4, "big")).hexdigest().upper()
+    line = line.format(f"status:VALID ; blocks: 1 ; checksum digest: {digest}")
+    (program := tmp_path / "mfsfileinfo").write_text(f"#!/bin/sh\necho '\n\tchunk 0: 1_1\n\t\t{line}'\n")
+    program.chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path))
+    (checksums := BlockChecksums()).update(memoryview(block))
+    assert checksums.confirm_file(tmp_path / "data") == is_confirmed

@@ -129,6 +129,14 @@ def test_gc_keeps_everything_that_a_job_can_need(storage, output_path):
     assert all(store.read_task_record("s0", 0) for store in stores)
 
 
+def test_gc_expires_another_users_job_only_with_force(storage, store, monkeypatch):
+    store.commit_decision(JobHistory(), Failure("error", 1.0))
+    monkeypatch.setattr(os, "geteuid", lambda: 54321)
+    (problem,) = collect_garbage(storage, 100 * DAY_SECONDS).problems
+    assert "--force" in problem and store.read_history().state == "failed"
+    assert collect_garbage(storage, 100 * DAY_SECONDS, force=True).expired_job_ids == ["job"]
+
+
 def test_gc_expires_a_failed_job_and_keeps_its_outcome(storage, store):
     write_log(store, "attempt", "traceback")
     store.commit_decision(JobHistory(), Failure("error", 1.0))

@@ -28,8 +28,18 @@ def test_nothing_is_created_below_an_unmounted_mount_point(tmp_path, monkeypatch
     assert Path(initialize_storage(mount_point / storage_name).directory, "jobs").is_dir()
 
 
-@pytest.mark.parametrize(("fields", "reason"), [(b"nfs4 rw,nocto", "nocto"), (b"fuse.s3fs rw", "not atomic")])
+@pytest.mark.parametrize(
+    ("fields", "reason"),
+    [(b"nfs4 rw,nocto", "nocto"), (b"fuse.s3fs rw", "not atomic"), (b"nfs rw,noac", "lookupcache=positive")],
+)
 def test_unsafe_mount_is_refused(storage, monkeypatch, fields, reason):
     monkeypatch.setattr(mount, "read_mount_table", lambda: b"server:/ / %s 0 0\n" % fields)
     with pytest.raises(UsageError, match=reason):
         probe_mount(storage)
+
+
+@pytest.mark.parametrize("fields", [b"nfs4 rw,lookupcache=pos", b"nfs rw,lookupcache=none"])
+def test_nfs_without_cached_failed_lookups_is_accepted(storage, monkeypatch, fields):
+    monkeypatch.setattr(mount, "read_mount_table", lambda: b"server:/ / %s 0 0\n" % fields)
+    probe_mount(storage)
+    assert storage.list_directory("scratch") == []

@@ -8,7 +8,7 @@ import pyarrow as pa
 
 from partita.execution.congestion import ReadLimiter
 
-PAGE_BYTES = 4096
+PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")  # Lustre requires this alignment, which is up to 64 KiB on ARM and POWER.
 _read_limiter = ReadLimiter(target_delay_seconds=0.5)
 
 

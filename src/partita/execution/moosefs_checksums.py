@@ -19,7 +19,7 @@ _BLOCK_BYTES = 64 << 10
 _CRC_BYTES = 4
 _CHUNK_TABLE_BYTES = 1024 * _CRC_BYTES
 _CHUNK_HEADING = re.compile(rb"^\tchunk \d+: ", re.MULTILINE)
-_VALID_COPY = re.compile(rb"\(status:VALID(?: ; blocks: \d+ ; checksum digest: ([0-9A-F]{32}))?\)")
+_VALID_COPY = re.compile(rb"\tcopy \d+: \S+ (?:\(|; )status:VALID(?: ; blocks: \d+ ; checksum digest: (\w{32}))?")
 
 
 def has_moosefs_client() -> bool:

@@ -50,6 +50,8 @@ def find_mount_hazard(path: Path, mount_table: bytes) -> str | None:
         return f"link and rename are not atomic across machines on {mount.file_system}"
     if "nocto" in mount.options and "noac" not in mount.options:
         return "the mount option nocto lets a listing or a file's size stay outdated after open"
+    if mount.file_system in ("nfs", "nfs4") and {"lookupcache=pos", "lookupcache=none"}.isdisjoint(mount.options):
+        return "NFS without the mount option lookupcache=positive can report an existing file as absent"
     return None
 
 

@@ -13,7 +13,7 @@ from partita.storage.interface import Storage, list_if_present, translate_storag
 from partita.storage.job_store import JobStore
 from partita.storage.replaced_outputs import remove_replaced_output
 from partita.storage.state.store import StateStore
-from partita.storage.submission import list_job_ids
+from partita.storage.submission import get_user_name, list_job_ids
 
 DEFAULT_RETENTION_SECONDS = 7 * 24 * 3600.0
 _ABANDONED_AFTER_SECONDS = 24 * 3600.0
@@ -30,16 +30,17 @@ class CollectionReport(msgspec.Struct):
 
 @translate_storage_errors()
 def collect_garbage(
-    storage: Storage, now: float, retention_seconds: float = DEFAULT_RETENTION_SECONDS
+    storage: Storage, now: float, retention_seconds: float = DEFAULT_RETENTION_SECONDS, force: bool = False
 ) -> CollectionReport:
     """Expire jobs that failed, and remove the logs of jobs that finished, more than retention_seconds before now.
 
     The clock only selects candidates: an expiration competes with resume for the job's next decision record.
+    Without force, another user's failed job is kept, and so are its logs for at least the default retention.
     """
     report = CollectionReport([], [], [])
     for job_id in list_job_ids(storage):
         try:
-            _collect_job(JobStore(storage, job_id), now, retention_seconds, report)
+            _collect_job(JobStore(storage, job_id), now, retention_seconds, force, report)
         except (CorruptRecordError, FormatVersionError, JobNotFoundError) as error:
             report.problems.append(f"job {job_id} was skipped: {error}")
         except PermissionError as error:
@@ -53,11 +54,18 @@ def collect_garbage(
     return report
 
 
-def _collect_job(store: JobStore, now: float, retention_seconds: float, report: CollectionReport) -> None:
+def _collect_job(store: JobStore, now: float, retention_seconds: float, force: bool, report: CollectionReport) -> None:
     history = store.read_history()
     if history.state != "failed" and not history.is_final:
         return
-    is_past_retention = store.read_decision_time(history) + retention_seconds <= now
+    age_seconds = now - store.read_decision_time(history)
+    is_past_retention = age_seconds >= retention_seconds
+    needs_owner = history.state == "failed" or age_seconds < DEFAULT_RETENTION_SECONDS
+    if is_past_retention and needs_owner and not force and (user := store.read_spec().user) != get_user_name():
+        if history.state == "failed":
+            report.problems.append(f"failed job {store.job_id} belongs to {user}. Use --force to release its work.")
+            return
+        is_past_retention = False
     if history.state == "failed" and is_past_retention:
         history = store.commit_decision(history, Expiration(now))
         if history.state == "expired":

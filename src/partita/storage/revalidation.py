@@ -9,7 +9,7 @@ _NEGATIVE_ERRNOS = (errno.ENOENT, errno.EXDEV, errno.EPERM, errno.EROFS, errno.E
 
 def revalidate_entry(path: str, dir_fd: int | None = None) -> bool:
     """Refresh the cached entry and attributes of the last component of path, and return whether it exists."""
-    return _look_up_exclusively(path, dir_fd) == errno.EEXIST
+    return _look_up_exclusively(path, dir_fd) == errno.EEXIST or os.access(path, os.F_OK, dir_fd=dir_fd)
 
 
 def revalidate_path(path: str, dir_fd: int | None = None) -> bool:
@@ -29,7 +29,8 @@ def _look_up_exclusively(path: str, dir_fd: int | None) -> int:
     """Return EEXIST if path exists, ENOENT if its parent is absent, and another code otherwise.
 
     FUSE and NFS repeat the lookup for the target of an exclusive create. Linking the root directory to the name is one
-    that needs no write permission and can never succeed.
+    that needs no write permission and can never succeed. NFS trusts a cached failed lookup here under any options, but
+    with lookupcache=positive in no ordinary lookup (nfs_neg_need_reval in Linux).
     """
     try:
         os.link("/", path, dst_dir_fd=dir_fd)

@@ -20,11 +20,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         default=DEFAULT_RETENTION_SECONDS,
         help="how long a failed job stays resumable and a finished job keeps its logs (default: 7d)",
     )
+    parser.add_argument("--force", action="store_true", help="apply the retention period to other users' jobs too")
 
 
 @exit_when_blocked()
 def run_command(arguments: argparse.Namespace) -> None:
-    report = collect_garbage(open_storage(arguments.storage), time.time(), arguments.retention)
+    report = collect_garbage(open_storage(arguments.storage), time.time(), arguments.retention, arguments.force)
     if arguments.json:
         print_result(format_json(report))
         return
