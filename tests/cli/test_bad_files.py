@@ -1,6 +1,7 @@
 """A job skips bad input files as a whole if it may, and otherwise resumes once they are restored."""
 
 import json
+import os
 
 import pytest
 
@@ -97,3 +98,45 @@ def test_resume_after_a_repair(cluster, workspace, paths, repair):
         assert "now matches other files" in run_command("resume", "night", *storage_option, exit_code=3).stderr
         return
     assert_output_lacks_files(workspace, [paths[9]] if repair == "remove" else [])
+
+
+@pytest.mark.parametrize("damage", ["missing", "footer", "page"])
+def test_resume_reads_a_file_that_was_restored_with_its_modification_time(cluster, workspace, paths, damage):
+    storage_option, content = ("--storage", cluster.storage.directory), paths[5].read_bytes()
+    corrupt_column(paths[9], "text")  # The last stage finds this file, after the other has been skipped.
+    if damage == "page":
+        corrupt_column(paths[5], "url")
+    elif damage == "footer":
+        paths[5].write_bytes(content[:-4] + bytes(4))
+    os.utime(paths[5], (0, 0))
+    options = ("--job-id", "night", "--max-bad-files", 1, "--detach", *PLAN_OPTIONS, *storage_option)
+    run_command(*workspace.get_arguments(*options))
+    if damage == "missing":
+        paths[5].unlink()
+    cluster.start_worker()
+    assert "--max-bad-files 2" in run_command("wait", "night", *storage_option, exit_code=1).stderr
+    paths[5].write_bytes(content)
+    os.utime(paths[5], (0, 0))
+    run_command("resume", "night", *storage_option)
+    assert_output_lacks_files(workspace, [paths[9]])
+
+
+@pytest.mark.parametrize("has_snapshot", [False, True])
+def test_files_below_an_empty_mount_point_are_not_skipped(cluster, workspace, paths, has_snapshot):
+    storage_option, mount_point = ("--storage", cluster.storage.directory), workspace.directory / "pages/archive"
+    write_pages(mount_point / "0.parquet", 90_000)
+    workspace.script.write_text(SCRIPT.replace("RANK", "1").replace("*", "**/*"))
+    corrupt_column(paths[9], "url")
+    options = ("--job-id", "night", "--max-bad-files", 0 if has_snapshot else 5, "--detach", *storage_option)
+    run_command(*workspace.get_arguments(*options, *PLAN_OPTIONS))
+    if has_snapshot:
+        cluster.start_worker()
+        run_command("wait", "night", *storage_option, exit_code=1)
+    file_system = mount_point.rename(workspace.directory / "unmounted")
+    mount_point.mkdir()
+    cluster.start_worker()
+    result = run_command("resume", "night", "--max-bad-files", 5, *storage_option, exit_code=1)
+    assert "file system is mounted" in result.stderr
+    file_system.rename(mount_point)
+    run_command("resume", "night", *storage_option)
+    assert_output_lacks_files(workspace, [paths[9]])

@@ -18,6 +18,7 @@ from partita.client.submission import parse_request
 from partita.ir.quoting import quote_identifier, quote_string_list
 from partita.model.errors import PlanningError, UsageError
 from partita.model.settings import MAX_BUCKET_COUNT, JobSettings
+from partita.model.status import JobStatus
 from partita.model.table import TableOptions
 from partita.planner.explain import format_plan
 from partita.planner.planner import plan_job
@@ -170,7 +171,7 @@ class Dataset:
         return self.context.submit_request(request, wait, fields)
 
     def count(self) -> int:
-        return int(self.select("count(*)")._fetch_result(lambda relation: relation.fetchall()[0][0]))
+        return int(self.select("count(*)").fetch_result(lambda relation: relation.fetchall()[0][0]))
 
     def to_arrow(self) -> Any:
         """Returns all rows as a pyarrow.Table in this process's memory."""
@@ -183,7 +184,7 @@ class Dataset:
             store_casts.append(f"CAST({name} AS {stored_type}) AS {name}")
             restore_casts.append(f"CAST({name} AS {column.type}) AS {name}")
         stored = self.select(*store_casts)
-        return stored._fetch_result(lambda relation: relation.project(", ".join(restore_casts)).to_arrow_table())
+        return stored.fetch_result(lambda relation: relation.project(", ".join(restore_casts)).to_arrow_table())
 
     def explain(self) -> str:
         """Returns the stages and exchanges of write_parquet, as `partita explain` prints them."""
@@ -210,12 +211,13 @@ class Dataset:
             )
         return tuple(dict.fromkeys(names_by_key[name.lower()] for name in requested_names))
 
-    def _fetch_result(self, fetch: Callable[[Any], Any]) -> Any:
+    def fetch_result(self, fetch: Callable[[Any], Any], on_progress: Callable[[JobStatus], None] | None = None) -> Any:
+        """Runs a job into a temporary directory, and returns what fetch makes of a DuckDB relation of its rows."""
         with self.context.launcher.create_result_directory() as directory:
             path = os.path.join(directory, "output")
             job = self.context.launcher.submit(self.context.build_request({path: self}, {}))
             try:
-                job.wait()
+                job.wait(on_progress=on_progress)
             except BaseException:
                 job.cancel()  # Nobody else can read or resume this result.
                 raise

@@ -144,6 +144,11 @@ class JobLauncher:
             else call_unless_blocked(partial(wait_for_cluster, os.fspath(cluster)))
         )
 
+    @property
+    def storage(self) -> PosixStorage | None:
+        """Of the shared cluster."""
+        return None if isinstance(self._target, ClusterSize) else self._target
+
     def submit(self, request: JobRequest) -> Job:
         if self._stall_timeout_seconds is not None:
             request = replace(request, stall_timeout_seconds=self._stall_timeout_seconds)

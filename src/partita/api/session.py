@@ -3,7 +3,7 @@
 import os
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
-from typing import Any, Literal, Self
+from typing import TYPE_CHECKING, Any, Literal, Self
 
 import msgspec
 
@@ -14,10 +14,14 @@ from partita.api.job import Job, JobLauncher
 from partita.api.partition_check import check_partial_query
 from partita.api.python_functions import build_sql_function, parse_function_options, resolve_file_paths
 from partita.client.request import JobRequest
+from partita.client.watchdog import call_unless_blocked
 from partita.duckdb_adapter.variables import substitute_variables
 from partita.model.errors import UsageError
 from partita.model.settings import JobSettings
 from partita.model.table import build_table_options
+
+if TYPE_CHECKING:
+    from partita.storage.verification import VerificationReport
 
 Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
 
@@ -169,6 +173,15 @@ class Session:
     def get_job(self, job_id: str) -> Job:
         """Returns a handle of any job of the shared cluster."""
         return self._context.launcher.open_job(job_id)
+
+    def verify_output(self, path: str | os.PathLike[str]) -> "VerificationReport":
+        """Checks an output or a Delta table, as `partita verify` does. A shared cluster reads the files."""
+        from partita.api.verification import check_files_on_cluster  # These import PyArrow, which submission avoids.
+        from partita.client.verification import verify_path
+
+        launcher = self._context.launcher
+        run_checks = partial(check_files_on_cluster, launcher, None) if launcher.storage else None
+        return call_unless_blocked(partial(verify_path, path, run_checks))
 
     def _check_ownership(self, datasets: Mapping[str, Dataset]) -> None:
         if any(dataset.context is not self._context for dataset in datasets.values()):

@@ -12,16 +12,17 @@ from partita.model.errors import (
     PlanningError,
     StorageUnavailableError,
 )
-from partita.model.job import Failure, JobHistory
+from partita.model.job import Failure, JobHistory, TaskManifest
 from partita.model.status import JobStatus
 from partita.scheduler import commands, events
 from partita.scheduler.graph.layout import decode_layout, encode_decision
+from partita.sources.defects import is_defect_outdated
 from partita.storage.cleanup import clean_up_job, remove_intermediate_files
 from partita.storage.commit_directory import create_staging_directory
 from partita.storage.committer import link_output_files, publish_output, stage_output
 from partita.storage.delta.log import DATA_DIRECTORY
 from partita.storage.interface import Storage
-from partita.storage.job_store import JobStore
+from partita.storage.job_store import JobStore, SavedWork
 from partita.storage.lost_files import find_lost_files, probe_job_directory
 from partita.storage.output_path import check_parent_writable
 from partita.storage.reports import write_status
@@ -48,9 +49,8 @@ def _run_command(store: JobStore, command: commands.StorageCommand) -> events.St
             spec = store.read_spec()
             target_path = f"{spec.output_path}/{DATA_DIRECTORY}/version" if spec.settings.table else spec.output_path
             check_parent_writable(store.storage, target_path, "the driver")
-            return events.JobLoaded(
-                command, spec, read_or_migrate_plan(store), store.read_listings(), store.load_saved_work()
-            )
+            plan, listings, saved_work = read_or_migrate_plan(store), store.read_listings(), store.load_saved_work()
+            return events.JobLoaded(command, spec, plan, listings, saved_work, _find_skipped_files(saved_work))
         case commands.CommitLayout():
             content = encode_decision(command.layout)
             winner = store.commit_adaptive_record(command.name, content)
@@ -94,6 +94,17 @@ def _run_command(store: JobStore, command: commands.StorageCommand) -> events.St
         case _:
             raise TypeError(f"unknown storage command {type(command).__name__}")
     return events.StorageEvent(command)
+
+
+def _find_skipped_files(saved_work: SavedWork) -> dict[str, str]:
+    manifests = (record for record in saved_work.task_records if isinstance(record, TaskManifest))
+    latest_snapshots = {manifest.task_id: files for manifest in manifests if (files := manifest.result.snapshots)}
+    return {
+        file.path: file.defect
+        for files in latest_snapshots.values()
+        for file in files
+        if file.defect and not is_defect_outdated(file.path, file.defect)
+    }
 
 
 def _commit_job(store: JobStore, command: commands.CommitJob) -> events.StorageEvent:

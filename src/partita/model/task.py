@@ -127,6 +127,8 @@ class SnapshotTask(Record, frozen=True, tag="snapshot"):
     """The files that the job skips, by path."""
     row_groups: dict[str, RowGroups] = {}
     """Those of such files in an earlier snapshot, for when they are no longer readable."""
+    adjacent_files: tuple[InputFile, ...] = ()
+    """In the listing. They can show that the file system of a missing file is mounted."""
 
 
 class SupersededResult(Record, frozen=True):

@@ -107,6 +107,8 @@ class JobLoaded(StorageEvent, frozen=True):
     plan: Plan
     listings: tuple[tuple[InputFile, ...], ...]
     saved_work: SavedWork
+    skipped_files: dict[str, str] = {}
+    """The defect of each file that saved_work skips and that has not changed since, by path."""
 
 
 class LayoutCommitted(StorageEvent, frozen=True):

@@ -176,7 +176,9 @@ class Job:
         self._requests.submission_id = event.spec.submission_id
         options = (self._history or JobHistory()).get_run_options(event.spec)
         self._requests.is_job_large = sum(map(len, event.listings)) > _LARGE_JOB_FILE_COUNT
-        build_graph = partial(JobGraph, event.plan, event.listings, event.saved_work, options, self._requests)
+        build_graph = partial(
+            JobGraph, event.plan, event.listings, event.saved_work, event.skipped_files, options, self._requests
+        )
         self._requests.compute(build_graph, partial(self._start_run, event.spec))
 
     def _start_run(self, spec: JobSpec, graph: JobGraph) -> None:

@@ -1,6 +1,9 @@
 """`partita verify`: checks an output directory against its manifest."""
 
 import os
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -14,6 +17,8 @@ from partita.storage.layout import OUTPUT_MANIFEST_NAME
 from partita.storage.output_manifest import read_output_manifest
 from partita.storage.posix import PosixStorage
 
+CheckRunner = Callable[[Callable[[Any], str | None], Sequence[Any]], list[str | None]]
+"""Returns the problem that a check finds in each file. Both are picklable, and a file has size_bytes."""
 _READ_SIZE_BYTES = 4 << 20
 
 
@@ -27,13 +32,13 @@ class VerificationReport(Record, frozen=True):
 
 
 @translate_storage_errors()
-def verify_output(output_path: str | os.PathLike[str]) -> VerificationReport:
+def verify_output(output_path: str | os.PathLike[str], run_checks: CheckRunner | None = None) -> VerificationReport:
     """Check the size, checksum and row count of every file, and that a glob would match no other Parquet file."""
     storage = PosixStorage(output_path)
     manifest = read_output_manifest(storage, storage.directory)
     if manifest is None:
         raise UsageError(f"{storage.directory} is not a Partita output: it has no valid {OUTPUT_MANIFEST_NAME}")
-    file_problems = storage.run_parallel(lambda file: verify_file(storage, file), manifest.files)
+    file_problems = (run_checks or storage.run_parallel)(partial(verify_file, storage.directory), manifest.files)
     problems = [
         f"{file.path}: {problem}" for file, problem in zip(manifest.files, file_problems, strict=True) if problem
     ]
@@ -46,9 +51,9 @@ def verify_output(output_path: str | os.PathLike[str]) -> VerificationReport:
     return VerificationReport(manifest.job_id, len(manifest.files), size_bytes, row_count, tuple(problems))
 
 
-def verify_file(storage: PosixStorage, expected: ManifestFile) -> str | None:
+def verify_file(directory: str, expected: ManifestFile) -> str | None:
     try:
-        with open(storage.resolve_path(expected.path), "rb") as file:
+        with open(os.path.join(directory, expected.path), "rb") as file:
             size_bytes = os.fstat(file.fileno()).st_size
             if size_bytes != expected.size_bytes:
                 return f"has {size_bytes} bytes, expected {expected.size_bytes}"

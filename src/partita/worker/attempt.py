@@ -7,6 +7,7 @@ import os
 import re
 import time
 import traceback
+from contextlib import suppress
 from pathlib import Path
 
 import duckdb
@@ -20,6 +21,7 @@ from partita.model.assignment import AttemptFailure, FailureKind
 from partita.model.job import TaskManifest, TaskRecord
 from partita.model.plan import Plan
 from partita.model.task import TaskResult
+from partita.sources.defects import append_change_time
 from partita.storage.cleanup import remove_intermediate_files
 from partita.storage.committer import link_output_files
 from partita.storage.job_store import JobStore
@@ -163,8 +165,13 @@ def _describe_failure(error: Exception, store: JobStore) -> AttemptFailure:
         kind, message = "storage", f"the storage directory is unreadable on this worker: {message}"
     path = error.path if isinstance(error, errors.IntermediateFileError | errors.UnreadableFileError) else None
     byte_range = error.byte_range if isinstance(error, errors.UnreadableFileError) else None
-    defects = error.defects if isinstance(error, errors.BadFileError) and kind == "input" else {}
-    defects = {path: _make_encodable(defect[:_MAX_DEFECT_LENGTH]) for path, defect in defects.items()}
+    defects: dict[str, str] = {}
+    if isinstance(error, errors.BadFileError) and kind == "input":
+        with suppress(OSError):  # The attempt then proves nothing about the files.
+            defects = {
+                path: append_change_time(path, _make_encodable(defect[:_MAX_DEFECT_LENGTH]))
+                for path, defect in error.defects.items()
+            }
     log = _make_encodable(traceback.format_exc())
     return AttemptFailure(kind, _make_encodable(message), path, log, byte_range, defects)
 

@@ -1,28 +1,34 @@
 """`partita verify`."""
 
 import argparse
+import signal
+from functools import partial
 
 from partita.cli import options
 from partita.cli.exit_codes import ExitCode
+from partita.cli.progress import open_progress_display
 from partita.cli.terminal import format_json, print_message, print_result
 from partita.cli.watchdog import exit_when_blocked
+from partita.client.verification import verify_path
+from partita.control.arguments import parse_storage_directory
 from partita.model.units import format_size
-from partita.storage.delta.snapshot import read_latest_snapshot
-from partita.storage.delta.verification import verify_table
-from partita.storage.posix import PosixStorage
-from partita.storage.verification import verify_output
+from partita.storage.verification import VerificationReport
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("output", metavar="OUTPUT", help="a directory that a job committed")
+    parser.add_argument(
+        "--storage",
+        metavar="DIR",
+        type=parse_storage_directory,
+        help="read the files on the cluster of this storage directory (default: in this process)",
+    )
     options.add_json_option(parser)
 
 
 @exit_when_blocked()
 def run_command(arguments: argparse.Namespace) -> ExitCode:
-    storage = PosixStorage(arguments.output)
-    snapshot = read_latest_snapshot(storage, storage.directory)
-    report = verify_table(snapshot) if snapshot else verify_output(arguments.output)
+    report = _verify_on_cluster(arguments) if arguments.storage else verify_path(arguments.output, None)
     if arguments.json:
         print_result(format_json(report))
     elif report.problems:
@@ -33,3 +39,13 @@ def run_command(arguments: argparse.Namespace) -> ExitCode:
             f"{format_size(report.size_bytes)}, written by job {report.job_id}"
         )
     return ExitCode.FAILED if report.problems else ExitCode.SUCCESS
+
+
+def _verify_on_cluster(arguments: argparse.Namespace) -> VerificationReport:
+    from partita.api.job import JobLauncher  # These import DuckDB.
+    from partita.api.verification import check_files_on_cluster
+
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # An interrupt cancels the job.
+    launcher = JobLauncher(arguments.storage)
+    with open_progress_display() as display:
+        return verify_path(arguments.output, partial(check_files_on_cluster, launcher, display.show_status))

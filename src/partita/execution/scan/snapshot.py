@@ -19,9 +19,11 @@ from partita.execution.session import open_session
 from partita.model.errors import BadFileError, InputFileError, StorageUnavailableError
 from partita.model.plan import FileVersion, InputFile, Plan
 from partita.model.task import FileSnapshot, RowGroups, SnapshotTask
+from partita.sources.defects import MISSING_DEFECT, is_defect_outdated, is_file_removed
 from partita.sources.read_access import ReadAccess
 from partita.sources.versions import read_file_version, read_file_versions
 from partita.storage.file_systems import is_on_network_mount
+from partita.storage.mount_points import check_mounted
 from partita.storage.revalidation import revalidate_entry
 
 _Item = TypeVar("_Item")
@@ -65,11 +67,25 @@ def snapshot_files(task: SnapshotTask, plan: Plan, context: TaskContext) -> tupl
                         checker.check_text_file(snapshot.path, snapshot.size_bytes)
                     else:
                         checker.check_parquet_file(snapshot.path, schema)
+    _confirm_defects(task, defects, context)
     if new_defects := {path: defect for path, defect in sorted(defects.items()) if path not in task.defects}:
         raise BadFileError(new_defects)
     if any(map(_can_change_unnoticed, snapshots)):
         time.sleep(1)  # All tasks read after this, when a write gets a later modification time.
     return tuple(snapshots)
+
+
+def _confirm_defects(task: SnapshotTask, found_defects: dict[str, str], context: TaskContext) -> None:
+    """A file is skipped once this task commits, so the evidence of an earlier task must still hold."""
+    for path, defect in (task.defects | found_defects).items():
+        with _translate_errors(path, context):
+            if path not in found_defects and is_defect_outdated(path, defect):
+                raise InputFileError(f"input file {path} was unusable, but has been restored. Resume the job.")
+            if defect == MISSING_DEFECT and not is_file_removed(path, task.adjacent_files + task.files):
+                raise InputFileError(
+                    f"input file {path} is missing, and no other input file shows that its file system is mounted. "
+                    "Restore it and resume the job, or run the script as a new job."
+                )
 
 
 @contextmanager
@@ -186,5 +202,6 @@ def _translate_errors(path: str, context: TaskContext) -> Iterator[None]:
         is_permanent = isinstance(error, FileNotFoundError | PermissionError | IsADirectoryError)
         error_type = InputFileError if is_permanent and context.job_directory.is_dir() else StorageUnavailableError
         if error_type is InputFileError and isinstance(error, FileNotFoundError):
-            raise BadFileError({path: "it is missing"}) from error
+            check_mounted(path)
+            raise BadFileError({path: MISSING_DEFECT}) from error
         raise error_type(f"input file {path} is unreadable: {error.strerror}") from error

@@ -55,6 +55,7 @@ class JobGraph:
         plan: Plan,
         listings: Iterable[Iterable[InputFile]],
         saved_work: SavedWork,
+        skipped_files: Mapping[str, str],
         options: Resumption,
         requests: StorageRequests,
     ) -> None:
@@ -62,7 +63,8 @@ class JobGraph:
         self.plan = plan
         self.listings = [[_replace_version(file, options) for file in listing] for listing in listings]
         self.max_bad_files = options.max_bad_files
-        self.skipped_files: Mapping[str, str] = _find_skipped_files(saved_work, options)
+        # Under a lower limit than that of an earlier run, tasks check all files again.
+        self.skipped_files = skipped_files if len(skipped_files) <= options.max_bad_files else {}
         """The defect of each, by path. They are durable once the snapshot tasks have committed them."""
         self.snapshot_sets, self.stage_sets, self.compaction_set = topology.create_task_sets(plan)
         self.task_sets = [*self.snapshot_sets, *self.stage_sets, self.compaction_set]
@@ -374,16 +376,3 @@ def _can_add_to_output(task_set: TaskSet, plan: Plan) -> bool:
 def _replace_version(file: InputFile, options: Resumption) -> InputFile:
     version = options.replaced_files.get(file.path)
     return msgspec.structs.replace(file, planned_version=version) if version else file
-
-
-def _find_skipped_files(saved_work: SavedWork, options: Resumption) -> dict[str, str]:
-    """Those of earlier runs and drivers. Tasks check a replaced file again, and all files under a lower limit."""
-    manifests = (record for record in saved_work.task_records if isinstance(record, TaskManifest))
-    latest_snapshots = {manifest.task_id: files for manifest in manifests if (files := manifest.result.snapshots)}
-    defects = {
-        file.path: file.defect
-        for files in latest_snapshots.values()
-        for file in files
-        if file.defect and options.replaced_files.get(file.path, file.version) == file.version
-    }
-    return defects if len(defects) <= options.max_bad_files else {}

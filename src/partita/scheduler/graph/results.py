@@ -94,7 +94,9 @@ class ResolvedSet:
     def build_snapshot_task(self, key_range: KeyRange) -> SnapshotTask:
         files = tuple(self.listing[key_range.start : key_range.end])
         defects = {file.path: self.skipped_files[file.path] for file in files if file.path in self.skipped_files}
-        return SnapshotTask(self.plan_index, files, defects)
+        start, end = key_range.start, key_range.end
+        adjacent_files = (*self.listing[max(start - 1, 0) : start], *self.listing[end : end + 1])
+        return SnapshotTask(self.plan_index, files, defects, adjacent_files=adjacent_files)
 
 
 def compute_digest(items: Iterable[object]) -> str:

@@ -1,6 +1,8 @@
 """`partita verify` for a table: checks the latest version against its log and the manifests of its commits."""
 
 import os
+from functools import partial
+from typing import NamedTuple
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -14,11 +16,17 @@ from partita.storage.delta.snapshot import TableSnapshot
 from partita.storage.interface import translate_storage_errors
 from partita.storage.output_manifest import find_output_manifest
 from partita.storage.posix import PosixStorage
-from partita.storage.verification import VerificationReport, verify_file
+from partita.storage.verification import CheckRunner, VerificationReport, verify_file
+
+
+class _ExpectedFile(NamedTuple):
+    file: TableFile
+    entry: ManifestFile | None
+    size_bytes: int
 
 
 @translate_storage_errors()
-def verify_table(snapshot: TableSnapshot) -> VerificationReport:
+def verify_table(snapshot: TableSnapshot, run_checks: CheckRunner | None = None) -> VerificationReport:
     """The files of other writers have no checksum, so only their sizes and row counts are checked."""
     table = PosixStorage(snapshot.path)
     marker = log.read_commit_marker(table, "", snapshot.version)
@@ -29,7 +37,8 @@ def verify_table(snapshot: TableSnapshot) -> VerificationReport:
     for directory in {os.path.dirname(file.log_path) for file in files if _is_own_file(file)}:
         if directory_manifest := find_output_manifest(table, directory):
             entries |= {f"{directory}/{entry.path}": entry for entry in directory_manifest.files}
-    results = table.run_parallel(lambda file: _verify_table_file(table, file, entries.get(file.log_path)), files)
+    expected_files = [_ExpectedFile(file, entries.get(file.log_path), file.size_bytes) for file in files]
+    results = (run_checks or table.run_parallel)(partial(_verify_table_file, table.directory), expected_files)
     problems = [f"{file.log_path}: {problem}" for file, problem in zip(files, results, strict=True) if problem]
     row_count = sum(file.live_row_count for file in snapshot.files)
     if marker and (state is None or (state.entry_hash, state.change.row_count) != (snapshot.entry_hash, row_count)):
@@ -44,9 +53,10 @@ def _is_own_file(file: TableFile) -> bool:
     return file.log_path.startswith(f"{log.DATA_DIRECTORY}/")
 
 
-def _verify_table_file(table: PosixStorage, file: TableFile, entry: ManifestFile | None) -> str | None:
+def _verify_table_file(table_path: str, expected: _ExpectedFile) -> str | None:
+    table, (file, entry, _) = PosixStorage(table_path), expected
     path = log.resolve_log_path(table.directory, file.log_path)
-    if _is_own_file(file) and (problem := verify_file(table, replace(entry, path=path)) if entry else "in no manifest"):
+    if _is_own_file(file) and (problem := verify_file("", replace(entry, path=path)) if entry else "in no manifest"):
         return problem
     try:
         size_bytes, row_count = os.path.getsize(path), pq.read_metadata(path).num_rows

@@ -1,0 +1,52 @@
+"""The evidence on which a job skips an input file, and by which it notices that the file has been restored."""
+
+import os
+import re
+from collections.abc import Iterable
+from contextlib import ExitStack, suppress
+from pathlib import PurePath
+
+from partita.model.plan import FileVersion, InputFile
+from partita.storage.revalidation import confirm_absence, revalidate_entry
+
+MISSING_DEFECT = "it is missing"
+_CHANGE_TIME = re.compile(r" \(ctime \d+\.\d+\)\Z")
+
+
+def append_change_time(path: str, defect: str) -> str:
+    """A restore can keep a file's size and modification time, but not its change time. Raises OSError."""
+    return defect if defect == MISSING_DEFECT else defect + _format_change_time(path)
+
+
+def is_defect_outdated(path: str, defect: str) -> bool:
+    """Also true if the file cannot be examined, so that tasks check it again."""
+    try:
+        if defect == MISSING_DEFECT:
+            return revalidate_entry(path)
+        return bool(_CHANGE_TIME.search(defect)) and not defect.endswith(_format_change_time(path))
+    except OSError:
+        return True
+
+
+def is_file_removed(path: str, listed_files: Iterable[InputFile]) -> bool:
+    """Tells a removed file from one whose file system is not mounted.
+
+    The directory that lacks the name must still lead to another listed file on its own device. One descriptor serves
+    both lookups, so a mount between them cannot mix two file systems.
+    """
+    directory = next(parent for parent in PurePath(path).parents if os.path.lexists(parent))
+    with suppress(FileNotFoundError, NotADirectoryError), ExitStack() as stack:
+        descriptor = os.open(directory, os.O_PATH | os.O_DIRECTORY)  # Fails for a dangling symbolic link.
+        stack.callback(os.close, descriptor)
+        device = os.fstat(descriptor).st_dev
+        for file in listed_files:
+            with suppress(FileNotFoundError, ValueError):  # ValueError: the file is not below the directory.
+                status = os.stat(PurePath(file.path).relative_to(directory), dir_fd=descriptor)
+                if (status.st_dev, FileVersion(status.st_size, status.st_mtime_ns)) == (device, file.planned_version):
+                    return confirm_absence(PurePath(path).relative_to(directory).parts[0], descriptor)
+    return False
+
+
+def _format_change_time(path: str) -> str:
+    revalidate_entry(path)
+    return " (ctime {}.{:09})".format(*divmod(os.stat(path).st_ctime_ns, 10**9))
