@@ -1,0 +1,78 @@
+"""The sizes at which planning and tasks change strategy. No value may change a result, and the fuzzer scales all down.
+
+Read them as thresholds.NAME at the point of use. The scheduler's limits and timeouts are in scheduler/config.py.
+"""
+
+# Planning
+WIDE_VALUE_BYTES = 256
+"""From this width, a value is kept out of exchanges and sorts, and is not decoded twice without an estimate."""
+BYPASSED_ROW_BYTES = 1024
+"""From this width, passing a row's unchanged columns around DuckDB saves more than the additional queries cost."""
+POSITION_COST_BYTES = 64
+"""Exchanging a position and fetching its row costs as much as exchanging this many bytes."""
+NARROW_VALUE_BYTES = 16
+"""Up to this width, a value is not worth a change of the plan."""
+MIN_SAMPLED_SOURCE_BYTES = 256 << 20
+"""Below this size on storage, a bad plan costs less than a sample."""
+SINGLE_SORT_BYTES = 32 << 20
+SORT_RANGE_BYTES = 1 << 20
+NEGLIGIBLE_BROADCAST_BYTES = 1 << 20
+OUTPUT_FILE_COST_BYTES = 1 << 20
+"""Writing and compacting a small file costs as much as exchanging this many bytes (journal/partitioned-output.md)."""
+MIN_REDUCED_JOIN_INPUT_BYTES = 64 << 20
+"""The reduction adds a stage and makes the large side wait for the small one."""
+MAX_JOIN_FILTER_ROW_COUNT = 100_000
+MAX_LOOKUP_BYTES = 4 << 20
+
+# Task sizes
+SMALL_PRODUCER_BYTES = 96 << 20
+"""Combining larger producers delays their stage by more than their readers gain (journal/exchange-pricing.md)."""
+INPUT_FILE_COST_BYTES = 64 << 10
+"""Opening an input file and parsing its footer takes about as long as processing this many bytes."""
+MIN_SPLIT_FILE_BYTES = 64 << 10
+"""Every piece opens the exchange files of the whole task."""
+MIN_PRODUCER_LIMIT_BYTES = 64 << 20
+"""Smaller producers cost their consumers more in opens than spilling would cost them."""
+
+# Scans
+MIN_VIEW_VALUE_BYTES = 256
+MAX_OPEN_FILE_COUNT = 256
+POSITION_BATCH_ROW_COUNT = 16_384
+MIN_SCAN_TO_BROADCAST_RATIO = 32
+"""Each query reads the broadcast inputs again."""
+DECODED_BATCH_BYTES = 3 << 20
+MAX_BATCH_ROW_COUNT = 65_536
+READ_BLOCK_BYTES = 4 << 20
+MAX_COPIED_BLOCK_BYTES = 512 << 10
+"""Copying a larger block from the page cache costs more than a system call for each of its pages."""
+MAX_READ_GAP_BYTES = 16 << 10
+FOOTER_READ_BYTES = 64 << 10
+MIN_TEXT_VALUE_BYTES = 512
+"""For values with fewer bytes on average, the work per value costs more than the copies that it saves."""
+MAX_WHOLE_PAGE_BYTES = 16 << 20
+PAGE_PIECE_BYTES = 4 << 20
+"""A larger page is decompressed in pieces, unless its codec is Snappy. PyArrow may put 1,024 documents into one."""
+
+# Exchanges
+MAX_EXCHANGE_BLOCK_BYTES = 256 << 10
+MIN_EXCHANGE_BLOCK_BYTES = 16 << 10
+WIDE_SORTED_VALUE_BYTES = 512
+MAX_EXTENT_BYTES = 4 << 20
+EXCHANGE_TAIL_BYTES = 32 << 10
+"""The first read of a file, which holds the index of a file of up to 600 MB."""
+SMALL_EXCHANGE_FILE_BYTES = 128 << 10
+MIN_DIRECT_READ_BYTES = 256 << 10
+MIN_COMPRESSED_ROW_BYTES = 512
+"""A task produces narrower rows more slowly than a local disk writes them."""
+HOT_KEY_SEGMENT_BYTES = 16 << 20
+MIN_SLICE_BYTES = 128 << 10
+NARROW_ROW_BYTES = 512
+NARROW_BLOCK_GROUP_BYTES = 512 << 10
+"""Copying narrow rows costs less than passing many small batches to DuckDB."""
+WIDE_BLOCK_GROUP_BYTES = 6 << 20
+MAX_MERGED_RUN_COUNT = 16
+
+# Outputs
+OUTPUT_FILE_BYTES = 1 << 30
+OUTPUT_ROW_GROUP_BYTES = 32 << 20
+OUTPUT_PAGE_BYTES = 1 << 20
