@@ -4,7 +4,6 @@ The pickle itself depends on the order of sets and dictionaries, on which equal 
 line numbers, and on a random id for each class.
 """
 
-import pickle
 import types
 from collections import OrderedDict
 from collections.abc import Iterable, Mapping
@@ -65,8 +64,8 @@ class CodeHasher:
         if isinstance(value, types.CodeType):
             return [getattr(value, name) for name in _CODE_FIELDS]
         if isinstance(reduction := self._reduce_object(value), str):
-            return pickle.whichmodule(value, reduction), reduction
-        constructor, arguments, state, list_items, dict_items = (*reduction, None, None, None)[:5]
+            return getattr(value, "__module__", None), reduction
+        constructor, arguments, state, list_items, dict_items = reduction[:5] + (None,) * (5 - len(reduction))
         if isinstance(value, types.FunctionType):
             return value.__code__, *map(_omit_process_attributes, state)
         if isinstance(value, type) and state:
