@@ -60,6 +60,8 @@ class InputFile(Record, frozen=True, omit_defaults=True):
     planned_version: FileVersion | None = None
     """From the time of the listing. With another version, rows may have moved to a file that the listing lacks."""
     table_file: TableFile | None = None
+    occurrence: int = 0
+    """The number of earlier entries of the listing that have this path."""
 
 
 class FieldUsage(Record, frozen=True):

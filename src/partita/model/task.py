@@ -6,6 +6,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import Literal
 
 import msgspec
+import xxhash
 
 from partita.model.plan import FileVersion, InputFile, KeyRange
 from partita.model.record import Record
@@ -43,6 +44,20 @@ class FileSnapshot(Record, frozen=True, array_like=True):
     defect: str = ""
     """Why the job skips the file. It keeps its routing keys, so that the positions of other files stay valid."""
     table_file: TableFile | None = None
+    changed_ns: int = 0
+    """The change time of a CSV or JSON file, which has no footer to show a rewrite with equal size and modified_ns."""
+    occurrence: int = 0
+    """The number of earlier entries of the listing that have this path."""
+
+    @property
+    def version_id(self) -> int:
+        """Identifies the file's rows across jobs, as an unsigned 64-bit hash. A row is (version_id, row number).
+
+        It does not depend on the other files of the listing, on a deletion vector or on defect.
+        """
+        partition_values = self.table_file and self.table_file.partition_values
+        content = (self.size_bytes, self.modified_ns, self.footer_hash, self.changed_ns)
+        return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode((self.path, self.occurrence, content, partition_values)))
 
     @property
     def row_group_row_counts(self) -> tuple[int, ...]:

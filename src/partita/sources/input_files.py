@@ -2,6 +2,7 @@
 
 import os
 import time
+from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -63,7 +64,7 @@ def _list_once(file_format: str, patterns: Sequence[str], allows_empty_pattern: 
     except OSError as error:
         raise translate_os_error(patterns[0], error) from error
     committed_files = list(map(committed_by_path.get, paths))
-    files = tuple(map(_build_input_file, absolute_paths, committed_files, versions))
+    files = tuple(map(_build_input_file, absolute_paths, committed_files, versions, _count_occurrences(absolute_paths)))
     return Listing(paths, files, versions, committed_files)
 
 
@@ -81,7 +82,19 @@ def _refuse_undecodable_names(paths: Sequence[str]) -> None:
         raise PlanningError(f"the name of an input file is not UTF-8, near {name_part!a}: rename the file") from error
 
 
-def _build_input_file(path: str, file: CommittedFile | None, version: FileVersion) -> InputFile:
+def _count_occurrences(paths: Sequence[str]) -> list[int]:
+    """Returns the number of equal paths before each path."""
+    occurrences = [0] * len(paths)
+    if len(set(paths)) < len(paths):
+        counts: Counter[str] = Counter()
+        for index, path in enumerate(paths):
+            occurrences[index] = counts[path]
+            counts[path] += 1
+    return occurrences
+
+
+def _build_input_file(path: str, file: CommittedFile | None, version: FileVersion, occurrence: int) -> InputFile:
     if file is None:
-        return InputFile(path, planned_version=version)
-    return InputFile(path, file.entry.size_bytes, file.entry.footer_hash, file.entry.key_range, version)
+        return InputFile(path, planned_version=version, occurrence=occurrence)
+    entry = file.entry
+    return InputFile(path, entry.size_bytes, entry.footer_hash, entry.key_range, version, occurrence=occurrence)

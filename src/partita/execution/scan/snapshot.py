@@ -144,6 +144,8 @@ def _snapshot_file(
     file: InputFile, is_parquet: bool, access: ReadAccess | None, context: TaskContext
 ) -> tuple[FileSnapshot, Hashable]:
     """Also returns the schema of a Parquet file."""
+    with _translate_errors(file.path, context):
+        revalidate_entry(file.path)  # No later task checks a file whose results are reused.
     with _open_input(file.path, context) as descriptor, _translate_errors(file.path, context), track_read(file.path):
         if access is not None and not access.may_read(descriptor):
             raise InputFileError(f"cannot read input file {file.path}: Permission denied for the job's user")
@@ -152,7 +154,13 @@ def _snapshot_file(
         if not is_parquet:
             os.read(descriptor, 0)  # Fails for a directory, whose files DuckDB would read.
             return FileSnapshot(
-                file.path, version.size_bytes, version.modified_ns, "", RowGroups.pack([0], [version.size_bytes])
+                file.path,
+                version.size_bytes,
+                version.modified_ns,
+                "",
+                RowGroups.pack([0], [version.size_bytes]),
+                changed_ns=os.fstat(descriptor).st_ctime_ns,
+                occurrence=file.occurrence,
             ), None
         footer = read_footer(descriptor, version.size_bytes)
         metadata = footer.parse_metadata()
@@ -169,6 +177,7 @@ def _snapshot_file(
         row_groups=RowGroups.pack([item.num_rows for item in row_groups], list(map(_sum_compressed_bytes, row_groups))),
         key_range=file.key_range,
         table_file=file.table_file,
+        occurrence=file.occurrence,
     ), footer.parse_schema().content.hex()
 
 

@@ -2,9 +2,11 @@
 
 import bisect
 from collections.abc import Sequence
+from functools import cached_property
 
 import msgspec
 import numpy as np
+import numpy.typing as npt
 from xxhash import xxh3_64_intdigest
 
 from partita.model.plan import ALL_KEYS, KeyRange
@@ -67,6 +69,11 @@ class SourceIndex:
         self._digest_sums = np.cumsum(np.array([0, *(xxh3_64_intdigest(item) for item in contents)], np.uint64))
         self.bucket_ranges = [file.key_range or ALL_KEYS for file in files]
         self._bucket_index = RangeIndex(self.bucket_ranges)
+
+    @cached_property
+    def version_ids(self) -> npt.NDArray[np.uint64]:
+        """Parallel to files. The first access takes about a microsecond per file."""
+        return np.fromiter((file.version_id for file in self.files), np.uint64, len(self.files))
 
     def compute_digest(self, key_range: KeyRange) -> int:
         """Identifies the files of select_row_groups, and their routing keys."""
