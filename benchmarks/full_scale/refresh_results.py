@@ -35,7 +35,7 @@ class RefreshModel(ResultModel):
 
     def _build_query_result(self, task: QueryTask, attempt_id: str) -> TaskResult:
         stage, keys = self._plan.stages[task.stage_index], task.key_range
-        if stage.table_step is None:
+        if stage.sql:
             return super()._build_query_result(task, attempt_id)
         counts = {
             name: count_rows(files, ALL_KEYS if name == "files" else keys)
@@ -45,7 +45,7 @@ class RefreshModel(ResultModel):
             counts[scan.relation] = count_scanned_rows(task, scan.relation)
         table_splits = task.file_splits.get("table") or task.file_splits.get("deleted") or ()
         metrics = TaskMetrics(files_opened=sum(map(len, (table_splits, *task.exchange_files.values()))))
-        match stage.table_step:
+        match stage.strategy.step:
             case "identify_files":
                 row_count, key_range = sum(not s.row_group_start for s in task.file_splits["source"]), KeyRange(0, 1)
             case "locate_rows":

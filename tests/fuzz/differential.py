@@ -15,7 +15,7 @@ from partita.client.request import JobRequest
 from partita.client.submission import submit_to_cluster
 from partita.ir.quoting import quote_string
 from partita.model.errors import PermanentTaskError, UnsupportedQueryError
-from partita.model.plan import BucketedInput, ExchangeInput, FetchInput, Plan
+from partita.model.plan import BucketedInput, ExchangeInput, FetchInput, Plan, ShardedSink
 from partita.model.settings import JobSettings
 from tests.fuzz.case import Query
 from tests.fuzz.comparison import describe_difference, read_rows
@@ -194,8 +194,8 @@ def _find_features(plan: Plan) -> set[str]:
     features.update("unique key bypass" for note in plan.notes if "unique key bypass" in note)
     features.update("selected position" for note in plan.notes if "aggregates select" in note)
     features.update("repeated fetch" for note in plan.notes if note.startswith("Each reader"))
-    features.update("fan-out" for stage in plan.stages if stage.fan_out and len(stage.fan_out.targets) > 1)
-    features.update(["shards"] if plan.sink.shard_count else [])
+    features.update("fan-out" for stage in plan.stages if len(stage.destinations) > 1)
+    features.update(["shards"] if isinstance(plan.sink, ShardedSink) else [])
     for stage_input in (stage_input for stage in plan.stages for stage_input in stage.inputs):
         match stage_input:
             case FetchInput():

@@ -2,13 +2,15 @@
 
 from partita.model.plan import (
     Column,
+    DirectorySink,
     Exchange,
     ExchangeInput,
+    ExchangeOutput,
     FetchInput,
     ParquetOptions,
     Plan,
     ScanInput,
-    Sink,
+    SinkOutput,
     Source,
     Stage,
     StageInput,
@@ -21,7 +23,7 @@ SCAN = ScanInput("rows", 0, ("id",))
 
 def build_stage(*inputs: StageInput, output: int | None = None) -> Stage:
     """In FakeCluster, a stage returns the rows of its first input."""
-    return Stage("test stage", inputs, "SELECT 1", output)
+    return Stage("test stage", inputs, "SELECT 1", SinkOutput() if output is None else ExchangeOutput(output))
 
 
 def build_plan(
@@ -29,7 +31,7 @@ def build_plan(
 ) -> Plan:
     source = Source("parquet", "input", {}, COLUMNS, 0, 0, 0, {"id": float(ROW_BYTES)})
     exchanges = tuple(Exchange(kind, COLUMNS, "0", bucket_count, 0) for kind in exchange_kinds)
-    sink = Sink("", COLUMNS, ParquetOptions(), is_ordered=is_ordered)
+    sink = DirectorySink("", COLUMNS, ParquetOptions(), is_ordered=is_ordered)
     return Plan((), (source,), exchanges, tuple(stages), sink, "test")
 
 

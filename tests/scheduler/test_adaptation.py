@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from partita.model.plan import ROUTING_KEY_COUNT
+from partita.model.plan import ROUTING_KEY_COUNT, ExchangeOutput
 from partita.model.settings import JobSettings
 from partita.scheduler import commands
 from tests.scheduler import plans
@@ -118,7 +118,7 @@ def test_position_exchange_is_merged_by_row_group(tmp_path):
     plan = plans.build_fetch_plan()
     shuffle_stages = plans.build_shuffle_plan().stages
     fetch_stage = plans.build_stage(msgspec.structs.replace(plan.stages[1].inputs[0], exchange_index=1))
-    stages = [shuffle_stages[0], msgspec.structs.replace(shuffle_stages[1], output_exchange_index=1), fetch_stage]
+    stages = [shuffle_stages[0], msgspec.structs.replace(shuffle_stages[1], output=ExchangeOutput(1)), fetch_stage]
     cluster = FakeCluster(tmp_path, MERGING_CONFIG)
     cluster.add_worker("a", 4)
     cluster.submit_job(plans.build_plan(stages, ["hash", "position"]), file_count=16, settings=JobSettings(64, 1))

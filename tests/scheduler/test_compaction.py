@@ -4,14 +4,20 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from partita.model.plan import ALL_KEYS, Bucketing, ParquetOptions, Sink
+from partita.model.plan import (
+    ALL_KEYS,
+    Bucketing,
+    DirectorySink,
+    ParquetOptions,
+    Sink,
+)
 from partita.model.task import OutputFile
 from partita.scheduler.config import MEBIBYTE, SchedulerConfig
 from partita.scheduler.sizing.compaction import plan_compaction_tasks
 from tests.scheduler.fake_cluster import JOB_ID, TEST_CONFIG, FakeCluster
 from tests.scheduler.plans import COLUMNS, build_scan_plan
 
-SINK = Sink("", COLUMNS, ParquetOptions())
+SINK = DirectorySink("", COLUMNS, ParquetOptions())
 SIZED_SINK = replace(SINK, options=ParquetOptions(file_size_bytes=100 * MEBIBYTE))
 BUCKETING = Bucketing(COLUMNS, "test")
 

@@ -15,7 +15,7 @@ import xxhash
 
 from partita.model.errors import JobNotFoundError, StorageUnavailableError
 from partita.model.job import JobHistory, StageLedger
-from partita.model.plan import ALL_KEYS, ParquetOptions, Plan, PlannedJob, Sink, Source, Stage
+from partita.model.plan import ALL_KEYS, ParquetOptions, Plan, PlannedJob, SinkOutput, Source, Stage, TableSink
 from partita.model.settings import JobSettings
 from partita.model.table import DeletionVector, FileChange, TableFile, TableOptions, TableOutput
 from partita.model.task import FileSnapshot, OutputFile, RowGroups
@@ -118,7 +118,12 @@ class TableSchedule:
         table = TableOutput(version, "refresh", entry_hash, 0, "", 0, table_source_index=0)
         source = Source("table", TABLE_PATH, {}, (), len(old_files), 0, 0, {})
         plan = Plan(
-            (), (source,), (), (Stage("", (), "", None),), Sink(TABLE_PATH, (), ParquetOptions(), table=table), ""
+            (),
+            (source,),
+            (),
+            (Stage("", (), "", SinkOutput()),),
+            TableSink(TABLE_PATH, (), ParquetOptions(), table=table),
+            "",
         )
         planned_job = PlannedJob(plan, ((),))
         spec = build_job_spec(job_id, "", JobSettings(table=TableOptions()), planned_job, partita_version="")

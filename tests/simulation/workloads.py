@@ -8,15 +8,19 @@ from functools import partial
 from partita.model.plan import (
     ROUTING_KEY_COUNT,
     Column,
+    DirectorySink,
     Exchange,
     ExchangeInput,
+    ExchangeOutput,
     FetchInput,
     InputFile,
+    LimitedScan,
     ParquetOptions,
+    PlainSql,
     Plan,
     PlannedJob,
     ScanInput,
-    Sink,
+    SinkOutput,
     Source,
     Stage,
     StageInput,
@@ -140,7 +144,7 @@ def generate_workload(generator: random.Random, output_path: str, shape: str | N
         tuple(map(_describe_source, sources)),
         tuple(builder.exchanges),
         tuple(builder.stages),
-        Sink(output_path, (Column("key", "BIGINT"),), ParquetOptions()),
+        DirectorySink(output_path, (Column("key", "BIGINT"),), ParquetOptions()),
         "simulated",
     )
     planned_job = PlannedJob(plan, tuple(tuple(map(InputFile, data)) for data in sources))
@@ -182,9 +186,9 @@ class _PlanBuilder:
                 "simulated",
                 tuple(inputs),
                 "",
-                exchange_index if route else None,
+                ExchangeOutput(exchange_index) if route else SinkOutput(),
                 function is copy_rows,
-                row_limit=row_limit,
+                PlainSql() if row_limit is None else LimitedScan(row_limit),
             )
         )
         self.stage_functions.append(function)

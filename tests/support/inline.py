@@ -115,7 +115,7 @@ class InlineJob:
         ]
         output_files = [file for index in range(len(self.plan.stages)) for file in self._run_stage(index)]
         self.output_files = self._unify_footers(select_output_files(output_files))
-        if shard_count := self.plan.sink.shard_count:
+        if shard_count := getattr(self.plan.sink, "shard_count", None):
             shards = itertools.groupby(self.output_files, lambda file: file.key_range)
             tasks = [CompactionTask(tuple(pieces)) for _, pieces in shards]
             self.output_files = [file for task in tasks for file in self._execute_task(task).output_files]

@@ -9,7 +9,15 @@ import pyarrow.parquet as pq
 import xxhash
 
 from partita.model.job import CommitIntent, JobHistory, JobSpec, TaskManifest
-from partita.model.plan import ALL_KEYS, Column, KeyRange, ParquetOptions, Plan, PlannedJob, Sink
+from partita.model.plan import (
+    ALL_KEYS,
+    Column,
+    DirectorySink,
+    KeyRange,
+    ParquetOptions,
+    Plan,
+    PlannedJob,
+)
 from partita.model.settings import JobSettings
 from partita.model.task import OutputFile, TaskMetrics, TaskResult
 from partita.storage.committer import publish_output, stage_output
@@ -19,7 +27,7 @@ from partita.storage.submission import build_job_spec, submit_job
 
 
 def build_planned_job(output_path: Path) -> PlannedJob:
-    sink = Sink(str(output_path), (Column("value", "BIGINT"),), ParquetOptions())
+    sink = DirectorySink(str(output_path), (Column("value", "BIGINT"),), ParquetOptions())
     return PlannedJob(Plan((), (), (), (), sink, "2.0.1"), ())
 
 

@@ -11,12 +11,14 @@ from partita.execution.runner import execute_task
 from partita.model.plan import (
     ALL_KEYS,
     Column,
+    DirectorySink,
     Exchange,
     ExchangeInput,
+    ExchangeOutput,
     KeyRange,
     ParquetOptions,
     Plan,
-    Sink,
+    SinkOutput,
     Stage,
 )
 from partita.model.task import ExchangeFile, OutputFile, QueryTask, TaskResult
@@ -44,10 +46,10 @@ def build_plan(
         sources=(),
         exchanges=(Exchange("hash", tuple(columns), routing_key, bucket_count=16, estimated_bytes=0),),
         stages=(
-            Stage("producer", (), producer_sql, 0),
-            Stage("consumer", (ExchangeInput("rows", 0),), consumer_sql, None),
+            Stage("producer", (), producer_sql, ExchangeOutput(0)),
+            Stage("consumer", (ExchangeInput("rows", 0),), consumer_sql, SinkOutput()),
         ),
-        sink=Sink("/unused", tuple(output_columns), ParquetOptions()),
+        sink=DirectorySink("/unused", tuple(output_columns), ParquetOptions()),
         engine_version=duckdb.__version__,
     )
 
@@ -55,8 +57,10 @@ def build_plan(
 def write_output_file(query: str, context: TaskContext, key_range: KeyRange = ALL_KEYS, **options) -> OutputFile:
     """options are those of ParquetOptions."""
     relation = duckdb.sql(query)
-    sink = Sink("/unused", tuple(map(Column, relation.columns, map(str, relation.types))), ParquetOptions(**options))
-    plan = Plan((), (), (), (Stage("output", (), query, None),), sink, duckdb.__version__)
+    sink = DirectorySink(
+        "/unused", tuple(map(Column, relation.columns, map(str, relation.types))), ParquetOptions(**options)
+    )
+    plan = Plan((), (), (), (Stage("output", (), query, SinkOutput()),), sink, duckdb.__version__)
     (file,) = execute_task(QueryTask(0, key_range, {}, {}), plan, context).output_files
     return file
 

@@ -23,7 +23,7 @@ from partita.model.errors import (
 )
 from partita.model.functions import PythonFunction
 from partita.model.job import JobSpec
-from partita.model.plan import PlannedJob
+from partita.model.plan import PlannedJob, TableSink
 from partita.model.version import __version__
 from partita.planner.planner import plan_job
 from partita.sources.changes import ChangedInputError
@@ -136,8 +136,8 @@ def _is_same_request(job: JobClient, request: JobRequest, script: Script) -> boo
 def _build_spec(job_id: str, request: JobRequest, planned_job: PlannedJob) -> JobSpec:
     plan = planned_job.plan
     schemas = [(source.columns, source.options) for source in plan.sources]
-    table = plan.sink.table and plan.sink.table.previous_entry_hash
     functions = [function.identity for function in request.functions]
+    table = plan.sink.table.previous_entry_hash if isinstance(plan.sink, TableSink) else None
     # The setup statements hold settings that come from the environment, such as the time zone.
     identity = (schemas, () if plan.pins_clock else plan.setup_statements, functions, plan.sink.umask)
     return build_job_spec(

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from partita.execution.context import TaskContext
 from partita.execution.failures import classify_error
+from partita.execution.pipeline import Pipeline
 from partita.execution.scan.source_input import SourceRelation
 from partita.execution.session import Session, open_session
 from partita.execution.stage_query import StageQuery
@@ -91,7 +92,9 @@ class _Diagnosis:
             start, end = first.first_routing_key + first.row_group_start, last.first_routing_key + last.row_group_end
             task = replace(task, key_range=KeyRange(start, end))
         return self._catch_error(
-            lambda session, stack: deque(StageQuery(task, self.plan, session, self.context, stack).read_batches(), 0)
+            lambda session, stack: deque(
+                StageQuery(Pipeline(task, self.plan, session, self.context, stack)).read_batches(), 0
+            )
         )
 
     def search_columns(self, split: FileSplit, values: Sequence[str]) -> list[str]:

@@ -9,24 +9,21 @@ from partita.duckdb_adapter.error_texts import REPEATED_MAP_KEY_MESSAGE
 from partita.execution.arrow.allocator import release_freed_memory
 from partita.execution.context import TaskContext
 from partita.execution.diagnosis import check_suspect_file, diagnose_failure
-from partita.execution.exchange.hot_key_filter import filter_hot_keys
 from partita.execution.exchange.sorting import merge_files
 from partita.execution.exchange.writer import WrittenExchange, write_exchange, write_sorted_rows
 from partita.execution.exchange_input import open_exchange
 from partita.execution.failures import classify_error
 from partita.execution.fetch_reuse import find_written_positions
+from partita.execution.outputs import write_stage_output
+from partita.execution.pipeline import Pipeline
 from partita.execution.scan.snapshot import snapshot_files, verify_unchanged
 from partita.execution.session import open_session
 from partita.execution.sink.compaction import compact_files
-from partita.execution.sink.members import write_members
-from partita.execution.sink.shards import write_shards
-from partita.execution.sink.sink import write_output
 from partita.execution.stage_query import StageQuery
 from partita.execution.table.steps import RefreshStep
-from partita.execution.table.table_sink import write_table_rows
 from partita.model.errors import PermanentTaskError
 from partita.model.memory import divide_memory
-from partita.model.plan import FileVersion, Plan, ScanInput
+from partita.model.plan import FileVersion, Plan, ScanInput, SinkOutput, TableStepCall
 from partita.model.task import (
     CompactionTask,
     FileSplit,
@@ -41,8 +38,6 @@ from partita.model.task import (
 from partita.storage.posix import PosixStorage
 from partita.storage.retained_scans import RetainedScan
 
-_NO_METRICS = TaskMetrics()
-
 
 def execute_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
     """Returns once the task's files are fsynced. Expected failures raise the errors of partita.model.errors."""
@@ -55,7 +50,7 @@ def execute_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
             context.has_repeated_map_keys = True
             return execute_task(task, plan, context)
         expected_error = classify_error(error, context)
-        runs_sql = isinstance(task, QueryTask) and not plan.stages[task.stage_index].table_step
+        runs_sql = isinstance(task, QueryTask) and plan.stages[task.stage_index].sql
         if runs_sql and (expected_error is not error or isinstance(error, PermanentTaskError)):
             verify_unchanged(_list_input_versions(task, plan), context)  # A changed input explains any such error.
         if runs_sql and isinstance(task, QueryTask) and isinstance(expected_error, PermanentTaskError):
@@ -74,14 +69,15 @@ def execute_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
         wall_seconds=time.monotonic() - start_seconds,
         cpu_seconds=time.process_time() - start_cpu_seconds,
     )
-    return msgspec.structs.replace(result, metrics=metrics)
+    row_count = sum(file.row_count for file in (result.exchange_file, *result.output_files) if file)
+    return msgspec.structs.replace(result, metrics=metrics, output_row_count=row_count)
 
 
 def _run_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
     match task:
         case SnapshotTask():
-            return TaskResult(_NO_METRICS, snapshots=snapshot_files(task, plan, context))
-        case QueryTask() if plan.stages[task.stage_index].table_step:
+            return TaskResult(snapshots=snapshot_files(task, plan, context))
+        case QueryTask() if isinstance(plan.stages[task.stage_index].strategy, TableStepCall):
             return _run_table_step(task, plan, context)
         case QueryTask() if plan.stages[task.stage_index].retention and _list_splits(task):
             return _run_retained_scan(task, plan, context)
@@ -90,41 +86,26 @@ def _run_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
         case MergeTask():
             return _run_merge_task(task, plan, context)
         case CompactionTask():
-            return _build_output_result(compact_files(task.output_files, context))
+            return TaskResult(output_files=compact_files(task.output_files, context))
 
 
 def _run_query_task(task: QueryTask, plan: Plan, context: TaskContext) -> TaskResult:
-    exchange_index = plan.stages[task.stage_index].output_exchange_index
     context.memory_failure_count = task.memory_failure_count
     check_suspect_file(task, plan, context)
     with ExitStack() as stack:
-        session = stack.enter_context(open_session(plan, context))
-        query = StageQuery(task, plan, session, context, stack)
-        if plan.stages[task.stage_index].fan_out:
-            files, written = write_members(query.read_batches(), task, plan, session, context)
-            row_count = written.row_count + sum(file.row_count for file in files)
-            result = msgspec.structs.replace(
-                _build_exchange_result(written), output_row_count=row_count, output_files=files
-            )
-        elif exchange_index is None and plan.sink.shard_count:
-            result = _build_output_result(write_shards(query.read_batches(), task, plan, session, context))
-        elif exchange_index is None:
-            kept_files: tuple[OutputFile, ...] = ()
-            if task.superseded and (positions := find_written_positions(task, plan, session, context)) is not None:
+        pipeline = Pipeline(task, plan, session := stack.enter_context(open_session(plan, context)), context, stack)
+        query = StageQuery(pipeline)
+        kept_files: tuple[OutputFile, ...] = ()
+        if task.superseded and pipeline.stage.output == SinkOutput():
+            positions = find_written_positions(task, plan, session, context)
+            if positions is not None:
                 kept_files = task.superseded.output_files
                 query.omit_positions(positions)
-            cursor = session.get_cursor("sink")
-            if plan.sink.table is None:
-                files = write_output(query.read_batches(), plan.sink, task.key_range, cursor, context)
-            else:
-                files = write_table_rows(query, task, plan.sink, cursor, context)
-            result = _build_output_result(kept_files + files)
-        else:
-            exchange = plan.exchanges[exchange_index]
-            batches = filter_hot_keys(query.read_batches(), exchange, session.get_cursor("exchange"))
-            result = _build_exchange_result(write_exchange(batches, exchange, context))
+        result = write_stage_output(query.read_batches(), pipeline.stage.output, pipeline)
     verify_unchanged(_list_input_versions(task, plan), context)
-    return msgspec.structs.replace(result, input_row_counts=dict(query.input_row_counts))
+    return msgspec.structs.replace(
+        result, input_row_counts=dict(query.input_row_counts), output_files=kept_files + result.output_files
+    )
 
 
 def _run_retained_scan(task: QueryTask, plan: Plan, context: TaskContext) -> TaskResult:
@@ -139,7 +120,7 @@ def _run_table_step(task: QueryTask, plan: Plan, context: TaskContext) -> TaskRe
     with ExitStack() as stack:
         step = RefreshStep(task, plan, stack.enter_context(open_session(plan, context)), context, stack)
         if (index := plan.stages[task.stage_index].output_exchange_index) is None:
-            result = _build_output_result(step.update_files())
+            result = TaskResult(output_files=step.update_files())
         else:
             result = _build_exchange_result(write_exchange(step.read_batches(), plan.exchanges[index], context))
     return msgspec.structs.replace(result, input_row_counts=dict(step.input_row_counts))
@@ -154,17 +135,11 @@ def _run_merge_task(task: MergeTask, plan: Plan, context: TaskContext) -> TaskRe
         context.counters.expected_progress_bytes = 2 * total_bytes
         sorted_rows = merge_files(reader, divide_memory(context.memory_limit_bytes).sort_bytes)
         written = write_sorted_rows(sorted_rows, total_bytes, exchange, context)
-    return TaskResult(_NO_METRICS, output_row_count=written.row_count, exchange_file=written.file)
+    return TaskResult(exchange_file=written.file)
 
 
 def _build_exchange_result(written: WrittenExchange) -> TaskResult:
-    return TaskResult(
-        _NO_METRICS, output_row_count=written.row_count, exchange_file=written.file, histogram=written.histogram
-    )
-
-
-def _build_output_result(files: tuple[OutputFile, ...]) -> TaskResult:
-    return TaskResult(_NO_METRICS, output_row_count=sum(file.row_count for file in files), output_files=files)
+    return TaskResult(exchange_file=written.file, histogram=written.histogram)
 
 
 def _list_input_versions(task: Task, plan: Plan) -> list[tuple[str, FileVersion]]:

@@ -13,21 +13,27 @@ import pyarrow as pa
 
 from partita.execution.arrow.allocator import release_freed_memory
 from partita.execution.arrow.batches import group_batches
-from partita.execution.arrow.string_views import copy_views
-from partita.execution.context import TaskContext
 from partita.execution.exchange.format import ROUTING_KEY_FIELD
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.exchange.sorting import divide_key_range
 from partita.execution.exchange_input import ExchangeSlice, open_exchange
 from partita.execution.external_sort import sort_batches
+from partita.execution.pipeline import Pipeline
 from partita.execution.row_wise import select_rows
 from partita.execution.scan.source_input import SourceRelation
-from partita.execution.session import Session
 from partita.execution.spill import ValueFile, load_values
 from partita.model import thresholds
 from partita.model.memory import divide_memory
-from partita.model.plan import ALL_KEYS, Column, ExchangeInput, FetchInput, KeyRange, Plan, RowSelection
-from partita.model.task import QueryTask
+from partita.model.plan import (
+    ALL_KEYS,
+    Column,
+    ExchangeInput,
+    ExternalSort,
+    FetchInput,
+    KeyRange,
+    RowSelection,
+    TableSink,
+)
 
 _SORT_KEY = Column("__partita_sort_key", "BLOB")
 _Slices = dict[ExchangeInput, ExchangeSlice]
@@ -36,7 +42,14 @@ _Slices = dict[ExchangeInput, ExchangeSlice]
 class StageQuery:
     """Opens a task's inputs, which the stack closes."""
 
-    def __init__(self, task: QueryTask, plan: Plan, session: Session, context: TaskContext, stack: ExitStack) -> None:
+    def __init__(self, pipeline: Pipeline) -> None:
+        task, plan, session, context, stack = (
+            pipeline.task,
+            pipeline.plan,
+            pipeline.session,
+            pipeline.context,
+            pipeline.stack,
+        )
         self._task = task
         self._plan = plan
         self._stage = plan.stages[task.stage_index]
@@ -49,14 +62,9 @@ class StageQuery:
         self._sources: list[SourceRelation] = []
         self.input_row_counts: Counter[str] = Counter()
         """Complete once read_batches is exhausted."""
-        if self._stage.output_exchange_index is None:
-            self._output_columns, self._routing_key = plan.sink.columns, None
-        else:
-            exchange = plan.exchanges[self._stage.output_exchange_index]
-            self._output_columns = exchange.columns
-            self._routing_key = f"CAST({exchange.routing_key} AS UINTEGER) AS {ROUTING_KEY_FIELD.name}"
-        if self._stage.fan_out:
-            self._output_columns = self._stage.fan_out.columns
+        self._output_columns, self._routing_key = plan.get_output_columns(self._stage.output), None
+        if (index := self._stage.output_exchange_index) is not None:
+            self._routing_key = f"CAST({plan.exchanges[index].routing_key} AS UINTEGER) AS {ROUTING_KEY_FIELD.name}"
         for item in self._stage.inputs:
             if isinstance(item, ExchangeInput):
                 self._readers[item] = self._open_exchange(
@@ -66,15 +74,12 @@ class StageQuery:
                 positions = self._open_exchange(item, task.key_range, stack) if isinstance(item, FetchInput) else None
                 splits = task.file_splits[item.relation]
                 self._sources.append(SourceRelation(item, plan, splits, positions, session, context, stack))
+        if isinstance(plan.sink, TableSink) and plan.sink.table.row_signature and self._stage.writes_output:
+            self._sources[0].fetched_positions = pipeline.fetched_positions
         self._estimate_progress()
         row_bytes = self._estimate_row_bytes(item for item in self._readers if item.can_widen_output)
         self._batch_row_count = min(max(int(self._budget.batch_bytes / row_bytes), 1), thresholds.MAX_BATCH_ROW_COUNT)
         self._cursor.set_vector_filling(self._budget.can_hold_vector(self._estimate_row_bytes(self._readers)))
-
-    def record_fetched_positions(self) -> list[pa.Array]:
-        """Returns a list that receives the positions of the stage's one fetch as they are read."""
-        self._sources[0].fetched_positions = []
-        return self._sources[0].fetched_positions
 
     def omit_positions(self, positions: np.ndarray) -> None:
         """For a stage whose only input is a fetch."""
@@ -83,7 +88,9 @@ class StageQuery:
     def read_batches(self) -> Iterator[pa.RecordBatch]:
         """Yields the result in transport encoding, after the routing key if the stage writes an exchange."""
         key_ranges = self._divide_task()
-        cache_limit_bytes = self._budget.prefetch_bytes if len(key_ranges) > 1 or self._stage.selection else 0
+        cache_limit_bytes = (
+            self._budget.prefetch_bytes if len(key_ranges) > 1 or isinstance(self._stage.strategy, RowSelection) else 0
+        )
         broadcast_slices = {
             item: self._open_slice(item, ALL_KEYS, cache_limit_bytes) for item in self._readers if item.is_broadcast
         }
@@ -114,11 +121,11 @@ class StageQuery:
         all_slices = slices | broadcast_slices
         for item, rows in all_slices.items():
             rows.define_view(self._cursor, item.relation, self._compute_row_weight(item))
-        if self._stage.selection:
+        if isinstance(self._stage.strategy, RowSelection):
             assert key_range == self._task.key_range or not self._sources, "a source streams all rows of the task"
             first_input = self._stage.inputs[0]
             first_rows = all_slices[first_input] if isinstance(first_input, ExchangeInput) else self._sources[0]
-            batches = self._select_rows(self._stage.selection, first_rows)
+            batches = self._select_rows(self._stage.strategy, first_rows)
         else:
             for source in self._sources:
                 source.define_view(self._cursor, key_range)
@@ -134,7 +141,7 @@ class StageQuery:
         return load_values(self._run_oversized_range(batches), value_files, self._batch_row_count)
 
     def _select_rows(self, selection: RowSelection, rows: SourceRelation | ExchangeSlice) -> Iterator[pa.RecordBatch]:
-        batches = select_rows(
+        return select_rows(
             self._cursor,
             selection,
             self._stage.inputs[0].relation,
@@ -144,7 +151,6 @@ class StageQuery:
             self._routing_key,
             self._budget.prefetch_bytes // 2,
         )
-        return batches if self._stage.writes_output else map(copy_views, batches)
 
     def _run_query(self, sql: str, columns: tuple[Column, ...]) -> Iterator[pa.RecordBatch]:
         query = self._cursor.get_transport(columns).build_encode_query(sql, self._routing_key)
@@ -157,11 +163,11 @@ class StageQuery:
             yield from batches if self._plan.functions else self._read_ahead(batches)
         elif self._budget.can_hold_sort_partition(self._estimate_row_bytes(self._readers)):
             yield from batches
-        elif self._stage.unsorted_sql is None:
+        elif not isinstance(self._stage.strategy, ExternalSort):
             with self._cursor.reduce_sort_memory():
                 yield from batches
         else:
-            rows = self._run_query(self._stage.unsorted_sql, (_SORT_KEY, *self._output_columns))
+            rows = self._run_query(self._stage.strategy.unsorted_sql, (_SORT_KEY, *self._output_columns))
             for batch in sort_batches(rows, self._budget.sort_bytes, self._context.spill_directory):
                 self._context.counters.progress_bytes += batch.nbytes
                 yield batch.remove_column(0)

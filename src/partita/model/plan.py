@@ -7,7 +7,7 @@ all row groups of the source, in listing order.
 
 import posixpath
 from collections.abc import Iterable
-from typing import Literal
+from typing import Literal, cast
 
 from partita.model.functions import PythonFunction
 from partita.model.record import Record
@@ -253,7 +253,11 @@ class Exchange(Record, frozen=True):
     compression: Compression = "none"
 
 
-class RowSelection(Record, frozen=True):
+class PlainSql(Record, frozen=True, tag="plain"):
+    """Runs the stage's SQL as it is."""
+
+
+class RowSelection(Record, frozen=True, tag="selection"):
     """Runs a row-wise stage so that the columns that it only repeats are never copied through DuckDB."""
 
     sql: str
@@ -262,19 +266,50 @@ class RowSelection(Record, frozen=True):
     """Output column index to the input column from which the executor takes it by row index."""
 
 
+class ExternalSort(Record, frozen=True, tag="sort"):
+    """The stage's SQL ends in ORDER BY, which the executor takes over for rows that DuckDB cannot sort in memory."""
+
+    unsorted_sql: str
+    """Returns the rows in any order, after a BLOB column whose byte order is the required order."""
+
+
+class LimitedScan(Record, frozen=True, tag="limit"):
+    """The scan may end after any of its leading files, once their tasks have written row_limit rows."""
+
+    row_limit: int
+
+
+class TableStepCall(Record, frozen=True, tag="table_step"):
+    step: TableStep
+
+
+Strategy = PlainSql | RowSelection | ExternalSort | LimitedScan | TableStepCall
+
+
+class ExchangeOutput(Record, frozen=True, tag="exchange"):
+    exchange_index: int
+
+
+class SinkOutput(Record, frozen=True, tag="sink"):
+    member_index: int = 0
+    """In the outputs of the plan's sink."""
+
+
 class FanOutTarget(Record, frozen=True):
-    member_index: int | None
-    """None is the stage's output exchange."""
+    output: ExchangeOutput | SinkOutput
     column_names: tuple[str, ...]
     condition_name: str | None
     """A BOOLEAN column without NULLs that selects the rows."""
 
 
-class FanOut(Record, frozen=True):
-    """Divides the result of a stage, which has these columns, among members of the sink and the output exchange."""
+class FanOut(Record, frozen=True, tag="fan_out"):
+    """Divides the result of a stage, which has these columns, among sink outputs and at most one exchange."""
 
     columns: tuple[Column, ...]
     targets: tuple[FanOutTarget, ...]
+
+
+StageOutput = ExchangeOutput | SinkOutput | FanOut
 
 
 class Stage(Record, frozen=True):
@@ -287,27 +322,31 @@ class Stage(Record, frozen=True):
     description: str
     inputs: tuple[StageInput, ...]
     sql: str
-    """Returns the columns of fan_out, or else of the output exchange or the sink, in order."""
-    output_exchange_index: int | None
-    """None writes to the plan's sink."""
+    """Returns the columns of output, in order."""
+    output: StageOutput
     is_row_wise: bool = False
     """sql only filters and projects its one input, so it may run on each batch separately."""
-    selection: RowSelection | None = None
-    """Runs in place of sql."""
+    strategy: Strategy = PlainSql()
+    """How a task computes the result of sql."""
     retention: ScanRetention | None = None
     position_column_index: int | None = None
     """The exchange column that has the scan's position, if no other value, filter or routing key depends on it."""
-    row_limit: int | None = None
-    """The scan may end after any of its leading files, once their tasks have written this many rows."""
-    unsorted_sql: str | None = None
-    """If sql ends in ORDER BY: its rows in any order, after a BLOB column whose byte order is the required order."""
-    table_step: TableStep | None = None
-    """Runs in place of sql."""
-    fan_out: FanOut | None = None
+
+    @property
+    def destinations(self) -> list[ExchangeOutput | SinkOutput]:
+        return [target.output for target in self.output.targets] if isinstance(self.output, FanOut) else [self.output]
+
+    @property
+    def output_exchange_index(self) -> int | None:
+        return next((item.exchange_index for item in self.destinations if isinstance(item, ExchangeOutput)), None)
 
     @property
     def writes_output(self) -> bool:
-        return self.output_exchange_index is None or self.fan_out is not None
+        return any(isinstance(item, SinkOutput) for item in self.destinations)
+
+    @property
+    def row_limit(self) -> int | None:
+        return self.strategy.row_limit if isinstance(self.strategy, LimitedScan) else None
 
 
 class ParquetOptions(Record, frozen=True):
@@ -322,7 +361,7 @@ class ParquetOptions(Record, frozen=True):
     write_partition_columns: bool = False
 
 
-class Sink(Record, frozen=True):
+class _SinkFields(Record, frozen=True):
     path: str
     """Absolute path of the output directory."""
     columns: tuple[Column, ...]
@@ -332,19 +371,37 @@ class Sink(Record, frozen=True):
     """Rows keep the order of the stage's SQL, and file names sort in the order of the tasks' key ranges."""
     umask: int = 0
     """The submitter's: no file or directory of the output has these mode bits."""
-    table: TableOutput | None = None
-    shard_count: int | None = None
-    members: tuple["Sink", ...] = ()
-    """The outputs of a script with several COPY statements, directly under path. This sink then has no columns."""
 
     @property
     def name(self) -> str:
         return posixpath.basename(self.path)
 
     @property
-    def outputs(self) -> tuple["Sink", ...]:
-        """Indexed by OutputFile.member_index."""
-        return self.members or (self,)
+    def outputs(self) -> "tuple[FileSink, ...]":
+        """Indexed by member_index."""
+        return self.members if isinstance(self, SinkGroup) else (cast("FileSink", self),)
+
+
+class DirectorySink(_SinkFields, frozen=True, tag="directory"):
+    """A directory of Parquet files."""
+
+
+class ShardedSink(_SinkFields, frozen=True, kw_only=True, tag="shards"):
+    shard_count: int
+
+
+class TableSink(_SinkFields, frozen=True, kw_only=True, tag="table"):
+    table: TableOutput
+
+
+class SinkGroup(_SinkFields, frozen=True, kw_only=True, tag="group"):
+    """The outputs of a script with several COPY statements, directly under path. The group has no columns."""
+
+    members: tuple[DirectorySink, ...]
+
+
+FileSink = DirectorySink | ShardedSink | TableSink
+Sink = FileSink | SinkGroup
 
 
 class Credentials(Record, frozen=True):
@@ -369,6 +426,14 @@ class Plan(Record, frozen=True):
     functions: tuple[PythonFunction, ...] = ()
     submitter: Credentials | None = None
     """If set, the snapshot tasks check that this user may read each input file."""
+
+    def get_output_columns(self, output: StageOutput) -> tuple[Column, ...]:
+        match output:
+            case ExchangeOutput():
+                return self.exchanges[output.exchange_index].columns
+            case SinkOutput():
+                return self.sink.outputs[output.member_index].columns
+        return output.columns
 
 
 class PlannedJob(Record, frozen=True):

@@ -220,7 +220,7 @@ class TaskMetrics(Record, frozen=True, omit_defaults=True):
 class TaskResult(Record, frozen=True, omit_defaults=True):
     """The outcome of a successful attempt. All files that it names are fsynced."""
 
-    metrics: TaskMetrics
+    metrics: TaskMetrics = TaskMetrics()
     input_row_counts: dict[str, int] = {}
     """Rows read from each exchange input by relation name, and rows in each scan's splits."""
     output_row_count: int = 0

@@ -39,12 +39,17 @@ from partita.model.plan import (
     Column,
     Exchange,
     ExchangeInput,
+    ExchangeOutput,
+    ExternalSort,
     FanOut,
     FetchInput,
     KeptRows,
+    LimitedScan,
     ScanInput,
+    SinkOutput,
     Stage,
     StageInput,
+    StageOutput,
     WindowColumns,
 )
 from partita.optimizer.distribution.distribution import derive_distribution, format_hash_routing_key
@@ -121,10 +126,10 @@ class StageBuilder:
     ) -> list[Stage]:
         names = {attribute: attribute.sql for attribute in (*tee.operands, *exchange_attributes)}
         columns = self.describe_attributes(list(names), list(names.values()))
-        fan_out = FanOut(columns, describe_targets(tee, exchange_attributes))
         branches = self._split_unions(tee.child)
         stages = [self._build_stage(branch, list(names.items()), orders, routing_keys) for branch in branches]
-        return [msgspec.structs.replace(stage, fan_out=fan_out) for stage in stages]
+        # Building the stages has added the exchanges that they read. The one that they write is next.
+        return _set_output(stages, FanOut(columns, describe_targets(tee, len(self.exchanges), exchange_attributes)))
 
     def _add_exchange(self, shuffle: Shuffle) -> int:
         if shuffle in self._exchange_indexes:
@@ -137,13 +142,11 @@ class StageBuilder:
             stages = self._build_fan_out_stages(lift_tee(child), child.attributes, shuffle.keys)
         else:
             stages = [self._build_stage(branch, columns, (), shuffle.keys) for branch in self._split_unions(child)]
+            stages = _set_output(stages, ExchangeOutput(len(self.exchanges)))
         index = self._exchange_indexes[shuffle] = len(self.exchanges)
         self.exchanges.append(self._describe_exchange(shuffle, child.attributes))
         position_index = find_position_column(child, child.attributes, shuffle.keys)
-        self.stages += [
-            msgspec.structs.replace(stage, output_exchange_index=index, position_column_index=position_index)
-            for stage in stages
-        ]
+        self.stages += [msgspec.structs.replace(stage, position_column_index=position_index) for stage in stages]
         return index
 
     def _describe_exchange(self, shuffle: Shuffle, attributes: Sequence[Attribute]) -> Exchange:
@@ -210,10 +213,12 @@ class StageBuilder:
             _describe_stage(root, bool(orders)),
             tuple(item for item, _ in inputs.values()),
             select.format_query(columns),
-            None,
-            row_limit=row_limit,
-            unsorted_sql=unsorted_sql,
+            SinkOutput(),
         )
+        if row_limit is not None:
+            return msgspec.structs.replace(stage, strategy=LimitedScan(row_limit))
+        if unsorted_sql:
+            return msgspec.structs.replace(stage, strategy=ExternalSort(unsorted_sql))
         return stage if orders else plan_row_selection(stage, root, columns, routing_keys, selects, self.context)
 
     def _build_input(self, operator: Operator, relation: str, is_divisible: bool) -> tuple[StageInput, Select]:
@@ -258,6 +263,10 @@ class StageBuilder:
             return BucketedInput(relation, source_index, names, routing_key)
         widths = operator.source.estimated_column_widths
         return ScanInput(relation, source_index, names or (min(widths, key=widths.__getitem__),))
+
+
+def _set_output(stages: Sequence[Stage], output: StageOutput) -> list[Stage]:
+    return [msgspec.structs.replace(stage, output=output) for stage in stages]
 
 
 def _is_input(operator: Operator) -> bool:

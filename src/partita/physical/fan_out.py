@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from partita.ir.expressions import Attribute
 from partita.ir.operators import Operator, Project, Tee, extend_operator
-from partita.model.plan import FanOutTarget
+from partita.model.plan import ExchangeOutput, FanOutTarget, SinkOutput
 
 
 def lift_tee(operator: Operator) -> Tee:
@@ -17,10 +17,14 @@ def lift_tee(operator: Operator) -> Tee:
     return replace(tee, child=extend_operator(tee.child, operator.definitions))
 
 
-def describe_targets(tee: Tee, exchange_attributes: Sequence[Attribute]) -> tuple[FanOutTarget, ...]:
-    targets = [_describe_target(target.member_index, target.columns, target.condition) for target in tee.targets]
-    return (*targets, *([_describe_target(None, exchange_attributes, tee.condition)] if exchange_attributes else []))
+def describe_targets(tee: Tee, exchange_index: int, exchange_columns: Sequence[Attribute]) -> tuple[FanOutTarget, ...]:
+    targets = [_describe_target(SinkOutput(item.member_index), item.columns, item.condition) for item in tee.targets]
+    if exchange_columns:
+        targets.append(_describe_target(ExchangeOutput(exchange_index), exchange_columns, tee.condition))
+    return tuple(targets)
 
 
-def _describe_target(index: int | None, columns: Sequence[Attribute], condition: Attribute | None) -> FanOutTarget:
-    return FanOutTarget(index, tuple(column.sql for column in columns), condition.sql if condition else None)
+def _describe_target(
+    output: ExchangeOutput | SinkOutput, columns: Sequence[Attribute], condition: Attribute | None
+) -> FanOutTarget:
+    return FanOutTarget(output, tuple(column.sql for column in columns), condition.sql if condition else None)

@@ -28,7 +28,7 @@ def plan_row_selection(
     inputs: Mapping[Operator, Select],
     context: PlanContext,
 ) -> Stage:
-    """Sets Stage.is_row_wise and Stage.selection."""
+    """Sets Stage.is_row_wise and Stage.strategy."""
     leaf = root
     while leaf not in inputs:
         if not isinstance(leaf, Filter | Project) and not _is_small_lookup(leaf, inputs, context):
@@ -58,9 +58,7 @@ def plan_row_selection(
     computed = [column for index, column in enumerate(columns) if index not in origins]
     select = build_indexed_select(root, inputs, ROW_INDEX_COLUMN)
     names = {index: unquote_identifier(leaf_select.values[origin]) for index, origin in origins.items()}
-    return replace(
-        stage, selection=RowSelection(select.format_query([(ROW_INDEX, ROW_INDEX_COLUMN), *computed]), names)
-    )
+    return replace(stage, strategy=RowSelection(select.format_query([(ROW_INDEX, ROW_INDEX_COLUMN), *computed]), names))
 
 
 def _is_small_lookup(operator: Operator, inputs: Mapping[Operator, Select], context: PlanContext) -> bool:

@@ -8,7 +8,7 @@ import msgspec
 
 from partita.ir.expressions import SortKey
 from partita.ir.operators import ORDINAL_NAME, Filter, Join, Operator, Project, Scan, TopK, Unnest
-from partita.model.plan import POSITION_COLUMN, BucketedInput, ScanInput, Stage
+from partita.model.plan import POSITION_COLUMN, BucketedInput, PlainSql, ScanInput, Stage
 
 
 def plan_scan_limit(root: Operator) -> tuple[Operator, int | None]:
@@ -38,6 +38,8 @@ def drop_limits_of_shared_sources(stages: Sequence[Stage]) -> list[Stage]:
     scans = [[item.source_index for item in s.inputs if isinstance(item, ScanInput | BucketedInput)] for s in stages]
     scan_counts = Counter(index for indexes in scans for index in indexes)
     return [
-        stage if sum(scan_counts[index] for index in indexes) == 1 else msgspec.structs.replace(stage, row_limit=None)
+        stage
+        if stage.row_limit is None or sum(scan_counts[index] for index in indexes) == 1
+        else msgspec.structs.replace(stage, strategy=PlainSql())
         for stage, indexes in zip(stages, scans, strict=True)
     ]

@@ -4,12 +4,16 @@ from partita.model.plan import (
     BucketedInput,
     Exchange,
     ExchangeInput,
+    ExchangeOutput,
     FetchInput,
     KeptRows,
     Plan,
+    RowSelection,
     ScanInput,
-    Sink,
+    ShardedSink,
+    SinkOutput,
     StageInput,
+    StageOutput,
 )
 from partita.model.units import format_size
 
@@ -19,17 +23,9 @@ def format_plan(plan: Plan) -> str:
     for index, stage in enumerate(plan.stages):
         lines += [f"Stage {index}: {stage.description}"]
         lines += [f"  {item.relation}: {_describe_input(plan, item)}" for item in stage.inputs]
-        for target in stage.fan_out.targets if stage.fan_out else ():
-            if target.member_index is not None:
-                condition = f", where {target.condition_name}" if target.condition_name else ""
-                lines += [f"  output: {_describe_sink(plan.sink.members[target.member_index])}{condition}"]
-        if stage.output_exchange_index is None:
-            lines += [] if stage.fan_out else [f"  output: {_describe_sink(plan.sink)}"]
-        else:
-            exchange = plan.exchanges[stage.output_exchange_index]
-            lines += [f"  output: exchange {stage.output_exchange_index}, {_describe_exchange(exchange)}"]
-        if stage.selection:
-            lines += [f"  not copied through DuckDB: {', '.join(stage.selection.passthrough_columns.values())}"]
+        lines += [f"  output: {text}" for text in _describe_output(plan, stage.output)]
+        if isinstance(stage.strategy, RowSelection):
+            lines += [f"  not copied through DuckDB: {', '.join(stage.strategy.passthrough_columns.values())}"]
         lines += [f"  sql: {stage.sql}", ""] if stage.sql else [""]
     if plan.exchanges:
         lines += [f"The job exchanges about {format_size(sum(item.estimated_bytes for item in plan.exchanges))}"]
@@ -37,9 +33,19 @@ def format_plan(plan: Plan) -> str:
     return "\n".join(lines).rstrip()
 
 
-def _describe_sink(sink: Sink) -> str:
-    shards = f", {sink.shard_count:,} shards" if sink.shard_count else ""
-    return f"{sink.path}{', ordered' if sink.is_ordered else ''}{shards}"
+def _describe_output(plan: Plan, output: StageOutput) -> list[str]:
+    match output:
+        case ExchangeOutput(index):
+            return [f"exchange {index}, {_describe_exchange(plan.exchanges[index])}"]
+        case SinkOutput(index):
+            sink = plan.sink.outputs[index]
+            shards = f", {sink.shard_count:,} shards" if isinstance(sink, ShardedSink) else ""
+            return [f"{sink.path}{', ordered' if sink.is_ordered else ''}{shards}"]
+    return [
+        f"{text}, where {target.condition_name}" if target.condition_name else text
+        for target in output.targets
+        for text in _describe_output(plan, target.output)
+    ]
 
 
 def _describe_input(plan: Plan, item: StageInput) -> str:

@@ -4,13 +4,13 @@ import os
 from collections.abc import Mapping, Sequence
 
 import duckdb
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from partita.duckdb_adapter.front_end import SourceResolver
 from partita.duckdb_adapter.script import Script
 from partita.ir.operators import Output
 from partita.model.errors import PlanningError, UnsupportedQueryError
-from partita.model.plan import Bucketing, InputFile, Sink, Source
+from partita.model.plan import Bucketing, DirectorySink, InputFile, ShardedSink, Sink, SinkGroup, Source
 from partita.model.settings import JobSettings
 from partita.physical.builder import StageBuilder
 
@@ -55,18 +55,21 @@ def refuse_reading_members(script: Script, resolve: SourceResolver) -> SourceRes
 def describe_sink(script: Script, outputs: Sequence[Output], builder: StageBuilder) -> Sink:
     """outputs has one for each of script.outputs."""
     if script.members:
-        members = (describe_sink(item, [output], builder) for item, output in zip(script.members, outputs, strict=True))
-        return Sink(script.output_path, (), script.options, members=tuple(members))
-    (output,) = outputs
+        members = (_describe_directory(*pair, builder) for pair in zip(script.members, outputs, strict=True))
+        return SinkGroup(script.output_path, (), script.options, members=tuple(members))
+    sink, shard_count = _describe_directory(script, outputs[0], builder), builder.context.settings.shard_count
+    return ShardedSink(**asdict(sink), shard_count=shard_count) if shard_count else sink
+
+
+def _describe_directory(script: Script, output: Output, builder: StageBuilder) -> DirectorySink:
     columns = builder.describe_attributes(output.columns, output.names)
     bucket_columns = tuple(columns[output.columns.index(key)] for key in output.bucket_keys)
-    return Sink(
+    return DirectorySink(
         script.output_path,
         columns,
         replace(script.options, partition_by=resolve_partition_columns(script, output.names)),
         bucketing=Bucketing(bucket_columns, duckdb.__version__) if bucket_columns else None,
         is_ordered=bool(output.orders),
-        shard_count=builder.context.settings.shard_count,
     )
 
 

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from partita.model.assignment import StagingDirectory
 from partita.model.job import CommitIntent, JobHistory, JobSpec, OutputManifest, RunDecision, StageLedger, TaskManifest
-from partita.model.plan import Plan, Sink
+from partita.model.plan import Plan, Sink, TableSink
 from partita.model.settings import JobSettings
 from partita.model.task import FileSnapshot, OutputFile
 from partita.storage.cleanup import remove_entries
@@ -54,7 +54,7 @@ class Committer(NamedTuple):
 
 
 def get_committer(settings: JobSettings | Sink) -> Committer:
-    if settings.table is None:
+    if not (settings.table if isinstance(settings, JobSettings) else isinstance(settings, TableSink)):
         return Committer(
             check_existing_output,
             name_parquet_file,

@@ -13,7 +13,7 @@ import xxhash
 from msgspec.structs import replace
 
 from partita.model.errors import CorruptRecordError
-from partita.model.plan import POSITION_COLUMN, Plan, ScanInput, Stage
+from partita.model.plan import POSITION_COLUMN, Plan, ScanInput, Stage, TableSink
 from partita.model.record import Record
 from partita.model.table import RetainedRange, ScanRetention
 from partita.model.task import FileSplit, TaskResult
@@ -32,8 +32,9 @@ _SMALL_EXCHANGE_BYTES = 64 << 20
 @translate_storage_errors()
 def prepare_retention(storage: Storage, plan: Plan, may_reuse: bool) -> Plan:
     """Return plan with Stage.retention, and remove the table's retained files that it cannot use."""
-    if (table := plan.sink.table) is None:
+    if not isinstance(plan.sink, TableSink):
         return plan
+    table = plan.sink.table
     prefix = f"{layout.RETAINED_PREFIX}{xxhash.xxh3_64_hexdigest(plan.sink.path.encode())}-"
     directory, previous_directory = f"{prefix}{table.version}", f"{prefix}{table.version - 1}"
     is_retained = bool(table.row_signature) and not table.purge_deleted
@@ -108,7 +109,7 @@ class RetainedScan:
 def _compute_signature(stage: Stage, plan: Plan) -> str:
     """Return "" unless the rows of each task depend only on its splits."""
     match stage:
-        case Stage(inputs=[ScanInput() as scan], output_exchange_index=int(index), row_limit=None, table_step=None):
+        case Stage(inputs=[ScanInput() as scan], output_exchange_index=int(index), row_limit=None) if stage.sql:
             source, exchange = plan.sources[scan.source_index], plan.exchanges[index]
         case _:
             return ""

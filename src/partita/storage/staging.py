@@ -23,7 +23,7 @@ from partita.model.job import (
     StageLedger,
     TaskManifest,
 )
-from partita.model.plan import ALL_KEYS, Plan, Sink
+from partita.model.plan import ALL_KEYS, Plan, Sink, SinkGroup
 from partita.model.table import TableIntent, TableState
 from partita.model.task import FileSnapshot, OutputFile
 from partita.storage import layout
@@ -133,7 +133,7 @@ def stage_directory(
         table=content.table_state,
         skipped_files={file.path: file.defect for files in snapshots for file in files if file.defect},
         sample=next((source.file_sample for source in plan.sources if source.file_sample), None),
-        members=tuple(member.name for member in plan.sink.members),
+        members=tuple(member.name for member in plan.sink.members) if isinstance(plan.sink, SinkGroup) else (),
     )
     with _open_job_directory(store, staging.path) as job_directory:
         # The generated files are written outside the directory, so that its listing need not wait for them.
@@ -228,7 +228,7 @@ def select_output_files(output_files: Sequence[OutputFile]) -> list[OutputFile]:
 
 def _encode_member_manifests(manifest: OutputManifest, sink: Sink) -> Iterator[tuple[str, bytes]]:
     """Each member can be verified and read by itself. Only the job's manifest lists the inputs."""
-    for member in sink.members:
+    for member in sink.members if isinstance(sink, SinkGroup) else ():
         files = manifest.list_member_files(member.name)
         member_manifest = msgspec.structs.replace(
             manifest,

@@ -31,6 +31,7 @@ from partita.model.plan import (
     FetchInput,
     KeyRange,
     Plan,
+    RowSelection,
     ScanInput,
     Stage,
 )
@@ -129,7 +130,7 @@ class SourceRelation:
         if (
             not isinstance(self._input, ScanInput)
             or stage.is_row_wise
-            or stage.selection  # It reads read_batches, which returns all rows of the task.
+            or isinstance(stage.strategy, RowSelection)  # It reads read_batches, which returns all rows of the task.
             or self.is_streamed
             or size_bytes + _GROUP_BYTES * self.split_row_count <= self._budget.query_input_bytes
             or size_bytes < thresholds.MIN_SCAN_TO_BROADCAST_RATIO * broadcast_bytes

@@ -8,21 +8,19 @@ from operator import itemgetter
 import pyarrow as pa
 from msgspec.structs import replace
 
-from partita.execution.context import TaskContext
 from partita.execution.exchange_input import open_exchange
-from partita.execution.session import Session
+from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.sink.sink import create_output_files, divide_into_files, request_empty_file
-from partita.model.plan import ExchangeInput, KeyRange, Plan
+from partita.model.plan import ExchangeInput, KeyRange, ShardedSink
 from partita.model.shards import ShardLayout
-from partita.model.task import OutputFile, QueryTask
+from partita.model.task import OutputFile
 
 
-def write_shards(
-    batches: Iterator[pa.RecordBatch], task: QueryTask, plan: Plan, session: Session, context: TaskContext
-) -> tuple[OutputFile, ...]:
+def write_shards(batches: Batches, sink: ShardedSink, pipeline: Pipeline) -> tuple[OutputFile, ...]:
     """The stage only sorts the rows of one exchange, so those with smaller routing keys precede batches."""
-    (item,) = plan.stages[task.stage_index].inputs
-    assert isinstance(item, ExchangeInput) and task.exchange_row_counts and plan.sink.shard_count
+    task, plan, session, context = pipeline.task, pipeline.plan, pipeline.session, pipeline.context
+    (item,) = pipeline.stage.inputs
+    assert isinstance(item, ExchangeInput) and task.exchange_row_counts
     first_row_index = task.exchange_row_counts.preceding
     if task.key_range.start:
         with ExitStack() as stack:
@@ -30,16 +28,14 @@ def write_shards(
             files = [file for file in task.exchange_files[item.relation] if file.key_range.end > keys.end]
             reader = open_exchange(plan.exchanges[item.exchange_index], files, keys, session, context, stack)
             first_row_index += reader.count_rows(keys)
-    layout, cursor = ShardLayout(task.exchange_row_counts.total, plan.sink.shard_count), session.get_cursor("sink")
+    layout, cursor = ShardLayout(task.exchange_row_counts.total, sink.shard_count), session.get_cursor("sink")
     requests = (
         request
         for index, pieces in itertools.groupby(_cut_at_shards(batches, first_row_index, layout), itemgetter(0))
-        for request in divide_into_files(
-            map(itemgetter(1), pieces), plan.sink, KeyRange(index, index + 1), cursor, context
-        )
+        for request in divide_into_files(map(itemgetter(1), pieces), sink, KeyRange(index, index + 1), cursor, context)
     )
     empty_indexes = () if task.key_range.start else range(layout.row_count, layout.shard_count)
-    empty_requests = (request_empty_file(plan.sink, KeyRange(i, i + 1), cursor, context) for i in empty_indexes)
+    empty_requests = (request_empty_file(sink, KeyRange(i, i + 1), cursor, context) for i in empty_indexes)
     output_files = create_output_files(itertools.chain(requests, empty_requests), context)
     return tuple(replace(file, is_shard=True) for file in output_files)
 

@@ -20,7 +20,7 @@ from partita.execution.session import Session
 from partita.execution.table.positions import OriginMap, Positions, concatenate_positions, find_unmatched
 from partita.execution.table.table_files import FileUpdate, TableFileReader, update_files
 from partita.model.memory import divide_memory
-from partita.model.plan import ALL_KEYS, ExchangeInput, FetchInput, KeyRange, Plan, ScanInput
+from partita.model.plan import ALL_KEYS, ExchangeInput, FetchInput, KeyRange, Plan, ScanInput, TableSink, TableStepCall
 from partita.model.table import ORIGIN_COLUMNS, TableFile
 from partita.model.task import OutputFile, QueryTask
 
@@ -59,7 +59,7 @@ class RefreshStep:
 
     def read_batches(self) -> Iterator[pa.RecordBatch]:
         """Yields the rows of the output exchange, routed by the upper half of their first column."""
-        assert self._stage.output_exchange_index is not None and self._stage.table_step is not None
+        assert self._stage.output_exchange_index is not None and isinstance(self._stage.strategy, TableStepCall)
         exchange = self._plan.exchanges[self._stage.output_exchange_index]
         schema = self._cursor.get_transport(exchange.columns).schema.insert(0, ROUTING_KEY_FIELD)
         steps = {
@@ -68,7 +68,7 @@ class RefreshStep:
             "find_added": self._find_added,
             "find_deleted": self._find_deleted,
         }
-        for arrays in steps[self._stage.table_step]():
+        for arrays in steps[self._stage.strategy.step]():
             routing_keys = (arrays[0] >> ROW_INDEX_BITS).astype(np.uint32) * (exchange.kind != "single")
             yield pa.record_batch([routing_keys, *arrays], schema)
 
@@ -80,6 +80,7 @@ class RefreshStep:
             for index, rows in zip(indexes.tolist(), np.split(positions & _ROW_INDEX_MASK, starts)[1:], strict=True):
                 deleted_rows[index].update(rows.tolist())
         updates = [FileUpdate(index, file, deleted_rows[index]) for index, file in self._list_table_files()]
+        assert isinstance(self._plan.sink, TableSink)
         return update_files(updates, self._plan.sink, self._key_range, self._cursor, self._context)
 
     def _identify_files(self) -> Iterator[list[Positions]]:

@@ -18,7 +18,7 @@ from partita.execution.table.positions import Positions
 from partita.execution.table.table_sink import select_stored_columns, write_directory
 from partita.execution.write_verifier import WriteVerifier
 from partita.model.errors import PermanentTaskError, StorageUnavailableError
-from partita.model.plan import KeyRange, Sink
+from partita.model.plan import KeyRange, TableSink
 from partita.model.table import CHANGES_DIRECTORY, REJECTED_DIRECTORY, SMALL_FILE_BYTES, FileChange, TableFile
 from partita.model.task import OutputFile
 from partita.storage.delta import deletion_vectors
@@ -86,10 +86,9 @@ class TableFileReader:
 
 
 def update_files(
-    updates: Sequence[FileUpdate], sink: Sink, key_range: KeyRange, cursor: Cursor, context: TaskContext
+    updates: Sequence[FileUpdate], sink: TableSink, key_range: KeyRange, cursor: Cursor, context: TaskContext
 ) -> tuple[OutputFile, ...]:
     """Returns the rewritten files, and one file of deletion vectors that reports every change."""
-    assert sink.table is not None
     reader = TableFileReader(sink.path, context)
     output_files: list[OutputFile] = []
     changes: list[FileChange] = []

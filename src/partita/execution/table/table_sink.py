@@ -9,11 +9,11 @@ from msgspec.structs import replace
 
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.context import TaskContext
+from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.sink.sink import write_output
-from partita.execution.stage_query import StageQuery
 from partita.execution.table.positions import OriginMap, concatenate_positions, find_unmatched
 from partita.model.errors import PermanentTaskError
-from partita.model.plan import KeyRange, Sink
+from partita.model.plan import KeyRange, TableSink
 from partita.model.table import ORIGIN_COLUMNS, REJECTED_DIRECTORY
 from partita.model.task import OutputFile, QueryTask
 from partita.storage.delta.schema import parse_partition_directory
@@ -21,20 +21,18 @@ from partita.storage.delta.schema import parse_partition_directory
 _DELTA_TIME = re.compile(r"\d{4}-\d\d-\d\d( [\d:.]+)?")
 
 
-def write_table_rows(
-    query: StageQuery, task: QueryTask, sink: Sink, cursor: Cursor, context: TaskContext
-) -> tuple[OutputFile, ...]:
-    assert sink.table is not None
+def write_table_rows(batches: Batches, sink: TableSink, pipeline: Pipeline) -> tuple[OutputFile, ...]:
+    task, cursor, context = pipeline.task, pipeline.session.get_cursor("sink"), pipeline.context
     if sink.table.row_signature:
-        files = _write_with_origins(query, task, sink, cursor, context)
+        files = _write_with_origins(batches, pipeline.fetched_positions, task, sink, cursor, context)
     else:
-        files = _write_files(query.read_batches(), sink, task.key_range, cursor, context)
+        files = _write_files(batches, sink, task.key_range, cursor, context)
     for directory in {file.partition_directory for file in files}:
         _check_partition_values(directory, sink)
     return files
 
 
-def select_stored_columns(sink: Sink, directory: str) -> Sink:
+def select_stored_columns(sink: TableSink, directory: str) -> TableSink:
     """Returns the sink for rows that all belong in one directory, and so lack the partition columns."""
     columns = tuple(column for column in sink.columns if column.name not in sink.options.partition_by)
     columns = columns[-len(ORIGIN_COLUMNS) :] if directory == REJECTED_DIRECTORY else columns
@@ -43,7 +41,7 @@ def select_stored_columns(sink: Sink, directory: str) -> Sink:
 
 def write_directory(
     batches: Iterator[pa.RecordBatch],
-    sink: Sink,
+    sink: TableSink,
     directory: str,
     key_range: KeyRange,
     cursor: Cursor,
@@ -55,20 +53,23 @@ def write_directory(
 
 
 def _write_files(
-    batches: Iterator[pa.RecordBatch], sink: Sink, key_range: KeyRange, cursor: Cursor, context: TaskContext
+    batches: Iterator[pa.RecordBatch], sink: TableSink, key_range: KeyRange, cursor: Cursor, context: TaskContext
 ) -> tuple[OutputFile, ...]:
-    assert sink.table is not None
     sink = replace(sink, options=replace(sink.options, file_size_bytes=sink.table.file_size_bytes))
     return write_output(batches, sink, key_range, cursor, context)
 
 
 def _write_with_origins(
-    query: StageQuery, task: QueryTask, sink: Sink, cursor: Cursor, context: TaskContext
+    batches: Batches,
+    fetched_arrays: list[pa.Array],
+    task: QueryTask,
+    sink: TableSink,
+    cursor: Cursor,
+    context: TaskContext,
 ) -> tuple[OutputFile, ...]:
     """The stage has one fetch, and returns each row's position in both origin columns."""
     (splits,) = task.file_splits.values()
     origins = OriginMap(splits)
-    fetched_arrays = query.record_fetched_positions()
     written_arrays: list[pa.Array] = []
 
     def convert_batch(batch: pa.RecordBatch) -> pa.RecordBatch:
@@ -77,7 +78,7 @@ def _write_with_origins(
         arrays = batch.columns[: -len(ORIGIN_COLUMNS)] + origins.convert_positions(positions)
         return pa.record_batch(arrays, batch.schema)
 
-    files = _write_files(map(convert_batch, query.read_batches()), sink, task.key_range, cursor, context)
+    files = _write_files(map(convert_batch, batches), sink, task.key_range, cursor, context)
     fetched, written = (np.sort(concatenate_positions(arrays)) for arrays in (fetched_arrays, written_arrays))
     rejected = pa.record_batch(origins.convert_positions(fetched[find_unmatched(fetched, written)]), [*ORIGIN_COLUMNS])
     if len(rejected):
@@ -85,7 +86,7 @@ def _write_with_origins(
     return files
 
 
-def _check_partition_values(directory: str, sink: Sink) -> None:
+def _check_partition_values(directory: str, sink: TableSink) -> None:
     types = {column.name: column.type for column in sink.columns}
     for name, value in parse_partition_directory(directory).items():
         if value == "" or (value and types[name] in ("DATE", "TIMESTAMP") and not _DELTA_TIME.fullmatch(value)):

@@ -13,9 +13,13 @@ from partita.model.plan import (
     Column,
     Exchange,
     ExchangeInput,
+    ExternalSort,
+    FanOut,
     FetchInput,
     Plan,
+    RowSelection,
     ScanInput,
+    SinkOutput,
     Stage,
     StageInput,
     WindowColumns,
@@ -41,31 +45,31 @@ def check_stages(plan: Plan, engine: Engine) -> None:
 
 
 def _check_fan_outs(plan: Plan) -> None:
-    written_indexes = set()
-    for stage in plan.stages:
-        if stage.fan_out is None:
-            continue
-        types = {column.name: column.type for column in stage.fan_out.columns}
-        for target in stage.fan_out.targets:
-            if target.member_index is not None:
-                written_indexes.add(target.member_index)
-                member = plan.sink.members[target.member_index]
-                has_types = [types[name] for name in target.column_names] == [item.type for item in member.columns]
-                require_condition(has_types, f"a stage writes other columns than those of {member.path}")
-    require_condition(len(written_indexes) == len(plan.sink.members), "no stage writes one of the outputs")
+    for fan_out in (stage.output for stage in plan.stages if isinstance(stage.output, FanOut)):
+        types = {column.name: column.type for column in fan_out.columns}
+        for target in fan_out.targets:
+            expected = [column.type for column in plan.get_output_columns(target.output)]
+            has_types = [types[name] for name in target.column_names] == expected
+            require_condition(has_types, f"a stage writes other columns than those of {target.output}")
+    written = {item for stage in plan.stages for item in stage.destinations if isinstance(item, SinkOutput)}
+    require_condition(len(written) == len(plan.sink.outputs), "no stage writes one of the outputs")
 
 
 def _list_stage_queries(plan: Plan, stage: Stage) -> Iterator[_Query]:
     inputs = {item.relation: _list_input_columns(plan, item) for item in stage.inputs}
-    outputs = _get_output_columns(plan, stage)
+    outputs = plan.get_output_columns(stage.output)
     yield stage.sql, inputs, outputs
-    if stage.unsorted_sql:
-        yield stage.unsorted_sql, inputs, [Column("", "BLOB"), *(Column("", column.type) for column in outputs)]
-    if stage.selection:
+    if isinstance(stage.strategy, ExternalSort):
+        yield (
+            stage.strategy.unsorted_sql,
+            inputs,
+            [Column("", "BLOB"), *(Column("", column.type) for column in outputs)],
+        )
+    if isinstance(stage.strategy, RowSelection):
         relation, columns = next(iter(inputs.items()))
-        computed = [column for index, column in enumerate(outputs) if index not in stage.selection.passthrough_columns]
-        yield stage.selection.sql, inputs | {relation: [*columns, _ROW_INDEX]}, [_ROW_INDEX, *computed]
-        for index, name in stage.selection.passthrough_columns.items():
+        computed = [column for index, column in enumerate(outputs) if index not in stage.strategy.passthrough_columns]
+        yield stage.strategy.sql, inputs | {relation: [*columns, _ROW_INDEX]}, [_ROW_INDEX, *computed]
+        for index, name in stage.strategy.passthrough_columns.items():
             require_condition(Column(name, outputs[index].type) in columns, f"the input has no column {name} to repeat")
     for item in stage.inputs:
         if isinstance(item, BucketedInput):
@@ -97,16 +101,6 @@ def _check_query(owner: str, query: _Query, engine: Engine) -> None:
     expected = [(column.name or name, column.type) for column, (name, _) in zip(columns, actual, strict=False)]
     is_expected = len(actual) == len(columns) and actual == expected
     require_condition(is_expected, f"a query of {owner} returns {actual} instead of {columns}")
-
-
-def _get_output_columns(plan: Plan, stage: Stage) -> Sequence[Column]:
-    if stage.fan_out:
-        return stage.fan_out.columns
-    return (
-        plan.sink.columns
-        if stage.output_exchange_index is None
-        else plan.exchanges[stage.output_exchange_index].columns
-    )
 
 
 def _list_input_columns(plan: Plan, item: StageInput) -> list[Column]:

@@ -2,7 +2,19 @@
 
 from msgspec.structs import replace
 
-from partita.model.plan import Column, ExchangeInput, FetchInput, Plan, ScanInput, Stage, StageInput
+from partita.model.plan import (
+    Column,
+    ExchangeInput,
+    ExchangeOutput,
+    FetchInput,
+    Plan,
+    ScanInput,
+    SinkOutput,
+    Stage,
+    StageInput,
+    TableSink,
+    TableStepCall,
+)
 from partita.model.table import TableStep
 
 LOCATED_COLUMN, REWRITTEN_COLUMN = "origins", "rewritten rows"
@@ -11,17 +23,20 @@ LOCATED_COLUMN, REWRITTEN_COLUMN = "origins", "rewritten rows"
 
 def add_refresh_stages(plan: Plan) -> Plan:
     """The last stage of plan fetches the selected positions. execution/table/steps.py runs the new stages."""
+    assert isinstance(plan.sink, TableSink)
     table = plan.sink.table
     *stages, fetch_stage = plan.stages
     (fetch,) = fetch_stage.inputs
-    assert isinstance(fetch, FetchInput) and table is not None and table.table_source_index is not None
+    assert isinstance(fetch, FetchInput) and table.table_source_index is not None
     exchanges = list(plan.exchanges)
     selection = exchanges[fetch.exchange_index]
 
     def add_step(step: TableStep, description: str, inputs: list[StageInput], *column_names: str) -> int:
         columns = tuple(Column(name, "UBIGINT") for name in column_names)
         exchanges.append(replace(selection, columns=columns, routing_key=f"CAST({column_names[0]} >> 32 AS UINTEGER)"))
-        stages.append(Stage(description, tuple(inputs), "", len(exchanges) - 1, table_step=step))
+        stages.append(
+            Stage(description, tuple(inputs), "", ExchangeOutput(len(exchanges) - 1), strategy=TableStepCall(step))
+        )
         return len(exchanges) - 1
 
     source_input = ScanInput("source", fetch.source_index, ())
@@ -45,7 +60,13 @@ def add_refresh_stages(plan: Plan) -> Plan:
     deleted = add_step("find_deleted", "find the deleted rows", inputs, "table_position")
     deleted_input = FetchInput("deleted", table.table_source_index, (REWRITTEN_COLUMN,), deleted, "table_position")
     stages += [
-        Stage("write deletion vectors, rewrite files", (deleted_input,), "", None, table_step="update_files"),
+        Stage(
+            "write deletion vectors, rewrite files",
+            (deleted_input,),
+            "",
+            SinkOutput(),
+            strategy=TableStepCall("update_files"),
+        ),
         replace(fetch_stage, inputs=(replace(fetch, exchange_index=added, is_sparse=True),)),
     ]
     sink = replace(plan.sink, table=replace(table, selection_exchange_index=fetch.exchange_index))

@@ -6,14 +6,14 @@ import re
 import duckdb
 import msgspec
 import xxhash
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from partita.duckdb_adapter.script import Script
 from partita.ir.context import PlanContext
 from partita.ir.operators import Operator, Output
 from partita.model.errors import PlanningError
 from partita.model.job import OutputManifest
-from partita.model.plan import FetchInput, FileVersion, InputFile, PlannedJob, Source
+from partita.model.plan import FetchInput, FileVersion, InputFile, PlannedJob, Source, TableSink
 from partita.model.table import ORIGIN_COLUMNS, SMALL_FILE_BYTES, TableFile, TableOperation, TableOptions, TableOutput
 from partita.model.version import __version__
 from partita.optimizer.distribution.group_output_partitions import count_small_files
@@ -112,7 +112,7 @@ class TablePlanner:
             )
             plan = replace(plan, exchanges=tuple(exchanges))
         options = replace(plan.sink.options, write_partition_columns=False)
-        plan = replace(plan, sink=replace(plan.sink, options=options, table=table))
+        plan = replace(plan, sink=TableSink(**asdict(replace(plan.sink, options=options)), table=table))
         if self._note:
             plan = replace(plan, notes=(*plan.notes, f"No row of the table can be reused: {self._note}"))
         return PlannedJob(add_refresh_stages(plan) if self._operation == "refresh" else plan, listings)

@@ -14,7 +14,7 @@ from typing import Any
 import msgspec
 
 from partita.model.job import Resumption, TaskManifest, TaskRecord, TaskSplit
-from partita.model.plan import ROUTING_KEY_COUNT, FetchInput, InputFile, Plan
+from partita.model.plan import ROUTING_KEY_COUNT, FetchInput, InputFile, Plan, TableSink
 from partita.scheduler.graph import topology, transitions
 from partita.scheduler.graph.checks import IntegrityError
 from partita.scheduler.graph.layout import decode_children, decode_layout, parse_set_name
@@ -367,7 +367,7 @@ class JobGraph:
 
 def _can_add_to_output(task_set: TaskSet, plan: Plan) -> bool:
     """Whether each row that the stage writes depends on one position only, and may lie in any file."""
-    if task_set.kind != "query" or plan.sink.is_ordered or plan.sink.bucketing or plan.sink.table:
+    if task_set.kind != "query" or plan.sink.is_ordered or plan.sink.bucketing or isinstance(plan.sink, TableSink):
         return False
     stage = plan.stages[task_set.plan_index]
     return stage.output_exchange_index is None and stage.is_row_wise and isinstance(stage.inputs[0], FetchInput)

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from partita.model.plan import Plan, StageInput
+from partita.model.plan import Plan, ShardedSink, StageInput
 from partita.model.task import OutputFile, merge_geometry_columns
 from partita.scheduler.graph.checks import check_output_schema, check_shards, verify_task_set
 from partita.scheduler.graph.indexes import ExchangeIndex, SourceIndex
@@ -59,7 +59,7 @@ def build_set_result(
     if resolved.kind == "compaction":
         output_files = list_output_files(resolved.sink_files, tasks)
         check_output_schema(output_files)
-        if plan.sink.shard_count:
+        if isinstance(plan.sink, ShardedSink):
             check_shards(output_files, plan.sink.shard_count)
     else:
         output_files = [file for result in results for file in result.output_files]

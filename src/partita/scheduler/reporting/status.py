@@ -3,6 +3,7 @@
 import functools
 from typing import Literal
 
+from partita.model.plan import SinkGroup
 from partita.model.status import JobState, JobStatus, MemberStatus, StageStatus
 from partita.scheduler.graph.task_set import TaskSet, add_metrics
 from partita.scheduler.reporting.projection import project_sample
@@ -46,7 +47,8 @@ def build_job_status(run: JobRun, state: JobState, now: float) -> JobStatus:
                 sum(task_set.statistics.member_row_counts[index] for task_set in sink_sets),
                 sum(task_set.statistics.member_sizes[index] for task_set in sink_sets),
             )
-            for index, member in enumerate(graph.plan.sink.members)
+            for index, member in enumerate(graph.plan.sink.outputs)
+            if isinstance(graph.plan.sink, SinkGroup)
         },
         files_created=metrics.files_created,
         files_opened=metrics.files_opened,

@@ -7,7 +7,7 @@ correct for any content of the sink stages, and needs no decision record. Files 
 import itertools
 from collections.abc import Iterator, Sequence
 
-from partita.model.plan import KeyRange, Sink
+from partita.model.plan import KeyRange, ShardedSink, Sink, TableSink
 from partita.model.table import CHANGES_DIRECTORY
 from partita.model.task import OutputFile
 from partita.scheduler.config import SchedulerConfig
@@ -17,7 +17,7 @@ from partita.scheduler.graph.results import CommittedTask
 
 def plan_compaction_tasks(files: Sequence[OutputFile], sink: Sink, config: SchedulerConfig) -> list[TaskSpec]:
     """A file with an outdated footer gets a task even if it is not concatenated with another."""
-    specs = _plan_shards(files) if sink.shard_count else _plan_concatenations(files, sink, config)
+    specs = _plan_shards(files) if isinstance(sink, ShardedSink) else _plan_concatenations(files, sink, config)
     outdated_indexes = {index for index, file in enumerate(files) if file.has_outdated_footer}
     outdated_indexes.difference_update(*(range(spec.key_range.start, spec.key_range.end) for spec in specs))
     return specs + [TaskSpec(KeyRange(index, index + 1), files[index].size_bytes) for index in sorted(outdated_indexes)]
@@ -60,7 +60,9 @@ def _choose_target_size(sizes: Sequence[int], sink: Sink, config: SchedulerConfi
     # A task decodes each bucketed file that overlaps its key range whole, so larger ones would slow later jobs.
     if sink.options.file_size_bytes or sink.bucketing or sum(sizes) >= len(sizes) * config.small_file_bytes:
         return sink.options.file_size_bytes
-    return min(config.compacted_file_bytes, sink.table.file_size_bytes) if sink.table else config.compacted_file_bytes
+    if isinstance(sink, TableSink):
+        return min(config.compacted_file_bytes, sink.table.file_size_bytes)
+    return config.compacted_file_bytes
 
 
 def _group_files(sizes: Sequence[int], first_index: int, max_bytes: int, max_file_count: int) -> Iterator[TaskSpec]:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from partita.model.errors import CorruptRecordError
 from partita.model.job import JobSpec
+from partita.model.plan import TableSink
 from partita.model.table import (
     REJECTED_DIRECTORY,
     DeletionVector,
@@ -32,8 +33,8 @@ def name_table_file(file: OutputFile, commit_id: str) -> str:
 
 def arrange_version(result: JobResult, commit_id: str) -> StagedContent:
     spec, plan, output_files, row_ledger, snapshots, _ = result
+    assert isinstance(plan.sink, TableSink)
     table = plan.sink.table
-    assert table is not None
     old_snapshots = () if table.table_source_index is None else snapshots[table.table_source_index]
     version = _VersionBuilder(table, commit_id, [item.table_file for item in old_snapshots if item.table_file])
     named_files = {version.add_output_file(file): file for file in output_files if file.row_count}
