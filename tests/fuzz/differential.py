@@ -23,12 +23,15 @@ from tests.fuzz.expressions import UNGUARDED
 from tests.fuzz.generators import create_query_source
 from tests.fuzz.queries import SETTINGS
 from tests.fuzz.scaling import emulate_mount, scale_estimates, shrink_buffers
+from tests.support.in_process_cluster import FAULT_KINDS, InProcessCluster, draw_scaled_config
 from tests.support.inline import run_script
 
 SCRIPT_NAME = "job.sql"
 """Exists in the data set's directory from the time that DuckDB has computed a seed's expected result."""
 _JOB_TIMEOUT_SECONDS = 120
 _MAX_ATTEMPT_COUNT = 200
+_MAX_FAULT_COUNT = 4
+_OBSERVED_FEATURES = {*FAULT_KINDS, "MergeTask", "CompactionTask", "CommitSplit"}
 _EMPTY_RESULT_ACCEPTANCE = 0.15
 _DATA_ERROR = re.compile("Conversion Error|Out of Range Error")
 _ORACLE_SETTINGS = {
@@ -80,6 +83,7 @@ class DifferentialCheck:
         for path in (self._expected_path, self._alternative_path):
             path.mkdir(exist_ok=True)
         self._output_directory = directory / "actual"
+        self._own_storage_directory = directory / "storage"
 
     def check_seed(self, seed: int) -> Outcome:
         generator = random.Random(seed)
@@ -99,11 +103,12 @@ class DifferentialCheck:
         size_factor = generator.choice([1, 1, 1, 1, 1, 100, 10**9])
         buffer_divisor = generator.choice([1, 1, 1 if query.is_quadratic else 8192])
         is_remote = seed % 3 == 0
-        reproduction = f"-- {settings}, {size_factor=}, {buffer_divisor=}, {is_remote=}\n{script}"
+        is_scheduled = seed % 5 < 2
+        reproduction = f"-- {settings}, {size_factor=}, {buffer_divisor=}, {is_remote=}, {is_scheduled=}\n{script}"
         self._script_path.write_text(reproduction)
         try:
             with scale_estimates(size_factor, generator), shrink_buffers(buffer_divisor), emulate_mount(is_remote):
-                plan = _run_job(script, settings, seed, self._storage_directory)
+                features = self._run_job(script, settings, seed, is_scheduled)
         except UnsupportedQueryError as error:
             return Outcome(seed, "refused" if size_factor < 10**9 else "refused_if_large", str(error), reproduction)
         except Exception as error:
@@ -117,10 +122,28 @@ class DifferentialCheck:
             )
         difference = self._describe_difference(query, self._expected_path)
         if difference is None:
-            return Outcome(seed, "matched", "", reproduction, tuple(sorted(_find_features(plan))), query.subjects)
+            return Outcome(seed, "matched", "", reproduction, tuple(sorted(features)), query.subjects)
         return Outcome(
             seed, "oracle_fault" if self._matches_simpler_plan(query) else "failed", difference, reproduction
         )
+
+    def _run_job(self, script: str, settings: JobSettings, seed: int, is_scheduled: bool) -> set[str]:
+        """Returns the job's features. If is_scheduled, the real scheduler runs it, with scaled limits and faults."""
+        if self._storage_directory is not None:
+            job = submit_to_cluster(self._storage_directory, JobRequest(script, settings)).job
+            if job.wait(timeout_seconds=_JOB_TIMEOUT_SECONDS).state != "committed":
+                raise PermanentTaskError(job.store.read_history().failure_message)
+            return _find_features(job.store.read_plan())
+        if not is_scheduled:
+            return _find_features(run_script(script, settings, seed=seed).plan)
+        shutil.rmtree(self._own_storage_directory, ignore_errors=True)
+        config = draw_scaled_config(random.Random(seed))
+        cluster = InProcessCluster(self._own_storage_directory, seed, config, _MAX_FAULT_COUNT)
+        job = cluster.submit_request(JobRequest(script, settings))
+        status = cluster.run_job(job)
+        summaries = [stage.buckets for stage in status.stages if stage.buckets]
+        skew_actions = {f"skew: {item.action}" for summary in summaries for item in summary.skew_actions}
+        return _find_features(job.store.read_plan()) | skew_actions | (cluster.observations.keys() & _OBSERVED_FEATURES)
 
     def _describe_difference(self, query: Query, expected_directory: Path) -> str | None:
         differences = (
@@ -164,16 +187,6 @@ class DifferentialCheck:
         except duckdb.Error:
             return False
         return True
-
-
-def _run_job(script: str, settings: JobSettings, seed: int, storage_directory: str | None) -> Plan:
-    if storage_directory is None:
-        return run_script(script, settings, seed=seed).plan
-    job = submit_to_cluster(storage_directory, JobRequest(script, settings)).job
-    plan = job.store.read_plan()
-    if job.wait(timeout_seconds=_JOB_TIMEOUT_SECONDS).state != "committed":
-        raise PermanentTaskError(job.store.read_history().failure_message)
-    return plan
 
 
 def _reports_loss(message: str, query: Query) -> bool:

@@ -76,7 +76,7 @@ def run_script(
 
 
 @cache
-def _get_spill_directory() -> Path:
+def get_spill_directory() -> Path:
     """One per process, like an executor's, so that tasks reuse their DuckDB session."""
     directory = tempfile.mkdtemp(prefix="inline-spill-")
     atexit.register(shutil.rmtree, directory, ignore_errors=True)
@@ -130,7 +130,7 @@ class InlineJob:
 
     def _execute_task(self, task: Task) -> TaskResult:
         context = TaskContext(
-            self._job_directory, str(len(self.results)), self.memory_limit_bytes, _get_spill_directory()
+            self._job_directory, str(len(self.results)), self.memory_limit_bytes, get_spill_directory()
         )
         result = execute_task(task, self.plan, context)
         self.results.append((task, result))
@@ -152,7 +152,7 @@ class InlineJob:
         output_files: list[OutputFile] = []
         row_counts: Counter[str] = Counter()
         for key_range in self._choose_key_ranges(stage):
-            divided = self._random.choice(divisible) if divisible and self._flip_coin() else None
+            divided = self._random.choice(divisible) if divisible and self._draw_variation() else None
             for part_index in range(2 if divided else 1):
                 part_files = files | ({divided: files[divided][part_index::2]} if divided else {})
                 splits = self._select_splits(stage, key_range)
@@ -172,12 +172,12 @@ class InlineJob:
             assert row_counts[relation] == sum(file.row_count for file in relation_files), f"ledger of {relation}"
         return output_files
 
-    def _flip_coin(self) -> bool:
+    def _draw_variation(self) -> bool:
         return self.seed is not None and self._random.random() < 0.3
 
     def _merge_at_random(self, exchange_index: int) -> tuple[ExchangeFile, ...]:
         files = tuple(self._exchange_files[exchange_index])
-        if len(files) < 2 or not self._flip_coin():
+        if len(files) < 2 or not self._draw_variation():
             return files
         key = self._random.choice(files).key_range.end - 1
         results = [self._execute_task(MergeTask(exchange_index, part, files)) for part in _cut_key_space([key])]
@@ -199,7 +199,7 @@ class InlineJob:
     def _cut_scan(self, snapshots: Sequence[FileSnapshot]) -> Iterator[int]:
         task_bytes = 0
         for key, size in enumerate(size for file in snapshots for size in file.row_group_sizes):
-            if task_bytes + size > (self.settings.task_size_bytes or 64 << 20) or self._flip_coin():
+            if task_bytes + size > (self.settings.task_size_bytes or 64 << 20) or self._draw_variation():
                 yield key
                 task_bytes = 0
             task_bytes += size
@@ -210,7 +210,7 @@ class InlineJob:
             buckets = buckets[:: len(buckets) // _DEFAULT_RANGE_COUNT + 1]
         bucket_count = self.plan.exchanges[exchange_index].bucket_count
         boundaries = [-(-bucket * ROUTING_KEY_COUNT // bucket_count) for bucket in buckets[1:]]
-        if (files := self._exchange_files[exchange_index]) and self._flip_coin():
+        if (files := self._exchange_files[exchange_index]) and self._draw_variation():
             key = self._random.choice(files).key_range.start
             boundaries += [key, key + 1, self._random.randrange(ROUTING_KEY_COUNT)]
         return boundaries
