@@ -157,7 +157,7 @@ class PositionFilter(Record, frozen=True):
 
     column_names: tuple[str, ...]
     sql: str
-    """Returns POSITION_COLUMN of the matching rows, from the scan's relation with only column_names."""
+    """Returns POSITION_COLUMN of the matching rows in order, from the scan's relation with only column_names."""
 
 
 class ScanInput(Record, frozen=True, tag="scan"):

@@ -95,7 +95,7 @@ def _build_position_filter(scan: Scan, predicates: tuple[Expression, ...], scan_
     )
     select = build_indexed_select(Filter(rows, predicates), {rows: rows_select}, POSITION_COLUMN)
     names = dict.fromkeys([POSITION_COLUMN, *(operand.name for operand in operands)])
-    return PositionFilter(tuple(names), select.format_query([(ROW_INDEX, POSITION_COLUMN)]))
+    return PositionFilter(tuple(names), f"{select.format_query([(ROW_INDEX, POSITION_COLUMN)])} ORDER BY 1 ASC")
 
 
 def _trace_attribute(operator: Operator, attribute: Attribute, leaf: Operator) -> Attribute | None:

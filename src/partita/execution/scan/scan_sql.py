@@ -115,6 +115,7 @@ def _add_positions(rows_sql: str, group: Sequence[FileSplit]) -> str:
             )
             file_starts = itertools.accumulate(counts, initial=file_number << _ROW_NUMBER_BITS)
             starts += itertools.islice(file_starts, split.row_group_start, split.row_group_end)
+        starts.append(1 << 62)  # Ends the search, also if empty row groups make all other starts equal.
         row = f"({_FILE_NUMBER}::BIGINT * {1 << _ROW_NUMBER_BITS} + {_ROW_NUMBER})"
         rows_sql = f"(SELECT *, {_format_lookup(first_numbers, _FILE_NUMBER)} AS {_GROUP_NUMBER} FROM {rows_sql})"
         for bit in reversed(
