@@ -97,7 +97,6 @@ class NightSequence:
             TableJob(f"FROM delta_scan('{self.table_path}') WHERE id % 5 > 0", copy_path, settings).commit()
             assert_table_equals(copy_path, f"FROM ({query}) WHERE id % 5 > 0")
         self.counts.update({change.operation: 1, "deletion vectors": vector_count, "crashes": job.has_crashed})
-        self.counts["retained scans"] += job.tasks.count_retained_scans()
         self.counts.update({"reused rows": change.reused_row_count, "rewritten rows": change.rewritten_row_count})
 
     def build_query(self) -> str:

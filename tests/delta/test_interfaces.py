@@ -3,8 +3,6 @@
 import json
 import os
 import signal
-from collections import Counter
-from pathlib import Path
 
 import pyarrow.parquet as pq
 import pytest
@@ -81,44 +79,6 @@ def test_api_reuses_results_of_an_unchanged_function_and_pins_delta_scan(crawl):
             cluster.start_worker()
             assert copy.wait().output_row_count == 1800
         assert [write_table(factor) for factor in (2, 2, 3)] == [0, 2000, 0]
-
-
-def test_cluster_scans_only_changed_files_and_survives_damaged_retained_files(crawl):
-    def refresh_table(query=crawl.query, **flags):
-        script = f"COPY ({query}) TO '{crawl.table_path}' (FORMAT parquet)"
-        status = session.submit(script, output_format="delta", overwrite=True, **flags).wait()
-        assert_table_equals(crawl.table_path, query)
-        return status
-
-    def list_retained_files(version):
-        return list(Path(cluster.storage.directory).glob(f"scratch/retained-*-{version}/*.exchange"))
-
-    def count_scans(version):
-        return Counter("reused" if "retained" in path.name else "new" for path in list_retained_files(version))
-
-    with Cluster(crawl.directory) as cluster:
-        cluster.start_driver()
-        cluster.start_worker()
-        with partita.connect(cluster.storage.directory, task_size=1) as session:
-            refresh_table()
-            crawl.write_pages("o", "range(11950, 12050)")
-            refresh_table()
-            assert count_scans(1) == {"reused": 2, "new": 1}
-            crawl.write_pages("n", "range(1000, 1990)")
-            refresh_table()
-            assert count_scans(2) == {"reused": 2, "new": 1} and not list_retained_files(0)
-            crawl.write_pages("a", "range(10000, 10050)")  # It changes the positions of all other files.
-            refresh_table()
-            assert count_scans(3) == {"reused": 3, "new": 1}
-            for path in list_retained_files(3):
-                path.write_bytes(bytes(path.stat().st_size))
-            assert refresh_table().recomputed_task_count >= 4
-            refresh_table(crawl.query.replace("BY url", "BY url[:7]"))
-            assert count_scans(5) == {"new": 4}
-            refresh_table(crawl.query.replace("BY url", "BY url[:7]"), full_refresh=True)
-            assert count_scans(6) == {"new": 4}
-            refresh_table(purge_deleted=True)
-            assert not list_retained_files("*")
 
 
 def test_refresh_omits_whole_bad_files_until_they_are_restored(crawl):

@@ -11,8 +11,6 @@ from hypothesis import strategies as st
 
 from partita.execution.table.positions import find_unmatched
 from partita.model.errors import PermanentTaskError, UnsupportedQueryError
-from partita.model.settings import JobSettings
-from partita.model.table import TableOptions
 from partita.storage.delta.vacuum import vacuum_table
 from tests.support.delta import assert_table_equals
 
@@ -180,16 +178,3 @@ def test_output_with_many_partitions_is_exchanged_by_them(crawl):
 def test_deduplication_by_an_aggregate_is_refreshed(crawl):
     crawl.query = f"SELECT unnest(arg_max(pages, id)) FROM {crawl.source} AS pages WHERE id % 10 > 0 GROUP BY url"
     crawl.refresh_with_deletions()
-
-
-def test_retained_keys_break_ties_by_the_current_order_of_the_files(crawl):
-    def run_night(names):
-        paths = [f"{crawl.directory}/pages-{name}.parquet" for name in names]
-        query = f"FROM read_parquet({paths}) QUALIFY row_number() OVER (PARTITION BY id % 1000) = 1"
-        job = crawl.plan_job(query, settings=JobSettings(task_size_bytes=1, table=TableOptions()))
-        job.commit()
-        assert_table_equals(crawl.table_path, f"FROM '{paths[0]}'")
-        return job.tasks.count_retained_scans()
-
-    crawl.write_pages("o", "range(2000, 3000)")
-    assert list(map(run_night, ("mno", "onm", "nom", "mo"))) == [0, 3, 3, 2]

@@ -1,50 +1,31 @@
 """Writes Delta tables in the calling process, and compares them, as other programs read them, with DuckDB's result."""
 
-import itertools
 import os
 from contextlib import suppress
 from pathlib import Path
 from unittest import mock
 
 import duckdb
-import numpy as np
 import polars as pl
 import pyarrow as pa
 from deltalake import DeltaTable, QueryBuilder
-from msgspec.structs import replace
 
 from partita.duckdb_adapter.script import parse_script
 from partita.model.job import JobHistory, StageLedger
-from partita.model.plan import ROUTING_KEY_COUNT, KeyRange
 from partita.model.settings import JobSettings
 from partita.model.table import TableChange, TableOptions
 from partita.model.task import QueryTask
 from partita.planner.planner import plan_job
-from partita.scheduler.graph.indexes import SourceIndex
-from partita.scheduler.sizing.retained_ranges import align_with_retained_ranges
 from partita.storage.committer import publish_output, stage_output
 from partita.storage.crash_points import CRASH_POINT_VARIABLE
 from partita.storage.job_store import JobStore
 from partita.storage.mount import initialize_storage
-from partita.storage.retained_scans import prepare_retention
 from partita.storage.submission import build_job_spec, generate_job_id, submit_job
 from tests.support.inline import InlineJob
 
 
 class SimulatedCrash(BaseException):
     pass
-
-
-class _TableTasks(InlineJob):
-    def _choose_key_ranges(self, stage):
-        cuts = np.array([key_range.start for key_range in super()._choose_key_ranges(stage)])
-        if stage.retention:
-            index = SourceIndex(self.snapshots[stage.inputs[0].source_index])
-            cuts = align_with_retained_ranges(cuts, stage.retention.ranges, index)
-        return list(itertools.starmap(KeyRange, itertools.pairwise(sorted({0, *cuts.tolist(), ROUTING_KEY_COUNT}))))
-
-    def count_retained_scans(self):
-        return sum("retained" in result.exchange_file.path for _, result in self.results if result.exchange_file)
 
 
 class TableJob:
@@ -55,12 +36,11 @@ class TableJob:
         script = f"{setup} COPY ({query}) TO '{table_path}' (FORMAT parquet{options})"
         planned_job = plan_job(parse_script(script), settings)
         storage = initialize_storage(Path(table_path).parent / "storage")
-        self.plan = prepare_retention(storage, planned_job.plan, may_reuse=True)
-        planned_job = replace(planned_job, plan=self.plan)
+        self.plan = planned_job.plan
         self.spec = build_job_spec(generate_job_id(), script, settings, planned_job, partita_version="test")
         self.store = JobStore(storage, submit_job(storage, self.spec, planned_job).job_id)
         self.has_crashed = False
-        self.tasks = _TableTasks(planned_job, settings, seed)
+        self.tasks = InlineJob(planned_job, settings, seed)
         self.tasks.run_tasks(Path(storage.resolve_path(self.store.job_directory)))
 
     def commit(self, crash_point=None) -> TableChange:

@@ -22,6 +22,7 @@ def connect(
     broadcast_limit: int | str | None = None,
     late_materialization: Literal["auto", "on", "off"] = "auto",
     shuffle_compression: Literal["auto", "none", "fast", "zstd"] = "auto",
+    use_state: bool = True,
     stall_timeout: float | str | None = None,
 ) -> "Session":
     """Returns a session on the cluster that serves storage, or on local clusters if storage is None.
@@ -46,6 +47,7 @@ def connect(
             broadcast_limit_bytes,
             late_materialization,
             shuffle_compression=shuffle_compression,
+            uses_state=use_state,
         )
         return Session(JobLauncher(cluster, convert_duration(stall_timeout)), settings)
     except BaseException:

@@ -125,6 +125,7 @@ def add_script_arguments(parser: argparse.ArgumentParser) -> None:
         default="auto",
         help="codec of exchange files; auto: fast on a local disk, else zstd",
     )
+    group.add_argument("--no-state", action="store_true", help="neither read nor write the cluster's retained state")
     group.add_argument(
         "--bucket-output-by",
         metavar="COLUMNS",
@@ -175,6 +176,7 @@ def read_request(arguments: argparse.Namespace, **fields: Any) -> "JobRequest":
         shuffle_compression=arguments.shuffle_compression,
         bucket_output_by=arguments.bucket_output_by,
         shard_count=arguments.shards,
+        uses_state=not arguments.no_state,
         shuffle_seed=arguments.shuffle_seed,
         sampled_file_share=arguments.sample_files,
         table=build_table_options(

@@ -30,7 +30,6 @@ from partita.sources.changes import ChangedInputError
 from partita.storage.commit_directory import read_commit_directory
 from partita.storage.committer import check_output_path, get_committer
 from partita.storage.posix import PosixStorage
-from partita.storage.retained_scans import prepare_retention
 from partita.storage.submission import build_job_spec, generate_job_id, list_open_job_ids, submit_job
 
 
@@ -79,9 +78,6 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
         raise
     if request.job_id is None:
         mark_if_in_place(storage, spec, planned_job.listings)
-    if (table := request.settings.table) and read_commit_directory(storage) is None:  # A local run keeps no files.
-        plan = prepare_retention(storage, planned_job.plan, may_reuse=not table.full_refresh)
-        planned_job = msgspec.structs.replace(planned_job, plan=plan)
     try:
         return Submission(JobClient(storage, submit_job(storage, spec, planned_job)), "submitted")
     except StorageUnavailableError as error:
@@ -89,7 +85,8 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
 
 
 def _plan_request(storage: PosixStorage, request: JobRequest, script: Script) -> PlannedJob:
-    job = plan_job(script, request.settings)
+    is_shared = read_commit_directory(storage) is None  # A local run removes its storage directory.
+    job = plan_job(script, request.settings, has_state_directory=is_shared)
     sink = msgspec.structs.replace(job.plan.sink, umask=read_output_umask(storage, script.output_path))
     plan = msgspec.structs.replace(job.plan, sink=sink, submitter=check_permissions(storage, job))
     return msgspec.structs.replace(job, plan=plan)

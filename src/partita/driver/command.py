@@ -9,6 +9,7 @@ import sys
 from partita.control.arguments import FROM_PARENT, add_node_arguments, read_storage_directory
 from partita.control.descriptors import raise_descriptor_limit
 from partita.model.errors import UsageError
+from partita.model.units import convert_size
 
 _WILDCARD_HOSTS = ("", "0.0.0.0", "::")
 
@@ -26,6 +27,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--advertise",
         metavar="HOST",
         help="the name or address that other nodes connect to (default: the --listen host, or this machine's name)",
+    )
+    parser.add_argument(
+        "--state-limit",
+        metavar="SIZE",
+        help="size limit of the retained state (default: a tenth of the file system)",
     )
     # Gives people the UI and Prometheus its metrics. Off, because it opens a port and adds 0.3 s of imports to a local
     # run. Turn it on for any lasting cluster (journal/web-ui.md).
@@ -54,7 +60,9 @@ def run_command(arguments: argparse.Namespace) -> int:
     host, port = arguments.listen
     with create_listener(host, port) as listener:
         storage = PosixStorage(read_storage_directory(arguments.storage))
-        node = DriverNode(storage, listener, _choose_advertised_host(host, arguments.advertise))
+        node = DriverNode(
+            storage, listener, _choose_advertised_host(host, arguments.advertise), convert_size(arguments.state_limit)
+        )
         if arguments.web is not None:
             web_host = arguments.web[0]
             advertised_web_host = arguments.advertise if web_host in _WILDCARD_HOSTS else None

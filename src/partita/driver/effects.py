@@ -4,6 +4,7 @@ from contextlib import suppress
 from functools import partial
 
 from partita.driver.migration import read_or_migrate_plan
+from partita.driver.state_commands import try_publish_run, try_trim_state
 from partita.model.errors import (
     CorruptRecordError,
     FormatVersionError,
@@ -27,6 +28,8 @@ from partita.storage.lost_files import find_lost_files, probe_job_directory
 from partita.storage.output_path import check_parent_writable
 from partita.storage.reports import write_status
 from partita.storage.staged_files import LostOutputFilesError
+from partita.storage.state.removal import purge_runs
+from partita.storage.state.selection import commit_selection
 
 
 def run_storage_command(storage: Storage, command: commands.StorageCommand) -> events.StorageEvent:
@@ -55,7 +58,13 @@ def _run_command(store: JobStore, command: commands.StorageCommand) -> events.St
             content = encode_decision(command.layout)
             winner = store.commit_adaptive_record(command.name, content)
             layout = command.layout if winner == content else decode_layout(winner)
-            return events.LayoutCommitted(command, command.stage_index, layout)
+            return events.LayoutCommitted(command, command.set_name, layout)
+        case commands.SelectRuns(scan=scan, request=request):
+            return events.RunsSelected(command, scan.stage_index, commit_selection(store, request, scan.list_files()))
+        case commands.PublishRun():
+            try_publish_run(store, command)
+        case commands.TrimState():
+            try_trim_state(store, command)
         case commands.CommitSplit():
             outcome = store.commit_task(command.record)
             if outcome.winner is None:
@@ -110,6 +119,9 @@ def _find_skipped_files(saved_work: SavedWork) -> dict[str, str]:
 def _commit_job(store: JobStore, command: commands.CommitJob) -> events.StorageEvent:
     history = store.read_history(command.history)
     if history == command.history:
+        if command.plan.state_policy == "purge":
+            input_paths = (file.path for files in command.snapshots for file in files)
+            purge_runs(store.storage, command.plan.sink.path, input_paths)
         arguments = (command.spec, command.plan, command.output_files, command.row_ledger, command.snapshots)
         try:
             intent, _ = store.storage.run_concurrently(

@@ -4,11 +4,13 @@ import asyncio
 import contextlib
 import logging
 import os
+import shutil
 import socket
 from collections.abc import Callable
 from functools import partial
 
 import numpy.ma  # noqa: F401  np.unique imports it on first use, which would delay the first job.
+from msgspec.structs import replace
 
 from partita.control.messages import DriverStatus
 from partita.control.process import (
@@ -27,12 +29,14 @@ from partita.driver.server import ControlServer
 from partita.model.job import EpochRecord
 from partita.scheduler.config import build_config
 from partita.storage.file_systems import is_network_mounted, is_on_network_mount
+from partita.storage.interface import translate_storage_errors
 from partita.storage.mount import initialize_storage, measure_lookup_seconds, probe_mount
 from partita.storage.mount_points import remember_mount_point
 from partita.storage.posix import PosixStorage
 
 _READ_BUFFER_BYTES = 128 << 10
 """With the default of 64 KiB, each manifest of an 8,000-bucket exchange makes asyncio pause and resume the socket."""
+_DEFAULT_STATE_SHARE = 0.1
 _SHUTDOWN_SECONDS = 10.0
 """How long a stopping driver lets storage commands, such as the cleanup of a finished job, complete."""
 
@@ -40,7 +44,9 @@ _logger = logging.getLogger(__name__)
 
 
 class DriverNode:
-    def __init__(self, storage: PosixStorage, listener: socket.socket, advertised_host: str) -> None:
+    def __init__(
+        self, storage: PosixStorage, listener: socket.socket, advertised_host: str, max_state_bytes: int | None = None
+    ) -> None:
         self.active_driver: ActiveDriver | None = None
         """None while this process is a standby."""
         self.selector = WorkerThrottlingSelector()
@@ -48,6 +54,7 @@ class DriverNode:
         self._web_server: contextlib.AbstractAsyncContextManager[None] = contextlib.nullcontext()
         self._storage = storage
         self._listener = listener
+        self._max_state_bytes = max_state_bytes
         self._engine_version = read_engine_version()
         self._election = Election(storage, generate_node_id(), advertised_host, listener.getsockname()[1])
         self._server: ControlServer | None = None
@@ -79,6 +86,12 @@ class DriverNode:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self.active_driver.wait_for_storage_commands(), _SHUTDOWN_SECONDS)
 
+    @translate_storage_errors()
+    def _choose_state_limit(self) -> int:
+        if self._max_state_bytes is not None:
+            return self._max_state_bytes
+        return int(shutil.disk_usage(self._storage.directory).total * _DEFAULT_STATE_SHARE)
+
     async def _serve_epochs(self) -> None:
         # While a failed mount is replaced, a retry would create the directory on the disk below the mount point.
         is_mounted = await run_in_thread(is_network_mounted, self._storage.directory)
@@ -87,6 +100,7 @@ class DriverNode:
         await run_in_thread(remember_mount_point, self._storage.directory)
         lookup_seconds = await retry_storage_call(measure_lookup_seconds, self._storage)
         config = build_config(lookup_seconds, await retry_storage_call(is_on_network_mount, self._storage.directory))
+        config = replace(config, max_state_bytes=await retry_storage_call(self._choose_state_limit))
         while True:
             epoch = await self._election.wait_until_active()
             _logger.info(

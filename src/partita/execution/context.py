@@ -38,8 +38,6 @@ class TaskContext:
     """Limit on the input bytes that are requested before the task needs them. It may change while the task runs."""
     memory_failure_count: int = 0
     """The number of earlier attempts on these rows that ran out of memory. Each makes decoded batches smaller."""
-    is_recomputation: bool = False
-    """An earlier result of the task was lost or damaged."""
     has_repeated_map_keys: bool = False
     """Set when DuckDB has rejected such a map, before the task starts again on a slower path."""
     last_read_path: str | None = field(default=None, init=False)

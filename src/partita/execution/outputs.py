@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from partita.execution.arrow.string_views import copy_views
 from partita.execution.exchange.hot_key_filter import filter_hot_keys
+from partita.execution.exchange.retained_rows import FileRowCounter
 from partita.execution.exchange.writer import write_exchange
 from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.sink.fan_out import write_targets
@@ -14,6 +15,7 @@ from partita.execution.sink.sink import write_output
 from partita.execution.table.table_sink import write_table_rows
 from partita.model.plan import (
     DirectorySink,
+    Exchange,
     ExchangeOutput,
     FanOut,
     ShardedSink,
@@ -28,14 +30,20 @@ from partita.model.task import OutputFile, TaskResult
 def write_stage_output(batches: Batches, output: StageOutput, pipeline: Pipeline) -> TaskResult:
     match output:
         case ExchangeOutput(index):
-            exchange = pipeline.plan.exchanges[index]
-            batches = filter_hot_keys(map(copy_views, batches), exchange, pipeline.session.get_cursor("exchange"))
-            written = write_exchange(batches, exchange, pipeline.context)
-            return TaskResult(exchange_file=written.file, histogram=written.histogram)
+            return _write_exchange_output(batches, pipeline.plan.exchanges[index], pipeline)
         case SinkOutput(index):
             return TaskResult(output_files=_write_sink(batches, index, pipeline))
         case FanOut():
             return write_targets(batches, output, pipeline, write_stage_output)
+
+
+def _write_exchange_output(batches: Batches, exchange: Exchange, pipeline: Pipeline) -> TaskResult:
+    retention = pipeline.stage.retention
+    files = FileRowCounter(retention, *pipeline.task.file_splits.values()) if retention else None
+    batches = filter_hot_keys(map(copy_views, batches), exchange, pipeline.session.get_cursor("exchange"), files)
+    written = write_exchange(files.count_rows(batches) if files else batches, exchange, pipeline.context)
+    row_counts = files.get_row_counts() if files else {}
+    return TaskResult(exchange_file=written.file, histogram=written.histogram, file_row_counts=row_counts)
 
 
 def _write_sink(batches: Batches, member_index: int, pipeline: Pipeline) -> tuple[OutputFile, ...]:

@@ -35,8 +35,6 @@ from partita.model.task import (
     TaskMetrics,
     TaskResult,
 )
-from partita.storage.posix import PosixStorage
-from partita.storage.retained_scans import RetainedScan
 
 
 def execute_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
@@ -79,8 +77,6 @@ def _run_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
             return TaskResult(snapshots=snapshot_files(task, plan, context))
         case QueryTask() if isinstance(plan.stages[task.stage_index].strategy, TableStepCall):
             return _run_table_step(task, plan, context)
-        case QueryTask() if plan.stages[task.stage_index].retention and _list_splits(task):
-            return _run_retained_scan(task, plan, context)
         case QueryTask():
             return _run_query_task(task, plan, context)
         case MergeTask():
@@ -106,14 +102,6 @@ def _run_query_task(task: QueryTask, plan: Plan, context: TaskContext) -> TaskRe
     return msgspec.structs.replace(
         result, input_row_counts=dict(query.input_row_counts), output_files=kept_files + result.output_files
     )
-
-
-def _run_retained_scan(task: QueryTask, plan: Plan, context: TaskContext) -> TaskResult:
-    storage, stage = PosixStorage(context.job_directory.parent), plan.stages[task.stage_index]
-    scan = RetainedScan(storage, context.job_directory.name, stage, _list_splits(task))
-    result = None if context.is_recomputation else scan.restore_result(f"{context.file_prefix}-retained.exchange")
-    scan.save_result(result := result or _run_query_task(task, plan, context))
-    return result
 
 
 def _run_table_step(task: QueryTask, plan: Plan, context: TaskContext) -> TaskResult:

@@ -168,7 +168,7 @@ class WindowCall:
         offsets = self.frame.offsets if self.frame else ()
         return (*self.function.operands, *(key.attribute for key in self.orders), *offsets)
 
-    def format_over(self, partition_keys: Sequence[Attribute]) -> str:
+    def format_over(self, partition_keys: Sequence["Expression"]) -> str:
         clauses = [
             f"PARTITION BY {format_list(partition_keys)}" if partition_keys else "",
             f"ORDER BY {format_list(self.orders)}" if self.orders else "",

@@ -11,7 +11,8 @@ from typing import Literal, cast
 
 from partita.model.functions import PythonFunction
 from partita.model.record import Record
-from partita.model.table import ScanRetention, TableFile, TableOutput, TableStep
+from partita.model.state import Retention, StatePolicy
+from partita.model.table import TableFile, TableOutput, TableStep
 
 Compression = Literal["none", "fast", "zstd"]
 ROUTING_KEY_COUNT = 1 << 32
@@ -232,7 +233,10 @@ class HotKeyFilter(Record, frozen=True):
 
     column_names: tuple[str, ...]
     sql: str
-    """Returns ROW_INDEX_COLUMN of the rows to keep, from HOT_KEY_RELATION with that column and column_names."""
+    """Returns ROW_INDEX_COLUMN of the rows to keep, from HOT_KEY_RELATION with that column and column_names.
+
+    It compares only rows that agree in the top 32 bits of ROW_INDEX_COLUMN.
+    """
     row_count: int
     """About how many rows of one key are kept."""
     hash_column_name: str | None = None
@@ -328,9 +332,7 @@ class Stage(Record, frozen=True):
     """sql only filters and projects its one input, so it may run on each batch separately."""
     strategy: Strategy = PlainSql()
     """How a task computes the result of sql."""
-    retention: ScanRetention | None = None
-    position_column_index: int | None = None
-    """The exchange column that has the scan's position, if no other value, filter or routing key depends on it."""
+    retention: Retention | None = None
 
     @property
     def destinations(self) -> list[ExchangeOutput | SinkOutput]:
@@ -426,6 +428,11 @@ class Plan(Record, frozen=True):
     functions: tuple[PythonFunction, ...] = ()
     submitter: Credentials | None = None
     """If set, the snapshot tasks check that this user may read each input file."""
+    state_policy: StatePolicy = "off"
+
+    @property
+    def uses_state(self) -> bool:
+        return self.state_policy != "off"
 
     def get_output_columns(self, output: StageOutput) -> tuple[Column, ...]:
         match output:

@@ -33,3 +33,5 @@ class JobSettings(Record, frozen=True):
     Set it for a result that a training run reads (journal/shards.md).
     """
     shuffle_seed: int | None = None
+    uses_state: bool = True
+    """On a shared cluster, the job reads and writes the state directory."""

@@ -38,11 +38,11 @@ class BucketSummary(Record, frozen=True):
 
 
 class StageStatus(Record, frozen=True):
-    """A source snapshot, a merge level, a stage of the plan or the compaction of the output."""
+    """A source snapshot, a merge level, a stage of the plan, its retained runs or the compaction of the output."""
 
     name: str
     """For example snapshot0, stage1 or stage2-merge0-1."""
-    kind: Literal["snapshot", "merge", "query", "compaction"]
+    kind: Literal["snapshot", "merge", "query", "compaction", "retained"]
     description: str
     input_names: tuple[str, ...]
     state: Literal["waiting", "running", "complete"]
@@ -122,6 +122,8 @@ class JobStatus(Record, frozen=True):
     speculative_attempt_count: int = 0
     recomputed_task_count: int = 0
     split_task_count: int = 0
+    reused_file_count: int = 0
+    """Input files that a retained run spared a scan, summed over the stages."""
     input_bytes: int = 0
     shuffle_bytes: int = 0
     """Bytes written to exchange files, including merged ones."""

@@ -2,8 +2,6 @@
 
 from typing import Literal
 
-import xxhash
-
 from partita.model.errors import UsageError
 from partita.model.record import Record
 
@@ -90,29 +88,6 @@ class TableOutput(Record, frozen=True):
     selection_exchange_index: int | None = None
     """In a refresh: the exchange with the positions of all selected rows."""
     purge_deleted: bool = False
-
-
-class RetainedRange(Record, frozen=True, array_like=True):
-    """The consecutive row groups that a scan task of the previous version read."""
-
-    first_path_hash: int
-    row_group_start: int
-    last_path_hash: int
-    row_group_end: int
-    row_group_count: int
-
-    @staticmethod
-    def hash_path(path: str) -> int:
-        return xxhash.xxh3_64_intdigest(path.encode())
-
-
-class ScanRetention(Record, frozen=True):
-    """Lets a scan stage reuse the exchange files of the previous version (storage/retained_scans.py)."""
-
-    signature: str
-    directory: str
-    previous_directory: str
-    ranges: tuple[RetainedRange, ...]
 
 
 class FileChange(Record, frozen=True, array_like=True):

@@ -10,6 +10,7 @@ import xxhash
 
 from partita.model.plan import FileVersion, InputFile, KeyRange
 from partita.model.record import Record
+from partita.model.state import MapReference
 from partita.model.table import FileChange, TableFile
 
 
@@ -92,8 +93,8 @@ class ExchangeFile(Record, frozen=True, array_like=True):
     row_count: int
     key_range: KeyRange
     """Contains the routing keys of all rows."""
-    position_shift: tuple[int, int] | None = None
-    """In a file of an earlier job: the index of a column of positions, and the row groups that readers add to each."""
+    position_map: MapReference | None = None
+    """For a file of a retained run. row_count then includes the rows that readers mask."""
 
 
 class OutputFile(Record, frozen=True, omit_defaults=True):
@@ -228,5 +229,7 @@ class TaskResult(Record, frozen=True, omit_defaults=True):
     exchange_file: ExchangeFile | None = None
     """None if the task produced no rows."""
     histogram: KeyHistogram | None = None
+    file_row_counts: dict[int, int] = {}
+    """In a retained stage: the rows of exchange_file from each source file, by the file's first routing key."""
     output_files: tuple[OutputFile, ...] = ()
     """A task without rows writes one zero-row file if its key range starts at 0, and no file otherwise."""

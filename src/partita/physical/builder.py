@@ -58,7 +58,7 @@ from partita.physical.fan_out import describe_targets, lift_tee
 from partita.physical.input_selection import format_input_selection, is_input_selection
 from partita.physical.null_tests import find_null_tested_columns
 from partita.physical.opaque_columns import find_opaque_columns
-from partita.physical.position_columns import find_position_column
+from partita.physical.retention import describe_retention, find_retained_derivation
 from partita.physical.row_indexes import (
     find_wide_window_input,
     format_window_query,
@@ -76,6 +76,8 @@ NamedColumns = Sequence[tuple[Attribute, str]]
 @dataclass
 class StageBuilder:
     context: PlanContext
+    engine_version: str
+    can_retain: bool
     stages: list[Stage] = field(default_factory=list)
     exchanges: list[Exchange] = field(default_factory=list)
     source_indexes: list[int] = field(default_factory=list)
@@ -134,7 +136,8 @@ class StageBuilder:
     def _add_exchange(self, shuffle: Shuffle) -> int:
         if shuffle in self._exchange_indexes:
             return self._exchange_indexes[shuffle]
-        child = shuffle.child
+        derivation = find_retained_derivation(shuffle, self.context) if self.can_retain else None
+        child = derivation.rows if derivation else shuffle.child
         if not child.attributes:
             child = extend_operator(child, {self.context.create_attribute("is_row", TRUE): TRUE})
         columns = [(attribute, attribute.sql) for attribute in child.attributes]
@@ -145,8 +148,8 @@ class StageBuilder:
             stages = _set_output(stages, ExchangeOutput(len(self.exchanges)))
         index = self._exchange_indexes[shuffle] = len(self.exchanges)
         self.exchanges.append(self._describe_exchange(shuffle, child.attributes))
-        position_index = find_position_column(child, child.attributes, shuffle.keys)
-        self.stages += [msgspec.structs.replace(stage, position_column_index=position_index) for stage in stages]
+        retention = describe_retention(derivation, self.engine_version) if derivation else None
+        self.stages += [msgspec.structs.replace(stage, retention=retention) for stage in stages]
         return index
 
     def _describe_exchange(self, shuffle: Shuffle, attributes: Sequence[Attribute]) -> Exchange:

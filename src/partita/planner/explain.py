@@ -26,6 +26,8 @@ def format_plan(plan: Plan) -> str:
         lines += [f"  output: {text}" for text in _describe_output(plan, stage.output)]
         if isinstance(stage.strategy, RowSelection):
             lines += [f"  not copied through DuckDB: {', '.join(stage.strategy.passthrough_columns.values())}"]
+        if stage.retention:
+            lines += [f"  retained on a shared cluster, under fingerprint {stage.retention.fingerprint}"]
         lines += [f"  sql: {stage.sql}", ""] if stage.sql else [""]
     if plan.exchanges:
         lines += [f"The job exchanges about {format_size(sum(item.estimated_bytes for item in plan.exchanges))}"]

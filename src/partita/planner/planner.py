@@ -6,7 +6,6 @@ from contextlib import contextmanager
 from dataclasses import replace
 
 import duckdb
-import msgspec
 
 from partita.duckdb_adapter.binder import Binder, refuse_deep_nesting
 from partita.duckdb_adapter.bound_expressions import ExpressionReader
@@ -26,6 +25,7 @@ from partita.ir.sharing import list_shared_ids
 from partita.model.functions import SINGLE_ROW_SUFFIX
 from partita.model.plan import Plan, PlannedJob
 from partita.model.settings import JobSettings
+from partita.model.state import StatePolicy
 from partita.optimizer.distribution.bucket_output import bucket_output
 from partita.optimizer.distribution.exchanges import insert_exchanges, insert_shared_exchanges
 from partita.optimizer.distribution.group_output_partitions import group_output_partitions
@@ -66,8 +66,9 @@ from partita.optimizer.validation.routing import check_operators
 from partita.optimizer.validation.stages import check_stages
 from partita.optimizer.validation.structure import check_structure
 from partita.physical.builder import StageBuilder
-from partita.physical.compression import choose_compression
+from partita.physical.compression import compress_exchanges
 from partita.physical.function_positions import pass_positions_to_functions
+from partita.physical.retention import choose_state_policy
 from partita.planner.sinks import (
     check_output_settings,
     describe_sink,
@@ -134,16 +135,23 @@ CHECKS_EVERY_RULE = False
 costs a thirtieth as much (journal/duckdb-boundary.md)."""
 
 
-def plan_job(script: Script, settings: JobSettings, resolve: SourceResolver = resolve_source) -> PlannedJob:
+def plan_job(
+    script: Script,
+    settings: JobSettings,
+    resolve: SourceResolver = resolve_source,
+    *,
+    has_state_directory: bool = False,
+) -> PlannedJob:
     """Raises PlanningError if the script is invalid, or if no partitioned plan is known to return DuckDB's result."""
     check_output_settings(script, settings)
     try:
-        return _plan_job(script, settings, refuse_reading_members(script, resolve))
+        state_policy = choose_state_policy(settings, has_state_directory)
+        return _plan_job(script, settings, refuse_reading_members(script, resolve), state_policy)
     except RecursionError as error:
         raise refuse_deep_nesting() from error
 
 
-def _plan_job(script: Script, settings: JobSettings, resolve: SourceResolver) -> PlannedJob:
+def _plan_job(script: Script, settings: JobSettings, resolve: SourceResolver, state_policy: StatePolicy) -> PlannedJob:
     with open_logical_plan(script, settings, resolve) as (root, bound, context):
         members = {item.member_index: item for item in list_member_branches(root) if isinstance(item, Output)}
         root = sample_files(root, context)
@@ -162,7 +170,7 @@ def _plan_job(script: Script, settings: JobSettings, resolve: SourceResolver) ->
             root = _group_partitions(root, script, context)
         assert isinstance(root, Output)
         check_operators(root, context.shared)
-        job = _assemble_job(root, list(members.values()) or [root], script, bound, context)
+        job = _assemble_job(root, list(members.values()) or [root], script, bound, context, state_policy)
         check_stages(job.plan, context.engine)
         return table.complete_job(job) if table else job
 
@@ -228,20 +236,25 @@ def _group_partitions(root: Operator, script: Script, context: PlanContext) -> O
 
 
 def _assemble_job(
-    root: Output, outputs: Sequence[Output], script: Script, bound: BoundScript, context: PlanContext
+    root: Output,
+    outputs: Sequence[Output],
+    script: Script,
+    bound: BoundScript,
+    context: PlanContext,
+    state_policy: StatePolicy,
 ) -> PlannedJob:
-    builder = StageBuilder(context)
+    builder = StageBuilder(context, duckdb.__version__, can_retain=state_policy in ("reuse", "rebuild"))
     builder.add_output(root)
-    compression = choose_compression(context.settings, script.output_path)
     plan = Plan(
         setup_statements=bound.setting_statements,
         sources=tuple(context.sources[index] for index in builder.source_indexes),
-        exchanges=tuple(msgspec.structs.replace(exchange, compression=compression) for exchange in builder.exchanges),
+        exchanges=compress_exchanges(builder.exchanges, builder.stages, context.settings, script.output_path),
         stages=tuple(builder.stages),
         sink=describe_sink(script, outputs, builder),
         engine_version=duckdb.__version__,
         pins_clock=bound.pins_clock,
         functions=script.functions,
         notes=tuple(context.notes),
+        state_policy=state_policy,
     )
     return PlannedJob(plan, tuple(context.listings[index] for index in builder.source_indexes))

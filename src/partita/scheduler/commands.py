@@ -9,7 +9,10 @@ from partita.model.record import Record
 from partita.model.status import JobStatus
 from partita.model.task import FileSnapshot, FileSplit, OutputFile
 from partita.scheduler.graph.layout import StageLayout
+from partita.scheduler.graph.results import SetResult
+from partita.scheduler.graph.retained import RetainedScan
 from partita.storage.staging import PartialOutput
+from partita.storage.state.selection import RunSelection, SelectionRequest
 
 
 class StartAttempt(Record, frozen=True):
@@ -80,9 +83,35 @@ class LoadJob(StorageCommand, frozen=True):
 
 
 class CommitLayout(StorageCommand, frozen=True):
-    stage_index: int
+    set_name: str
     name: str
     layout: StageLayout
+
+
+class SelectRuns(StorageCommand, frozen=True):
+    """Choose the runs that a retained stage reuses, and commit that choice."""
+
+    scan: RetainedScan
+    request: SelectionRequest
+
+
+class PublishRun(StorageCommand, frozen=True):
+    """Link the files of final into the state directory. A failure is ignored."""
+
+    scan: RetainedScan
+    selection: RunSelection
+    scanned: SetResult
+    final: SetResult
+    output_table_path: str
+    max_state_bytes: int
+
+
+class TrimState(StorageCommand, frozen=True):
+    """Remove the runs that the job has superseded, idle state, and state beyond the limit. A failure is ignored."""
+
+    scans: tuple[RetainedScan, ...]
+    now: float
+    max_state_bytes: int
 
 
 class CommitSplit(StorageCommand, frozen=True):

@@ -64,6 +64,10 @@ class SchedulerConfig(Record, frozen=True):
     max_merge_fan_in: int = 256
     """The most files that a merge or compaction task reads."""
 
+    max_unmerged_run_file_count: int = 8
+    """The files of more scan tasks are merged before they are retained, because each later reader would open all."""
+    max_state_bytes: int = 1 << 62
+
     small_file_bytes: int = 8 * MEBIBYTE
     """Without FILE_SIZE_BYTES, an output directory is compacted only if its files average less than this."""
     max_uncompacted_file_count: int = 16

@@ -9,6 +9,7 @@ from partita.model.record import Record
 from partita.scheduler.commands import Compute, StorageCommand
 from partita.scheduler.graph.layout import StageLayout
 from partita.storage.job_store import SavedWork
+from partita.storage.state.selection import RunSelection
 
 
 class Event(Record, frozen=True):
@@ -112,8 +113,14 @@ class JobLoaded(StorageEvent, frozen=True):
 
 
 class LayoutCommitted(StorageEvent, frozen=True):
-    stage_index: int
+    set_name: str
     layout: StageLayout
+    """The winner, which may be another driver's."""
+
+
+class RunsSelected(StorageEvent, frozen=True):
+    stage_index: int
+    selection: RunSelection
     """The winner, which may be another driver's."""
 
 

@@ -61,6 +61,10 @@ class Job:
                 self._load_graph(event)
             case events.LayoutCommitted(), JobRun() as run:
                 run.planner.handle_layout(event)
+            case events.RunsSelected(), JobRun() as run if not event.selection.generation:
+                run.graph.apply_selection(run.graph.retained_stages[event.stage_index], event.selection)
+            case events.RunsSelected(), JobRun(phase="reselecting"):
+                self._reload_job()
             case events.StagingCreated(), JobRun() as run:
                 run.staging.directory = event.directory
             case events.SplitCommitted(), JobRun() as run:
@@ -96,7 +100,7 @@ class Job:
             return
         if run.is_dispatching:
             run.advance()
-        if run.is_dispatching and run.graph.is_complete:
+        if run.is_dispatching and run.graph.is_complete and not self._requests.is_pending(commands.PublishRun):
             self._commit(run, history)
         if run.error is not None and run.phase != "failing":
             run.phase = "failing"
@@ -163,6 +167,8 @@ class Job:
             self._final_timeline = self.get_timeline()
             status = build_job_status(self.run, history.job_state, now)
             self.final_status = msgspec.structs.replace(status, finished_at=now)
+            if self.run.graph.plan.uses_state:
+                self._issue(self.run.retention.build_trim_command())
             self._drop_run()
         if self.final_status is not None:
             self.final_status = history.correct_status(self.final_status)
@@ -180,6 +186,13 @@ class Job:
             JobGraph, event.plan, event.listings, event.saved_work, event.skipped_files, options, self._requests
         )
         self._requests.compute(build_graph, partial(self._start_run, event.spec))
+
+    def _reload_job(self) -> None:
+        """Recovery keeps the saved tasks whose lineage is unchanged under the new selection."""
+        self._is_history_outdated |= self._requests.is_pending(commands.ReadHistory)
+        self._requests.abandon_all()
+        self._drop_run()
+        self._issue(commands.LoadJob(self.job_id))
 
     def _start_run(self, spec: JobSpec, graph: JobGraph) -> None:
         self.run = JobRun(spec, graph, self._requests, self._context)

@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from partita.model.job import JobSpec, TaskSplit
 from partita.scheduler.commands import CommitLayout, CommitSplit
 from partita.scheduler.context import SchedulerContext
@@ -54,7 +56,7 @@ class TaskPlanner:
             unplanned_sets.popleft()
 
     def handle_layout(self, event: LayoutCommitted) -> None:
-        stage_set = self._graph.stage_sets[event.stage_index]
+        stage_set = next(task_set for task_set in self._graph.task_sets if task_set.name == event.set_name)
         self._requests.compute(partial(prepare_layout, stage_set, event.layout), self._apply_layout)
 
     def commit_split(self, task: TaskState, children: tuple[TaskSpec, ...]) -> None:
@@ -69,7 +71,10 @@ class TaskPlanner:
         )
 
     def _commit_layout(self, task_set: TaskSet, layout: StageLayout) -> None:
-        command = CommitLayout(self._spec.job_id, task_set.plan_index, task_set.next_layout_name, layout)
+        if stage := self._graph.find_retained_stage(task_set):
+            has_many_files = len(layout.tasks) > self._context.config.max_unmerged_run_file_count
+            layout = replace(layout, is_output_merged=has_many_files or bool(stage.compacted_sets))
+        command = CommitLayout(self._spec.job_id, task_set.name, task_set.next_layout_name, layout)
         self._requests.issue(command, self._context.now)
 
     def _apply_layout(self, layout: PreparedLayout) -> None:

@@ -26,6 +26,7 @@ from partita.scheduler.recovery.stall import AttemptStallTracker, BlockedTaskTra
 from partita.scheduler.recovery.storage_requests import StorageRequests
 from partita.scheduler.reporting.timeline import Outcome, Timeline
 from partita.scheduler.resizing import TaskResizer
+from partita.scheduler.retention import RetentionManager
 from partita.scheduler.sizing.splitting import isolate_files
 
 
@@ -37,7 +38,9 @@ class JobRun:
         self.graph = graph
         self.planner = TaskPlanner(spec, graph, requests, context, self._handle_new_tasks)
         self.prefetcher = Prefetcher(spec, graph, requests, context)
-        self.phase: Literal["running", "committing", "failing"] = "running"
+        self.retention = RetentionManager(spec, graph, requests, context)
+        self.phase: Literal["running", "reselecting", "committing", "failing"] = "running"
+        """After "reselecting", the job is loaded again with other retained runs."""
         self.error: JobError | None = None
         self.started_at = context.now
         self.progressed_at = context.now
@@ -159,7 +162,7 @@ class JobRun:
             if failure.kind in ("storage", "intermediate"):
                 self.storage_failures.record_failure(failure.message, self._context.now)
             self._react_to_failure(task, running, failure)
-        if failure.path is None or failure.path not in self.graph.tasks_by_path or not self.is_dispatching:
+        if failure.path is None or not self.graph.has_file(failure.path) or not self.is_dispatching:
             return
         if failure.kind != "intermediate":
             self.loss_detector.check_read(BlockedRead(failure.path, failure.byte_range, 0.0))
@@ -180,6 +183,8 @@ class JobRun:
             self.recompute_lost_files(paths)
 
     def recompute_lost_files(self, paths: Iterable[str]) -> None:
+        paths = list(paths)
+        self.retention.record_lost_files(paths)
         producers = {self.graph.tasks_by_path[path]: path for path in paths if path in self.graph.tasks_by_path}
         if not producers:
             return
@@ -265,6 +270,11 @@ class JobRun:
         if (message := self._bad_files.advance()) is not None:
             self.fail(JobError(message))
             return
+        if self.retention.replace_selections():
+            self.phase = "reselecting"
+            self.stop_attempts(self.running_tasks.values())
+            return
+        self.retention.advance()
         while graph.completed_sets:
             task_set = graph.completed_sets.popleft()
             is_last = task_set.kind == "compaction" or task_set in graph.compaction_set.sink_sets

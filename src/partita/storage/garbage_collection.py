@@ -45,7 +45,7 @@ def collect_garbage(
             report.problems.append(f"job {job_id} was skipped: {error}")
         except PermissionError as error:
             report.problems.append(f"some files in {layout.get_record_directory(job_id)} cannot be removed: {error}")
-    report.removed_file_count += _remove_abandoned_directories(storage, now, retention_seconds)
+    report.removed_file_count += _remove_abandoned_directories(storage, now)
     with suppress(PermissionError):  # Another user runs the cluster, whose driver evicts idle state too.
         report.removed_file_count += StateStore(storage).evict_entries(now, retention_seconds, math.inf)
     for name in list_if_present(storage, layout.TRASH_DIRECTORY):
@@ -89,7 +89,7 @@ def _remove_job_details(store: JobStore) -> int:
     return file_count
 
 
-def _remove_abandoned_directories(storage: Storage, now: float, retention_seconds: float) -> int:
+def _remove_abandoned_directories(storage: Storage, now: float) -> int:
     """Remove what a client that died during submission, or a node that died during its probe, left behind.
 
     An empty job directory without a job stays: a submission with that id may be about to rely on it.
@@ -97,8 +97,7 @@ def _remove_abandoned_directories(storage: Storage, now: float, retention_second
     file_count = 0
     for name in list_if_present(storage, layout.SCRATCH_DIRECTORY):
         path = f"{layout.SCRATCH_DIRECTORY}/{name}"
-        max_age_seconds = retention_seconds if path.startswith(layout.RETAINED_PREFIX) else _ABANDONED_AFTER_SECONDS
         with suppress(FileNotFoundError):
-            if storage.get_info(path).modified_at + max_age_seconds <= now:
+            if storage.get_info(path).modified_at + _ABANDONED_AFTER_SECONDS <= now:
                 file_count += discard_directory(storage, path)
     return file_count

@@ -75,7 +75,6 @@ class AttemptRunner:
             request.memory_limit_bytes - assignment.function_memory_bytes, request.memory_limit_bytes // 16
         )
         context = TaskContext(job_directory, attempt.attempt_id, memory_bytes, self._spill_directory)
-        context.is_recomputation = attempt.generation > 0
         try:
             result = self._execute_task(request, plan, context)
         except Exception:

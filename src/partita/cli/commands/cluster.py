@@ -19,6 +19,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--web", metavar="HOST:PORT", help="the web UI's address (default: the loopback port of the previous start)"
     )
+    parser.add_argument(
+        "--state-limit", metavar="SIZE", type=options.parse_size_argument, help="the driver's limit on retained state"
+    )
     options.add_cluster_size_options(parser)
 
 
@@ -32,7 +35,8 @@ def run_command(arguments: argparse.Namespace) -> None:
         cluster = BackgroundCluster(initialize_storage(arguments.storage))
         port_path = cluster.node_directory / "web-port"
         web_address = arguments.web or f"127.0.0.1:{_choose_web_port(port_path)}"
-        status = cluster.start(options.get_cluster_size(arguments), ["--web", web_address])
+        limit_arguments = [] if arguments.state_limit is None else ["--state-limit", str(arguments.state_limit)]
+        status = cluster.start(options.get_cluster_size(arguments), ["--web", web_address, *limit_arguments])
         process_ids = {name: process.pid for name, process in cluster.find_processes().items()}
         result = {"process_ids": process_ids, "web_url": status.driver.web_url}
         slot_count = sum(worker.slot_count for worker in status.workers)

@@ -17,4 +17,4 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 @exit_when_blocked()
 def run_command(arguments: argparse.Namespace) -> None:
     request = options.read_request(arguments)
-    print_result(format_plan(plan_job(parse_request(request), request.settings).plan))
+    print_result(format_plan(plan_job(parse_request(request), request.settings, has_state_directory=True).plan))

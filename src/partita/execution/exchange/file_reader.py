@@ -19,9 +19,11 @@ from partita.execution.exchange.format import (
     get_index_size,
     get_routing_keys,
 )
+from partita.execution.exchange.retained_rows import translate_rows
 from partita.execution.read_errors import track_read, translate_read_errors
 from partita.model import thresholds
 from partita.model.plan import ALL_KEYS, KeyRange
+from partita.model.position_map import PositionMap
 from partita.model.task import ExchangeFile
 
 
@@ -49,6 +51,8 @@ class ExchangeFileReader:
         self.open_count = 0
         self.directory_descriptor: int | None = None
         """Set before the first read. On a network mount, each component of a path costs a round trip."""
+        self.position_map: PositionMap | None = None
+        """Set before the first read, if the file refers to one."""
         self._can_stay_open = can_stay_open
         self._running_read_count = 0
         self._key_range = key_range
@@ -110,11 +114,12 @@ class ExchangeFileReader:
         for index in {0, len(batches) - 1}:
             batches[index] = _trim_batch(batches[index], key_range)
         batches = list(filter(len, batches))
-        if self.file.position_shift is not None:
-            batches = [_shift_positions(batch, *self.file.position_shift) for batch in batches]
         if batches and 2 * sum(map(len, batches)) < stored_row_count:
-            return [pa.concat_batches(batches)]  # A slice would keep the whole extent in memory.
-        return batches
+            batches = [pa.concat_batches(batches)]  # A slice would keep the whole extent in memory.
+        if (reference := self.file.position_map) is None:
+            return batches
+        assert self.position_map is not None
+        return list(filter(len, (translate_rows(batch, reference, self.position_map) for batch in batches)))
 
     def close(self) -> None:
         descriptor, self._descriptor = self._descriptor, None
@@ -155,12 +160,6 @@ def select_blocks(blocks: BlockIndex, key_range: KeyRange) -> BlockIndex:
     """Returns the entries of one file that overlap key_range."""
     start = blocks["last_key"].searchsorted(np.uint32(key_range.start))
     return blocks[start : blocks["first_key"].searchsorted(np.uint32(key_range.end - 1), "right")]
-
-
-def _shift_positions(batch: pa.RecordBatch, column_index: int, row_group_count: int) -> pa.RecordBatch:
-    index = column_index + 1  # The routing key comes first.
-    positions = batch.column(index).to_numpy().view(np.int64) + (row_group_count << 32)
-    return batch.set_column(index, batch.field(index), pa.array(positions.view(np.uint64)))
 
 
 def _trim_batch(batch: pa.RecordBatch, key_range: KeyRange) -> pa.RecordBatch:

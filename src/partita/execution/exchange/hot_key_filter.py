@@ -11,15 +11,22 @@ from numpy.typing import NDArray
 
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.arrow.row_sizes import compute_row_sizes
+from partita.execution.exchange.retained_rows import FileRowCounter
 from partita.model import thresholds
 from partita.model.plan import HOT_KEY_RELATION, ROW_INDEX_COLUMN, Column, Exchange, HotKeyFilter
 
 _MIN_DROPPED_ROW_COUNT = 8
+_INDEX_MASK = 0xFFFF_FFFF
 _MIN_HOT_SHARE = 1 / 2048
 
 
-def filter_hot_keys(batches: Iterable[pa.RecordBatch], exchange: Exchange, cursor: Cursor) -> Iterator[pa.RecordBatch]:
-    """The first column of the batches is the routing key. Their boundaries do not affect the result."""
+def filter_hot_keys(
+    batches: Iterable[pa.RecordBatch], exchange: Exchange, cursor: Cursor, files: FileRowCounter | None = None
+) -> Iterator[pa.RecordBatch]:
+    """The first column of the batches is the routing key. Their boundaries do not affect the result.
+
+    With files, a row competes only with those of its own file, because a later job may mask the others.
+    """
     hot_key_filter = exchange.hot_key_filter
     if hot_key_filter is None:
         yield from batches
@@ -32,7 +39,10 @@ def filter_hot_keys(batches: Iterable[pa.RecordBatch], exchange: Exchange, curso
             yield from segment
             continue
         is_kept = ~np.isin(keys, hot_keys)
-        is_kept[_select_rows(segment, np.flatnonzero(~is_kept), columns, hot_key_filter, cursor)] = True
+        row_indexes = np.flatnonzero(~is_kept)
+        if files is not None:
+            row_indexes |= np.concatenate(list(map(files.find_split_indexes, segment)))[row_indexes] << 32
+        is_kept[_select_rows(segment, row_indexes, columns, hot_key_filter, cursor)] = True
         batch_ends = np.cumsum([batch.num_rows for batch in segment])
         for batch, batch_mask in zip(segment, np.split(is_kept, batch_ends[:-1]), strict=True):
             yield from _keep_rows(batch, batch_mask)
@@ -69,11 +79,13 @@ def _select_rows(
     hot_key_filter: HotKeyFilter,
     cursor: Cursor,
 ) -> NDArray[np.int64]:
-    hot_rows = pa.Table.from_batches(segment).select([column.name for column in columns]).take(row_indexes)
+    hot_rows = (
+        pa.Table.from_batches(segment).select([column.name for column in columns]).take(row_indexes & _INDEX_MASK)
+    )
     hot_rows = hot_rows.append_column(ROW_INDEX_COLUMN, pa.array(row_indexes, pa.int64()))
     indexed_columns = (*columns, Column(ROW_INDEX_COLUMN, "BIGINT"))
     cursor.define_stream_view(HOT_KEY_RELATION, indexed_columns, hot_rows.to_batches, hot_rows.num_rows)
-    return np.asarray(cursor.read_table(hot_key_filter.sql).column(0), np.int64)
+    return np.asarray(cursor.read_table(hot_key_filter.sql).column(0), np.int64) & _INDEX_MASK
 
 
 def _keep_rows(batch: pa.RecordBatch, is_kept: NDArray[np.bool_]) -> Iterator[pa.RecordBatch]:

@@ -16,6 +16,7 @@ import pyarrow as pa
 from partita.execution.context import TaskCounters
 from partita.execution.exchange.file_reader import ExchangeFileReader, FileTail, select_blocks
 from partita.execution.exchange.format import INDEX_ENTRY, BlockIndex
+from partita.execution.exchange.retained_rows import MapCache
 from partita.execution.read_errors import translate_read_errors
 from partita.model import thresholds
 from partita.model.plan import KeyRange
@@ -35,6 +36,7 @@ class TailCache:
     def __init__(self) -> None:
         self._tails: dict[tuple[str, str], FileTail] = {}
         self._size_bytes = 0
+        self.maps = MapCache()
 
     def get_tail(self, file: ExchangeFile) -> FileTail | None:
         return self._tails.get((file.path, file.checksum))
@@ -145,11 +147,12 @@ class ExchangeReader:
         return self._interpolate_total("decoded_bytes", key_range)
 
     def count_rows(self, key_range: KeyRange) -> int:
-        """Counts exactly, and reads only the blocks that cross a boundary of key_range."""
+        """Counts exactly, and reads only the blocks that cross a boundary of key_range or may have masked rows."""
         row_count = 0
         for file in self._files:
             blocks = select_blocks(file.blocks, key_range)
             is_inside = (blocks["first_key"] >= key_range.start) & (blocks["last_key"] < key_range.end)
+            is_inside &= file.position_map is None
             row_count += int(blocks["row_count"][is_inside].sum())
             for index in np.flatnonzero(~is_inside):
                 row_count += sum(
@@ -169,6 +172,8 @@ class ExchangeReader:
                 self._directory_descriptor = os.open(self._directory, os.O_PATH | os.O_DIRECTORY)
         for file in self._files:
             file.directory_descriptor = self._directory_descriptor
+            if (reference := file.file.position_map) is not None:
+                file.position_map = self._cache.maps.load_map(reference, self._directory_descriptor, self._counters)
 
     def _load_indexes(self) -> None:
         unread_files: deque[ExchangeFileReader] = deque()

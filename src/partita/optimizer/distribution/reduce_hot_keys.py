@@ -3,7 +3,7 @@
 from dataclasses import dataclass, replace
 
 from partita.ir.context import PlanContext
-from partita.ir.expressions import AggregateCall, Attribute, SortKey, WindowCall, build_call, build_formula
+from partita.ir.expressions import AggregateCall, Attribute, Literal, SortKey, WindowCall, build_call, build_formula
 from partita.ir.operators import Filter, Join, Operator, Shuffle, TopK, Window, transform_bottom_up
 from partita.ir.types import BIGINT, UBIGINT, UINTEGER
 from partita.model.plan import HOT_KEY_RELATION, ROW_INDEX_COLUMN, HotKeyFilter
@@ -55,7 +55,7 @@ def _attach_filter(operator: Operator, ranking: _Ranking, context: PlanContext) 
         child, hash_attribute = context.define_attribute(child, "key_hash", key_hash)
         hash_name = hash_attribute.sql
     call = WindowCall(AggregateCall(ranking.function_name, (), BIGINT), ranking.orders)
-    rank = call.format_over(ranking.keys)
+    rank = call.format_over((*ranking.keys, Literal(f"({ROW_INDEX_COLUMN} >> 32)", BIGINT)))
     sql = f"SELECT {ROW_INDEX_COLUMN} FROM {HOT_KEY_RELATION} QUALIFY {rank} <= {ranking.limit}"
     column_names = tuple(dict.fromkeys(a.sql for a in (*ranking.keys, *(key.attribute for key in ranking.orders))))
     return replace(operator, child=child, hot_key_filter=HotKeyFilter(column_names, sql, ranking.limit, hash_name))

@@ -202,7 +202,7 @@ def _get_function_memory(run: JobRun, task_set: TaskSet) -> int:
 
 
 def _reads_lost_file(run: JobRun, description: Task) -> bool:
-    return any(file.path not in run.graph.tasks_by_path for file in list_intermediate_files(description))
+    return not all(run.graph.has_file(file.path) for file in list_intermediate_files(description))
 
 
 def _compute_share(run: JobRun) -> tuple[float, float, int]:

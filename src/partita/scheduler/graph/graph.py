@@ -29,6 +29,7 @@ from partita.scheduler.graph.snapshots import plan_snapshot_tasks
 from partita.scheduler.graph.task_set import TaskBatch, TaskSet, TaskState
 from partita.scheduler.recovery.storage_requests import Result, StorageRequests
 from partita.storage.job_store import SavedWork
+from partita.storage.state.selection import RunSelection, find_latest_selection
 
 _MAX_INVALIDATIONS_PER_EVENT = 2048
 _MAX_STEPS_PER_EVENT = 64
@@ -69,6 +70,8 @@ class JobGraph:
         self.snapshot_sets, self.stage_sets, self.compaction_set = topology.create_task_sets(plan)
         self.task_sets = [*self.snapshot_sets, *self.stage_sets, self.compaction_set]
         """In topological order."""
+        self.retained_stages = topology.find_retained_stages(plan, self.stage_sets)
+        """By stage index."""
         self.tasks = TaskDirectory()
         self.tasks_by_path: dict[str, TaskState] = {}
         self.unplanned_sets: deque[TaskSet] = deque()
@@ -88,8 +91,13 @@ class JobGraph:
         for task_set in self.snapshot_sets:
             self._extend_snapshot(task_set)
         for task_set in self.stage_sets:
-            while (content := saved_work.adaptive_records.get(task_set.next_layout_name)) is not None:
-                self.apply_layout(topology.prepare_layout(task_set, decode_layout(content)))
+            stage = self.retained_stages.get(task_set.plan_index)
+            if stage is None:
+                self._apply_saved_layouts(task_set, saved_work)
+            elif selection := find_latest_selection(saved_work, task_set.name):
+                self.apply_selection(stage, selection)
+                self._apply_saved_layouts(task_set, saved_work)
+                self._apply_saved_layouts(stage.final_set, saved_work)
         for task_set in self.task_sets:
             task_set.drop_finished_tasks_from_queue()
 
@@ -101,6 +109,13 @@ class JobGraph:
     def needs_refresh(self) -> bool:
         return bool(self._changed_sets or self._outdated_manifests)
 
+    def apply_selection(self, stage: topology.RetainedStage, selection: RunSelection) -> None:
+        stage.selection, stage.scan_set.layout_generation = selection, selection.generation
+        stage.file_sizes = {file.path: file.size_bytes for run in selection.runs for file in run.exchange_files}
+        stage.file_sizes[selection.map_path] = selection.map_size_bytes
+        self._changed_sets.append(stage.scan_set)
+        self._add_sets(topology.insert_retained_sets(stage, selection))
+
     def apply_layout(self, layout: topology.PreparedLayout) -> None:
         stage_set = layout.tasks.task_set
         for input_index, batch in layout.merge_levels:
@@ -109,6 +124,10 @@ class JobGraph:
             stage_set.resolved, stage_set.has_current_inputs, stage_set.computation = None, False, None
             self.add_tasks(batch)
         stage_set.buckets = layout.buckets
+        if (stage := self.find_retained_stage(stage_set)) and layout.is_output_merged:
+            self._add_sets([topology.insert_run_set(stage, self.plan)])
+        elif stage:
+            stage_set.file_state = "retained"
         self.add_tasks(layout.tasks)
 
     def add_tasks(self, batch: TaskBatch) -> None:
@@ -210,11 +229,20 @@ class JobGraph:
                     paths += [file.path for file in result.exchange_files]
         return paths
 
+    def find_retained_stage(self, task_set: TaskSet) -> topology.RetainedStage | None:
+        return self.retained_stages.get(task_set.plan_index) if task_set.kind in ("query", "retained") else None
+
+    def has_file(self, path: str) -> bool:
+        return path in self.tasks_by_path or any(path in stage.file_sizes for stage in self.retained_stages.values())
+
     def list_needed_paths(self) -> list[str]:
         needed_sets = {task_set for task_set in self.task_sets if task_set.is_needed}
         return [path for path, task in self.tasks_by_path.items() if task.task_set in needed_sets]
 
     def find_needed_file_size(self, path: str) -> int | None:
+        for stage in self.retained_stages.values():
+            if path in stage.file_sizes and any(task_set.is_needed for task_set in stage.retained_sets):
+                return stage.file_sizes[path]
         task = self.tasks_by_path.get(path)
         if task is None or task.manifest is None or not task.task_set.is_needed:
             return None
@@ -232,6 +260,14 @@ class JobGraph:
                 remove_item()
             container.clear()
 
+    def _apply_saved_layouts(self, task_set: TaskSet, saved_work: SavedWork) -> None:
+        while (content := saved_work.adaptive_records.get(task_set.next_layout_name)) is not None:
+            self.apply_layout(topology.prepare_layout(task_set, decode_layout(content)))
+
+    def _add_sets(self, task_sets: list[TaskSet]) -> None:
+        self.task_sets = sorted(self.task_sets + task_sets, key=lambda task_set: task_set.order)
+        self._changed_sets += task_sets
+
     def _start_next_step(self, task_set: TaskSet) -> None:
         if task_set.has_unfinished_tasks:
             self._restore_deleted_inputs(task_set)
@@ -239,7 +275,9 @@ class JobGraph:
             return
         if not task_set.has_current_inputs:
             if all(upstream_set.is_complete for upstream_set in task_set.list_upstream_sets()):
-                if (snapshot_set := self._find_short_snapshot(task_set)) is None:
+                if stage := self.find_retained_stage(task_set):
+                    self._resolve_retained_inputs(task_set, stage)
+                elif (snapshot_set := self._find_short_snapshot(task_set)) is None:
                     self._resolve_inputs(task_set)
                 else:
                     self._extend_snapshot(snapshot_set)
@@ -266,8 +304,26 @@ class JobGraph:
         self._withdraw_result(task_set)
         self.add_tasks(TaskBatch(task_set, plan_snapshot_tasks(self.plan, task_set.plan_index, task_set.planned_end)))
 
-    def _resolve_inputs(self, task_set: TaskSet) -> None:
-        inputs = [set_input.get_results() for set_input in task_set.inputs]
+    def _resolve_retained_inputs(self, task_set: TaskSet, stage: topology.RetainedStage) -> None:
+        """The scan waits for the retained sets, which check that the selection is valid for the current snapshot."""
+        if (selection := stage.selection) is None or stage.is_invalid:
+            return
+        scan = stage.describe_scan(self.plan)
+
+        def apply_result(result: SetResult | None) -> None:
+            stage.is_invalid |= result is None
+            if result is not None:
+                self._apply_result(task_set, result)
+                self._changed_sets.append(stage.scan_set)
+
+        if task_set.kind == "retained":
+            is_compacted = task_set in stage.compacted_sets
+            self._compute(task_set, partial(scan.build_result, task_set.name, selection, is_compacted), apply_result)
+        elif all(retained_set.is_complete for retained_set in stage.retained_sets):
+            self._resolve_inputs(task_set, selection)
+
+    def _resolve_inputs(self, task_set: TaskSet, selection: RunSelection | None = None) -> None:
+        inputs = [set_input.get_results()._replace(selection=selection) for set_input in task_set.inputs]
         sinks = [sink_set.get_result() for sink_set in task_set.sink_sets]
         manifests = task_set.manifests.copy()
         task_set.unchecked_tasks.clear()

@@ -1,6 +1,7 @@
 """Finds the input files and exchange files that overlap a key range."""
 
 import bisect
+import copy
 from collections.abc import Sequence
 from functools import cached_property
 
@@ -61,7 +62,10 @@ class SourceIndex:
     def __init__(self, files: Sequence[FileSnapshot]) -> None:
         self.files = files
         self.size_bytes = sum(file.row_groups.size_bytes for file in files)
-        self.row_count = sum(file.row_groups.row_count for file in files if not file.defect)
+        self.is_read = np.fromiter((not file.defect for file in files), bool, len(files))
+        """False for a file that tasks do not read: a bad one, or one that a retained run covers."""
+        self._row_counts = np.fromiter((file.row_groups.row_count for file in files), np.int64, len(files))
+        self.row_count = int(self._row_counts[self.is_read].sum())
         self.first_keys: Keys = np.cumsum([0, *(file.row_groups.count for file in files)], dtype=np.int64)
         """The routing key of each file's first row group, then the number of row groups."""
         self.row_group_count = int(self.first_keys[-1])
@@ -75,6 +79,18 @@ class SourceIndex:
         """Parallel to files. The first access takes about a microsecond per file."""
         return np.fromiter((file.version_id for file in self.files), np.uint64, len(self.files))
 
+    def exclude_files(self, index_arrays: Sequence[Keys]) -> "SourceIndex":
+        """Return the index of a scan that omits these files. All files keep their routing keys."""
+        if not index_arrays:
+            return self
+        index, is_included = copy.copy(self), np.ones(len(self.files), bool)
+        is_included[np.concatenate(index_arrays)] = False
+        index.is_read = self.is_read & is_included
+        index.row_count = int(self._row_counts[index.is_read].sum())
+        index.size_bytes = sum(self.files[i].row_groups.size_bytes for i in np.flatnonzero(is_included).tolist())
+        index._digest_sums = np.cumsum(np.append(np.uint64(0), np.diff(self._digest_sums) * is_included))
+        return index
+
     def compute_digest(self, key_range: KeyRange) -> int:
         """Identifies the files of select_row_groups, and their routing keys."""
         first_index, last_index = self._find_files(key_range)
@@ -83,11 +99,12 @@ class SourceIndex:
     def select_row_groups(self, key_range: KeyRange) -> tuple[FileSplit, ...]:
         first_index, last_index = self._find_files(key_range)
         splits = []
-        first_keys = self.first_keys[first_index:last_index].tolist()
-        for file, first_key in zip(self.files[first_index:last_index], first_keys, strict=True):
+        indexes = self.is_read[first_index:last_index].nonzero()[0] + first_index
+        for index, first_key in zip(indexes.tolist(), self.first_keys[indexes].tolist(), strict=True):
+            file = self.files[index]
             start = max(key_range.start - first_key, 0)
             end = min(key_range.end - first_key, file.row_groups.count)
-            if start < end and not file.defect:
+            if start < end:
                 splits.append(FileSplit(file, start, end, first_key))
         return tuple(splits)
 

@@ -43,6 +43,8 @@ class StageLayout(Record, frozen=True):
     tasks: tuple[TaskSpec, ...]
     merge_levels: tuple[MergeLevel, ...] = ()
     buckets: BucketSummary | None = None
+    is_output_merged: bool = False
+    """The stage is retained, and further tasks merge its files and the compacted runs into one run."""
 
 
 def format_task_id(set_name: str, spec: TaskSpec) -> str:

@@ -17,7 +17,7 @@ from partita.scheduler.graph.indexes import ExchangeIndex, SourceIndex
 from partita.scheduler.graph.layout import TaskSpec
 from partita.scheduler.sizing.profile import SizeProfile
 
-SetKind = Literal["snapshot", "merge", "query", "compaction"]
+SetKind = Literal["snapshot", "merge", "query", "compaction", "retained"]
 
 
 class CommittedTask(NamedTuple):
@@ -41,6 +41,10 @@ class SetResult:
     """For the compaction set: all files to publish, in order."""
     profile: SizeProfile | None
     """The decoded bytes in exchange_files."""
+    exchange_row_count: int
+    """In exchange_files, without the masked rows of retained runs."""
+    file_row_counts: Mapping[int, int] = field(default_factory=dict)
+    """The sum of TaskResult.file_row_counts."""
 
 
 @dataclass(frozen=True, eq=False)

@@ -189,6 +189,8 @@ class TaskSet:
     is_being_planned: bool = False
     planned_end: int = 0
     """The tasks cover the routing keys below this one. Under a LIMIT, further rounds of tasks may follow."""
+    layout_generation: int = 0
+    """That of the stage's RunSelection. Another selection leaves other files to scan, and needs other tasks."""
     position_files: dict[str, ExchangeIndex] = field(default_factory=dict)
     """By lineage, for a stage whose tasks can add to the output of a superseded manifest."""
     tasks: dict[str, TaskState] = field(default_factory=dict)
@@ -199,7 +201,7 @@ class TaskSet:
     parked_tasks: list[TaskState] = field(default_factory=list)
     unchecked_tasks: list[TaskState] = field(default_factory=list)
     """They committed while the inputs were not current, so their lineage may be outdated."""
-    file_state: Literal["present", "deleted", "restored"] = "present"
+    file_state: Literal["present", "deleted", "restored", "retained"] = "present"
     slot_count: int = 1
     """The slots that each attempt gets at least."""
     max_task_bytes: float = math.inf
@@ -213,7 +215,8 @@ class TaskSet:
 
     @property
     def next_layout_name(self) -> str:
-        return f"{self.name}-from{self.planned_end}" if self.planned_end else self.name
+        name = f"{self.name}-layout{self.layout_generation}" if self.layout_generation else self.name
+        return f"{name}-from{self.planned_end}" if self.planned_end else name
 
     @property
     def committed_count(self) -> int:

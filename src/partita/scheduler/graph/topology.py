@@ -1,13 +1,17 @@
 """Creates the task sets of a plan and the merge levels of a layout, and links producers with consumers."""
 
 from collections import Counter
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from partita.model.plan import ExchangeInput, FetchInput, Plan
 from partita.model.status import BucketSummary
 from partita.scheduler.graph.layout import StageLayout
+from partita.scheduler.graph.results import SetResult
+from partita.scheduler.graph.retained import RetainedScan
 from partita.scheduler.graph.task_set import SetInput, TaskBatch, TaskSet
 from partita.scheduler.sizing.profile import BucketHistogram
+from partita.storage.state.selection import RunSelection
 
 
 class PreparedLayout(NamedTuple):
@@ -15,6 +19,31 @@ class PreparedLayout(NamedTuple):
     merge_levels: list[tuple[int, TaskBatch]]
     """Each with the index of the stage's input."""
     buckets: BucketSummary | None
+    is_output_merged: bool
+
+
+@dataclass(eq=False)
+class RetainedStage:
+    """A stage whose tasks scan only the files that its selection does not cover."""
+
+    snapshot_set: TaskSet
+    scan_set: TaskSet
+    final_set: TaskSet
+    """Its files become a run: scan_set, or the set that merges its files with the compacted runs."""
+    selection: RunSelection | None = None
+    requested_generation: int = -1
+    retained_sets: list[TaskSet] = field(default_factory=list)
+    compacted_sets: list[TaskSet] = field(default_factory=list)
+    """The one of retained_sets that final_set reads, if any."""
+    file_sizes: dict[str, int] = field(default_factory=dict)
+    """Of the selection's files, by path."""
+    lost_paths: set[str] = field(default_factory=set)
+    is_invalid: bool = False
+    """The selection was made for another snapshot."""
+    published_result: SetResult | None = None
+
+    def describe_scan(self, plan: Plan) -> RetainedScan:
+        return RetainedScan(plan, self.scan_set.plan_index, self.snapshot_set.get_result().source_index)
 
 
 def create_task_sets(plan: Plan) -> tuple[list[TaskSet], list[TaskSet], TaskSet]:
@@ -44,6 +73,14 @@ def create_task_sets(plan: Plan) -> tuple[list[TaskSet], list[TaskSet], TaskSet]
     return snapshot_sets, stage_sets, compaction_set
 
 
+def find_retained_stages(plan: Plan, stage_sets: list[TaskSet]) -> dict[int, RetainedStage]:
+    return {
+        index: RetainedStage(task_set.list_upstream_sets()[0], task_set, task_set)
+        for index, task_set in enumerate(stage_sets)
+        if plan.stages[index].retention
+    }
+
+
 def prepare_layout(stage_set: TaskSet, layout: StageLayout) -> PreparedLayout:
     """Changes nothing in the graph, so it may run as a computation."""
     file_sets = [set_input.file_sets for set_input in stage_set.inputs]
@@ -60,12 +97,12 @@ def prepare_layout(stage_set: TaskSet, layout: StageLayout) -> PreparedLayout:
             "merge",
             declaration.exchange_index,
             f"Merge the files of exchange {declaration.exchange_index}, level {depths[index]}",
-            (1, stage_set.plan_index, 0, level_index),
+            (*stage_set.order[:-1], stage_set.order[-1] - 1, level_index),
             [SetInput(exchange_input, None, file_sets[index])],
         )
         file_sets[index] = [merge_set]
         merge_levels.append((index, TaskBatch(merge_set, level.tasks)))
-    return PreparedLayout(TaskBatch(stage_set, layout.tasks), merge_levels, layout.buckets)
+    return PreparedLayout(TaskBatch(stage_set, layout.tasks), merge_levels, layout.buckets, layout.is_output_merged)
 
 
 def insert_merge_set(merge_set: TaskSet, stage_set: TaskSet, input_index: int) -> None:
@@ -74,3 +111,55 @@ def insert_merge_set(merge_set: TaskSet, stage_set: TaskSet, input_index: int) -
         upstream_set.consumer_sets.append(merge_set)
     stage_set.inputs[input_index].file_sets = [merge_set]
     merge_set.consumer_sets.append(stage_set)
+
+
+def insert_retained_sets(stage: RetainedStage, selection: RunSelection) -> list[TaskSet]:
+    """Give the stage's consumers up to two more producers, without tasks: the compacted runs, and the others."""
+    scan_set, retained_sets = stage.scan_set, stage.retained_sets
+    for is_compacted in sorted({run.is_compacted for run in selection.runs}):
+        runs = [run for run in selection.runs if run.is_compacted == is_compacted]
+        retained_set = TaskSet(
+            f"{scan_set.name}-{'compacted' if is_compacted else 'retained'}",
+            "retained",
+            scan_set.plan_index,
+            f"Reuse the rows of {sum(run.file_count for run in runs):,} files from {len(runs)} retained runs",
+            (1, scan_set.plan_index, 2, is_compacted),
+            scan_set.inputs,
+            is_planned=True,
+            file_state="retained",
+        )
+        stage.snapshot_set.consumer_sets.append(retained_set)
+        _replace_producers([scan_set], [scan_set, retained_set])
+        stage.compacted_sets += [retained_set] if is_compacted else []
+        retained_sets.append(retained_set)
+    return retained_sets
+
+
+def insert_run_set(stage: RetainedStage, plan: Plan) -> TaskSet:
+    """Its tasks are planned like those of a stage, once the sizes of the scan tasks' files are known."""
+    scan_set, producers = stage.scan_set, [stage.scan_set, *stage.compacted_sets]
+    exchange_index = plan.stages[scan_set.plan_index].output_exchange_index
+    assert exchange_index is not None
+    run_set = stage.final_set = TaskSet(
+        f"{scan_set.name}-run",
+        "merge",
+        exchange_index,
+        f"Merge the files of exchange {exchange_index} into a retained run",
+        (1, scan_set.plan_index, 4),
+        [SetInput(ExchangeInput("rows", exchange_index, is_divisible=True), None, producers)],
+        layout_generation=scan_set.layout_generation,
+        file_state="retained",
+    )
+    _replace_producers(producers, [run_set])
+    for producer in producers:
+        producer.consumer_sets = [run_set]
+    return run_set
+
+
+def _replace_producers(old_sets: list[TaskSet], new_sets: list[TaskSet]) -> None:
+    consumers = old_sets[0].consumer_sets
+    for set_input in (item for consumer in dict.fromkeys(consumers) for item in consumer.inputs):
+        if old_sets[0] in set_input.file_sets:
+            set_input.file_sets = [item for item in set_input.file_sets if item not in old_sets] + new_sets
+    for new_set in new_sets:
+        new_set.consumer_sets = consumers.copy()

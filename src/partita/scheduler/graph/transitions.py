@@ -24,6 +24,7 @@ from partita.scheduler.sizing.compaction import list_output_files
 from partita.scheduler.sizing.input_sizes import build_input_profile
 from partita.scheduler.sizing.profile import BucketHistogram, add_profiles
 from partita.storage.staging import select_output_files
+from partita.storage.state.selection import RunSelection
 
 _NO_SOURCE = SourceIndex(())
 
@@ -32,6 +33,7 @@ class InputResults(NamedTuple):
     declaration: StageInput
     snapshot: SetResult | None
     producers: Sequence[SetResult]
+    selection: RunSelection | None = None
 
 
 def resolve_set(
@@ -54,7 +56,9 @@ def build_set_result(
     ledger = verify_task_set(resolved, tasks, plan)
     results = [task.manifest.result for task in tasks]
     input_row_counts: Counter[str] = Counter()
+    file_row_counts: Counter[int] = Counter()
     for result in results:
+        file_row_counts.update(result.file_row_counts)
         input_row_counts.update(result.input_row_counts)
     if resolved.kind == "compaction":
         output_files = list_output_files(resolved.sink_files, tasks)
@@ -64,6 +68,7 @@ def build_set_result(
     else:
         output_files = [file for result in results for file in result.output_files]
     profile = resolved.inputs[0].exchange_profile if resolved.kind == "merge" else None
+    exchange_files = [result.exchange_file for result in results if result.exchange_file is not None]
     return SetResult(
         name=resolved.name,
         content_digest=compute_content_digest(tasks),
@@ -71,9 +76,11 @@ def build_set_result(
         input_row_counts={**input_row_counts, **{entry.relation: entry.read_row_count for entry in ledger}},
         output_row_count=sum(result.output_row_count for result in results),
         source_index=SourceIndex([file for result in results for file in result.snapshots]),
-        exchange_files=[result.exchange_file for result in results if result.exchange_file is not None],
+        exchange_files=exchange_files,
         output_files=output_files,
         profile=histogram.build_profile() if histogram else profile,
+        exchange_row_count=sum(file.row_count for file in exchange_files),
+        file_row_counts=file_row_counts,
     )
 
 
@@ -82,7 +89,7 @@ def compute_content_digest(tasks: Iterable[CommittedTask]) -> str:
     return compute_digest(
         (
             manifest.task_id,
-            (file := manifest.result.exchange_file) and (file.checksum, file.position_shift),
+            (file := manifest.result.exchange_file) and file.checksum,
             *((output.partition_directory, output.checksum) for output in manifest.result.output_files),
         )
         for _, manifest in tasks
@@ -97,8 +104,10 @@ def _sort_by_key(tasks: Sequence[CommittedTask]) -> list[CommittedTask]:
 
 
 def _resolve_input(results: InputResults) -> ResolvedInput:
-    declaration, snapshot, producers = results
+    declaration, snapshot, producers, selection = results
     source_index = snapshot.source_index if snapshot else _NO_SOURCE
+    if selection is not None:
+        source_index = source_index.exclude_files([run.unpack_files()[0] for run in selection.runs])
     exchange_index = ExchangeIndex([file for producer in producers for file in producer.exchange_files])
     if snapshot is not None and not producers:
         return ResolvedInput(declaration, source_index, exchange_index, None, snapshot.name, source_index.row_count)
@@ -108,7 +117,7 @@ def _resolve_input(results: InputResults) -> ResolvedInput:
         exchange_index,
         add_profiles([producer.profile for producer in producers if producer.profile is not None]),
         "+".join(producer.name for producer in producers),
-        sum(file.row_count for file in exchange_index.files),
+        sum(producer.exchange_row_count for producer in producers),
     )
 
 

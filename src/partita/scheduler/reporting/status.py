@@ -20,6 +20,7 @@ def build_job_status(run: JobRun, state: JobState, now: float) -> JobStatus:
     )
     sink_sets = graph.compaction_set.sink_sets
     metrics = functools.reduce(add_metrics, (task_set.statistics.metrics for task_set in graph.task_sets))
+    selections = (stage.selection for stage in graph.retained_stages.values())
     return JobStatus(
         job_id=run.spec.job_id,
         state=state,
@@ -37,6 +38,7 @@ def build_job_status(run: JobRun, state: JobState, now: float) -> JobStatus:
         speculative_attempt_count=run.timeline.speculative_attempt_count,
         recomputed_task_count=graph.recomputed_task_count,
         split_task_count=graph.split_task_count,
+        reused_file_count=sum(run.file_count for selection in selections if selection for run in selection.runs),
         input_bytes=metrics.input_bytes,
         shuffle_bytes=metrics.shuffle_write_bytes,
         shuffle_read_bytes=metrics.shuffle_read_bytes,

@@ -47,8 +47,13 @@ def _estimate_fetched_shares(set_input: ResolvedInput, boundaries: Keys) -> Size
 
 def _iterate_segments(index: SourceIndex, expansion: float) -> Iterator[tuple[int, float]]:
     """Yield a number of consecutive row groups and their decoded bytes."""
-    for file in index.files:
+    file_indexes, end = np.flatnonzero(index.is_read), 0
+    for file_index, first_key in zip(file_indexes.tolist(), index.first_keys[file_indexes].tolist(), strict=True):
+        file = index.files[file_index]
         count, size_bytes = file.row_groups.count, file.row_groups.size_bytes
+        if first_key > end:
+            yield first_key - end, 0
+        end = first_key + count
         if count > 1 and size_bytes * _MAX_UNPACKED_FILE_COUNT >= index.size_bytes:
             for row_group_index, size in enumerate(file.row_group_sizes):
                 yield 1, size * expansion + (thresholds.INPUT_FILE_COST_BYTES if row_group_index == 0 else 0)

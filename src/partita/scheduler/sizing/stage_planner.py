@@ -1,5 +1,6 @@
 """Decides a stage's tasks and merge levels from the exact sizes of its inputs."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -24,7 +25,6 @@ from partita.scheduler.sizing.input_sizes import (
 )
 from partita.scheduler.sizing.merging import Reader, plan_merge_levels
 from partita.scheduler.sizing.profile import Keys, SizeProfile, add_profiles, build_range_profile
-from partita.scheduler.sizing.retained_ranges import align_with_retained_ranges
 
 _MEMORY_PER_TASK_BYTE = 3
 """A task of this fraction of the memory limit sorts or joins its rows without spilling."""
@@ -52,6 +52,8 @@ class StagePlanner:
             specs = [TaskSpec(ALL_KEYS, round(sum(profile.total_bytes for profile in profiles.values())))]
         elif (scanned_input := find_scanned_input(task_set)) is not None:
             specs = self.plan_scan_tasks(task_set, scanned_input, add_profiles(list(profiles.values())))
+        elif task_set.kind == "merge":
+            specs = self._plan_run_tasks(profiles[0], len(task_set.inputs[0].exchange_index.files))
         else:
             specs, buckets = self._plan_exchange_tasks(task_set, profiles)
         merge_levels = [
@@ -66,13 +68,23 @@ class StagePlanner:
         self, task_set: ResolvedSet, scanned_input: ResolvedInput, profile: SizeProfile
     ) -> list[TaskSpec]:
         if self.settings.task_size_bytes is not None:
-            row_group_sizes = (size for file in scanned_input.source_index.files for size in file.row_group_sizes)
+            files = zip(scanned_input.source_index.files, scanned_input.source_index.is_read.tolist(), strict=True)
+            row_group_sizes = (size * is_read for file, is_read in files for size in file.row_group_sizes)
             cuts = sizing.pack_row_groups(row_group_sizes, self.settings.task_size_bytes)
         else:
             cuts = sizing.cut_by_sizes(profile, self._choose_sizes(task_set, profile))
-        if retention := self.plan.stages[task_set.plan_index].retention:
-            cuts = align_with_retained_ranges(cuts, retention.ranges, scanned_input.source_index)
         return sizing.build_task_specs(profile, cuts)
+
+    def _plan_run_tasks(self, profile: SizeProfile, file_count: int) -> list[TaskSpec]:
+        """Each key of a retained run lies in one file, except that readers must be able to divide a hot key."""
+        config, total_bytes, slot_count = self.config, profile.total_bytes, self.capacity.slot_count
+        max_bytes = sizing.grow_task_limit(config.max_task_bytes, total_bytes, config.max_reader_task_count, config)
+        task_bytes = min(max(total_bytes / slot_count, config.tail_task_bytes), max_bytes)
+        task_count = max(math.ceil(total_bytes / task_bytes), 1)
+        sizes = [total_bytes / task_count] * task_count
+        cuts = sizing.cut_by_sizes(profile, sizing.limit_reader_count(sizes, file_count, slot_count, max_bytes, config))
+        specs = sizing.build_task_specs(profile, np.concatenate((cuts, skew.isolate_hot_keys(profile, task_bytes))))
+        return skew.divide_hot_keys(specs, {0: (profile, file_count)}, task_bytes)
 
     def _plan_exchange_tasks(
         self, task_set: ResolvedSet, profiles: dict[int, SizeProfile]

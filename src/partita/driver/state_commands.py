@@ -1,0 +1,28 @@
+"""Executes the storage commands that add and remove state. No job depends on their success."""
+
+from contextlib import suppress
+
+from partita.scheduler.commands import PublishRun, TrimState
+from partita.storage.garbage_collection import DEFAULT_RETENTION_SECONDS
+from partita.storage.job_store import JobStore
+from partita.storage.state.removal import remove_superseded_runs
+from partita.storage.state.runs import publish_run
+from partita.storage.state.selection import format_selection_name
+from partita.storage.state.store import StateStore
+
+
+def try_publish_run(store: JobStore, command: PublishRun) -> None:
+    manifest, files = command.scan.build_run(command.selection, command.scanned, command.final)
+    if files and sum(file.size_bytes for file in manifest.exchange_files) <= command.max_state_bytes:
+        producer_name = format_selection_name(command.scanned.name, command.selection.generation)
+        with suppress(OSError):
+            publish_run(store, command.scan.fingerprint, producer_name, manifest, files, command.output_table_path)
+
+
+def try_trim_state(store: JobStore, command: TrimState) -> None:
+    state = StateStore(store.storage)
+    with suppress(OSError):
+        for scan in command.scans:
+            remove_superseded_runs(state, store.job_id, scan.fingerprint, scan.list_files())
+    with suppress(OSError):
+        state.evict_entries(command.now, DEFAULT_RETENTION_SECONDS, command.max_state_bytes)

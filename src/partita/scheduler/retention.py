@@ -1,0 +1,68 @@
+"""Has the runs of each retained stage selected, the stage's own run published, and lost runs replaced."""
+
+from collections.abc import Collection
+
+from partita.model.job import JobSpec
+from partita.model.plan import TableSink
+from partita.scheduler.commands import PublishRun, SelectRuns, TrimState
+from partita.scheduler.context import SchedulerContext
+from partita.scheduler.graph.graph import JobGraph
+from partita.scheduler.graph.retained import RetainedScan
+from partita.scheduler.graph.topology import RetainedStage
+from partita.scheduler.recovery.storage_requests import StorageRequests
+from partita.storage.state.selection import SelectionRequest
+
+
+class RetentionManager:
+    def __init__(self, spec: JobSpec, graph: JobGraph, requests: StorageRequests, context: SchedulerContext) -> None:
+        self._job_id = spec.job_id
+        self._graph = graph
+        self._requests = requests
+        self._context = context
+        self._table_path = graph.plan.sink.path if isinstance(graph.plan.sink, TableSink) else ""
+
+    def advance(self) -> None:
+        for stage in self._graph.retained_stages.values():
+            if stage.selection is None:
+                if stage.snapshot_set.is_complete:
+                    self._select_runs(stage, 0, ())
+            elif stage.final_set.result not in (None, stage.published_result):
+                stage.published_result = stage.final_set.get_result()
+                results = stage.scan_set.get_result(), stage.published_result
+                scan, max_bytes = self._describe_scan(stage), self._context.config.max_state_bytes
+                command = PublishRun(self._job_id, scan, stage.selection, *results, self._table_path, max_bytes)
+                self._requests.issue(command, self._context.now)
+
+    def record_lost_files(self, paths: Collection[str]) -> None:
+        for stage in self._graph.retained_stages.values():
+            stage.lost_paths.update(path for path in paths if path in stage.file_sizes)
+
+    def replace_selections(self) -> bool:
+        """Select again for each stage whose runs are lost or invalid. Return whether the graph is now outdated."""
+        stages = [
+            (stage, stage.selection)
+            for stage in self._graph.retained_stages.values()
+            if stage.selection and (stage.lost_paths or stage.is_invalid) and stage.snapshot_set.is_complete
+        ]
+        for stage, selection in stages:
+            runs = (run for run in selection.runs if any(file.path in stage.lost_paths for file in run.exchange_files))
+            self._select_runs(stage, selection.generation + 1, (*selection.discarded_names, *(r.name for r in runs)))
+        return bool(stages)
+
+    def build_trim_command(self) -> TrimState:
+        stages = (stage for stage in self._graph.retained_stages.values() if stage.final_set.is_complete)
+        scans = tuple(map(self._describe_scan, stages))
+        return TrimState(self._job_id, scans, self._context.now, self._context.config.max_state_bytes)
+
+    def _select_runs(self, stage: RetainedStage, generation: int, discarded_names: tuple[str, ...]) -> None:
+        if stage.requested_generation < generation:
+            stage.requested_generation = generation
+            may_reuse = self._graph.plan.state_policy == "reuse"
+            scan = self._describe_scan(stage)
+            request = SelectionRequest(
+                stage.scan_set.name, scan.fingerprint, generation, discarded_names, may_reuse, self._table_path
+            )
+            self._requests.issue(SelectRuns(self._job_id, scan, request), self._context.now)
+
+    def _describe_scan(self, stage: RetainedStage) -> RetainedScan:
+        return stage.describe_scan(self._graph.plan)

@@ -1,0 +1,63 @@
+"""Removes the runs that other runs have superseded, and those that hold purged rows."""
+
+import posixpath
+from collections.abc import Iterable
+from contextlib import suppress
+
+import numpy as np
+
+from partita.storage import layout
+from partita.storage.cleanup import discard_directory
+from partita.storage.interface import Storage, is_present, translate_storage_errors
+from partita.storage.state.matching import ListedFiles, match_runs
+from partita.storage.state.runs import RUN_KEY_PREFIX, Run, format_table_marker, read_input_sizes, read_runs
+from partita.storage.state.store import StateStore
+
+_PROBED_FILE_COUNT = 32
+
+
+def remove_superseded_runs(state: StateStore, job_id: str, fingerprint: str, listed: ListedFiles) -> None:
+    """Remove each run that this listing no longer needs, unless another listing or an open job may. Raises OSError."""
+    runs = read_runs(state, fingerprint)
+    needed_entries = {match.run.entry for match in match_runs(runs, listed)}
+    for run in runs:
+        if not (
+            run.entry in needed_entries
+            or _covers_other_files(state, run, listed)
+            or state.is_used_by_other_job(run.entry, job_id)
+        ):
+            state.remove_entry(run.entry)
+
+
+@translate_storage_errors()
+def purge_runs(storage: Storage, table_path: str, input_paths: Iterable[str]) -> None:
+    """Remove the runs that the table has used, and all runs of any job over the directories of its inputs."""
+    state = StateStore(storage)
+    purged_directories = set(map(posixpath.dirname, input_paths))
+    directories_by_entry = {}
+    for entry in state.list_entries(RUN_KEY_PREFIX):
+        directories = directories_by_entry[entry] = set(map(posixpath.dirname, read_input_sizes(state, entry) or ()))
+        if is_present(storage, entry.get_path(format_table_marker(table_path))):
+            purged_directories |= directories
+    for entry, directories in directories_by_entry.items():
+        if not directories or directories & purged_directories:
+            state.remove_entry(entry)
+    state.remove_unpublished_entries()
+    for name in storage.list_directory(layout.SCRATCH_DIRECTORY):
+        if (path := f"{layout.SCRATCH_DIRECTORY}/{name}").startswith(layout.RETAINED_PREFIX):
+            discard_directory(storage, path)
+
+
+def _covers_other_files(state: StateStore, run: Run, listed: ListedFiles) -> bool:
+    """Whether a sample finds a file of the run that still exists outside the listing."""
+    if np.isin(run.covered_files["file_id"], listed.file_ids).all():
+        return False
+    sizes = read_input_sizes(state, run.entry) or {}
+    for file in listed.files:
+        sizes.pop(file.path, None)
+    paths = [path for path in sizes if not (listed.table_path and path.startswith(f"{listed.table_path}/"))]
+    for path in paths[:: len(paths) // _PROBED_FILE_COUNT + 1]:
+        with suppress(FileNotFoundError, NotADirectoryError):
+            if state.storage.get_info(state.storage.get_real_path(path)).size_bytes == sizes[path]:
+                return True
+    return False

@@ -1,0 +1,220 @@
+import os
+import shutil
+import time
+from collections import Counter
+from unittest import mock
+
+import pyarrow.parquet as pq
+import pytest
+from msgspec.structs import replace
+
+import partita
+from partita.client.request import JobRequest
+from partita.model.errors import PermanentTaskError
+from partita.model.settings import JobSettings
+from partita.model.table import TableOptions
+from partita.scheduler.config import SchedulerConfig
+from partita.storage.garbage_collection import collect_garbage
+from tests.state.corpus import CLEAN, NEWEST
+from tests.state.nights import run_nights
+from tests.support.cluster import Cluster
+from tests.support.delta import assert_table_equals
+
+
+def write_table(corpus, query=NEWEST, pages="pages/*", **flags):
+    query, table_path = corpus.format_query(query, pages), corpus.directory / "table"
+    script = f"COPY ({query}) TO '{table_path}' (FORMAT parquet)"
+    status = corpus.cluster.run_request(JobRequest(script, JobSettings(table=TableOptions(**flags)), overwrite=True))
+    assert_table_equals(table_path, query)
+    return status
+
+
+def test_random_nights_equal_duckdb(tmp_path_factory):
+    counts = sum((run_nights(tmp_path_factory.mktemp("nights"), seed) for seed in range(6)), Counter())
+    assert {"retained", "compacted", "run"} <= counts.keys()
+
+
+def test_job_scans_only_the_file_versions_that_no_run_covers(corpus):
+    assert corpus.count_reused_files(CLEAN) == 0
+    corpus.write_pages("pages/a")
+    corpus.write_pages("pages/n", 30)
+    (corpus.directory / "pages/p.parquet").unlink()
+    status = corpus.run_query(CLEAN, bucket_count=5, task_size_bytes=1)
+    assert status.reused_file_count == 3
+    assert sum(entry.read_row_count for entry in status.ledger if entry.producer_name.startswith("snapshot")) == 70
+    assert corpus.count_reused_files(CLEAN) == 5
+
+
+def test_ties_follow_the_current_listing(corpus):
+    for name in "mno":
+        corpus.write_pages(f"pages/{name}", url=list(map(str, range(40))))
+    query, counts = "FROM {pages} QUALIFY row_number() OVER (PARTITION BY url) = 1", []
+    for names in ("mno", "onm", "nom", "om", "oom"):
+        paths = [f"pages/{name}" for name in names]
+        counts.append(corpus.count_reused_files(query, " ".join(paths), corpus.format_query("FROM {pages}", paths[0])))
+    assert counts == [0, 3, 3, 2, 2]
+
+
+def test_hot_key_is_reduced_only_within_each_file(corpus):
+    for score, name in enumerate("mnop"):
+        corpus.write_pages(f"pages/{name}", hot_share=1, score=[score] * 40)
+    status = corpus.run_query()
+    assert next(stage for stage in status.stages if stage.name == "stage0").output_row_count == 4
+    (corpus.directory / "pages/p.parquet").unlink()
+    assert corpus.count_reused_files() == 3
+
+
+@pytest.mark.parametrize("file_format", ["csv", "json"])
+def test_text_files_are_retained(corpus, file_format):
+    def convert_file(name, target_name):
+        source, target = f"{corpus.directory}/pages/{name}.parquet", f"{corpus.directory}/{target_name}.{file_format}"
+        corpus.connection.execute(f"COPY (SELECT id, url, score FROM '{source}') TO '{target}'")
+
+    query = NEWEST.format(pages=f"read_{file_format}('{corpus.directory}/*.{file_format}')")
+    for index in range(33):  # DuckDB detects the schema from the leading files.
+        corpus.write_pages("pages/m", 3)
+        convert_file("m", f"a{index}")
+    convert_file("n", "z")
+    corpus.run_query(query)
+    convert_file("o", "b")
+    assert corpus.count_reused_files(query) == 34
+
+
+def test_changed_deletion_vector_of_an_input_is_not_reused(corpus):
+    query = NEWEST.format(pages=f"delta_scan('{corpus.directory}/table')")
+    for max_score in (100, 97, 94):
+        corpus.write_pages("blocklist/a", 101 - max_score, score=range(max_score, 101))
+        selection = "FROM {pages} ANTI JOIN {blocklist} USING (score)"
+        write_table(corpus, selection)
+        expected_query = NEWEST.format(pages=f"({corpus.format_query(selection)})")
+        assert [corpus.count_reused_files(query, expected_query=expected_query) for _ in range(2)] == [0, 1]
+
+
+def test_file_that_turns_out_bad_is_masked(corpus):
+    path = corpus.directory / "pages/n.parquet"
+    with path.open("r+b") as file:
+        file.seek(pq.read_metadata(path).row_group(0).column(3).dictionary_page_offset)
+        file.write(b"\xff" * 200)
+    expected_query = corpus.format_query(NEWEST, "pages/[mop]")
+    with pytest.raises(PermanentTaskError, match="unusable"):
+        corpus.run_query()
+    status = corpus.run_query(expected_query=expected_query, max_bad_files=1)
+    assert (status.reused_file_count, list(status.skipped_files)) == (4, [str(path)])
+
+
+@pytest.mark.parametrize("attempt_index", range(5))
+def test_state_can_vanish_during_a_job(corpus, attempt_index):
+    def run_attempt(start):
+        if run_attempt_mock.call_count == attempt_index + 1:
+            shutil.rmtree(corpus.state_directory)
+        run_real_attempt(start)
+
+    corpus.run_query(CLEAN)
+    corpus.write_pages("pages/a")
+    run_real_attempt = corpus.cluster._run_attempt
+    with mock.patch.object(corpus.cluster, "_run_attempt", side_effect=run_attempt) as run_attempt_mock:
+        corpus.run_query(CLEAN)
+    assert corpus.count_reused_files(CLEAN) == 6
+
+
+def test_ledger_detects_a_reader_that_does_not_mask(corpus):
+    query = "SELECT id, count(*) OVER (PARTITION BY url) FROM {pages}"
+    corpus.run_query(query)
+    with (
+        mock.patch("partita.execution.exchange.file_reader.translate_rows", lambda batch, *_: batch),
+        pytest.raises(PermanentTaskError, match="is 160, expected 120"),
+    ):
+        corpus.run_query(query, "pages/[mno]")
+
+
+def test_runs_stay_few_and_small_under_a_retention_window(corpus):
+    paths, sizes = sorted(corpus.directory.glob("pages/*")), []
+    for night in range(24):
+        paths.append(corpus.write_pages(f"pages/{corpus.generator.getrandbits(32):x}", 200, 10_000))
+        if night >= 8:
+            paths.pop(0).unlink()
+        assert corpus.count_reused_files() == (len(paths) - 1 if night else 0)
+        assert len(corpus.list_runs()) <= 6
+        sizes.append(sum(path.stat().st_size for path in corpus.state_directory.glob("run*/*")))
+    shutil.rmtree(corpus.state_directory)
+    corpus.run_query()
+    assert max(sizes) < 1.4 * sum(path.stat().st_size for path in corpus.state_directory.glob("run*/*"))
+
+
+def test_compaction_for_one_glob_keeps_the_run_of_another(corpus):
+    counts = [corpus.count_reused_files(pages=pages) for pages in ("pages/*", "pages/[mn]", "pages/[mn]", "pages/*")]
+    assert counts == [0, 2, 2, 4]
+
+
+def test_job_without_state_neither_reads_nor_writes_it(corpus):
+    corpus.run_query(uses_state=False)
+    assert not corpus.state_directory.exists()
+    corpus.run_query()
+    assert corpus.count_reused_files(uses_state=False) == 0
+
+
+@pytest.mark.parametrize("key", ["score + epoch_us(now())", "text"])
+def test_clock_and_wide_values_are_not_reused(corpus, key):
+    query = f"SELECT id, count(*) OVER (PARTITION BY {key}) FROM {{pages}}"
+    assert [corpus.count_reused_files(query) for _ in range(2)] == [0, 0]
+
+
+def test_run_of_many_files_is_merged_in_levels(corpus):
+    sizes = {"min_task_bytes": 100, "tail_task_bytes": 200, "max_task_bytes": 400, "open_cost_bytes": 1 << 30}
+    corpus.cluster.config = SchedulerConfig(**sizes, min_merge_open_count=2, task_cost_open_count=0)
+    corpus.run_query()
+    for name in "mn":
+        (corpus.directory / f"pages/{name}.parquet").unlink()
+    for index in range(16):
+        corpus.write_pages(f"pages/{index}", 15)
+    names = {stage.name for stage in corpus.run_query(task_size_bytes=1).stages}
+    assert {"stage0-compacted", "stage0-run-merge0-1", "stage0-run"} <= names
+    assert (corpus.count_reused_files(), len(corpus.list_runs())) == (18, 1)
+
+
+def test_state_is_private_limited_and_collected(corpus):
+    corpus.run_query()
+    assert corpus.state_directory.stat().st_mode & 0o077 == 0
+    (first_run,) = corpus.list_runs()
+    os.utime(first_run, (time.time() - 100,) * 2)
+    total_bytes = sum(path.stat().st_size for path in corpus.state_directory.glob("*/*"))
+    corpus.cluster.config = replace(corpus.cluster.config, max_state_bytes=total_bytes + 500)
+    corpus.run_query(NEWEST.replace("BY url", "BY upper(url)"))
+    (second_run,) = corpus.list_runs()
+    assert second_run != first_run
+    collect_garbage(corpus.cluster.storage, time.time())
+    assert corpus.list_runs() == [second_run]
+    collect_garbage(corpus.cluster.storage, time.time(), retention_seconds=0)
+    assert list(corpus.state_directory.iterdir()) == []
+
+
+def test_full_refresh_replaces_the_runs(corpus):
+    write_table(corpus)
+    runs = corpus.list_runs()
+    assert write_table(corpus, full_refresh=True).reused_file_count == 0
+    assert corpus.list_runs() and not set(runs) & set(corpus.list_runs())
+
+
+def test_purge_removes_every_run_over_current_and_former_inputs(corpus):
+    corpus.write_pages("unrelated/a")
+    corpus.run_query(pages="unrelated/*")
+    unrelated_runs = corpus.list_runs()
+    corpus.write_pages("former/a")
+    write_table(corpus, pages="former/*")
+    for pages in ("former/*", "pages/*"):
+        corpus.run_query(NEWEST.replace("BY url", "BY upper(url)"), pages)
+    shutil.rmtree(corpus.directory / "former")
+    write_table(corpus, purge_deleted=True)
+    assert corpus.list_runs() == unrelated_runs
+
+
+def test_python_api_reuses_runs_on_a_cluster_unless_told_not_to(corpus, tmp_path_factory):
+    def count_reused_files(use_state):
+        with partita.connect(cluster.storage.directory, use_state=use_state) as session:
+            script = f"COPY ({corpus.format_query(NEWEST)}) TO '{corpus.directory}/output' (FORMAT parquet)"
+            return session.submit(script, overwrite=True).wait().reused_file_count
+
+    with Cluster(tmp_path_factory.mktemp("cluster")) as cluster:
+        cluster.start_driver()
+        cluster.start_worker()
+        assert list(map(count_reused_files, (True, True, False))) == [0, 4, 0]
