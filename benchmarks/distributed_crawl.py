@@ -2,7 +2,9 @@
 
 import argparse
 from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import NamedTuple
 
 import duckdb
 import numpy as np
@@ -10,10 +12,12 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from deltalake import DeltaTable
 
-from examples.generate_crawl import build_normalized_urls, write_pages
+from examples.generate_crawl import build_normalized_urls, build_pages, write_page_table
 
 SCRIPT_PATH = Path(__file__).resolve().parents[1] / "examples" / "clean.sql"
-ROWS_PER_FILE = 50_000
+QUALITY_THRESHOLDS = ("0.3", "0.75", "0.8", "0.85", "0.9")
+"""Those of the main job and of four variants."""
+SUMMARY_BATCH_ROW_COUNT = 20_000
 HOT_FRACTION = 0.05
 ROW_HASH = "hash(url_key, page_id, url, epoch_us(fetched_at), status, language, quality, text)"
 KEY_HASHES = "md5_number_upper(url_key) AS high, md5_number_lower(url_key) AS low"
@@ -22,46 +26,75 @@ Digest = tuple[int, int]
 """The row count and the sum of the rows' hashes."""
 
 
-def generate_files(directory: Path, file_indexes: range, url_file_count: int, blocked_share: float, seed: int) -> None:
-    """Writes the pages, one blocklist file and a summary of each. URLs repeat as in a crawl of url_file_count files."""
-    for name in ("pages", "blocklist", "pages-summary", "blocklist-summary"):
-        (directory / name).mkdir(parents=True, exist_ok=True)
-    options = {"rows_per_file": ROWS_PER_FILE, "files": url_file_count, "hot_fraction": HOT_FRACTION, "uneven": False}
-    for index in file_indexes:
-        write_pages(index, argparse.Namespace(output_directory=directory, seed=seed, **options))
-    name = f"part-{file_indexes[0]:05d}.parquet"
-    url_ids = np.random.default_rng([seed, 1 << 30, file_indexes[0]]).integers(
-        1, url_file_count * ROWS_PER_FILE * 8, round(len(file_indexes) * ROWS_PER_FILE * blocked_share)
+class Crawl(NamedTuple):
+    """URLs repeat as in a crawl of first_file_count files, whatever is added later."""
+
+    seed: int
+    rows_per_file: int
+    first_file_count: int
+    file_count: int
+
+
+def format_script(quality_threshold: str) -> str:
+    script = SCRIPT_PATH.read_text().replace("/pages/*.parquet", "/pages/*/*.parquet")
+    return script.replace("quality >= 0.3", f"quality >= {quality_threshold}")
+
+
+def generate_files(directory: Path, crawl: Crawl, blocked_key_count: int, file_indexes: range) -> None:
+    """Writes a directory of pages, one blocklist file unless blocked_key_count is 0, and a summary of each."""
+    name = f"part-{file_indexes[0]:07d}"
+    for subdirectory in (f"pages/{name}", "blocklist", "pages-summary", "blocklist-summary"):
+        (directory / subdirectory).mkdir(parents=True, exist_ok=True)
+    options = argparse.Namespace(
+        **crawl._asdict(), files=crawl.first_file_count, hot_fraction=HOT_FRACTION, uneven=False
     )
-    blocklist = pa.table({"url_key": build_normalized_urls(url_ids)})
-    pq.write_table(blocklist, directory / "blocklist" / name, compression="zstd")
-    paths = [str(directory / f"pages/part-{index:05d}.parquet") for index in file_indexes]
-    with _connect() as connection:
-        connection.register("blocklist", blocklist)
-        connection.execute(f"""{SCRIPT_PATH.read_text().partition("COPY (")[0]}
-            COPY (
-              SELECT {KEY_HASHES}, fetched_at, page_id, {ROW_HASH} AS row_hash,
-                status = 200 AND quality >= 0.3 AND strlen(text) >= 200 AS is_kept
-              FROM (SELECT normalize_url(url) AS url_key, * FROM read_parquet({paths})) ORDER BY high
-            ) TO '{directory}/pages-summary/{name}' (ROW_GROUP_SIZE 10240);
-            COPY (SELECT {KEY_HASHES} FROM blocklist ORDER BY high)
-            TO '{directory}/blocklist-summary/{name}' (ROW_GROUP_SIZE 10240)""")
+
+    def write_pages(index: int) -> pa.Table:
+        write_page_table(table := build_pages(index, options), directory / f"pages/{name}/part-{index:07d}.parquet")
+        return table
+
+    batch_size, summaries = max(1, SUMMARY_BATCH_ROW_COUNT // crawl.rows_per_file), []
+    with _connect() as connection, ThreadPoolExecutor(4) as pool:
+        connection.execute(SCRIPT_PATH.read_text().partition("COPY (")[0])
+        for start in range(0, len(file_indexes), batch_size):
+            connection.register("pages", pa.concat_tables(pool.map(write_pages, file_indexes[start:][:batch_size])))
+            query = f"""
+                SELECT {KEY_HASHES}, fetched_at, page_id, quality, {ROW_HASH} AS row_hash,
+                  status = 200 AND strlen(text) >= 200 AS is_kept
+                FROM (SELECT normalize_url(url) AS url_key, * FROM pages)"""
+            summaries.append(connection.sql(query).to_arrow_table())
+        connection.register("summary", pa.concat_tables(summaries))
+        queries = {"pages": "FROM summary"}
+        if blocked_key_count:
+            generator = np.random.default_rng([crawl.seed, 1 << 30, file_indexes[0]])
+            url_ids = generator.integers(1, crawl.first_file_count * crawl.rows_per_file * 8, blocked_key_count)
+            connection.register("blocklist", blocklist := pa.table({"url_key": build_normalized_urls(url_ids)}))
+            pq.write_table(blocklist, directory / f"blocklist/{name}.parquet", compression="zstd")
+            queries["blocklist"] = f"SELECT {KEY_HASHES} FROM blocklist"
+        for kind, query in queries.items():
+            path = f"{directory}/{kind}-summary/{name}.parquet"
+            connection.execute(f"COPY ({query} ORDER BY high) TO '{path}' (ROW_GROUP_SIZE 10240)")
 
 
-def compute_expected_digest(directory: Path, range_index: int, range_count: int) -> Digest:
-    """Covers one of range_count ranges of key hashes."""
+def compute_expected_digests(directory: Path, range_index: int, range_count: int) -> list[Digest]:
+    """Covers one of range_count ranges of key hashes, for each of QUALITY_THRESHOLDS."""
     start, end = (2**64 * index // range_count for index in (range_index, range_index + 1))
     condition = f"high BETWEEN {start}::UBIGINT AND {end - 1}::UBIGINT"
-    return _query_digest(f"""
-        SELECT row_hash FROM (
-          FROM '{directory}/pages-summary/*.parquet' WHERE {condition}
-          QUALIFY row_number() OVER (PARTITION BY high, low ORDER BY fetched_at DESC, page_id) = 1
-        ) ANTI JOIN (FROM '{directory}/blocklist-summary/*.parquet' WHERE {condition}) USING (high, low)
-        WHERE is_kept""")
+    with _connect() as connection:
+        connection.execute(f"""SET threads = 16; CREATE TABLE kept AS
+            SELECT quality, row_hash FROM (
+              FROM '{directory}/pages-summary/*.parquet' WHERE {condition}
+              QUALIFY row_number() OVER (PARTITION BY high, low ORDER BY fetched_at DESC, page_id) = 1
+            ) ANTI JOIN (FROM '{directory}/blocklist-summary/*.parquet' WHERE {condition}) USING (high, low)
+            WHERE is_kept""")
+        query = "SELECT count(*), coalesce(sum(row_hash), 0) FROM kept WHERE quality >= "
+        return [connection.execute(query + threshold).fetchall()[0] for threshold in QUALITY_THRESHOLDS]
 
 
 def compute_output_digest(paths: Sequence[Path]) -> Digest:
-    return _query_digest(f"SELECT {ROW_HASH} AS row_hash FROM read_parquet({list(map(str, paths))})")
+    query = f"SELECT count(*), coalesce(sum({ROW_HASH}), 0) FROM read_parquet(?)"
+    with _connect() as connection:
+        return connection.execute(query, [list(map(str, paths))]).fetchall()[0] if paths else (0, 0)
 
 
 def compute_table_digest(directory: Path, files: slice) -> Digest:
@@ -69,24 +102,21 @@ def compute_table_digest(directory: Path, files: slice) -> Digest:
     table = DeltaTable(directory)
     vectors = pa.table(table.deletion_vectors())
     masks = dict(zip((uri.as_py().removeprefix("file://") for uri in vectors[0]), vectors[1], strict=True))
-    digests = [(0, 0)]
-    for path in sorted(table.file_uris())[files]:
+
+    def compute_file_digest(path: str) -> Digest:
         with _connect() as connection:
             hashes = connection.execute(f"SELECT {ROW_HASH} AS h FROM read_parquet(?)", [path]).fetchnumpy()["h"]
         if path in masks:
             hashes = np.delete(hashes, np.flatnonzero(~masks[path].values.to_numpy(zero_copy_only=False)))
-        digests.append((len(hashes), sum(hashes.tolist())))
-    return tuple(add_digests(digests))
+        return len(hashes), sum(hashes.tolist())
+
+    with ThreadPoolExecutor(4) as pool:
+        return tuple(add_digests([(0, 0), *pool.map(compute_file_digest, sorted(table.file_uris())[files])]))
 
 
 def add_digests(digests: Iterable[Digest]) -> list[int]:
     return [sum(values) for values in zip(*digests, strict=True)]
 
 
-def _query_digest(query: str) -> Digest:
-    with _connect() as connection:
-        return connection.execute(f"SELECT count(*), coalesce(sum(row_hash), 0) FROM ({query})").fetchall()[0]
-
-
 def _connect() -> duckdb.DuckDBPyConnection:
-    return duckdb.connect(config={"threads": 2}).execute("SET enable_progress_bar = false")
+    return duckdb.connect(config={"threads": 4}).execute("SET enable_progress_bar = false")

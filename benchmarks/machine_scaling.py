@@ -3,19 +3,25 @@
 Start this program with the same arguments on the client (which also runs the driver), on every compute node and on
 every chunkserver, as root. The client prints one JSON line per run. A run is one of:
 
-    generate:FILES       write the input, with FILES files of 92 MB per compute node
+    generate:FILES:ROWS  write the input; a file of 50,000 rows has 92 MB
     grow                 add 2% of the files and 1% of the blocklist
     copy                 read the input and write the job's share of it, without any computation
     spark[:OPTION...]    the job in Spark
     TREE[:OPTION...]     the job with the source tree that --tree calls TREE
 
-An OPTION goes to `partita run`, except --slots=N, which goes to the workers, and FAULT@START[-END], in seconds:
-`freeze` stops one chunkserver, `slow` stops it for nine tenths of the time, and `kill` kills the driver, which has a
-standby, and a tenth of the workers. All runs with --output-format=delta share their storage directory and table.
+An OPTION goes to `partita run`, except these:
+
+    --slots=N            goes to the workers
+    cluster=NAME         runs with the same NAME share their storage directory, and so their state and Delta table
+    jobs=N, delay=SECONDS
+                         run N variants of the job, submitted SECONDS apart
+    FAULT@START[-END]    in seconds: `freeze` stops one chunkserver, `slow` stops it for nine tenths of the time, and
+                         `kill` kills the driver, which has a standby, and a tenth of the workers
 """
 
 import argparse
 import json
+import multiprocessing
 import os
 import signal
 import socket
@@ -26,6 +32,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -33,15 +40,17 @@ import numpy as np
 
 from benchmarks import distributed_crawl
 from benchmarks.barrier import Barrier
-from benchmarks.machine_usage import record_usage
+from benchmarks.machine_usage import drop_caches, record_usage
 from tools.moosefs import FIRST_CHUNKSERVER_PORT, MooseFs
 
 SPARK_RUNNER_PATH = Path(__file__).with_name("peers") / "run_spark_cluster.py"
 COPY_BLOCK_BYTES = 8 << 20
-COPY_THREAD_COUNT = 2
+CORE_COUNT = len(os.sched_getaffinity(0))
+COPY_THREAD_COUNT = 2 * CORE_COUNT
 OUTPUT_SHARE = 0.625
 """The job's output bytes per input byte."""
 MAX_DIGEST_NODE_COUNT = 32
+EXECUTOR_START_SECONDS = 2
 REPORT_FIELDS = ("state", "error", "table", "cpu_seconds")
 """Printed beside the report's integers."""
 
@@ -54,11 +63,14 @@ class Run:
         self.version, *options = self.name.split(":")
         self.worker_options = [option for option in options if option.startswith("--slots=")]
         self.fault, _, self.fault_period = next((option for option in options if "@" in option), "").partition("@")
-        self.options = [option for option in options if "@" not in option and option not in self.worker_options]
-        self.job_id = f"run{run_index}"
+        self.options = [option for option in options if option.startswith("--") and option not in self.worker_options]
+        parameters = dict(option.split("=") for option in options if "=" in option and not option.startswith("--"))
+        self.delay_seconds = float(parameters.get("delay", 0))
+        self.job_ids = [f"{args.series}{run_index}-{index}" for index in range(int(parameters.get("jobs", 1)))]
         self.is_table = "--output-format=delta" in options
-        self.directory = args.work_directory / ("table" if self.is_table else self.job_id)
-        self.output_directory = self.directory / "output"
+        self.directory = args.work_directory / parameters.get("cluster", self.job_ids[0])
+        self.output_directories = [self.directory / ("table" if self.is_table else name) for name in self.job_ids]
+        self.output_directory = self.output_directories[0]
         self.is_client = args.role == "client"
         self.is_compute = args.role == "compute"
         self.fault_status: dict[str, Any] = {}
@@ -67,9 +79,11 @@ class Run:
 
     def measure(self) -> dict[str, Any]:
         if self.version == "generate":
-            return self._generate_input(int(self.options[0]) * self.args.compute_nodes)
+            file_count, rows_per_file = map(int, self.name.split(":")[1:])
+            return self._add_files(distributed_crawl.Crawl(self.args.seed, rows_per_file, file_count, 0), file_count)
         if self.version == "grow":
-            return self._grow_input()
+            crawl = distributed_crawl.Crawl(*self._read_description()["crawl"]) if self.args.role != "storage" else None
+            return self._add_files(crawl, crawl and crawl.first_file_count // 50)
         with ExitStack() as stack:
             start_engine = {"copy": self._start_copy, "spark": self._start_spark}.get(self.version, self._start_partita)
             run_workload = start_engine(stack)
@@ -83,50 +97,63 @@ class Run:
                 self.gather_values()
             fault_thread.join()
         result |= self.fault_status | summarize_usage(self.gather_values((self.args.role, usage)))
-        paths = self._select_own_paths(self.output_directory)
         if self.version != "copy":
-            digest = distributed_crawl.compute_output_digest(paths) if paths else None
-            if self.is_table and self.is_compute:
-                own_files = slice(self.args.index, None, self.args.compute_nodes)
-                digest = distributed_crawl.compute_table_digest(self.output_directory, own_files)
-            digests = self.gather_values(digest)
-            expected_digest = json.loads((self.args.data / "expected.json").read_text()) if self.is_client else None
-            result["is_exact"] = distributed_crawl.add_digests(digests) == expected_digest
-        for path in paths:
-            os.truncate(path, 0)  # MooseFS frees an unlinked file only after minutes.
+            digests = self.gather_values(
+                list(map(self._compute_digest, self.output_directories)) if self.is_compute else None
+            )
+            if self.is_client:
+                actual = list(map(distributed_crawl.add_digests, zip(*digests, strict=True)))
+                result["is_exact"] = actual == self._read_description()["digests"][: len(self.job_ids)]
+        with ThreadPoolExecutor(COPY_THREAD_COUNT) as pool:
+            for path in (path for directory in self.output_directories for path in self._select_own_paths(directory)):
+                pool.submit(os.truncate, path, 0)  # MooseFS frees an unlinked file only after minutes.
         return result
 
-    def _generate_input(self, file_count: int) -> dict[str, Any]:
+    def _compute_digest(self, directory: Path) -> distributed_crawl.Digest:
+        if self.is_table and (directory / "_delta_log").exists():
+            own_files = slice(self.args.index, None, self.args.compute_nodes)
+            return distributed_crawl.compute_table_digest(directory, own_files)
+        return distributed_crawl.compute_output_digest(self._select_own_paths(directory))
+
+    def _read_description(self) -> dict[str, Any]:
+        return json.loads((self.args.data / "description.json").read_text())
+
+    def _add_files(self, crawl: distributed_crawl.Crawl, file_count: int) -> dict[str, Any]:
+        """Every process writes a part of the first blocklist. A later night adds one file with 1% more keys."""
         args = self.args
         if self.is_compute:
-            file_indexes = range(args.index, file_count, args.compute_nodes)
-            distributed_crawl.generate_files(args.data, file_indexes, file_count, 0.5, args.seed)
-        return self._write_expected_digest()
-
-    def _grow_input(self) -> dict[str, Any]:
-        args = self.args
-        file_count = len(os.listdir(args.data / "pages")) if self.is_compute else 0
+            process_count, key_count = (
+                args.compute_nodes * CORE_COUNT,
+                crawl.first_file_count * crawl.rows_per_file // 2,
+            )
+            indexes = range(crawl.file_count, crawl.file_count + file_count)
+            shares = [
+                (
+                    key_count // 100 * (index == 0) if crawl.file_count else key_count // process_count,
+                    indexes[index::process_count],
+                )
+                for index in range(args.index, min(process_count, file_count), args.compute_nodes)
+            ]
+            with multiprocessing.get_context("spawn").Pool(CORE_COUNT) as pool:
+                pool.starmap(partial(distributed_crawl.generate_files, args.data, crawl), shares)
         self.gather_values()
-        if file_indexes := range(file_count + args.index, round(1.02 * file_count), args.compute_nodes):
-            distributed_crawl.generate_files(args.data, file_indexes, file_count, 0.25, args.seed)
-        return self._write_expected_digest()
-
-    def _write_expected_digest(self) -> dict[str, Any]:
-        self.gather_values()
-        range_count, digest = min(self.args.compute_nodes, MAX_DIGEST_NODE_COUNT), None
-        if self.is_compute and self.args.index < range_count:
-            digest = distributed_crawl.compute_expected_digest(self.args.data, self.args.index, range_count)
-        expected_digest = distributed_crawl.add_digests(self.gather_values(digest))
+        range_count, digests = min(args.compute_nodes, MAX_DIGEST_NODE_COUNT), None
+        if self.is_compute and args.index < range_count:
+            digests = distributed_crawl.compute_expected_digests(args.data, args.index, range_count)
+        description = {
+            "digests": list(map(distributed_crawl.add_digests, zip(*self.gather_values(digests), strict=True)))
+        }
         if self.is_client:
-            (self.args.data / "expected.json").write_text(json.dumps(expected_digest))
-        return {"expected_digest": expected_digest}
+            description["crawl"] = crawl._replace(file_count=crawl.file_count + file_count)
+            (args.data / "description.json").write_text(json.dumps(description))
+        self.gather_values()
+        return description
 
     def _prepare_node(self) -> None:
         """Drops cached data, and contacts each chunkserver so that no run pays for address resolution."""
         if self.is_client:
             return
-        os.sync()
-        Path("/proc/sys/vm/drop_caches").write_text("1")
+        drop_caches()
         with ThreadPoolExecutor(len(self.args.storage_hosts)) as pool:
             for host in self.args.storage_hosts:
                 pool.submit(lambda address: socket.create_connection(address).close(), (host, FIRST_CHUNKSERVER_PORT))
@@ -141,7 +168,7 @@ class Run:
                 os.killpg(self.node.pid, signal.SIGKILL)
         elif self.is_client:
             time.sleep(end_seconds[0] - start_seconds - 3)
-            job, workers = self._read_status(self.job_id), self._read_status().get("workers", ())
+            job, workers = self._read_status(self.job_ids[0]), self._read_status().get("workers", ())
             self.fault_status = {
                 "stall_reason": job.get("stall_reason"),
                 "remaining_seconds": job.get("remaining_seconds"),
@@ -156,13 +183,11 @@ class Run:
                 service.send_signal("chunkserver0", signal.SIGCONT)
                 time.sleep(0.02)
 
-    def _select_own_paths(self, directory: Path) -> list[Path]:
-        return (
-            sorted(directory.glob("*.parquet"))[self.args.index :: self.args.compute_nodes] if self.is_compute else []
-        )
+    def _select_own_paths(self, directory: Path, pattern: str = "*.parquet") -> list[Path]:
+        return sorted(directory.glob(pattern))[self.args.index :: self.args.compute_nodes] if self.is_compute else []
 
     def _start_copy(self, _: ExitStack) -> Callable[[], dict[str, Any]]:
-        paths = self._select_own_paths(self.args.data / "pages")
+        paths = [path for item in self._select_own_paths(self.args.data / "pages", "*") for path in item.iterdir()]
         if self.is_client:
             self.output_directory.mkdir(parents=True)
 
@@ -199,30 +224,40 @@ class Run:
             while len(self._read_status().get("workers", ())) < self.args.compute_nodes:
                 time.sleep(0.2)
             start_driver(7419)
+            time.sleep(EXECUTOR_START_SECONDS)
         elif self.is_compute:
             self.node = stack.enter_context(run_process(self._build_command("worker", *self.worker_options)))
-        return self._run_partita_job
+        return self._run_partita_jobs
 
     def _read_status(self, *job_id: str) -> dict[str, Any]:
         result = subprocess.run(self._build_command("status", *job_id, "--json"), capture_output=True)
         return json.loads(result.stdout or "{}")
 
-    def _run_partita_job(self) -> dict[str, Any]:
-        """Each stage is reported as its task count, its start, its wall seconds and its tasks' CPU seconds."""
-        options = (
-            f"--var=data={self.args.data}",
-            f"--var=output={self.output_directory}",
-            f"--job-id={self.job_id}",
-            "--json",
+    def _run_partita_jobs(self) -> dict[str, Any]:
+        started_at = time.time()
+        with ThreadPoolExecutor(len(self.job_ids)) as pool:
+            results = list(pool.map(self._run_partita_job, range(len(self.job_ids))))
+        return (
+            results[0] if len(results) == 1 else {"wall_seconds": round(time.time() - started_at, 2), "jobs": results}
         )
-        command = self._build_command("run", str(distributed_crawl.SCRIPT_PATH), *options, *self.options)
+
+    def _run_partita_job(self, index: int) -> dict[str, Any]:
+        """Each stage is reported as its task count, its start, its wall seconds and its tasks' CPU seconds."""
+        job_id = self.job_ids[index]
+        script_path = self.directory / f"{job_id}.sql"
+        script_path.write_text(distributed_crawl.format_script(distributed_crawl.QUALITY_THRESHOLDS[index]))
+        variables = (f"--var=data={self.args.data}", f"--var=output={self.output_directories[index]}")
+        command = self._build_command(
+            "run", str(script_path), *variables, f"--job-id={job_id}", "--json", *self.options
+        )
+        time.sleep(index * self.delay_seconds)
         started_at = time.time()
         try:
             report = json.loads(
                 subprocess.run(command, stdout=subprocess.PIPE, timeout=self.args.timeout).stdout or "{}"
             )
         except subprocess.TimeoutExpired:
-            report = self._read_status(self.job_id)
+            report = self._read_status(job_id)
         result = {name: value for name, value in report.items() if isinstance(value, int) or name in REPORT_FIELDS}
         result["wall_seconds"] = round(time.time() - started_at, 2)
         for stage in report.get("stages", ()):
@@ -291,7 +326,8 @@ def main() -> None:
     parser.add_argument("--storage-hosts", type=lambda text: text.split(","), required=True, metavar="HOST,...")
     parser.add_argument("--compute-nodes", type=int, required=True)
     parser.add_argument("--data", type=Path, required=True)
-    parser.add_argument("--work-directory", type=Path, required=True, help="a new directory on the mount")
+    parser.add_argument("--work-directory", type=Path, required=True, help="a directory on the mount")
+    parser.add_argument("--series", default="run", help="prefixes the job ids; new for each use of a work directory")
     parser.add_argument("--tree", nargs=2, action="append", default=[], metavar=("TREE", "DIRECTORY"))
     parser.add_argument("--moosefs-state", type=Path, help="the chunkservers' state directory, for faults")
     parser.add_argument("--interface", default="eth0", help="the network interface whose traffic is counted")

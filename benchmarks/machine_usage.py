@@ -1,10 +1,17 @@
 """Samples the CPU and network use of the whole machine, so that the mount and the network stack are included."""
 
+import os
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
 import psutil
+
+
+def drop_caches() -> None:
+    os.sync()
+    Path("/proc/sys/vm/drop_caches").write_text("1")
 
 
 @contextmanager

@@ -14,7 +14,8 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from benchmarks.machine_scaling import SCRIPT_PATH, drop_caches
+from benchmarks.distributed_crawl import SCRIPT_PATH
+from benchmarks.machine_usage import drop_caches
 from benchmarks.measurement import select_cores
 from examples.compare import fingerprint_output, fingerprint_script
 from tools.moosefs import run_local_moosefs

@@ -370,6 +370,7 @@ def main() -> None:
     parser.add_argument("--mounts", type=int, default=1, help="start: number of mounts")
     parser.add_argument("--disk", type=Path, help="chunkserver: data directory")
     parser.add_argument("--mount-point", type=Path, help="mount: directory to mount on")
+    parser.add_argument("--client-caches", action="store_true", help="start, mount: keep the default client caches")
     parser.add_argument("--timeout", type=int, default=30, help="seconds until a call fails without a server")
     parser.add_argument("--bytes", action="store_true", help="counters: add byte counts (waits up to a minute)")
     args = parser.parse_args()
@@ -380,7 +381,8 @@ def main() -> None:
         parser.error(f"{args.action} needs state_directory")
     if args.action in ("chunkserver", "mount") and args.master == NAMESPACE_ADDRESS:
         parser.error(f"{args.action} needs --master")
-    service = MooseFs(args.state_directory, "localhost" if args.action == "master" else args.master, args.durable)
+    master_host = "localhost" if args.action == "master" else args.master
+    service = MooseFs(args.state_directory, master_host, args.durable, has_client_caches=args.client_caches)
     match args.action:
         case "start":
             print(*service.start_local(args.chunkservers, args.mounts, args.timeout), sep="\n")

@@ -38,7 +38,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def run_query(spark, args: argparse.Namespace) -> None:
     for name in ("pages", "blocklist"):
-        spark.read.parquet(str(args.data_directory / name)).createOrReplaceTempView(name)
+        spark.read.parquet(str(args.data_directory / name), recursiveFileLookup=True).createOrReplaceTempView(name)
     spark.sql(QUERY).write.parquet(str(args.output_directory), compression=args.codec)
 
 
