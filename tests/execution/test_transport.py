@@ -6,12 +6,15 @@ import duckdb
 import pyarrow.parquet as pq
 import pytest
 
+from partita.execution.arrow.cursor import Cursor
+from partita.execution.arrow.transport import TRANSPORT_SETTINGS
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import PermanentTaskError
 from partita.model.plan import Column
 from tests.support.tasks import build_plan, create_context, run_consumer, run_producer
 
 _connection = duckdb.connect(config={"threads": 1})
+_transport_connection = duckdb.connect(config={"threads": 1} | TRANSPORT_SETTINGS)
 TYPE_NAMES = _connection.sql("FROM test_all_types()").columns
 SPECIAL_VALUES = {
     "large_interval": "[to_microseconds(9223372036854775807), to_microseconds(-9223372036854775807), "
@@ -62,6 +65,23 @@ def test_values_and_types_are_unchanged(tmp_path: Path, name: str) -> None:
     consumer_sql = f"SELECT concat_ws('|', {', '.join(descriptions)}) FROM rows"
     expected = [text for (text,) in _connection.sql(f"WITH rows AS ({sql}) {consumer_sql}").fetchall()]
     assert shuffle(tmp_path, sql, columns, consumer_sql) == expected
+
+
+@pytest.mark.parametrize("name", [name for name in SOURCES if name not in ("medium_enum", "large_enum")])
+def test_values_are_unchanged_if_a_batch_ends_inside_a_vector(name: str) -> None:
+    containers = (*CONTAINERS[:3], "{'a': v}", "array_value({'a': v})", "{'a': array_value(array_value(v, v))}")
+    rows = f"SELECT list(v)[1 + (hash(i) % count(*))::INTEGER] AS v FROM ({SOURCES[name]}), range(50) t(i) GROUP BY i"
+    cursor = Cursor(_transport_connection.cursor(), [])
+    select_list = ", ".join(f"{value} AS c{index}" for index, value in enumerate(containers))
+    cursor.connection.execute(f"CREATE TEMP TABLE source AS {rows}")
+    relation = cursor.connection.sql(sql := f"SELECT {select_list} FROM source")
+    columns = tuple(map(Column, relation.columns, map(str, relation.types)))
+    batches = list(cursor.read_batches(cursor.get_transport(columns).build_encode_query(sql), 7))
+    cursor.define_stream_view("result", columns, lambda: [part for b in batches for part in (b[:3], b[3:])])
+    actual, expected = (
+        cursor.connection.sql(f"SELECT t::VARCHAR FROM ({q}) t").fetchall() for q in ("FROM result", sql)
+    )
+    assert len(batches) == 8 and actual == expected
 
 
 def test_column_names_stay_text(tmp_path: Path) -> None:

@@ -3,6 +3,7 @@
 On a connection with TRANSPORT_SETTINGS most types survive as they are. The others are encoded by an SQL expression
 before the export and decoded by another after the import, at any nesting depth:
 
+    ARRAY     LIST                             Only if it holds a BOOLEAN, which DuckDB exports wrongly in a cut vector.
     ENUM      VARCHAR                          Arrow returns it as VARCHAR.
     INTERVAL  STRUCT(months, days, micros)     Arrow's nanoseconds overflow above 292 years.
     TUPLE     STRUCT with generated names      Arrow returns it as STRUCT.
@@ -94,7 +95,12 @@ def _needs_encoding(data_type: DuckDBPyType) -> bool:
     if data_type.id in _LOSSY_TYPE_IDS:
         raise PermanentTaskError(f"values of type {data_type} cannot be passed between stages")
     child_results = [_needs_encoding(child) or "\0" in name for name, child in _get_children(data_type)]
-    return data_type.id in _ENCODED_TYPE_IDS or any(child_results)
+    is_boolean_array = data_type.id == "array" and _has_boolean(data_type)
+    return data_type.id in _ENCODED_TYPE_IDS or is_boolean_array or any(child_results)
+
+
+def _has_boolean(data_type: DuckDBPyType) -> bool:
+    return data_type.id == "boolean" or any(_has_boolean(child) for _, child in _get_children(data_type))
 
 
 def _encode_value(value: str, data_type: DuckDBPyType) -> str:
