@@ -76,3 +76,10 @@ with client caches. Merging the keys starts the last stage 2 s sooner, but write
 With the slow server, a few tasks ran for 35 s on otherwise idle storage, and the budget allowed only four duplicates. The
 last 5% of a stage now need no budget, and timed-out reads are repeated in place and stay named. Neither fix has been timed
 on separate machines.
+
+## The congestion window is removed
+
+Commit 1604760 holds `execution/congestion.py`. Its only comparison showed no gain, and with it the slow chunkserver still
+cost 1.6 times the healthy run. It was not timed under that fault with the window off. By its design it cannot help there:
+one window covers all servers, so one slow read halves the requests to the healthy ones. The read-ahead's 32 MiB and the
+exchange reader's memory budget still bound the bytes in flight.

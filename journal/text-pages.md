@@ -65,3 +65,16 @@ over the time in zstd was 1.80 against the release's 1.79 on a busy machine. **T
 and 1.75x DuckDB is missed**: it allows about 15% above the roofline, and the fetch stage alone spends 30% outside the text's codec.
 
 With 6.4 GB of memory, half of the decoded input, it took 15.9 and 12.6 s on that machine. DuckDB took over 90 and 87 s.
+
+## The writer is removed
+
+Commit 1604760 holds `parquet/text_writer.py`. It was timed by itself against PyArrow's writer on 30 MB of the crawl's text
+as string views, 15 times alternately on a busy machine. CPU milliseconds, as minimum and median:
+
+| Codec | Own writer | PyArrow |
+|---|---|---|
+| zstd level 1 | 112, 153 | 131, 150 |
+| Snappy | 111, 123 | 118, 128 |
+
+The medians differ by less than the noise, as the stage's 2.7% above did. Its pages of 4 MiB would also make a later job
+that fetches a few rows of the output read four times as much.

@@ -6,10 +6,8 @@ from contextlib import suppress
 
 import pyarrow as pa
 
-from partita.execution.congestion import ReadLimiter
 
 PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")  # Lustre requires this alignment, which is up to 64 KiB on ARM and POWER.
-_read_limiter = ReadLimiter(target_delay_seconds=0.5)
 
 
 def bypass_page_cache(descriptor: int) -> None:
@@ -39,7 +37,6 @@ def read_pages(descriptor: int, start: int, end: int, pages: pa.Buffer | None = 
     view = memoryview(pages)
     if not fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DIRECT:
         view = view[: end - first_offset]  # A read beyond the end of the file makes FUSE request the file's size.
-    with _read_limiter.admit_read(end - start):
-        while offset < end and (byte_count := os.preadv(descriptor, [view[offset - first_offset :]], offset)):
-            offset += byte_count
+    while offset < end and (byte_count := os.preadv(descriptor, [view[offset - first_offset :]], offset)):
+        offset += byte_count
     return pages.slice(start - first_offset, max(min(offset, end) - start, 0))

@@ -26,7 +26,7 @@ _TAIL_CACHE_BYTES = 16 << 20
 _SLOW_READ_SECONDS = 0.0005
 """Threads contend for the GIL, so they pay only for indexes that take longer than this to read, on average."""
 _READ_THREAD_COUNT = 32
-"""A task reads small slices of hundreds of files. The congestion window limits the bytes in flight."""
+"""A task reads small slices of hundreds of files."""
 _read_pool = ThreadPoolExecutor(_READ_THREAD_COUNT, "exchange-read")  # Starts its threads on first use, after the fork.
 
 

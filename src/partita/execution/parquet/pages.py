@@ -63,9 +63,3 @@ def read_page_header(read_range: RangeReader, offset: int, chunk_end: int) -> Pa
 def is_data_page_without_crc(content: pa.Buffer) -> bool:
     """Tests the start of a header, which is much faster than read_page_header. False proves nothing."""
     return _HEADER_WITHOUT_CRC.match(content) is not None
-
-
-def encode_plain_page_header(value_count: int, uncompressed_bytes: int, compressed_bytes: int) -> bytes:
-    fields = dict(enumerate(map(thrift.encode_int32, (DATA_PAGE, uncompressed_bytes, compressed_bytes)), start=1))
-    details = dict(enumerate(map(thrift.encode_int32, (value_count, PLAIN, RLE, RLE)), start=1))
-    return thrift.encode_struct(fields | {_DETAILS[DATA_PAGE]: thrift.encode_struct_field(details)})

@@ -91,7 +91,6 @@ class InputPrefetcher:
                     is_taken = not os.fstat(target).st_nlink
                     if is_taken or is_replaced.is_set() or remaining_bytes <= 0 or self._is_disk_scarce():
                         return
-                    # This read stays outside the congestion window, so that it cannot block a task's reads.
                     byte_count = os.write(target, buffer[: os.preadv(source, [buffer], start)])
                     if byte_count != min(_REQUEST_BYTES, split.file.size_bytes - start):
                         return
