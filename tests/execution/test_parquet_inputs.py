@@ -249,4 +249,5 @@ def test_scan_reads_only_the_struct_members_that_it_uses(tmp_path):
     rows = [{"id": index, "text": os.urandom(1000).hex()} for index in range(ROW_COUNT)]
     pq.write_table(pa.table({"page": rows}), tmp_path / "a.parquet", 200)
     job = run_script(f"COPY (SELECT page.id FROM '{tmp_path}/a.parquet') TO '{tmp_path}/output' (FORMAT parquet)")
-    assert 0 < sum(result.metrics.input_bytes for _, result in job.results) < 20 * ROW_COUNT
+    footer_bytes = pq.read_metadata(tmp_path / "a.parquet").serialized_size
+    assert 0 < sum(result.metrics.input_bytes for _, result in job.results) - footer_bytes < 20 * ROW_COUNT

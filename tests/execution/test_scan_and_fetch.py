@@ -3,8 +3,8 @@ import itertools
 import os
 import random
 import threading
-from contextlib import ExitStack, contextmanager
 from datetime import datetime, timedelta
+from unittest import mock
 
 import duckdb
 import numpy as np
@@ -15,56 +15,24 @@ import pytest
 
 from partita.duckdb_adapter.script import parse_script
 from partita.execution.context import TaskContext
+from partita.execution.direct_io import PAGE_BYTES
+from partita.execution.scan.decoder import Decoder
 from partita.execution.scan.parquet_input import ParquetInput
 from partita.execution.scan.scan_sql import build_scan_sql
 from partita.execution.scan.snapshot import snapshot_files, verify_unchanged
-from partita.execution.scan.source_input import SourceRelation
-from partita.execution.session import open_session
 from partita.model import thresholds
 from partita.model.errors import PermanentTaskError, StorageUnavailableError
-from partita.model.plan import ALL_KEYS, POSITION_COLUMN, InputFile, ScanInput
+from partita.model.plan import POSITION_COLUMN, InputFile
 from partita.model.settings import JobSettings
 from partita.model.task import FileSplit, SnapshotTask
 from partita.planner.planner import plan_job
 from partita.storage import file_systems
+from tests.support.sources import SnapshotSource
 
 
 @pytest.fixture(autouse=True, params=["local", "network"])
 def select_mount_type(request, monkeypatch):
     monkeypatch.setattr(file_systems, "_is_network_directory", lambda _: request.param == "network")
-
-
-class SnapshotSource:
-    """The Parquet files below a directory, planned and snapshotted as a job would."""
-
-    def __init__(self, directory, extension="parquet"):
-        text = f"COPY (FROM '{directory}/**/*.{extension}') TO '{directory}/output' (FORMAT parquet)"
-        job = plan_job(parse_script(text), JobSettings())
-        self.source = job.plan.sources[0]
-        self.context = TaskContext(directory, "attempt", 1 << 30, directory)
-        self.plan = job.plan
-        self.splits = []
-        for file in snapshot_files(SnapshotTask(0, job.listings[0]), job.plan, self.context):
-            first_key = sum(split.row_group_end for split in self.splits)
-            self.splits.append(FileSplit(file, 0, len(file.row_group_row_counts), first_key))
-
-    @contextmanager
-    def open_relation(self, column_names, splits=None):
-        with ExitStack() as stack:
-            session = stack.enter_context(open_session(self.plan, self.context))
-            scan = ScanInput("source", 0, tuple(column_names))
-            yield session, SourceRelation(scan, self.plan, splits or self.splits, None, session, self.context, stack)
-
-    def scan(self, column_names, splits=None):
-        with self.open_relation(column_names, splits) as (session, relation):
-            relation.define_scan_view(session.get_cursor("stage"), ALL_KEYS)
-            return session.get_cursor("stage").connection.sql("FROM source").fetchall()
-
-    def fetch(self, column_names, positions):
-        batch = pa.record_batch([pa.array(positions, pa.uint64())], [POSITION_COLUMN])
-        with self.open_relation(column_names) as (_, relation):
-            batches = relation.fetch_rows(iter([batch[:2], batch[2:]]), POSITION_COLUMN)
-            return [tuple(row.values()) for batch in batches for row in batch.to_pylist()]
 
 
 def write_row_groups(path, name, row_groups, **options):
@@ -149,7 +117,8 @@ def test_fetch_does_not_read_row_groups_without_survivors(tmp_path):
     write_row_groups(tmp_path / "a.parquet", "x", [list(range(10_000)), [7]])
     source = SnapshotSource(tmp_path)
     assert source.fetch(["x"], build_positions((1, 0))) == [(1 << 32, 7)]
-    assert source.context.counters.input_bytes == source.splits[0].file.row_group_sizes[1]
+    file = source.splits[0].file
+    assert abs(source.context.counters.input_bytes - (file.size_bytes - file.row_group_sizes[0])) <= 2 * PAGE_BYTES
 
 
 def test_a_task_bounds_its_descriptors_and_closes_them(tmp_path, monkeypatch):
@@ -228,6 +197,20 @@ def test_fetch_rejects_invalid_utf8_as_duckdb_does(tmp_path):
     )
     with pytest.raises((duckdb.Error, OSError), match=r"a\.parquet.*UTF"):
         SnapshotSource(tmp_path).fetch(["x"], [0, 1])
+
+
+def test_duckdb_takes_over_a_column_after_the_first_batch_beside_a_hive_key(tmp_path, monkeypatch):
+    """PyArrow rejects the NULL array that DuckDB writes."""
+    monkeypatch.setattr(thresholds, "DECODED_BATCH_BYTES", 20_000)
+    (tmp_path / "day=1").mkdir()
+    rows = "SELECT if(id = 4000, NULL, [id, 1, 2])::FLOAT[3] AS x FROM range(9000) AS ids(id)"
+    duckdb.execute(f"COPY ({rows}) TO '{tmp_path}/day=1/a.parquet'")
+    expected = [(row, None if row == 4000 else [row, 1, 2], 1) for row in range(0, 9000, 2)]
+    with mock.patch.object(
+        Decoder, "_reject_failing_column", autospec=True, side_effect=Decoder._reject_failing_column
+    ) as reject:
+        assert SnapshotSource(tmp_path).fetch(["x", "day"], range(0, 9000, 2)) == expected
+    assert reject.call_count == 1
 
 
 def test_fetch_joins_wide_rows_of_files_with_different_encodings(tmp_path):

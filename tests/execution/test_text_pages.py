@@ -10,10 +10,14 @@ import pyarrow.parquet as pq
 import pytest
 
 from partita.execution.arrow import utf8
+from partita.execution.arrow.string_views import build_views, validate_string_views
 from partita.execution.parquet import text_reader
+from partita.execution.parquet.pages import ColumnChunk
 from partita.execution.scan.decoder import PYARROW_ERRORS
 from partita.model import thresholds
 from tests.support.inline import run_script
+
+CODECS = ["zstd", "snappy", "lz4", "gzip", "none"]
 
 
 def generate_texts(seed, null_fraction):
@@ -26,15 +30,13 @@ def generate_texts(seed, null_fraction):
 def decode_file(content):
     metadata = pq.read_metadata(pa.BufferReader(content))
     chunk = metadata.row_group(0).column(0)
+    row_count, end = metadata.num_rows, 4 + chunk.total_compressed_size
     arrays = text_reader.decode_text_chunk(
         lambda start, end: pa.py_buffer(content)[start:end],
-        range(4, 4 + chunk.total_compressed_size),
-        chunk.compression,
-        metadata.num_rows,
+        ColumnChunk("text", 0, 4, end, chunk.compression, row_count, row_count, 0, 0, True, end),
         metadata.schema.column(0).max_definition_level > 0,
-        pa.string_view(),
     )
-    column = pa.chunked_array(list(arrays))
+    column = pa.chunked_array(list(map(validate_string_views, arrays)))
     column.validate(full=True)
     return column.to_pylist()
 
@@ -52,7 +54,7 @@ def test_reader_decodes_the_pages_of_both_libraries(tmp_path, monkeypatch, null_
         monkeypatch.setattr(thresholds, "MAX_WHOLE_PAGE_BYTES", 10)
         monkeypatch.setattr(thresholds, "PAGE_PIECE_BYTES", 37)
     texts = generate_texts(1, null_fraction)
-    for codec, version, dictionary_bytes in itertools.product(["zstd", "snappy"], ["1.0", "2.0"], [0, 1000, 1 << 30]):
+    for codec, version, dictionary_bytes in itertools.product(CODECS, ["1.0", "2.0"], [0, 1000, 1 << 30]):
         options = {"use_dictionary": dictionary_bytes > 0, "dictionary_pagesize_limit": dictionary_bytes}
         assert decode_file(encode_with_pyarrow(texts, compression=codec, data_page_version=version, **options)) == texts
     for dictionary_size in (0, 1000):
@@ -81,6 +83,13 @@ def test_both_libraries_decode_an_output_of_string_views(tmp_path, codec, null_f
     run_script(f"COPY (FROM '{tmp_path}/a.parquet') TO '{tmp_path}/output' (FORMAT parquet, COMPRESSION {codec})")
     (path,) = (tmp_path / "output").iterdir()
     assert pq.read_table(path) == table == duckdb.read_parquet(str(path)).to_arrow_table()
+
+
+@pytest.mark.parametrize("unused_bytes", [0, 1000])
+def test_character_that_spans_two_values_is_invalid(unused_bytes):
+    content = np.frombuffer(b"a" * 20 + b"\xc3\0\xa9" + b"a" * (20 + unused_bytes), np.uint8)
+    with pytest.raises(pa.ArrowInvalid):
+        validate_string_views(build_views(content, np.array([0, 22]), np.array([21, 21])))
 
 
 def test_utf8_validation_agrees_with_python(monkeypatch):

@@ -6,7 +6,6 @@ from contextlib import suppress
 
 import pyarrow as pa
 
-
 PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")  # Lustre requires this alignment, which is up to 64 KiB on ARM and POWER.
 
 
@@ -36,7 +35,7 @@ def read_pages(descriptor: int, start: int, end: int, pages: pa.Buffer | None = 
     offset = first_offset = start - start % PAGE_BYTES
     view = memoryview(pages)
     if not fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DIRECT:
-        view = view[: end - first_offset]  # A read beyond the end of the file makes FUSE request the file's size.
+        offset, view = start, view[: end - first_offset]  # A read beyond the end makes FUSE request the file's size.
     while offset < end and (byte_count := os.preadv(descriptor, [view[offset - first_offset :]], offset)):
         offset += byte_count
     return pages.slice(start - first_offset, max(min(offset, end) - start, 0))

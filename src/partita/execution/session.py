@@ -43,22 +43,22 @@ class Session:
         self._setup_statements = plan.setup_statements
         self._map_directory = context.spill_directory if context.has_repeated_map_keys else None
         self._memory_limit_bytes = 0
-        self._cursors: dict[CursorRole, Cursor] = {}
+        self._cursors: dict[tuple[CursorRole, int], Cursor] = {}
         self._stream_errors: list[Exception] = []
         self.file_system = VirtualFileSystem(self._stream_errors)
         self._database.register_filesystem(self.file_system)
 
-    def get_cursor(self, role: CursorRole) -> Cursor:
+    def get_cursor(self, role: CursorRole, index: int = 0) -> Cursor:
         """A connection streams one result at a time, so each step of a pipeline has its own."""
-        if role not in self._cursors:
+        if (role, index) not in self._cursors:
             connection = self._database.cursor()
             for statement in (
                 *CONNECTION_STATEMENTS,
                 *(SINK_STATEMENTS if role == "sink" else self._setup_statements),
             ):
                 connection.execute(statement)
-            self._cursors[role] = Cursor(connection, self._stream_errors, self._map_directory)
-        return self._cursors[role]
+            self._cursors[role, index] = Cursor(connection, self._stream_errors, self._map_directory)
+        return self._cursors[role, index]
 
     def begin_task(self, context: TaskContext) -> None:
         limit_bytes = divide_memory(context.memory_limit_bytes).duckdb_bytes

@@ -47,6 +47,10 @@ MAX_COPIED_BLOCK_BYTES = 512 << 10
 """Copying a larger block from the page cache costs more than a system call for each of its pages."""
 MAX_READ_GAP_BYTES = 16 << 10
 FOOTER_READ_BYTES = 64 << 10
+MIN_DECODED_PAGE_BYTES = 128 << 10
+"""A fetch looks for pages to skip only if the gaps between its rows are larger."""
+MIN_COMPRESSED_PAGE_BYTES = 16 << 10
+"""Reading the headers of smaller pages one by one costs more than reading the whole chunk."""
 MIN_TEXT_VALUE_BYTES = 512
 """For values with fewer bytes on average, the work per value costs more than the copies that it saves."""
 MAX_WHOLE_PAGE_BYTES = 16 << 20

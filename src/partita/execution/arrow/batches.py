@@ -1,11 +1,15 @@
 """Groups small Arrow batches, because each call into PyArrow or DuckDB has a fixed cost."""
 
 from collections import deque
-from collections.abc import Iterable, Iterator, MutableSequence
+from collections.abc import Iterable, Iterator, MutableSequence, Sized
+from typing import TypeVar
 
+import numpy as np
 import pyarrow as pa
 
 from partita.execution.arrow.string_views import get_view_lengths, is_view_type
+
+_Part = TypeVar("_Part", bound=Sized)
 
 
 def measure_batch(batch: pa.RecordBatch) -> int:
@@ -34,6 +38,18 @@ def concatenate_batches(batches: MutableSequence[pa.RecordBatch]) -> pa.RecordBa
     result = pa.concat_batches(batches) if len(batches) > 1 else batches[0]
     batches.clear()
     return result
+
+
+def distribute_indexes(parts: Iterable[_Part], row_indexes: np.ndarray) -> Iterator[tuple[_Part, np.ndarray]]:
+    """Yields each part that holds some of the sorted row_indexes, with their indexes in it. Stops after the last."""
+    first_index = 0
+    for part in parts:
+        if count := int(row_indexes.searchsorted(first_index + len(part))):
+            yield part, row_indexes[:count] - first_index
+            if not len(row_indexes := row_indexes[count:]):
+                return
+        first_index += len(part)
+    raise ValueError("a column has fewer rows than its row group")
 
 
 def zip_batches(left: Iterable[pa.RecordBatch], right: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:

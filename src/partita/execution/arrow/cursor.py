@@ -2,7 +2,7 @@
 
 import functools
 import tempfile
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import IO, NoReturn
@@ -85,7 +85,7 @@ class Cursor:
         yield
         self.connection.execute("PRAGMA disable_verify_parallelism")  # After an error, the session is closed.
 
-    def read_batches(self, query: str, batch_row_count: int) -> Iterator[pa.RecordBatch]:
+    def read_batches(self, query: str, batch_row_count: int) -> Generator[pa.RecordBatch, None, None]:
         with open_batch_reader(self.connection, query, batch_row_count) as reader:
             yield from reader
 

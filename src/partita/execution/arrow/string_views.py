@@ -10,6 +10,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from partita.execution.arrow.utf8 import validate_utf8
+
 VIEW_TYPES = {pa.large_string(): pa.string_view(), pa.large_binary(): pa.binary_view()}
 _COPY_TYPES = {view_type: copy_type for copy_type, view_type in VIEW_TYPES.items()}
 _MAX_INLINE_BYTES = 12
@@ -60,7 +62,7 @@ def get_unaligned_words(content: np.ndarray) -> np.ndarray:
     return np.ndarray(max(len(content) - 3, 0), "<u4", content, strides=1)
 
 
-def build_views(content: np.ndarray, starts: np.ndarray, lengths: np.ndarray, view_type: pa.DataType) -> pa.Array:
+def build_views(content: np.ndarray, starts: np.ndarray, lengths: np.ndarray) -> pa.Array:
     """After its length, a view holds a short value itself, or else a prefix, a buffer index and an offset."""
     views = np.zeros((len(starts), 4), "<u4")
     words = get_unaligned_words(content)
@@ -69,7 +71,21 @@ def build_views(content: np.ndarray, starts: np.ndarray, lengths: np.ndarray, vi
         byte_indexes = np.arange(_MAX_INLINE_BYTES)
         inline_bytes = content.take(starts[short_indexes, np.newaxis] + byte_indexes, mode="clip")
         views.view(np.uint8)[short_indexes, 4:] = inline_bytes * (byte_indexes < lengths[short_indexes, np.newaxis])
-    return pa.Array.from_buffers(view_type, len(views), [None, pa.py_buffer(views), pa.py_buffer(content)])
+    return pa.Array.from_buffers(pa.binary_view(), len(views), [None, pa.py_buffer(views), pa.py_buffer(content)])
+
+
+def validate_string_views(array: pa.Array) -> pa.Array:
+    """Returns binary views as string views, or raises pa.ArrowInvalid. In their buffers, ASCII separates the values."""
+    if _has_unused_text(array):
+        copy = array.cast(pa.large_binary())
+        if ((_get_views(array)[:, 1] & 0xC0) == 0x80).any():  # The previous value could complete a character with it.
+            raise pa.ArrowInvalid("a string starts with a UTF-8 continuation byte")
+        array, buffers = copy.cast(array.type), [copy.buffers()[2][: copy.total_values_length]]
+    else:
+        buffers = array.buffers()[2:]
+    for buffer in buffers:
+        validate_utf8(np.frombuffer(buffer, np.uint8))
+    return pa.Array.from_buffers(pa.string_view(), len(array), array.buffers(), offset=array.offset)
 
 
 def gather_rows(batch: pa.RecordBatch, indexes: np.ndarray) -> pa.RecordBatch:
@@ -94,7 +110,9 @@ def _gather_arrays(arrays: list[pa.Array], indexes: np.ndarray) -> list[pa.Array
     return [take_views(array, indexes) if is_view_type(array.type) else pc.take(array, index_array) for array in arrays]
 
 
+def _has_unused_text(array: pa.Array) -> bool:
+    return bool(get_view_lengths(array).sum() < _MIN_USED_FRACTION * array.get_total_buffer_size())
+
+
 def _release_unused_text(array: pa.Array) -> pa.Array:
-    if get_view_lengths(array).sum() < _MIN_USED_FRACTION * array.get_total_buffer_size():
-        return array.cast(_COPY_TYPES[array.type]).cast(array.type)
-    return array
+    return array.cast(_COPY_TYPES[array.type]).cast(array.type) if _has_unused_text(array) else array

@@ -3,6 +3,7 @@
 The constants are field ids in the format's parquet.thrift.
 """
 
+import functools
 import json
 from collections.abc import Callable, Iterable, Mapping
 from functools import partial
@@ -13,6 +14,8 @@ import xxhash
 from partita.execution.file_writer import DurableFileWriter
 from partita.execution.parquet import thrift
 from partita.execution.parquet.footer import MAGIC, TRAILER_BYTES, ParquetFooter
+from partita.execution.parquet.page_selection import PageSelection
+from partita.execution.parquet.pages import DICTIONARY_PAGE
 from partita.execution.parquet.schema import FILE_SCHEMA, SchemaNode, parse_schema
 from partita.model.task import merge_geometry_columns
 from partita.model.version import __version__
@@ -20,7 +23,8 @@ from partita.model.version import __version__
 _FILE_VERSION, _, _FILE_ROW_COUNT, _FILE_ROW_GROUPS, _FILE_KEY_VALUES, _FILE_WRITER, _FILE_COLUMN_ORDERS = range(1, 8)
 _GROUP_COLUMNS, _GROUP_UNCOMPRESSED_SIZE, _GROUP_ROW_COUNT, _GROUP_OFFSET, _GROUP_SIZE = 1, 2, 3, 5, 6
 _CHUNK_OFFSET, _CHUNK_METADATA = 2, 3
-_UNCOMPRESSED_SIZE, _COMPRESSED_SIZE, _DATA_OFFSET, _DICTIONARY_OFFSET = 6, 7, 9, 11
+_CHUNK_OFFSET_INDEX = (4, 5)
+_VALUE_COUNT, _UNCOMPRESSED_SIZE, _COMPRESSED_SIZE, _DATA_OFFSET, _DICTIONARY_OFFSET = 5, 6, 7, 9, 11
 _PAGE_OFFSETS = (_DATA_OFFSET, _DICTIONARY_OFFSET)
 _KEY, _VALUE = 1, 2
 _TYPE_DEFINED_ORDER = thrift.decode_struct(b"\x1c\0\0")
@@ -42,6 +46,51 @@ def split_file(content: pa.Buffer) -> list[tuple[SchemaNode, list[ChunkWriter]]]
         (node, chunks[node.leaf_indexes.start : node.leaf_indexes.stop])
         for node in parse_schema(metadata).root.children
     ]
+
+
+class FooterEditor:
+    """Decodes the parts of a footer that PyArrow does not expose."""
+
+    def __init__(self, footer: ParquetFooter) -> None:
+        self._fields = thrift.decode_struct(footer.serialized_metadata)
+        self._leaf_count = len(footer.parse_schema().root.leaf_indexes)
+        columns = [group[_GROUP_COLUMNS] for group in thrift.decode_struct_list(self._fields[_FILE_ROW_GROUPS])]
+        self._decode_chunks = functools.lru_cache(maxsize=1)(lambda index: thrift.decode_struct_list(columns[index]))
+
+    def find_offset_index(self, row_group_index: int, leaf_index: int) -> range:
+        """Returns its file offsets, which are empty if the chunk has none."""
+        chunk = self._decode_chunks(row_group_index)[leaf_index]
+        start, length = (thrift.decode_integer(chunk[key]) if key in chunk else 0 for key in _CHUNK_OFFSET_INDEX)
+        return range(start, start + length)
+
+    def describe_pages(self, row_group_index: int, selection: PageSelection) -> ParquetFooter:
+        """Returns the footer of a file that holds only the selected pages. The other leaves have empty chunks."""
+        headers, row_count = selection.headers, thrift.encode_int64(sum(selection.row_counts))
+        data_headers = [header for header in headers if header.type != DICTIONARY_PAGE]
+        sizes = [header.body.stop - header.offset for header in headers]
+        numbers = {
+            _VALUE_COUNT: sum(header.value_count for header in data_headers),
+            _UNCOMPRESSED_SIZE: sum(header.uncompressed_bytes for header in headers),
+            _COMPRESSED_SIZE: sum(sizes),
+            _DATA_OFFSET: len(MAGIC),
+        }
+        if len(data_headers) < len(headers):
+            numbers |= {_DICTIONARY_OFFSET: len(MAGIC), _DATA_OFFSET: len(MAGIC) + sizes[0]}
+        leaf_index = selection.chunk.leaf_index
+        stored = thrift.decode_struct(self._decode_chunks(row_group_index)[leaf_index][_CHUNK_METADATA].content)
+        metadata = {key: value for key, value in stored.items() if key < _VALUE_COUNT}
+        chunks = [_build_chunk(metadata | dict.fromkeys(numbers, thrift.encode_int64(0)), 0)] * self._leaf_count
+        chunks[leaf_index] = _build_chunk(metadata | {key: thrift.encode_int64(n) for key, n in numbers.items()}, 0)
+        row_group = {
+            _GROUP_COLUMNS: thrift.encode_struct_list(chunks),
+            _GROUP_UNCOMPRESSED_SIZE: thrift.encode_int64(numbers[_UNCOMPRESSED_SIZE]),
+            _GROUP_ROW_COUNT: row_count,
+        }
+        fields = {key: value for key, value in self._fields.items() if key <= _FILE_WRITER} | {
+            _FILE_ROW_COUNT: row_count,
+            _FILE_ROW_GROUPS: thrift.encode_struct_list([row_group]),
+        }
+        return ParquetFooter.from_serialized_metadata(thrift.encode_struct(fields))
 
 
 class FileAssembler:

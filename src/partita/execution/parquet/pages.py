@@ -1,26 +1,67 @@
-"""The header of a Parquet page. The constants are field ids and values in the format's parquet.thrift."""
+"""Column chunks and their pages. The constants are field ids and values in the format's parquet.thrift."""
 
 import re
+import zlib
 from dataclasses import dataclass
 
+import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from partita.duckdb_adapter.file_system import RangeReader
+from partita.execution.direct_io import PAGE_BYTES
 from partita.execution.parquet import thrift
 
 DATA_PAGE, DICTIONARY_PAGE, DATA_PAGE_V2 = 0, 2, 3
-PLAIN, PLAIN_DICTIONARY, RLE, RLE_DICTIONARY = 0, 2, 3, 8
+PLAIN, RLE = 0, 3
+DICTIONARY_ENCODINGS = (2, 8)
+CODECS = {
+    "UNCOMPRESSED": None,
+    "ZSTD": "zstd",
+    "SNAPPY": "snappy",
+    "GZIP": "gzip",
+    "BROTLI": "brotli",
+    "LZ4": "lz4_raw",
+}
+"""The name in pa.decompress of each codec that PyArrow's metadata names."""
+_VALUE_COUNT, _ENCODING, DEFINITION_ENCODING = range(1, 4)
+V2_ROW_COUNT, _V2_ENCODING, V2_DEFINITION_BYTES, V2_REPETITION_BYTES, V2_IS_COMPRESSED = range(3, 8)
+LENGTH_BYTES = 4
 _TYPE, _UNCOMPRESSED_SIZE, _COMPRESSED_SIZE, _CRC = range(1, 5)
 _DETAILS = {DATA_PAGE: 5, DICTIONARY_PAGE: 7, DATA_PAGE_V2: 8}
 _HEADER_WITHOUT_CRC = re.compile(rb"(?:\x15[\x80-\xff]*[\0-\x7f]){3}[\x2c\x5c]")
 """Three integer fields, and then the details of a data page."""
-_READ_SIZES = (256, 16 << 10, 16 << 20)
+_READ_SIZES = (64, 4 << 10, 12 << 10, 256 << 10, 16 << 20)
 """A header does not state its length, and may hold statistics with whole values."""
+_CRC_READ_BYTES = 4 << 20
+
+
+@dataclass(slots=True)
+class ColumnChunk:
+    column_name: str
+    leaf_index: int
+    start: int
+    end: int
+    codec: str
+    row_count: int
+    value_count: int
+    max_repetition_level: int
+    decoded_bytes: float
+    is_text: bool
+    """Whether it has long values that text_reader can decode."""
+    verified_offset: int
+    """The checksums of the pages before it are verified."""
+
+    @property
+    def is_repeated(self) -> bool:
+        """Each row has at least one value, which may be a NULL or an empty list."""
+        return self.value_count != self.row_count
 
 
 @dataclass(frozen=True, slots=True)
 class PageHeader:
     type: int
+    offset: int
     body: range
     """The file offsets of the compressed bytes."""
     uncompressed_bytes: int
@@ -30,12 +71,18 @@ class PageHeader:
 
     @property
     def value_count(self) -> int:
-        return self.get_detail(1)
+        return self.get_detail(_VALUE_COUNT)
+
+    @property
+    def encoding(self) -> int:
+        return self.get_detail(_V2_ENCODING if self.type == DATA_PAGE_V2 else _ENCODING)
 
     @property
     def level_bytes(self) -> int:
         """Of the definition and repetition levels that precede the compressed bytes."""
-        return self.get_detail(5) + self.get_detail(6) if self.type == DATA_PAGE_V2 else 0
+        if self.type != DATA_PAGE_V2:
+            return 0
+        return self.get_detail(V2_DEFINITION_BYTES) + self.get_detail(V2_REPETITION_BYTES)
 
     def get_detail(self, field_id: int) -> int:
         return thrift.decode_integer(self.details[field_id])
@@ -43,13 +90,16 @@ class PageHeader:
 
 def read_page_header(read_range: RangeReader, offset: int, chunk_end: int) -> PageHeader:
     """Raises ValueError if no header starts at offset."""
+    content = b""
     for byte_count in _READ_SIZES:
-        content = read_range(offset, min(offset + byte_count, chunk_end)).to_pybytes()
+        end = offset + byte_count + -(offset + byte_count) % PAGE_BYTES
+        content += read_range(min(offset + len(content), chunk_end), min(end, chunk_end)).to_pybytes()
         try:
             fields, header_bytes = thrift.read_struct(content, 0)
             page_type, start = thrift.decode_integer(fields[_TYPE]), offset + header_bytes
             return PageHeader(
                 page_type,
+                offset,
                 range(start, start + max(thrift.decode_integer(fields[_COMPRESSED_SIZE]), 0)),
                 thrift.decode_integer(fields[_UNCOMPRESSED_SIZE]),
                 thrift.decode_integer(fields[_CRC]) & 0xFFFFFFFF if _CRC in fields else None,
@@ -60,6 +110,68 @@ def read_page_header(read_range: RangeReader, offset: int, chunk_end: int) -> Pa
     raise ValueError(f"the page header at offset {offset} is corrupt")
 
 
-def is_data_page_without_crc(content: pa.Buffer) -> bool:
-    """Tests the start of a header, which is much faster than read_page_header. False proves nothing."""
-    return _HEADER_WITHOUT_CRC.match(content) is not None
+def verify_next_page(read_range: RangeReader, chunk: ColumnChunk, data_end: int) -> int:
+    """Returns the next verified_offset, or raises ValueError. All data pages of a chunk have a CRC, or none."""
+    offset, is_gzip = chunk.verified_offset, chunk.codec == "GZIP"
+    if not is_gzip and _HEADER_WITHOUT_CRC.match(read_range(offset, min(offset + 32, chunk.end))):
+        return chunk.end
+    try:
+        header = read_page_header(read_range, offset, chunk.end)
+    except ValueError:  # Old versions of parquet-mr omit the dictionary page's header from the size of a chunk.
+        header = read_page_header(read_range, offset, data_end)
+    if header.crc is not None:
+        crc = 0
+        for start in header.body[::_CRC_READ_BYTES]:
+            crc = zlib.crc32(read_range(start, min(start + _CRC_READ_BYTES, header.body.stop)), crc)
+        if crc != header.crc:
+            raise ValueError("the CRC of a page does not match")
+    elif is_gzip:
+        _verify_gzip_stream(read_range, header)
+    elif header.type != DICTIONARY_PAGE:
+        return chunk.end
+    return header.body.stop
+
+
+def starts_with_row(read_range: RangeReader, chunk: ColumnChunk, header: PageHeader) -> bool:
+    """For a page of version 2. The format requires it, but older writers divided rows between pages."""
+    content = read_range(header.body.start, header.body.start + 8).to_pybytes()
+    first_byte = content[thrift.read_varint(content, 0)[1]]
+    return not first_byte % (1 << chunk.max_repetition_level.bit_length())
+
+
+def read_repetition_levels(read_range: RangeReader, chunk: ColumnChunk, header: PageHeader) -> NDArray[np.int64]:
+    """For a page of version 1, which compresses them with its values."""
+    content = read_range(header.body.start, header.body.stop)
+    if codec := CODECS[chunk.codec]:
+        content = pa.decompress(content, header.uncompressed_bytes, codec)
+    runs = content[LENGTH_BYTES : LENGTH_BYTES + int.from_bytes(content[:LENGTH_BYTES], "little")]
+    return decode_runs(runs.to_pybytes(), chunk.max_repetition_level.bit_length(), header.value_count)
+
+
+def decode_runs(content: bytes, bit_width: int, count: int) -> NDArray[np.int64]:
+    """Decodes the hybrid of repeated and bit-packed runs."""
+    values = np.empty(count, np.int64)
+    offset = index = 0
+    while index < count:
+        header, start = thrift.read_varint(content, offset)
+        length, is_packed = divmod(header, 2)
+        offset = start + (length * bit_width if is_packed else (bit_width + 7) // 8)
+        run = np.frombuffer(content, np.uint8, offset - start, start)
+        if is_packed:
+            length *= 8
+            bits = np.unpackbits(run, bitorder="little").reshape(length, bit_width)[: count - index]
+            values[index : index + length] = bits @ (1 << np.arange(bit_width))
+        else:
+            values[index : index + length] = int.from_bytes(run[:4].tobytes(), "little")
+        index += length
+    return values
+
+
+def _verify_gzip_stream(read_range: RangeReader, header: PageHeader) -> None:
+    """DuckDB ignores its checksum. A page of version 2 may be stored uncompressed."""
+    value_bytes = header.uncompressed_bytes - header.level_bytes
+    if value_bytes and len(header.body) != header.uncompressed_bytes:
+        try:
+            pa.decompress(read_range(header.body.start + header.level_bytes, header.body.stop), value_bytes, "gzip")
+        except OSError as error:
+            raise ValueError("the gzip stream of a page is damaged") from error

@@ -35,6 +35,11 @@ class ParquetSchema:
     """The start of the footer, up to the end of the schema."""
     root: SchemaNode = field(compare=False)
 
+    @property
+    def has_unique_names(self) -> bool:
+        """Otherwise DuckDB renames some columns."""
+        return len({node.name.lower() for node in self.root.children}) == len(self.root.children)
+
 
 _recent_schemas: deque[ParquetSchema] = deque(maxlen=16)
 

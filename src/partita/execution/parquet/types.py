@@ -1,5 +1,9 @@
 """The types that PyArrow reads from and writes to Parquet exactly as DuckDB does. DuckDB handles all others."""
 
+import itertools
+from collections.abc import Sequence
+
+import numpy as np
 import pyarrow as pa
 
 from partita.execution.parquet import schema
@@ -108,6 +112,26 @@ def count_leaves(data_type: pa.DataType) -> int:
 def convert_array(array: pa.Array, data_type: pa.DataType) -> pa.Array:
     """Converts between a type in transport encoding and its get_parquet_type, which changes no value."""
     return array if array.type == data_type else array.cast(data_type)
+
+
+def merge_leaves(arrays: Sequence[pa.Array], data_type: pa.DataType) -> pa.Array:
+    """Joins arrays of the same rows, each with one leaf of data_type, which is a result of get_parquet_type."""
+    if not (members := _list_members(data_type)):
+        return arrays[0]
+    is_null, is_struct = arrays[0].is_null(), pa.types.is_struct(data_type)
+    shapes = [array.is_null() if is_struct else array.value_lengths() for array in arrays]
+    if any(shape != shapes[0] for shape in shapes):
+        raise ValueError("the leaves of a nested column disagree about its NULLs or list lengths")
+    if not is_struct:
+        offsets = np.cumsum([0, *shapes[0].fill_null(0).to_numpy()])
+        arrays = [array.flatten() for array in arrays]
+    if pa.types.is_large_list(data_type):
+        return pa.LargeListArray.from_arrays(offsets, merge_leaves(arrays, members[0].type), mask=is_null)
+    leaves = (array.field(0) for array in arrays)
+    children = [merge_leaves(list(itertools.islice(leaves, count_leaves(item.type))), item.type) for item in members]
+    if is_struct:
+        return pa.StructArray.from_arrays(children, data_type.names, mask=is_null)
+    return pa.MapArray.from_arrays(offsets, *children, mask=is_null)
 
 
 def _is_stored_type(node: SchemaNode, annotation: _Annotation, data_type: pa.DataType) -> bool:

@@ -1,4 +1,4 @@
-"""Decodes row groups into Arrow batches, and chooses PyArrow or DuckDB for each column of each file.
+"""Decodes the requested rows into Arrow batches, and chooses PyArrow or DuckDB for each column of each file.
 
 DuckDB defines the values. PyArrow is faster and can decode few rows at a time, so it takes a column if the file's
 Parquet types and the reader options prove that it returns the same values. A column that it rejects goes to DuckDB.
@@ -9,8 +9,8 @@ import functools
 import itertools
 from collections import deque
 from collections.abc import Container, Iterator, Sequence
+from contextlib import ExitStack, closing
 from operator import attrgetter
-from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -18,15 +18,23 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from partita.duckdb_adapter.file_system import VirtualFile
-from partita.execution.arrow.batches import measure_batch, zip_batches
-from partita.execution.arrow.cursor import Cursor
+from partita.execution.arrow.batches import distribute_indexes, measure_batch, zip_batches
 from partita.execution.arrow.row_sizes import cut_by_size
-from partita.execution.arrow.string_views import VIEW_TYPES, apply_view_types, is_text_field
+from partita.execution.arrow.string_views import (
+    apply_view_types,
+    is_text_field,
+    take_rows,
+    take_views,
+    validate_string_views,
+)
 from partita.execution.context import TaskContext
+from partita.execution.parquet.page_selection import PageSelection
 from partita.execution.parquet.schema import ParquetSchema
-from partita.execution.parquet.types import can_pyarrow_read, convert_array
-from partita.execution.scan.parquet_input import ParquetInput
+from partita.execution.parquet.types import can_pyarrow_read, convert_array, get_parquet_type, merge_leaves
+from partita.execution.scan.parquet_file import ParquetFile
+from partita.execution.scan.row_request import RowGroup, RowRequest
 from partita.execution.scan.scan_sql import build_scan_sql
+from partita.execution.session import Session
 from partita.model import thresholds
 from partita.model.memory import divide_memory
 from partita.model.plan import Column, Source
@@ -43,42 +51,19 @@ _PYARROW_OPTIONS = frozenset(
     | {"utf8_validation"}
 )
 """The options of read_parquet that PyArrow honours. With any other, DuckDB decodes all columns."""
-_RETRY_WIDTH_FACTOR = 16
-
-
-class RowGroup(NamedTuple):
-    file: ParquetInput
-    index: int  # type: ignore[assignment]
-    virtual_split: FileSplit
-    """The file's split with the path that DuckDB reads."""
-
-    @property
-    def row_count(self) -> int:
-        return self.file.split.file.row_group_row_counts[self.index]
-
-    @property
-    def routing_key(self) -> int:
-        return self.file.split.first_routing_key + self.index
-
-    def estimate_row_sizes(self, context: TaskContext, column_names: Container[str] | None = None) -> np.ndarray:
-        """Returns the mean alone, or after a memory failure one size per row. Each further failure raises them."""
-        if not context.memory_failure_count or not self.row_count:
-            return np.array([1 + self.file.estimate_decoded_bytes(self.index, column_names) / max(self.row_count, 1)])
-        sizes = self.file.estimate_row_sizes(self.index, column_names)
-        sizes *= _RETRY_WIDTH_FACTOR ** (context.memory_failure_count - 1)
-        return sizes
+_Batches = Iterator[pa.RecordBatch]
 
 
 class Decoder:
     def __init__(
-        self, cursor: Cursor, source: Source, columns: tuple[Column, ...], view_names: set[str], context: TaskContext
+        self, session: Session, source: Source, columns: tuple[Column, ...], view_names: set[str], context: TaskContext
     ) -> None:
-        """The text columns among view_names become string views. Nothing else may use the cursor."""
-        self._cursor = cursor
+        """The text columns among view_names become string views. Nothing else may use the session's scan cursors."""
+        self._session = session
         self._source = source
         self._columns = columns
         self._context = context
-        transport = cursor.get_transport(columns)
+        transport = session.get_cursor("scan").get_transport(columns)
         self._types = {field.name: field.type for field in apply_view_types(transport.schema, view_names)}
         # Small batches decode fastest, and large ones make all later steps cheap. Views join without a copy.
         has_views = list(self._types.values()) != transport.schema.types
@@ -88,73 +73,130 @@ class Decoder:
             else thresholds.DECODED_BATCH_BYTES
         )
         self._max_batch_bytes = self.batch_bytes * 3 // 2
-        has_honoured_options = source.options.keys() <= _PYARROW_OPTIONS
+        self._has_honoured_options = source.options.keys() <= _PYARROW_OPTIONS
         self._pyarrow_fields = {
             name: field
             for name, field in transport.plain_fields.items()
-            if has_honoured_options and name not in source.generated_column_names and "\0" not in name
+            if self._has_honoured_options and name not in source.generated_column_names and "\0" not in name
         }
         self._pyarrow_names: dict[ParquetSchema, frozenset[str]] = {}
 
-    def choose_pyarrow_columns(self, file: ParquetInput) -> frozenset[str]:
+    def choose_pyarrow_columns(self, file: ParquetFile) -> frozenset[str]:
         if file.schema not in self._pyarrow_names:
             nodes = file.schema.root.children
-            has_unique_names = len({node.name.lower() for node in nodes}) == len(nodes)  # DuckDB renames the others.
-            fields = self._pyarrow_fields if has_unique_names else {}
+            fields = self._pyarrow_fields if file.schema.has_unique_names else {}
             self._pyarrow_names[file.schema] = frozenset(
                 node.name for node in nodes if node.name in fields and can_pyarrow_read(node, fields[node.name])
             )
         return self._pyarrow_names[file.schema]
 
-    def decode_row_groups(
-        self, row_groups: Sequence[RowGroup], pyarrow_names: frozenset[str]
-    ) -> Iterator[pa.RecordBatch]:
-        """Yields all rows in transport encoding."""
-        streams = self._open_pyarrow_streams(row_groups, pyarrow_names)
-        if duckdb_columns := tuple(column for column in self._columns if column.name not in pyarrow_names):
-            streams.append(self._decode_with_duckdb(row_groups, duckdb_columns))
-        for batch in self._zip_streams(row_groups, streams):
-            self._context.counters.progress_bytes += measure_batch(batch)
-            yield self._convert_batch(batch.select(list(self._types)))
+    def can_select_pages(self, file: ParquetFile, column_name: str) -> bool:
+        """The leaves of a column have different page boundaries, and DuckDB cannot decode them one by one."""
+        if sum(name == column_name for name, _ in file.leaves) > 1:
+            return column_name in self.choose_pyarrow_columns(file)
+        is_stored = file.schema.has_unique_names and column_name not in self._source.generated_column_names
+        return is_stored and self._has_honoured_options
 
-    def reject_failing_column(self, row_groups: Sequence[RowGroup], pyarrow_names: frozenset[str]) -> bool:
-        """Leaves the first column that PyArrow cannot decode to DuckDB. Returns False if there is none."""
-        first = row_groups[0]
-        for name in sorted(pyarrow_names, key=lambda name: first.file.estimate_decoded_bytes(first.index, [name])):
+    def decode_rows(self, request: RowRequest) -> _Batches:
+        """Yields the requested rows in transport encoding."""
+        yielded_count = 0
+        rows_per_result = sum(item.row_count for item in request.row_groups) / len(request.row_indexes)
+        while True:
+            files = {item.file for item in request.row_groups}
+            pyarrow_names = frozenset.intersection(*map(self.choose_pyarrow_columns, files))
+            decoded_count = 0
             try:
-                deque(self._zip_streams(row_groups, self._open_pyarrow_streams(row_groups, frozenset([name]))), 0)
+                with ExitStack() as results:  # A cursor takes no query while it has an open result.
+                    for batch in self._decode_columns(request, self._columns, pyarrow_names, results):
+                        decoded_count += len(batch)
+                        if decoded_count > yielded_count:
+                            batch = self._convert_batch(batch[yielded_count - decoded_count :])
+                            self._context.counters.progress_bytes += int(measure_batch(batch) * rows_per_result)
+                            yielded_count = decoded_count
+                            yield batch
+                return
             except PYARROW_ERRORS:
-                del self._pyarrow_fields[name]
+                if not self._reject_failing_column(request, pyarrow_names):
+                    raise
+
+    def _reject_failing_column(self, request: RowRequest, pyarrow_names: frozenset[str]) -> bool:
+        """Leaves the first column that PyArrow cannot decode to DuckDB. Returns False if there is none."""
+        file, index, _ = request.row_groups[0]
+        columns = [column for column in self._columns if column.name in pyarrow_names]
+        for column in sorted(columns, key=lambda column: file.estimate_decoded_bytes(index, [column.name])):
+            try:
+                deque(self._decode_columns(request, [column], pyarrow_names, ExitStack()), 0)
+            except PYARROW_ERRORS:
+                del self._pyarrow_fields[column.name]
                 self._pyarrow_names.clear()
                 return True
         return False
 
-    def _zip_streams(
-        self, row_groups: Sequence[RowGroup], streams: list[Iterator[pa.RecordBatch]]
-    ) -> Iterator[pa.RecordBatch]:
-        """An unnamed column of NULLs sets the boundaries of the batches."""
-        row_counts = self._list_row_counts(row_groups, self._max_batch_bytes)
-        batches: Iterator[pa.RecordBatch] = (pa.record_batch([pa.nulls(count)], [""]) for count in row_counts)
-        return functools.reduce(zip_batches, streams, batches)
+    def _decode_columns(
+        self, request: RowRequest, columns: Sequence[Column], pyarrow_names: frozenset[str], results: ExitStack
+    ) -> _Batches:
+        file, streams, whole_columns = request.row_groups[0].file, [], []
+        for column in columns:
+            selections = [item for item in request.page_selections if item.chunk.column_name == column.name]
+            if not selections or not self.can_select_pages(file, column.name):
+                whole_columns.append(column)
+                continue
+            leaves = {index: request for name, index in file.leaves if name == column.name}
+            leaves |= {item.chunk.leaf_index: self._open_pages(request.row_groups[0], item) for item in selections}
+            if len(leaves) > 1:
+                streams.append(self._decode_leaves(leaves, column.name))
+            else:
+                streams += self._open_streams(leaves.popitem()[1], [column], pyarrow_names, results)
+        streams += self._open_streams(request, whole_columns, pyarrow_names, results)
+        # An unnamed column of NULLs sets the boundaries of the batches. Views keep the skipped rows in memory too.
+        ends = request.row_indexes.searchsorted(np.cumsum(self._list_row_counts(request, self._max_batch_bytes)))
+        batches: _Batches = (pa.record_batch([pa.nulls(count)], [""]) for count in np.diff(ends, prepend=0))
+        names = [column.name for column in columns]
+        return (batch.select(names) for batch in functools.reduce(zip_batches, streams, batches))
 
-    def _open_pyarrow_streams(
-        self, row_groups: Sequence[RowGroup], names: frozenset[str]
-    ) -> list[Iterator[pa.RecordBatch]]:
-        wide_names = names.intersection(*(file.list_text_columns(index) for file, index, _ in row_groups))
+    def _open_pages(self, row_group: RowGroup, selection: PageSelection) -> RowRequest:
+        file = row_group.file.open_pages(row_group.index, selection)
+        return RowRequest([RowGroup(file, 0, file.register_split(self._session.file_system))], selection.row_indexes)
+
+    def _open_streams(
+        self, request: RowRequest, columns: Sequence[Column], pyarrow_names: frozenset[str], results: ExitStack
+    ) -> list[_Batches]:
+        """Each stream has the requested rows of some of the columns."""
+        names = pyarrow_names.intersection(column.name for column in columns)
+        wide_names = names.intersection(*(file.list_text_columns(index) for file, index, _ in request.row_groups))
         text_names = sorted(name for name in wide_names if is_text_field(self._pyarrow_fields[name]))
-        streams = [self._decode_text(row_groups, name) for name in text_names]
+        streams = [self._decode_text(request, name) for name in text_names]
         if other_names := names.difference(text_names):
-            streams.append(self._decode_with_pyarrow(row_groups, other_names))
+            streams.append(map(self._convert_batch, self._decode_with_pyarrow(request, other_names)))
+        if duckdb_columns := tuple(column for column in columns if column.name not in names):
+            streams.append(self._decode_with_duckdb(request, duckdb_columns, results))
         return streams
 
-    def _decode_text(self, row_groups: Sequence[RowGroup], name: str) -> Iterator[pa.RecordBatch]:
-        view_type = VIEW_TYPES[self._pyarrow_fields[name].type]
-        for file, index, _ in row_groups:
-            yield from (pa.record_batch([array], [name]) for array in file.decode_text(index, name, view_type))
+    def _decode_text(self, request: RowRequest, name: str) -> _Batches:
+        is_string = pa.types.is_large_string(self._pyarrow_fields[name].type)
+        arrays = (array for file, index, _ in request.row_groups for array in file.decode_text(index, name))
+        for array, indexes in distribute_indexes(arrays, request.row_indexes):
+            columns = [validate_string_views(take_views(array, indexes))] if is_string else take_rows([array], indexes)
+            yield pa.record_batch(columns, [name])
 
-    def _decode_with_pyarrow(self, row_groups: Sequence[RowGroup], names: frozenset[str]) -> Iterator[pa.RecordBatch]:
-        for file, items in itertools.groupby(row_groups, attrgetter("file")):
-            group = list(items)
+    def _decode_leaves(self, requests: dict[int, RowRequest], name: str) -> _Batches:
+        """requests has an entry for the index of each leaf of the column."""
+        streams = [self._decode_with_pyarrow(item, frozenset([name]), [index]) for index, item in requests.items()]
+        for batch in functools.reduce(zip_batches, streams):
+            array = merge_leaves(batch.columns, get_parquet_type(self._types[name]))
+            yield self._convert_batch(pa.record_batch([array], [name]))
+
+    def _decode_with_pyarrow(
+        self, request: RowRequest, names: frozenset[str], leaf_indexes: Sequence[int] = ()
+    ) -> _Batches:
+        for batch, indexes in distribute_indexes(self._read_pyarrow(request, names, leaf_indexes), request.row_indexes):
+            batch = pa.record_batch(take_rows(batch.columns, indexes), batch.schema)
+            batch.validate(full=True)  # The decoder accepts invalid UTF-8.
+            yield batch
+
+    def _read_pyarrow(self, request: RowRequest, names: frozenset[str], leaf_indexes: Sequence[int]) -> _Batches:
+        for file, items in itertools.groupby(request.row_groups, attrgetter("file")):
+            part = request._replace(row_groups=list(items))
             reader = pq.ParquetReader()
             reader.open(
                 pa.PythonFile(VirtualFile(file.read_range, file.split.file.size_bytes), "r"),
@@ -164,37 +206,33 @@ class Decoder:
                 binary_type=pa.large_binary(),
                 list_type=pa.LargeListType,
             )
-            leaf_indexes = [i for node in file.schema.root.children if node.name in names for i in node.leaf_indexes]
-            row_counts = deque(self._list_row_counts(group, thresholds.DECODED_BATCH_BYTES, names))
-            indexes = [item.index for item in group]
-            for batch in reader.iter_batches(row_counts.popleft(), indexes, leaf_indexes, use_threads=False):
+            leaves = leaf_indexes or [index for name, index in file.leaves if name in names]
+            row_counts = deque(self._list_row_counts(part, thresholds.DECODED_BATCH_BYTES, names))
+            indexes = [item.index for item in part.row_groups]
+            for batch in reader.iter_batches(row_counts.popleft(), indexes, leaves, use_threads=False):
                 if row_counts:
                     reader.set_batch_size(row_counts.popleft())
-                batch.validate(full=True)  # The decoder accepts invalid UTF-8.
-                yield self._convert_batch(batch)
+                yield batch
 
-    def _decode_with_duckdb(
-        self, row_groups: Sequence[RowGroup], columns: tuple[Column, ...]
-    ) -> Iterator[pa.RecordBatch]:
+    def _decode_with_duckdb(self, request: RowRequest, columns: tuple[Column, ...], results: ExitStack) -> _Batches:
         splits: list[FileSplit] = []
-        for _, index, split in row_groups:
+        for _, index, split in request.row_groups:
             is_adjacent = splits and splits[-1].file is split.file and splits[-1].row_group_end == index
             start_index = splits.pop().row_group_start if is_adjacent else index
             splits.append(msgspec.structs.replace(split, row_group_start=start_index, row_group_end=index + 1))
         sql = build_scan_sql(self._source, [column.name for column in columns], splits)
+        cursor = self._session.get_cursor("scan", self._columns.index(columns[0]))
         # The connection has one thread and preserves the insertion order, so the rows arrive in the order of splits.
-        query = self._cursor.get_transport(columns).build_encode_query(sql)
-        row_count = min(
-            self._list_row_counts(row_groups, self._max_batch_bytes)[:-1], default=thresholds.MAX_BATCH_ROW_COUNT
-        )
-        for batch in self._cursor.read_batches(query, row_count):
-            yield self._convert_batch(batch.rename_columns([column.name for column in columns]))
+        query = cursor.get_transport(columns).build_encode_query(sql)
+        row_counts = self._list_row_counts(request, self._max_batch_bytes)
+        batches = cursor.read_batches(query, min(row_counts[:-1], default=thresholds.MAX_BATCH_ROW_COUNT))
+        for batch, indexes in distribute_indexes(results.enter_context(closing(batches)), request.row_indexes):
+            yield self._convert_batch(pa.record_batch(take_rows(batch.columns, indexes), [c.name for c in columns]))
 
-    def _list_row_counts(
-        self, row_groups: Sequence[RowGroup], batch_bytes: int, names: Container[str] | None = None
-    ) -> list[int]:
-        """Divides the rows into batches, by the sizes of the columns in names or of all."""
-        sizes = [np.broadcast_to(item.estimate_row_sizes(self._context, names), item.row_count) for item in row_groups]
+    def _list_row_counts(self, request: RowRequest, batch_bytes: int, names: Container[str] | None = None) -> list[int]:
+        """Divides all rows of the row groups into batches, by the sizes of the columns in names or of all."""
+        items = request.row_groups
+        sizes = [np.broadcast_to(item.estimate_row_sizes(self._context, names), item.row_count) for item in items]
         slices = cut_by_size(np.concatenate(sizes).clip(batch_bytes / thresholds.MAX_BATCH_ROW_COUNT), batch_bytes)
         return [row_slice.stop - row_slice.start for row_slice in slices]
 

@@ -2,8 +2,8 @@
 
 import bisect
 import itertools
-from collections import OrderedDict, defaultdict
-from collections.abc import Hashable, Iterable
+from collections import OrderedDict, defaultdict, deque
+from collections.abc import Hashable, Iterable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from operator import attrgetter
@@ -60,14 +60,17 @@ class ReadAhead:
         self._used_blocks: OrderedDict[_Block, pa.Buffer] = OrderedDict()
         self._used_bytes = 0
         self._used_tags: set[Hashable] = {None}
+        self._recent_reads: deque[tuple[RandomAccessFile, int, pa.Buffer]] = deque(maxlen=3)
 
     @property
     def limit_bytes(self) -> int:
         return min(self._context.read_ahead_bytes, self._capacity_bytes)
 
-    def schedule_ranges(self, file: RandomAccessFile, ranges: Iterable[range], tag: Hashable = None) -> None:
-        """Appends ranges that will be read side by side. Those with a tag wait until a range with that tag is read."""
-        for block in sorted(_build_blocks(file, ranges, tag), key=attrgetter("progress")):
+    def schedule_streams(
+        self, file: RandomAccessFile, streams: Iterable[Sequence[range]], tag: Hashable = None
+    ) -> None:
+        """Appends streams that will be read side by side. Those with a tag wait until a range with that tag is read."""
+        for block in sorted(_build_blocks(file, streams, tag), key=attrgetter("progress")):
             block.index = len(self._schedule)
             self._schedule.append(block)
             bisect.insort(self._blocks_by_file[file], block, key=attrgetter("start"))
@@ -81,16 +84,27 @@ class ReadAhead:
                 pieces.append(content[start - block.start : end - block.start])
                 start = block.end
             else:
-                pieces.append(file.read_pages(start, end, allocate_pages(start, end)))
+                pieces.append(self._read_on_demand(file, start, end))
                 start = end
-        return pieces[0] if len(pieces) == 1 else _join_buffers(pieces)
+        return join_buffers(pieces)
 
     def close(self) -> None:
         """No read may outlive its descriptor."""
         self._discard_requests(list(self._requests))
         self._used_blocks.clear()
+        self._recent_reads.clear()
         self._schedule.clear()
         self._blocks_by_file.clear()
+
+    def _read_on_demand(self, file: RandomAccessFile, start: int, end: int) -> pa.Buffer:
+        """A page is read for its checksum, and at once again for its values."""
+        for other_file, offset, content in self._recent_reads:
+            if other_file is file and offset <= start and end <= offset + len(content):
+                return content[start - offset : end - offset]
+        content = file.read_pages(start, end, allocate_pages(start, end))
+        if thresholds.MAX_READ_GAP_BYTES < len(content) <= thresholds.READ_BLOCK_BYTES:
+            self._recent_reads.append((file, start, content))
+        return content
 
     def _get_content(self, block: _Block) -> pa.Buffer | None:
         """Returns None for a large block that is read on demand, because it is cached or has been discarded."""
@@ -131,7 +145,6 @@ class ReadAhead:
 
     def _request_block(self, block: _Block) -> None:
         block.is_requested = True
-        self._context.counters.input_bytes += block.end - block.start
         if not block.file.is_cached(block.start, block.end):
             pages = allocate_pages(block.start, block.end)  # The allocator reuses memory only within a thread.
             self._requests[block] = _read_pool.submit(block.file.read_pages, block.start, block.end, pages)
@@ -140,28 +153,26 @@ class ReadAhead:
         wait([request for request in map(self._requests.pop, blocks) if not request.cancel()])
 
 
-def _build_blocks(file: RandomAccessFile, ranges: Iterable[range], tag: Hashable) -> list[_Block]:
-    """Cuts the ranges at multiples of thresholds.READ_BLOCK_BYTES, and merges neighbours between those."""
+def _build_blocks(file: RandomAccessFile, streams: Iterable[Sequence[range]], tag: Hashable) -> list[_Block]:
+    """Cuts the ranges at multiples of READ_BLOCK_BYTES, and merges neighbours between those."""
+    block_bytes, pieces = thresholds.READ_BLOCK_BYTES, []
+    for ranges in streams:
+        for byte_range in filter(None, ranges):
+            cuts = range((byte_range.start // block_bytes + 1) * block_bytes, byte_range.stop, block_bytes)
+            for start, end in itertools.pairwise([byte_range.start, *cuts, byte_range.stop]):
+                pieces.append((start, end, (start - ranges[0].start) / (ranges[-1].stop - ranges[0].start)))
     blocks: list[_Block] = []
-    for byte_range in sorted(filter(None, ranges), key=attrgetter("start")):
-        cuts = range(
-            (byte_range.start // thresholds.READ_BLOCK_BYTES + 1) * thresholds.READ_BLOCK_BYTES,
-            byte_range.stop,
-            thresholds.READ_BLOCK_BYTES,
-        )
-        for start, end in itertools.pairwise([byte_range.start, *cuts, byte_range.stop]):
-            if (
-                blocks
-                and start - blocks[-1].end <= thresholds.MAX_READ_GAP_BYTES
-                and start % thresholds.READ_BLOCK_BYTES
-            ):
-                blocks[-1].end = max(blocks[-1].end, end)
-            else:
-                blocks.append(_Block(file, start, end, (start - byte_range.start) / len(byte_range), tag))
+    for start, end, progress in sorted(pieces):
+        if blocks and start - blocks[-1].end <= thresholds.MAX_READ_GAP_BYTES and start % block_bytes:
+            blocks[-1].end = max(blocks[-1].end, end)
+        else:
+            blocks.append(_Block(file, start, end, progress, tag))
     return blocks
 
 
-def _join_buffers(buffers: list[pa.Buffer]) -> pa.Buffer:
+def join_buffers(buffers: list[pa.Buffer]) -> pa.Buffer:
+    if len(buffers) == 1:
+        return buffers[0]
     result = pa.allocate_buffer(sum(map(len, buffers)))
     pa.FixedSizeBufferWriter(result).writelines(buffers)
     return result

@@ -94,7 +94,8 @@ def open_unchanged(snapshot: FileSnapshot, context: TaskContext) -> Iterator[tup
     with _open_input(snapshot.path, context) as descriptor:
         with _translate_errors(snapshot.path, context), track_read(snapshot.path):
             _check_version(snapshot.path, snapshot.version, read_file_version(descriptor))
-            footer = read_footer(descriptor, snapshot.size_bytes) if snapshot.footer_hash else None
+            chunk_bytes = snapshot.row_groups.size_bytes
+            footer = read_footer(descriptor, snapshot.size_bytes, chunk_bytes) if snapshot.footer_hash else None
         if footer is not None and footer.compute_hash() != snapshot.footer_hash:
             raise _build_change_error(snapshot.path, "Parquet footer")
         yield descriptor, footer

@@ -13,11 +13,12 @@ from partita.execution.arrow.string_views import apply_view_types
 from partita.execution.context import TaskContext
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.exchange.sorting import merge_files
-from partita.execution.scan.decoder import Decoder, RowGroup
+from partita.execution.scan.decoder import Decoder
 from partita.execution.scan.deleted_rows import list_live_positions
 from partita.execution.scan.fetch import fetch_rows
 from partita.execution.scan.parquet_input import ParquetInput
 from partita.execution.scan.read_ahead import ReadAhead
+from partita.execution.scan.row_request import RowGroup
 from partita.execution.scan.scan_sql import build_scan_sql, list_partial_file_boundaries
 from partita.execution.scan.snapshot import map_concurrently, verify_unchanged
 from partita.execution.session import Session
@@ -36,7 +37,6 @@ from partita.model.plan import (
     Stage,
 )
 from partita.model.task import FileSplit
-from partita.sources.hive import get_hive_path
 
 _GROUP_BYTES = 64
 """What an aggregate holds for each group, beside its values."""
@@ -164,8 +164,7 @@ class SourceRelation:
     def fetch_rows(self, positions: Iterator[pa.RecordBatch], position_column: str) -> Iterator[pa.RecordBatch]:
         if not self._stored_columns:
             return positions
-        cursor = self._session.get_cursor("scan")
-        decoder = Decoder(cursor, self._source, self._stored_columns, self._view_names, self._context)
+        decoder = Decoder(self._session, self._source, self._stored_columns, self._view_names, self._context)
         row_groups = {row_group.routing_key: row_group for row_group in self._row_groups}
         return fetch_rows(positions, position_column, row_groups, decoder, self._read_ahead)
 
@@ -200,8 +199,7 @@ class SourceRelation:
         stack.enter_context(closing(self._read_ahead))
         virtual_splits = []
         for file, split in zip(files, splits, strict=True):
-            path = self._session.file_system.add_file(get_hive_path(split.file), file.read_range, split.file.size_bytes)
-            virtual_splits.append(msgspec.structs.replace(split, file=msgspec.structs.replace(split.file, path=path)))
+            virtual_splits.append(file.register_split(self._session.file_system))
             indexes = range(split.row_group_start, split.row_group_end)
             self._row_groups += [RowGroup(file, index, virtual_splits[-1]) for index in indexes]
         return virtual_splits

@@ -1,0 +1,133 @@
+"""Finds the pages of a column chunk that hold given rows, from its offset index or else from all its page headers.
+
+A wrong row number would put one row's value into another row. So every row count has a second source: those of the
+headers must add up to the footer's, and those of an offset index must equal those in the selected and the last pages.
+"""
+
+import functools
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+
+import numpy as np
+
+from partita.duckdb_adapter.file_system import RangeReader
+from partita.execution.parquet import pages, thrift
+from partita.execution.parquet.pages import ColumnChunk, PageHeader
+from partita.model import thresholds
+
+_MIN_SKIPPED_FRACTION = 0.15
+_SAMPLE_PAGE_COUNT = 3
+_PAGE_LOCATIONS = 1
+_OFFSET, _FIRST_ROW_INDEX = 1, 3
+_HeaderReader = Callable[[int], PageHeader]
+_Boundaries = list[tuple[int, int]]
+"""The file offset and the index of the first row of each data page."""
+
+
+@dataclass(frozen=True, slots=True)
+class PageSelection:
+    chunk: ColumnChunk
+    headers: list[PageHeader]
+    """In file order. The dictionary page is among them only if another one needs it."""
+    row_counts: list[int]
+    row_indexes: np.ndarray
+    """Of the requested rows, among the rows of these pages."""
+
+
+def can_skip_pages(row_indexes: np.ndarray, row_count: int, page_row_count: float) -> bool:
+    """Estimates from the gaps between the sorted row_indexes whether enough pages hold none of them."""
+    if row_count - len(row_indexes) - page_row_count < _MIN_SKIPPED_FRACTION * row_count:
+        return False
+    gaps = np.diff(row_indexes, prepend=-page_row_count / 2, append=row_count + page_row_count / 2)
+    return bool((gaps - page_row_count).clip(0).sum() >= _MIN_SKIPPED_FRACTION * row_count)
+
+
+def select_pages(
+    read_range: RangeReader, chunk: ColumnChunk, offset_index: range, row_indexes: np.ndarray
+) -> PageSelection | None:
+    """Returns None if the whole chunk must be read, or costs little more. offset_index may be an empty byte range."""
+    read_header = functools.cache(lambda offset: pages.read_page_header(read_range, offset, chunk.end))
+    if offset_index:
+        with suppress(ValueError, LookupError, RecursionError, OverflowError):
+            content = read_range(offset_index.start, offset_index.stop).to_pybytes()
+            return _build_selection(read_header, chunk, _parse_offset_index(content), row_indexes)
+    with suppress(ValueError, LookupError):  # The decoder reports a corrupt chunk.
+        if boundaries := _walk_headers(read_range, read_header, chunk, row_indexes):
+            return _build_selection(read_header, chunk, boundaries, row_indexes)
+    return None
+
+
+def verify_row_count(read_range: RangeReader, chunk: ColumnChunk, header: PageHeader, row_count: int) -> None:
+    """Checks an offset index against the repetition levels of a page whose header states no row count."""
+    if _get_row_count(chunk, header) is None:
+        levels = pages.read_repetition_levels(read_range, chunk, header)
+        if levels[:1].any() or np.count_nonzero(levels == 0) != row_count:
+            raise ValueError(f"the page at offset {header.offset} lacks the {row_count} rows of its offset index")
+
+
+def _parse_offset_index(content: bytes) -> _Boundaries:
+    locations = thrift.decode_struct_list(thrift.decode_struct(content)[_PAGE_LOCATIONS])
+    return [(thrift.decode_integer(item[_OFFSET]), thrift.decode_integer(item[_FIRST_ROW_INDEX])) for item in locations]
+
+
+def _walk_headers(
+    read_range: RangeReader, read_header: _HeaderReader, chunk: ColumnChunk, row_indexes: np.ndarray
+) -> _Boundaries | None:
+    boundaries: _Boundaries = []
+    offset, row_index = chunk.start, 0
+    while offset < chunk.end:
+        header = read_header(offset)
+        if offset > chunk.start or header.type != pages.DICTIONARY_PAGE:
+            row_count = _get_row_count(chunk, header)
+            if row_count is None or (chunk.is_repeated and not pages.starts_with_row(read_range, chunk, header)):
+                return None
+            boundaries.append((offset, row_index))
+            row_index += row_count
+            if len(boundaries) == _SAMPLE_PAGE_COUNT and 2 * row_index < chunk.row_count:  # noqa: SIM102
+                if not can_skip_pages(row_indexes, chunk.row_count, row_index / _SAMPLE_PAGE_COUNT):
+                    return None
+        offset = header.body.stop
+        if _exceeds_header_limit(len(boundaries), offset - chunk.start):
+            return None
+    return boundaries if (offset, row_index) == (chunk.end, chunk.row_count) else None
+
+
+def _build_selection(
+    read_header: _HeaderReader, chunk: ColumnChunk, boundaries: _Boundaries, row_indexes: np.ndarray
+) -> PageSelection | None:
+    """Raises ValueError if a header contradicts boundaries."""
+    offsets, first_rows = np.array([*boundaries, (chunk.end, chunk.row_count)], np.int64).T
+    row_counts = np.diff(first_rows)
+    if first_rows[0] or row_counts.min() < 0 or offsets[0] < chunk.start or np.diff(offsets).min() <= 0:
+        raise ValueError("the page boundaries do not ascend")
+    page_indexes = first_rows.searchsorted(row_indexes, "right") - 1
+    is_selected = np.bincount(page_indexes, minlength=len(row_counts)) > 0
+    selected = np.flatnonzero(is_selected).tolist()
+    if is_selected.all() or _exceeds_header_limit(len(selected), chunk.end - chunk.start):
+        return None
+    for index in (*selected, len(row_counts) - 1):
+        header = read_header(int(offsets[index]))
+        row_count = _get_row_count(chunk, header)
+        is_verifiable = row_count is None and header.type == pages.DATA_PAGE and chunk.codec in pages.CODECS
+        if header.body.stop != offsets[index + 1] or not (row_count == row_counts[index] or is_verifiable):
+            raise ValueError("a page header contradicts the page boundaries")
+    headers = [read_header(int(offsets[index])) for index in selected]
+    dictionary = [read_header(chunk.start)] if any(h.encoding in pages.DICTIONARY_ENCODINGS for h in headers) else []
+    if any(header.type != pages.DICTIONARY_PAGE for header in dictionary):
+        raise ValueError("the chunk does not start with its dictionary")
+    skipped_row_counts = np.cumsum(row_counts * ~is_selected)
+    counts = [0] * len(dictionary) + row_counts[selected].tolist()
+    return PageSelection(chunk, dictionary + headers, counts, row_indexes - skipped_row_counts[page_indexes])
+
+
+def _get_row_count(chunk: ColumnChunk, header: PageHeader) -> int | None:
+    if header.type == pages.DICTIONARY_PAGE:
+        return 0
+    if not chunk.is_repeated:
+        return header.value_count
+    return header.get_detail(pages.V2_ROW_COUNT) if header.type == pages.DATA_PAGE_V2 else None
+
+
+def _exceeds_header_limit(header_count: int, byte_count: int) -> bool:
+    return (header_count - 2 * _SAMPLE_PAGE_COUNT) * thresholds.MIN_COMPRESSED_PAGE_BYTES > byte_count

@@ -1,0 +1,253 @@
+"""A Parquet file as the decoders read it: an input file, or some of its pages presented as a smaller file."""
+
+import bisect
+import functools
+import itertools
+from abc import ABC, abstractmethod
+from collections.abc import Container, Iterator, Sequence
+from contextlib import suppress
+from operator import attrgetter
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from msgspec.structs import replace
+
+from partita.duckdb_adapter.file_system import RangeReader, VirtualFileSystem
+from partita.execution.context import TaskContext
+from partita.execution.parquet import text_reader
+from partita.execution.parquet.assembly import FooterEditor
+from partita.execution.parquet.footer import MAGIC, ParquetFooter
+from partita.execution.parquet.page_selection import PageSelection, can_skip_pages, select_pages, verify_row_count
+from partita.execution.parquet.pages import CODECS, DICTIONARY_PAGE, ColumnChunk, read_page_header, verify_next_page
+from partita.execution.parquet.schema import BYTE_ARRAY, OPTIONAL, PHYSICAL_TYPE, REPETITION
+from partita.execution.scan.read_ahead import join_buffers
+from partita.model import thresholds
+from partita.model.errors import BadFileError
+from partita.model.task import FileSplit, RowGroups
+from partita.sources.hive import get_hive_path
+
+_VALUE_BYTES = 8
+"""The decoded size of a number, or of the offset of a string."""
+_MIN_MEASURED_ENTRY_BYTES = 4096
+
+
+class ParquetFile(ABC):
+    def __init__(
+        self, split: FileSplit, footer: ParquetFooter, leaves: Sequence[tuple[str, int]], context: TaskContext
+    ) -> None:
+        """leaves has the column name and the index of each leaf that the task reads."""
+        self.split = split
+        self.footer = footer
+        self.schema = footer.parse_schema()
+        self.leaves = leaves
+        self.counts_progress = False
+        """Set if a query reads the file itself, so that no decoder counts its rows."""
+        self._context = context
+        self._footer_offset = split.file.size_bytes - len(footer.content)
+        metadata, row_counts = footer.parse_metadata(), split.file.row_group_row_counts
+        levels = {i: metadata.schema.column(i).max_repetition_level for _, i in leaves}
+        self._row_groups: dict[int, list[ColumnChunk]] = {}
+        for index in range(split.row_group_start, split.row_group_end):
+            get_column = metadata.row_group(index).column
+            self._row_groups[index] = [
+                self._describe_chunk(name, i, row_counts[index], levels[i], get_column(i)) for name, i in leaves
+            ]
+        self._chunks = sorted((c for chunks in self._row_groups.values() for c in chunks), key=attrgetter("start"))
+
+    def register_split(self, file_system: VirtualFileSystem) -> FileSplit:
+        """Returns the split with a path that DuckDB can read."""
+        path = file_system.add_file(get_hive_path(self.split.file), self.read_range, self.split.file.size_bytes)
+        return replace(self.split, file=replace(self.split.file, path=path))
+
+    def estimate_decoded_bytes(self, row_group_index: int, column_names: Container[str] | None = None) -> float:
+        """By default, of all columns that the task reads."""
+        chunks = self._row_groups[row_group_index]
+        return sum(chunk.decoded_bytes for chunk in chunks if column_names is None or chunk.column_name in column_names)
+
+    def estimate_row_sizes(self, row_group_index: int, column_names: Container[str] | None) -> np.ndarray:
+        """Reads all page headers, which show where the large rows of a row group are."""
+        row_count = self.split.file.row_group_row_counts[row_group_index]
+        sizes = np.ones(row_count)
+        for chunk in self._row_groups[row_group_index]:
+            if column_names is not None and chunk.column_name not in column_names:
+                continue
+            pages, offset = [(0, 1)], chunk.start
+            with suppress(ValueError, LookupError):  # Decoding reports it.
+                while offset < chunk.end:
+                    header = read_page_header(self._read_unscheduled_range, offset, chunk.end)
+                    pages += [] if header.type == DICTIONARY_PAGE else [(header.value_count, header.uncompressed_bytes)]
+                    offset = header.body.stop
+            value_counts, byte_counts = np.cumsum(pages, axis=0).T
+            shares = np.interp(
+                np.linspace(0, value_counts[-1], row_count + 1), value_counts, byte_counts / byte_counts[-1]
+            )
+            sizes += np.diff(shares) * chunk.decoded_bytes
+        return sizes
+
+    def list_text_columns(self, row_group_index: int) -> set[str]:
+        return {chunk.column_name for chunk in self._row_groups[row_group_index] if chunk.is_text}
+
+    def decode_text(self, row_group_index: int, column_name: str) -> Iterator[pa.Array]:
+        """For a column of list_text_columns that the file stores as a plain string or blob."""
+        (chunk,) = (chunk for chunk in self._row_groups[row_group_index] if chunk.column_name == column_name)
+        (node,) = (node for node in self.schema.root.children if node.name == column_name)
+        return text_reader.decode_text_chunk(self.read_range, chunk, node.get_integer(REPETITION) == OPTIONAL)
+
+    def read_range(self, start: int, end: int) -> pa.Buffer:
+        """First verifies the CRC of each page that the range overlaps."""
+        if start >= self._footer_offset:
+            return pa.py_buffer(self.footer.content)[start - self._footer_offset : end - self._footer_offset]
+        self._context.last_read_path = self.split.file.path
+        index = max(bisect.bisect_right(self._chunks, start, key=attrgetter("start")) - 1, 0)
+        while index < len(self._chunks) and (chunk := self._chunks[index]).start < end:
+            while start < chunk.end and chunk.verified_offset < min(end, chunk.end):
+                try:
+                    chunk.verified_offset = verify_next_page(self._read_unverified_range, chunk, self._footer_offset)
+                except ValueError as error:
+                    raise self._build_error(chunk, error) from error
+            if self.counts_progress and (byte_count := min(end, chunk.end) - max(start, chunk.start)) > 0:
+                self._context.counters.progress_bytes += int(
+                    chunk.decoded_bytes * byte_count / (chunk.end - chunk.start)
+                )
+            index += 1
+        return self._read_unverified_range(start, end)
+
+    def has_no_nulls(self, column_name: str) -> bool:
+        """Whether the statistics of the split's row groups prove it."""
+        nodes = [node for node in self.schema.root.children if node.name.lower() == column_name.lower()]
+        if len(nodes) != 1 or nodes[0].name != column_name or nodes[0].get_integer(PHYSICAL_TYPE) != BYTE_ARRAY:
+            return False
+        metadata = self.footer.parse_metadata()
+        statistics = (metadata.row_group(i).column(nodes[0].leaf_indexes[0]).statistics for i in self._row_groups)
+        return all(item is not None and item.null_count == 0 for item in statistics)
+
+    def list_sparse_chunks(self, row_group_index: int, row_indexes: np.ndarray) -> list[ColumnChunk]:
+        """Returns the chunks in which many pages may hold none of the sorted row_indexes."""
+        page_bytes = thresholds.MIN_DECODED_PAGE_BYTES
+        return [
+            chunk
+            for chunk in self._row_groups[row_group_index]
+            if chunk.end - chunk.start >= 2 * thresholds.MIN_COMPRESSED_PAGE_BYTES
+            and can_skip_pages(row_indexes, chunk.row_count, chunk.row_count * page_bytes / chunk.decoded_bytes)
+        ]
+
+    def select_pages(self, row_group_index: int, chunk: ColumnChunk, row_indexes: np.ndarray) -> PageSelection | None:
+        """May be called on any thread."""
+        offset_index = self._editor.find_offset_index(row_group_index, chunk.leaf_index)
+        return select_pages(self._read_unscheduled_range, chunk, offset_index, row_indexes)
+
+    def open_pages(self, row_group_index: int, selection: PageSelection) -> "SelectedPages":
+        footer = self._editor.describe_pages(row_group_index, selection)
+        return SelectedPages(self.split, self._read_unverified_range, selection, footer, self._context)
+
+    def schedule_row_group(
+        self, index: int, prunable_names: Sequence[str] = (), selections: Sequence[PageSelection] = ()
+    ) -> int:
+        """Returns the number of bytes. The decoder may read only some leaves of the columns in prunable_names."""
+        pages = {item.chunk.leaf_index: [range(h.offset, h.body.stop) for h in item.headers] for item in selections}
+        streams = []
+        for chunk in self._row_groups[index]:
+            ranges = pages.get(chunk.leaf_index) or [range(chunk.start, chunk.end)]
+            if chunk.column_name in prunable_names:
+                self._schedule_streams([ranges], chunk.leaf_index)
+            else:
+                streams.append(ranges)
+        self._schedule_streams(streams)
+        return sum(len(byte_range) for ranges in streams for byte_range in ranges)
+
+    @functools.cached_property
+    def _editor(self) -> FooterEditor:
+        return FooterEditor(self.footer)
+
+    @abstractmethod
+    def _schedule_streams(self, streams: list[list[range]], tag: int | None = None) -> None: ...
+
+    @abstractmethod
+    def _read_unverified_range(self, start: int, end: int) -> pa.Buffer: ...
+
+    def _read_unscheduled_range(self, start: int, end: int) -> pa.Buffer:
+        """For a small read that should start no read-ahead."""
+        return self._read_unverified_range(start, end)
+
+    def _build_error(self, chunk: ColumnChunk, error: Exception) -> BadFileError:
+        return BadFileError({self.split.file.path: f'column "{chunk.column_name}": {error}'})
+
+    def _describe_chunk(
+        self, column_name: str, leaf_index: int, row_count: int, repetition_level: int, metadata: pq.ColumnChunkMetaData
+    ) -> ColumnChunk:
+        data_offset, value_count = metadata.data_page_offset, metadata.num_values
+        start = min(metadata.dictionary_page_offset or data_offset, data_offset)
+        end = min(start + metadata.total_compressed_size, self._footer_offset) if value_count else start
+        decoded_bytes = metadata.total_uncompressed_size
+        if start < data_offset < end and metadata.physical_type == "BYTE_ARRAY":
+            # The footer omits the number of dictionary entries, but n bits per value suggest at least 2**n.
+            min_entry_count = 2 ** min(8 * (end - data_offset) / value_count, 32)
+            entry_bytes = decoded_bytes / min_entry_count
+            if entry_bytes >= _MIN_MEASURED_ENTRY_BYTES:
+                with suppress(ValueError, LookupError):  # Decoding reports it.
+                    header = read_page_header(self._read_unverified_range, start, end)
+                    entry_bytes = header.uncompressed_bytes / max(header.value_count, 1)
+                    decoded_bytes = max(decoded_bytes, value_count * entry_bytes)
+        is_wide = decoded_bytes >= thresholds.MIN_TEXT_VALUE_BYTES * value_count
+        codec = metadata.compression
+        is_text = is_wide and codec in CODECS and {*metadata.encodings} <= text_reader.ENCODINGS
+        decoded_bytes = max(decoded_bytes, _VALUE_BYTES * value_count)
+        return ColumnChunk(
+            column_name,
+            leaf_index,
+            start,
+            end,
+            codec,
+            row_count,
+            value_count,
+            repetition_level,
+            decoded_bytes,
+            is_text,
+            start,
+        )
+
+
+class SelectedPages(ParquetFile):
+    """A file of one row group that consists of some pages of one column chunk of another file."""
+
+    def __init__(
+        self,
+        source: FileSplit,
+        read_source: RangeReader,
+        selection: PageSelection,
+        footer: ParquetFooter,
+        context: TaskContext,
+    ) -> None:
+        self._read_source = read_source
+        self._selection = selection
+        sizes = (header.body.stop - header.offset for header in selection.headers)
+        self._offsets = list(itertools.accumulate(sizes, initial=len(MAGIC)))
+        self._unverified_row_counts = dict(enumerate(selection.row_counts))
+        row_groups = RowGroups.pack([sum(selection.row_counts)], self._offsets[-1:])
+        file = replace(source.file, size_bytes=self._offsets[-1] + len(footer.content), row_groups=row_groups)
+        chunk = selection.chunk
+        super().__init__(FileSplit(file, 0, 1, 0), footer, [(chunk.column_name, chunk.leaf_index)], context)
+
+    def _schedule_streams(self, streams: list[list[range]], tag: int | None = None) -> None:
+        """The source file schedules the pages."""
+
+    def _read_unverified_range(self, start: int, end: int) -> pa.Buffer:
+        first_index = max(bisect.bisect_right(self._offsets, start) - 1, 0)
+        pieces = [pa.py_buffer(MAGIC[start:end])]
+        for index in range(first_index, bisect.bisect_left(self._offsets, end)):
+            part = slice(max(start - self._offsets[index], 0), end - self._offsets[index])
+            is_page = index < len(self._selection.headers)
+            pieces.append(self._read_page(index, part) if is_page else pa.py_buffer(self.footer.content[part]))
+        return join_buffers(list(filter(None, pieces)))
+
+    def _read_page(self, index: int, part: slice) -> pa.Buffer:
+        chunk, header = self._selection.chunk, self._selection.headers[index]
+        if index in self._unverified_row_counts:
+            try:
+                verify_row_count(self._read_source, chunk, header, self._unverified_row_counts[index])
+            except (ValueError, LookupError, OSError) as error:
+                raise self._build_error(chunk, error) from error
+            del self._unverified_row_counts[index]
+        offsets = range(header.offset, header.body.stop)[part]
+        return self._read_source(offsets.start, offsets.stop)
