@@ -8,6 +8,7 @@ import pytest
 import partita
 from tests.support.command import run_command, write_pages
 from tests.support.damage import corrupt_column
+from tests.support.delta import assert_table_equals
 
 FILE_COUNT = 24
 PLAN_OPTIONS = ("--task-size", "1", "--late-materialization", "on")
@@ -140,3 +141,18 @@ def test_files_below_an_empty_mount_point_are_not_skipped(cluster, workspace, pa
     file_system.rename(mount_point)
     run_command("resume", "night", *storage_option)
     assert_output_lacks_files(workspace, [paths[9]])
+
+
+def test_refresh_resumes_after_a_file_is_restored(cluster, workspace, paths):
+    cluster.start_worker()
+    storage_option = ("--storage", cluster.storage.directory)
+    arguments = workspace.get_arguments("--output-format", "delta", "--overwrite", *PLAN_OPTIONS[2:], *storage_option)
+    run_command(*arguments)
+    write_pages(paths[9], 90_000)
+    corrupt_column(paths[9], "text")
+    run_command(*arguments, "--job-id", "night", exit_code=1)
+    write_pages(paths[9], 90_000)
+    write_pages(paths[3], 80_000)  # The failed run would have reused the rows of this file.
+    assert run_for_report("resume", "night", *storage_option)["table"]["reused_row_count"] > 0
+    query = SCRIPT[SCRIPT.index("(") + 1 : SCRIPT.index(")\nTO")].replace("RANK", "1")
+    assert_table_equals(workspace.output, query.format(data=workspace.directory))

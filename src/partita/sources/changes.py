@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 
 from partita.duckdb_adapter.databases import borrow_database
 from partita.model.errors import PlanningError
-from partita.model.plan import FileVersion, PlannedJob, Source, TableSink
+from partita.model.plan import FileVersion, PlannedJob, Source
 from partita.model.plan_summary import ListedFile
 from partita.sources.resolve import resolve_source
 from partita.sources.versions import read_file_versions
@@ -27,8 +27,6 @@ def find_replaced_files(job: PlannedJob) -> dict[str, FileVersion]:
             continue
         versions = zip(listing, read_file_versions([file.path for file in listing]), strict=True)
         changes = {file.path: version for file, version in versions if version and version != file.planned_version}
-        if changes and isinstance(job.plan.sink, TableSink):
-            raise ChangedInputError(min(changes), "the update of the table was planned for its earlier version")
         if changes:
             _check_source_unchanged(source, list(changes))
         replaced_files |= changes

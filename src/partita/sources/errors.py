@@ -13,6 +13,16 @@ class UnstableListingError(StorageUnavailableError):
         super().__init__(f"{path} {event} while the input was being listed")
 
 
+class ReplacedInputError(PlanningError):
+    """A glob would omit an output that is absent between the two renames of its replacement."""
+
+    def __init__(self, path: str, marker_path: str) -> None:
+        super().__init__(
+            f"the input {path} is absent while a job replaces it. Let that job finish, or repeat its command if it "
+            f"was interrupted. If the output was removed on purpose, remove {marker_path} too."
+        )
+
+
 def translate_os_error(subject: str, error: OSError) -> PartitaError:
     error_type = PlanningError if error.errno in PATH_ERRNOS else StorageUnavailableError
     return error_type(f"cannot read {error.filename or subject}: {error.strerror}")

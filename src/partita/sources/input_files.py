@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from partita.duckdb_adapter.variables import PLACEHOLDER
 from partita.model.errors import PlanningError
 from partita.model.plan import FileVersion, InputFile
-from partita.sources.errors import UnstableListingError, translate_os_error
+from partita.sources.errors import ReplacedInputError, UnstableListingError, translate_os_error
 from partita.sources.listing import expand_path
 from partita.sources.manifests import CommittedFile, find_committed_files
 from partita.sources.versions import read_file_versions
@@ -34,7 +34,7 @@ class Listing:
 def list_input_files(file_format: str, patterns: Sequence[str], allows_empty_pattern: bool = False) -> Listing:
     """Starts again if a directory or file disappears meanwhile."""
     for delay_seconds in _RETRY_DELAYS_SECONDS:
-        with suppress(UnstableListingError):
+        with suppress(UnstableListingError, ReplacedInputError):
             return _list_once(file_format, patterns, allows_empty_pattern)
         time.sleep(delay_seconds)
     return _list_once(file_format, patterns, allows_empty_pattern)

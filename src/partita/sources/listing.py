@@ -10,9 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 from partita.model.errors import PlanningError, UnsupportedQueryError
-from partita.sources.errors import UnstableListingError, translate_os_error
+from partita.sources.errors import ReplacedInputError, UnstableListingError, translate_os_error
 from partita.storage.file_systems import is_on_network_mount
-from partita.storage.layout import HIDDEN_SUFFIX, LOCAL_STORAGE_PREFIX, TOMBSTONE_NAME
+from partita.storage.layout import HIDDEN_SUFFIX, LOCAL_STORAGE_PREFIX, REPLACEMENT_MARKER_PREFIX, TOMBSTONE_NAME
 from partita.storage.revalidation import revalidate_entry
 
 _FILE_URL_PREFIX = re.compile(r"\Afile:(//(localhost)?)?(?=/[^/])")
@@ -20,6 +20,7 @@ _FILE_EXTENSION = re.compile(r"\.[A-Za-z]\w*\Z")
 _GLOB_CHARACTER = re.compile(r"[*?\[]")
 _LISTING_THREAD_COUNT = 32
 _MAX_OPEN_DIRECTORY_COUNT = 256
+_TYPICAL_OUTPUT_NAME = "part-00000-0123456789abcdef_train.parquet"
 _RECURSIVE_COMPONENT = "**"
 
 
@@ -40,6 +41,7 @@ class _DirectoryEntries:
     symlink_names: set[str] = field(default_factory=set)
     """Those of file_names and directory_names that are symbolic links."""
     dangling_names: list[str] = field(default_factory=list)
+    replacement_markers: list[str] = field(default_factory=list)
 
 
 def expand_path(pattern: str, extension: str, marker_name: str) -> Expansion:
@@ -109,12 +111,25 @@ def _expand_glob(pattern: str, marker_name: str) -> Expansion:
             for directory, entries in zip(directories, walker.list_directories(directories), strict=True)
             if (names := _filter_file_names(directory, entries, file_component))
         ]
+    for directory, entries in walker.entries.items():
+        _refuse_absent_outputs(glob, directory, entries)
     if path_groups and len(path_groups[0]) == 1:
         # DuckDB lists directories until it has two files, and sorts all that it has by then.
         path_groups[:2] = [list(itertools.chain(*path_groups[:2]))]
     paths = [path for group in path_groups for path in sorted(group)]
     marked = tuple(directory for directory, entries in walker.entries.items() if marker_name in entries.file_names)
     return Expansion(paths, glob, marked)
+
+
+def _refuse_absent_outputs(glob: str, directory: str, entries: _DirectoryEntries) -> None:
+    for marker in entries.replacement_markers:
+        name = marker.removeprefix(REPLACEMENT_MARKER_PREFIX).partition("-")[2]
+        if name not in entries.directory_names:
+            if (members := _open_directory(directory + marker)) is None:
+                raise UnstableListingError(directory + name, "was replaced")
+            for member_name in ("", *(member.name for member in members)):
+                if match_glob(glob, os.path.join(directory + name, member_name, _TYPICAL_OUTPUT_NAME)):
+                    raise ReplacedInputError(directory + name, directory + marker)
 
 
 def _filter_file_names(directory: str, entries: _DirectoryEntries, component: str) -> list[str]:
@@ -243,8 +258,10 @@ def _classify_entries(iterator: Iterator[os.DirEntry[str]] | None) -> _Directory
         if entry.is_file():
             entries.file_names.append(entry.name)
         elif entry.is_dir():
+            if entry.name.startswith(REPLACEMENT_MARKER_PREFIX):
+                entries.replacement_markers.append(entry.name)
             # DuckDB finds no input in the others.
-            if not entry.name.startswith(LOCAL_STORAGE_PREFIX) and HIDDEN_SUFFIX not in entry.name:
+            elif not entry.name.startswith(LOCAL_STORAGE_PREFIX) and HIDDEN_SUFFIX not in entry.name:
                 entries.directory_names.append(entry.name)
         else:
             if entry.is_symlink():

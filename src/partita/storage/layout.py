@@ -30,6 +30,9 @@ COMMIT_DIRECTORY_PATH = "commit-directory"
 LOCAL_STORAGE_PREFIX = ".partita-local-"
 COMMIT_DIRECTORY_PREFIX = f"{LOCAL_STORAGE_PREFIX}commit-"
 
+REPLACEMENT_MARKER_PREFIX = ".partita-replacing-"
+"""Followed by COMMIT_ID-NAME, a directory beside an output that --overwrite replaces. It has one for each member."""
+
 # In a job's record directory.
 SPEC_NAME = "spec"
 SUBMISSION_PREFIX = "submission-"

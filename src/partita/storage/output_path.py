@@ -6,7 +6,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import PurePath
 
 from partita.model.errors import PlanningError, UsageError
-from partita.model.job import JobSpec, ManifestFile
+from partita.model.job import JobSpec, ManifestFile, OutputManifest
 from partita.storage import layout
 from partita.storage.commit_directory import read_commit_directory
 from partita.storage.interface import Storage, is_present, translate_storage_errors
@@ -103,8 +103,8 @@ def open_output_parent(storage: Storage, output_path: str) -> Iterator[Storage]:
         yield directory
 
 
-def check_replaceable(parent: Storage, name: str, spec: JobSpec) -> bool:
-    """Return whether the job's output path holds an output, and False for an empty directory.
+def check_replaceable(parent: Storage, name: str, spec: JobSpec) -> OutputManifest | None:
+    """Return the manifest of the output at the job's output path, and None for an empty directory.
 
     Raises PlanningError if the job may not replace it, and FileNotFoundError if it is absent.
     """
@@ -116,7 +116,7 @@ def check_replaceable(parent: Storage, name: str, spec: JobSpec) -> bool:
             if manifest is not None and manifest.members:
                 names = list(list_present_names(directory, "", manifest))
     if not names:
-        return False
+        return None
     if manifest is None:
         reason = "it already exists and only a Partita output can be replaced. Remove it or choose another path."
     elif any(file.path.count("/") > bool(manifest.members) for file in manifest.files):
@@ -130,7 +130,7 @@ def check_replaceable(parent: Storage, name: str, spec: JobSpec) -> bool:
     elif not spec.force and manifest.user not in ("", spec.user):
         reason = f"it belongs to {manifest.user}. Use --force to replace it."
     else:
-        return True
+        return manifest
     raise PlanningError(f"cannot overwrite {spec.output_path}: {reason}")
 
 

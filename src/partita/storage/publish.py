@@ -12,12 +12,13 @@ aborted and followed by a new one, which has its own backup directory.
 import errno
 import posixpath
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from partita.model.errors import PlanningError
 from partita.model.job import CommitIntent, Failure, JobHistory, JobSpec, Published
 from partita.storage import layout
+from partita.storage.cleanup import remove_tree
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.interface import Storage, is_present
 from partita.storage.job_store import JobStore
@@ -58,6 +59,8 @@ class _Publication:
             f"{backup_parent}/{layout.REPLACED_PREFIX}{intent.commit_id}-{index}{layout.HIDDEN_SUFFIX}"
             for index in range(sum(other.commit_id == intent.commit_id for other in history.intents))
         ]
+        parent_path, name = posixpath.split(spec.output_path)
+        self._marker_path = posixpath.join(parent_path, f"{layout.REPLACEMENT_MARKER_PREFIX}{intent.commit_id}-{name}")
         self._backup_refusal: _Refusal | None = None
 
     def run(self) -> Published | Failure | CommitIntent:
@@ -72,6 +75,8 @@ class _Publication:
             if manifest is None or manifest.commit_id != self._intent.commit_id:
                 return self._build_failure("the directory that held its staged files was removed from storage")
             is_published = True
+        if self._spec.overwrite:
+            _capture_refusal(lambda: remove_tree(self._storage, self._marker_path))
         if is_published:  # Even if the output has since been replaced or removed.
             with suppress(FileNotFoundError):
                 _capture_refusal(lambda: self._storage.sync_directory(posixpath.dirname(self._spec.output_path)))
@@ -122,10 +127,19 @@ class _Publication:
             reach_crash_point(CrashPoint.PUBLISH_AFTER_RENAME)
 
     def _rename_to_backup(self, parent: Storage, name: str) -> None:
-        if check_replaceable(parent, name, self._spec):
+        if manifest := check_replaceable(parent, name, self._spec):
+            _capture_refusal(lambda: self._create_marker(parent, manifest.members))
             reach_crash_point(CrashPoint.REPLACE_BEFORE_RENAME)
             parent.rename(name, self._storage.resolve_path(self._backup_paths[-1]))
             reach_crash_point(CrashPoint.REPLACE_AFTER_RENAME)
+
+    def _create_marker(self, parent: Storage, member_names: Sequence[str]) -> None:
+        """Keeps a job that lists the parent between the two renames from omitting the output."""
+        name = posixpath.basename(self._marker_path)
+        with ignore_full_storage():
+            for path in (name, *(f"{name}/{member_name}" for member_name in member_names)):
+                parent.create_directory(path)
+            parent.sync_directory("")
 
     def _occupy_backup_path(self) -> None:
         """Readers find no output between the renames, so skip the tombstone's fsync if the old output is there."""
@@ -176,7 +190,7 @@ def _is_occupied(refusal: _Refusal) -> bool:
     return isinstance(refusal, OSError) and refusal.errno in _OCCUPIED_ERRNOS
 
 
-def _capture_refusal(operation: Callable[[], None]) -> _Refusal | None:
+def _capture_refusal(operation: Callable[[], object]) -> _Refusal | None:
     """Return an error that describes the file system's state. Raise one that may be an outage."""
     try:
         operation()
