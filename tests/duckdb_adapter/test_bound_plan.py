@@ -7,7 +7,8 @@ import pytest
 
 from partita.duckdb_adapter import bound_plan
 from partita.duckdb_adapter.bound_expressions import ExpressionReader
-from partita.duckdb_adapter.lowering.query import lower_plan
+from partita.duckdb_adapter.front_end import BoundQuery
+from partita.duckdb_adapter.lowering.query import lower_query
 from partita.duckdb_adapter.readers import SOURCE_TABLE_PREFIX
 from partita.duckdb_adapter.round_trip import check_round_trip
 from partita.duckdb_adapter.types import read_type
@@ -48,7 +49,7 @@ def lower_document(binder):
     def lower(document):
         (plan,) = bound_plan.decode_node(document, bound_plan.Document).plans
         reader = ExpressionReader(binder)
-        lower_plan(plan, (), reader, PlanContext(JobSettings(), binder, sources=[source]))
+        lower_query(BoundQuery(plan, (), {}), reader, PlanContext(JobSettings(), binder, sources=[source]))
         check_round_trip(reader, binder)
 
     return lower

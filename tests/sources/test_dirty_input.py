@@ -10,7 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 import zstandard
 
-from partita.model.errors import InputFileError
+from partita.model.errors import InputFileError, PermanentTaskError
 from partita.model.settings import JobSettings
 from tests.support.inline import run_script
 from tests.support.oracle import assert_matches_duckdb
@@ -108,6 +108,17 @@ def test_gzip_checksum_of_a_parquet_page(page_version):
     check_query("FROM 'a.parquet'", r'a\.parquet.*column "tags".*gzip')
 
 
+def test_internal_error_of_duckdb_is_no_defect_that_a_job_may_skip():
+    write_parquet_files("[1::DOUBLE] AS v", "0 AS v", "[2] AS v")
+    content = pa.py_buffer((-(2**127)).to_bytes(16, "little", signed=True))
+    out_of_range = pa.Array.from_buffers(pa.decimal128(38), 1, [None, content])
+    pq.write_table(pa.table({"v": pa.ListArray.from_arrays([0, 1], out_of_range)}), "1.parquet")
+    with pytest.raises(PermanentTaskError, match=r"1\.parquet: INTERNAL Error") as error:
+        check_query("FROM '*.parquet'")
+    assert not isinstance(error.value, InputFileError)
+    check_query("FROM '[02].parquet'")
+
+
 def test_directory_name_is_no_column_of_a_file():
     Path("part=02").mkdir()
     Path("part=02/a.csv").write_text("id\n1\n")
@@ -122,6 +133,8 @@ JSON_VALUES = [
     ([1], [1, 1.5], "v"),
     ("2024-01-01", "2024-01-01 10:00:00", "v"),
     ("2024-01-01 10:00:00", "2024-01-01T10:00:00+02:00", "v"),
+    ([{"a": [1]}], [{"a": [1]}, {"a": [2, 2.5]}], "v.a"),
+    ({"a": 0.5}, {"a": 1, "A": None}, None),
     (0.5, 2, None),
     ("text", {"a": 1}, None),
     ("text", "2024-01-01T10:00:00Z", None),
@@ -149,6 +162,46 @@ def test_json_key_in_another_case():
     Path("1.jsonl").write_text('{"URL": "b"}')
     check_query("SELECT url FROM read_json('*.jsonl', maximum_sample_files = 1)", r'1\.jsonl.*"URL"')
     check_query("SELECT url FROM read_json('*.jsonl', maximum_sample_files = 1, case_insensitive_keys = true)")
+
+
+def test_json_timestamp_with_a_zero_offset():
+    for index, offset in enumerate(["", "+00:00"]):
+        Path(f"{index}.jsonl").write_text(json.dumps({"v": f"2024-01-01T10:00:00{offset}"}))
+    check_query("FROM read_json('*.jsonl', maximum_sample_files = 1)")
+
+
+def test_crlf_file_with_a_line_feed_in_a_field():
+    Path("a.csv").write_bytes(b'host,note\r\na.com,"x\ny"\r\nb.com,z\r\n')
+    check_query("FROM read_csv('a.csv', names = ['host', 'note'])")
+
+
+def test_json_columns_that_duckdb_renames():
+    for index, content in enumerate(['{"URL": "a"}', '{"url": 1}', '{"url": 1.5}']):
+        Path(f"{index}.jsonl").write_text(content)
+    check_query("FROM read_json('*.jsonl', maximum_sample_files = 2)", r'2\.jsonl.*"url_1"')
+    check_query("FROM '[01].jsonl'")
+
+
+@pytest.mark.parametrize(("value", "extra", "lost_field"), [(1, {}, None), (1.5, {}, "k0"), (1, {"new": 1}, "new")])
+def test_sparse_json_file_that_duckdb_would_detect_as_a_map(value, extra, lost_field):
+    Path("0.jsonl").write_text((json.dumps({f"k{key}": key for key in range(40)}) + "\n") * 100)
+    Path("1.jsonl").write_text("".join(json.dumps({f"k{key % 40}": value, **extra}) + "\n" for key in range(100)))
+    check_query("FROM read_json('*.jsonl', maximum_sample_files = 1)", lost_field and f'column "{lost_field}"')
+
+
+@pytest.mark.parametrize(
+    ("item", "lost_field"), [("id", None), ("h.server", None), ("h.Type", "h.type"), ("h", "h.type"), ("*", "h.type")]
+)
+def test_json_key_in_two_cases_matters_only_if_it_is_read(item, lost_field):
+    lines = (json.dumps({"id": 1, "h": {"server": "x", key: "html"}}) + "\n" for key in ("Type", "Type", "type"))
+    Path("0.jsonl").write_text("".join(lines))
+    check_query(f"SELECT {item} FROM read_json('0.jsonl', sample_size = 1)", lost_field and f'"{lost_field}"')
+
+
+@pytest.mark.parametrize(("item", "error_pattern"), [("id", None), ("meta.a", None), ("meta", "empty name")])
+def test_struct_field_without_a_name(item, error_pattern):
+    pq.write_table(pa.table({"id": [1], "meta": [{"": 2, "a": 1}], "links": [[{"a": 1, "": 2}]]}), "0.parquet")
+    check_query(f"SELECT {item} FROM '0.parquet'", error_pattern)
 
 
 def test_json_union_samples_each_file():
@@ -202,6 +255,17 @@ def test_csv_value_after_the_sample(first_value, later_value, is_lost):
         ("id,v\n1,a\n2,b,c\n", "", "first 2 lines are a title"),
         ("word\na\n'tis\nb\nc'\nd\n", "", "is a quote"),
         ("n,url\n# note\n1,a#x\n" + "1,a\n" * 9, "", "comment starts within '1,a#x'"),
+        *((f"a.com\n{line}\nb.com\n", "", "'a.com' is a header") for line in ("", "# ads", "*.c.com", "localhost")),
+        *((f"{line}\n{line}\n", "", "is a header") for line in ("AB12" * 8, "*.com", "0.0.0.0 a.com")),
+        ("a.com\nhttps://b.com/\n", "", "'a.com' is a header"),
+        ("spam,a.com\nads,b.com\n", "", "'spam,a.com' is a header"),
+        ("word,n\na,1\n'tis,2\nb,3\nc',4\n", "", "is a quote"),
+        ("page.url\nhttps://a.com/\n", "", None),
+        ("page.host,page.title\na.com,Home\n", "", None),
+        ("@id,url,url.1\nx,a.com,b.com\n", "", None),
+        ("'host','note'\n'a.com','it\\'s'\n'b.com','x, y'\n", "", None),
+        ("host,note\na.com,'x\ny'\nb.com,'x, y'\n", "", None),
+        ('# a\n# b\nhost,n,note\na.com,1,"x\nissue#12"\nb.com,2,x\n# end\n', "", None),
         ("a.com\nb.com\n", ", header = false", None),
         ("Word\nscam\n", ", names = ['word']", None),
         ("meta.kind\nspam\n", "", None),

@@ -70,10 +70,60 @@ def test_union_by_name_overrides_auto_detect(tmp_path):
     assert sorted(read_output(tmp_path / "output")[1]) == [("1", "a"), ("2", "b")]
 
 
-@pytest.mark.parametrize("clause", ["", "WHERE k > 0", "ORDER BY k", "QUALIFY row_number() OVER (PARTITION BY k) = 1"])
-def test_cast_of_csv_column_applies_to_the_parsed_value(tmp_path, clause):
-    """DuckDB's type_pushdown optimizer would cast the file's text in some plans, and return 1.50 and 3."""
-    (tmp_path / "input.csv").write_text("k,x,y\n1,1.50,2.50\n")
-    query = f"SELECT x::VARCHAR AS x, y::INT AS y FROM read_csv('{tmp_path}/input.csv') {clause}"
-    run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
-    assert read_output(tmp_path / "output")[1] == [("1.5", "2")]
+@pytest.mark.parametrize(
+    ("cast", "text", "expected"),
+    [
+        ("DECIMAL(10, 2)", "1.005", "1.01"),
+        ("DECIMAL(19, 9)", "1700000000.123456789", "1700000000.123456789"),
+        ("DATE", "2026-01-01T23:30:00-08:00", "2026-01-01"),
+        ("TIMESTAMP_NS", "2026-01-01 10:00:00.123456789", "2026-01-01 10:00:00.123456789"),
+    ],
+)
+def test_cast_of_csv_column_applies_to_the_text(tmp_path, cast, text, expected):
+    (tmp_path / "input.csv").write_text(f"k,x\n1,{text}\n")
+    run_script(f"COPY (SELECT x::{cast} FROM '{tmp_path}/input.csv') TO '{tmp_path}/output' (FORMAT parquet)")
+    assert read_output(tmp_path / "output")[1] == [(expected,)]
+
+
+CAST_READERS = (
+    *("'0.csv'", "'?.csv'", "input_view", "input_macro()", "read_csv('?.csv', union_by_name = true)"),
+    *("read_csv('?.csv', filename = true)", "read_csv('?.csv', columns = {k: 'INT', x: 'DOUBLE', y: 'DOUBLE'})"),
+)
+CAST_INPUTS = (
+    *("{}", "{}", "{}", "{}", "(FROM {})", "(FROM (FROM {}))", "(SELECT k, y AS x, x AS y FROM {})"),
+    *("(SELECT k, x, x AS y FROM {})", "(SELECT *, 1 FROM {})", "(FROM {} LIMIT 9)", "(FROM {} ORDER BY k)"),
+)
+CAST_ITEMS = (
+    *("x::INT", "x::INT", "x::VARCHAR", "y::INT", "TRY_CAST(x AS INT)", "x::INT + 1", "x::INT::VARCHAR"),
+    *("x", "k", "1", "list_transform([1], lambda v: v + x::INT)", "y::VARCHAR", "TRY(x::INT)"),
+)
+CAST_QUERIES = (
+    *(f"SELECT {{}} FROM {{}} {clause}" for clause in ("", "", "WHERE k > 0", "ORDER BY k", "ORDER BY x", "LIMIT 9")),
+    *("SELECT DISTINCT {} FROM {}", "SELECT {} FROM {} GROUP BY ALL", "SELECT {} FROM {} JOIN range(9) r(k) USING (k)"),
+    "WITH t AS (SELECT {} FROM {}) FROM t UNION ALL FROM t",
+    "WITH t AS (FROM {1}) SELECT {0} FROM t",
+    "SELECT c0 FROM (SELECT {} FROM {}) WHERE c0::VARCHAR <> '2'",
+    "FROM (SELECT k AS id, {} FROM {}) QUALIFY row_number() OVER (PARTITION BY id) = 1",
+    "FROM (SELECT k AS id, {} FROM {}) JOIN range(9) r(id) USING (id)",
+    "FROM (SELECT k AS id, {} FROM {}) ANTI JOIN range(2) r(id) USING (id)",
+    "SELECT max(x::VARCHAR), min(x::VARCHAR), sum(y::INT) FROM {1}",
+    "SELECT {} FROM {} ORDER BY k LIMIT 1",
+    "SELECT x FROM {1} UNION ALL SELECT 'text'",
+    "SELECT {0} FROM {1} UNION ALL BY NAME SELECT x FROM {1}",
+    "SELECT k, '2.50' IN (SELECT x::VARCHAR FROM {1}) AS is_found FROM {1}",
+)
+
+
+@pytest.mark.parametrize("seed", range(50))
+def test_casts_reach_the_csv_reader_in_the_same_plans_as_in_duckdb(tmp_path, monkeypatch, seed):
+    monkeypatch.chdir(tmp_path)
+    for index in range(2):
+        Path(f"{index}.csv").write_text(f"k,x,y\n{index + 1},2.50,4.50\n")
+    generator = random.Random(seed)
+    items = generator.choices(CAST_ITEMS, k=generator.randint(1, 3))
+    rows = generator.choice(CAST_INPUTS).format(generator.choice(CAST_READERS))
+    query = generator.choice(CAST_QUERIES).format(", ".join(f"{x} AS c{i}" for i, x in enumerate(items)), rows)
+    setup = "CREATE VIEW input_view AS FROM '?.csv'; CREATE MACRO input_macro() AS TABLE FROM '0.csv';"
+    script = f"{setup} COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)"
+    run_script(script, seed=seed)
+    assert_matches_duckdb(script, tmp_path / "output")

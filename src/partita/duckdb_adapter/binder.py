@@ -83,6 +83,15 @@ class Binder:
     def serialize_plan(self, sql: str) -> Json:
         return self._serialize(f"json_serialize_plan({quote_string(sql)}, optimize := false)")
 
+    def optimize_query(self, sql: str, disabled_optimizers: Collection[str]) -> Json:
+        """Returns DuckDB's optimized plan, for analysis only."""
+        self.run_statement(f"SET disabled_optimizers = '{','.join(disabled_optimizers)}'")
+        try:
+            plan: Json = self._serialize(f"json_serialize_plan({quote_string(sql)}, optimize := true)")["plans"][0]
+        finally:
+            self.run_statement("RESET disabled_optimizers")
+        return plan
+
     def describe_query(self, sql: str) -> list[tuple[str, str]]:
         """Returns the name and type of each result column."""
         try:
@@ -95,7 +104,8 @@ class Binder:
         try:
             return str(self.connection.sqltype(str(data_type)))
         except duckdb.Error as error:
-            raise PlanningError(f"DuckDB cannot parse the type {data_type}: {error}") from error
+            reason = f"DuckDB cannot parse its name ({str(error).splitlines()[0]})"
+            raise UnsupportedQueryError(f"The type {data_type}", reason, "cast the value") from error
 
     def derive_state_type(self, call: AggregateCall) -> DataType:
         rows = format_empty_relation((attribute.sql, attribute.type) for attribute in find_attributes(*call.operands))
@@ -131,6 +141,9 @@ class Binder:
             raise UnsupportedQueryError(
                 "PIVOT without a list of values", "its columns depend on the data", "write ON column IN (values)"
             )
+        if document.get("error_type", "").lower() == "internal":
+            reason = f"DuckDB fails on its unoptimized plan ({document['error_message'][:80]})"
+            raise UnsupportedQueryError("This query", reason, "move subqueries out of join conditions")
         if document["error"]:
             raise PlanningError(f"{document['error_type'].title()} Error: {document['error_message']}")
         return document

@@ -76,6 +76,8 @@ class ExpressionReader:
     aggregates: list[AggregateCall] = field(default_factory=list)
     windows: list[WindowCall] = field(default_factory=list)
     """These three lists hold everything that was read, for the round-trip check."""
+    cast_results: dict[Expression, Attribute] = field(default_factory=dict)
+    """The casts that a CSV reader applies."""
     row_id: Attribute | None = None
     """Identifies the row for which the next expressions are evaluated, so that they may call random functions."""
 
@@ -100,7 +102,10 @@ class ExpressionReader:
 
     def read_aggregate(self, node: bound.AggregateFunction, columns: Columns, define: Define) -> AggregateCall:
         orders, is_distinct = node.order_bys.orders if node.order_bys else [], node.aggregate_type == "DISTINCT"
-        function = self._read_aggregate_function(node.qname.path[-1], node, orders, is_distinct, columns, define)
+        name = node.qname.path[-1]
+        if name == "count" and not node.children:  # From count(t.*). Its printed form would bind to count_star.
+            name = "count_star"
+        function = self._read_aggregate_function(name, node, orders, is_distinct, columns, define)
         if is_row_identity(function):
             return replace(function, type=BLOB)
         self.aggregates.append(function)
@@ -218,7 +223,8 @@ class ExpressionReader:
                 if cast.is_default_cast:
                     self._check_default_cast(arguments[0].type, target_type)
                 keyword = "TRY_CAST" if cast.try_cast else "CAST"
-                return self._mark_invalid_cast(build_cast(arguments[0], target_type, keyword))
+                value = build_cast(arguments[0], target_type, keyword)
+                return self.cast_results.get(value) or self._mark_invalid_cast(value)
             case "COMPARE_BETWEEN":
                 bounds = bound.decode_node(data, bound.BetweenData)
                 if bounds.lower_inclusive and bounds.upper_inclusive:
@@ -262,6 +268,9 @@ class ExpressionReader:
         else:
             arguments = [self._read(child, columns, lambda_depth) for child in node.children]
             bind_data = _format_bind_data(node.function_data)
+        if node.positional_arguments == 2 and [argument.type for argument in arguments] == [ScalarType.TIMESTAMP_NS]:
+            # The binder renames date_part('year', x) to year(x), an overload that SQL cannot call for this type.
+            name, arguments = "date_part", [build_string(name), *arguments]
         if name in _ARITHMETIC_OPERATORS | {"||"} and len(arguments) == 2:
             call = build_infix(name, arguments, result_type)
             assert isinstance(call, Call)

@@ -1,7 +1,6 @@
 """Finds which columns and struct fields of a table can affect a query's result, including those that it lacks."""
 
 import itertools
-import json
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
@@ -10,12 +9,12 @@ from msgspec.structs import replace
 from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.script import Script
 from partita.duckdb_adapter.tokens import tokenize
-from partita.ir.quoting import quote_string
+from partita.model.errors import PlanningError
 from partita.model.plan import FieldUsage, Source
 
 _PROBE_PREFIX = "__partita_probe_"
 _DISABLED_OPTIMIZERS_SQL = (
-    "(SELECT string_agg(name) FROM duckdb_optimizers() WHERE name NOT IN ('unused_columns', 'cte_inlining'))"
+    "(SELECT list(name) FROM duckdb_optimizers() WHERE name NOT IN ('unused_columns', 'cte_inlining'))"
 )
 _PATTERN_WORDS = ("LIKE", "ILIKE", "GLOB", "SIMILAR", "NOT")
 
@@ -24,7 +23,9 @@ def add_field_usage(
     sources: Sequence[Source], table_prefix: str, queries: Sequence[str], script: Script, binder: Binder
 ) -> tuple[Source, ...]:
     """The queries read source i from the table table_prefix + i."""
-    can_drift = any(source.file_count > 1 or source.format != "parquet" for source in sources)
+    has_structs = any("STRUCT(" in column.type for source in sources for column in source.columns)
+    # The schema of even a single Parquet file lacks the struct fields that have no name.
+    can_drift = has_structs or any(source.file_count > 1 or source.format != "parquet" for source in sources)
     if not can_drift or _has_column_pattern([*queries, *(statement.body for statement in script.setup_statements)]):
         return tuple(sources)
     row_hashes = (f"SELECT hash(__partita_row) FROM ({query}\n) AS __partita_row" for query in queries)
@@ -35,17 +36,16 @@ def add_field_usage(
 
 def _find_field_usage(binder: Binder, query: str, table_names: Sequence[str]) -> list[FieldUsage]:
     """Adds a probe column to each table, and reads what DuckDB's column pruning leaves of it and of the others."""
-    binder.run_statement(f"SET disabled_optimizers = '{binder.evaluate_expression(_DISABLED_OPTIMIZERS_SQL)}'; BEGIN")
+    disabled_optimizers = binder.evaluate_expression(_DISABLED_OPTIMIZERS_SQL)
+    binder.run_statement("BEGIN")
     try:
         for name in table_names:
             binder.run_statement(f"ALTER TABLE {name} ADD COLUMN {_PROBE_PREFIX}{name} VARCHAR")
-        text = binder.evaluate_expression(f"json_serialize_plan({quote_string(query)}, optimize := true)")
-    finally:
-        binder.run_statement("ROLLBACK; RESET disabled_optimizers")
-    try:
-        (plan,) = json.loads(text.replace('"value":NAN', '"value":NaN'))["plans"]
-    except (KeyError, json.JSONDecodeError):  # A star may have passed the probe to something that rejects it.
+        plan = binder.optimize_query(query, disabled_optimizers)
+    except PlanningError:  # A star may have passed the probe to something that rejects it.
         return [FieldUsage()] * len(table_names)
+    finally:
+        binder.run_statement("ROLLBACK")
     paths: dict[str, set[tuple[str, ...]]] = {name: set() for name in table_names}
     for scan in _iterate_scans(plan):
         for column in scan["column_indexes"]:

@@ -9,6 +9,7 @@ import msgspec
 
 from partita.duckdb_adapter import bound_plan
 from partita.duckdb_adapter.binder import Binder
+from partita.duckdb_adapter.csv_casts import ReaderCast, find_reader_casts
 from partita.duckdb_adapter.field_usage import add_field_usage
 from partita.duckdb_adapter.function_registry import list_function_names
 from partita.duckdb_adapter.reader_calls import ReaderCall
@@ -43,6 +44,7 @@ _VIRTUAL_COLUMN_ERROR = re.compile(f'(?:Referenced column|column named) "({"|".j
 class BoundQuery:
     plan: bound_plan.Operator
     column_names: tuple[str, ...]
+    reader_casts: Mapping[int, Mapping[int, ReaderCast]]
 
 
 @dataclass(frozen=True)
@@ -101,7 +103,9 @@ def _bind_query(query: str, binder: Binder, sources: Sequence[Source]) -> BoundQ
         ]
         raise PlanningError(f"{error}{''.join(detections)}") if detections else error from None
     # As in COPY, a subquery renames duplicate columns.
-    return BoundQuery(plan, tuple(name for name, _ in binder.describe_query(f"FROM ({query}\n)")))
+    column_names = tuple(name for name, _ in binder.describe_query(f"FROM ({query}\n)"))
+    csv_table_names = [f"{SOURCE_TABLE_PREFIX}{i}" for i, source in enumerate(sources) if source.format == "csv"]
+    return BoundQuery(plan, column_names, find_reader_casts(query, csv_table_names, binder))
 
 
 class _SourceTables:

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Mapping
 
 from partita.ir.quoting import quote_identifier, quote_string
+from partita.model.plan import Column
 
 
 def format_function_call(file_format: str, path_list: str, options: Mapping[str, str]) -> str:
@@ -13,3 +14,17 @@ def format_function_call(file_format: str, path_list: str, options: Mapping[str,
 def format_path_list(paths: Iterable[str]) -> str:
     """Returns a list argument whose paths DuckDB neither expands as globs nor checks with stat."""
     return "[" + ", ".join(f"{{'filename': {quote_string(path)}}}" for path in paths) + "]"
+
+
+def format_type_struct(columns: Iterable[Column]) -> str:
+    return "{" + ", ".join(f"{quote_string(column.name)}: {quote_string(column.type)}" for column in columns) + "}"
+
+
+def format_schema_map(columns: Iterable[Column]) -> str:
+    """Returns the schema option, which matches columns by name and reads a missing column as NULL."""
+    entries = (
+        f"{quote_string(column.name)}: "
+        f"{{'name': {quote_string(column.name)}, 'type': {quote_string(column.type)}, 'default_value': NULL}}"
+        for column in columns
+    )
+    return "MAP {" + ", ".join(entries) + "}"

@@ -30,6 +30,8 @@ class ReaderReplacer:
     """Of the macro that is being visited, in lower case."""
     _calls: list[tuple[Json, ReaderCall]] = field(default_factory=list)
     """Each replaced reader, with its arguments at that time."""
+    _ctes: list[Json] = field(default_factory=list)
+    """The CTEs in the scope of the visited node, with their readers replaced."""
 
     def check_calls_unchanged(self) -> None:
         """DuckDB evaluates the arguments in a view or a macro when it is used, but they were read at its definition."""
@@ -90,7 +92,11 @@ class ReaderReplacer:
             if ("." in path or "/" in path) and node["table_name"].lower() not in table_names:
                 return self._build_reference(node, edits, ReaderCall(None, (path,)), _get_default_alias(path))
         has_outer_query |= node.get("class") == "SUBQUERY" or node.get("type") == "JOIN"  # Any join may be lateral.
-        result = {key: self._visit(value, edits, table_names, has_outer_query) for key, value in node.items()}
+        result, outer_cte_count = {}, len(self._ctes)
+        for key, value in node.items():
+            result[key] = self._visit(value, edits, table_names, has_outer_query)
+            if key == "cte_map":
+                self._ctes += result[key]["map"]
         for original, item in zip(node.get("select_list", ()), result.get("select_list", ()), strict=True):
             # DuckDB names a column without an alias after the text of its expression.
             if not item["alias"] and item["class"] != "STAR" and item != original:
@@ -103,7 +109,8 @@ class ReaderReplacer:
                 item["alias"] = self.binder.format_column_name(original)
                 edits.add_alias(original, item["alias"])
         if "from_table" in node and any(name in edits.query.lower() for name in VIRTUAL_COLUMNS):
-            check_virtual_columns(result, node["from_table"], has_outer_query, self.binder)
+            check_virtual_columns(result, node["from_table"], has_outer_query, self._ctes, self.binder)
+        del self._ctes[outer_cte_count:]
         return result
 
     def _build_reference(self, node: Json, edits: QueryEdits, call: ReaderCall, default_alias: str) -> Json:

@@ -115,14 +115,13 @@ def _remove_precision(data_type: DataType) -> DataType:
 
 def _is_equivalent(original: Any, rebound: Any, binder: Binder) -> bool:
     """Compares expressions, calls and tuples of them, field by field."""
-    original, rebound = _strip_repeated_calls(original), _strip_repeated_calls(rebound)
-    if isinstance(original, tuple):
-        pairs = zip(original, rebound, strict=True)
-        return len(original) == len(rebound) and all(_is_equivalent(*pair, binder) for pair in pairs)
-    if isinstance(original, Call | AggregateCall | WindowCall) and type(original) is type(rebound):
-        is_same = _is_equivalent(_list_parts(original), _list_parts(rebound), binder)
+    left, right = _strip_repeated_calls(original), _strip_repeated_calls(rebound)
+    if isinstance(left, tuple):
+        return len(left) == len(right) and all(_is_equivalent(*pair, binder) for pair in zip(left, right, strict=True))
+    if isinstance(left, Call | AggregateCall | WindowCall) and type(left) is type(right):
+        is_same = _is_equivalent(_list_parts(left), _list_parts(right), binder)
     else:
-        is_same = original == rebound
+        is_same = left == right
     return is_same or _are_equal_constants(original, rebound, binder)
 
 
@@ -148,14 +147,16 @@ def _list_parts(item: Call | AggregateCall | WindowCall) -> tuple[Any, ...]:
 
 
 def _are_equal_constants(original: Any, rebound: Any, binder: Binder) -> bool:
-    """The binder evaluates some constant arguments, so they come back in another form."""
+    """The binder evaluates some constant arguments, so they come back in another form.
+
+    The values must be equal. Their text also tells -0.0 from 0.0, and 30 days from 1 month unless they are normalized.
+    """
     if not isinstance(original, Call | Literal) or not isinstance(rebound, Call | Literal):
         return False
     if _remove_precision(original.type) != _remove_precision(rebound.type) or find_attributes(original, rebound):
         return False
     try:
-        return bool(
-            binder.evaluate_expression(f"({original.sql})::VARCHAR IS NOT DISTINCT FROM ({rebound.sql})::VARCHAR")
-        )
+        values = (f"row({constant.sql}, ({constant.sql})::VARCHAR)" for constant in (original, rebound))
+        return bool(binder.evaluate_expression(" IS NOT DISTINCT FROM ".join(values)))
     except PlanningError:
         return False

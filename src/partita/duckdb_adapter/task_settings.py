@@ -7,6 +7,8 @@ _DISABLED_OPTIMIZERS = (
     "top_n_window_elimination",
     # parquet_can_have_nan makes NaN the upper bound of every float column, which it would return as max(x).
     "statistics_propagation",
+    # It changes values. csv_casts.py has decided which casts a reader applies, from the plan of the user's query.
+    "type_pushdown",
 )
 TASK_SETTINGS: dict[str, Any] = {
     "threads": 1,

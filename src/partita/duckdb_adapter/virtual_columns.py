@@ -1,11 +1,12 @@
 """Refuses the names that a reader resolves although it does not return them, unlike the table that replaces it."""
 
-from collections.abc import Iterator
-from functools import partial
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any
 
-from partita.duckdb_adapter.binder import Binder, find_expressions
+from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.types import Json
-from partita.model.errors import UnsupportedQueryError
+from partita.ir.quoting import quote_identifier
+from partita.model.errors import PlanningError, UnsupportedQueryError
 
 VIRTUAL_COLUMNS = ("filename", "file_row_number", "file_index")
 _EXPRESSION_CLAUSES = ("select_list", "from_table", "where_clause", "group_expressions", "qualify")
@@ -18,10 +19,12 @@ def refuse_virtual_column(name: str) -> UnsupportedQueryError:
     )
 
 
-def check_virtual_columns(select: Json, original_from: Json, has_outer_query: bool, binder: Binder) -> None:
+def check_virtual_columns(
+    select: Json, original_from: Json, has_outer_query: bool, ctes: Sequence[Json], binder: Binder
+) -> None:
     """Over the empty table, such a name would silently mean an alias or a column of an outer query.
 
-    select has its readers replaced, and original_from is its FROM clause before that.
+    select has its readers replaced, and original_from is its FROM clause before that. ctes are those in scope.
     """
     sort_keys = [key["expression"] for modifier in select["modifiers"] for key in modifier.get("orders", ())]
     sort_keys += [key for modifier in select["modifiers"] for key in modifier.get("distinct_on_targets", ())]
@@ -31,19 +34,41 @@ def check_virtual_columns(select: Json, original_from: Json, has_outer_query: bo
         *(k for k in sort_keys if k["class"] != "COLUMN_REF"),
     ]
     aliases = {item["alias"].lower() for item in select["select_list"]}
+
+    def has_column(table: Json, path: tuple[str, ...]) -> bool:
+        statement = binder.parse_query(f"SELECT {'.'.join(map(quote_identifier, path))} FROM t")
+        statement["node"]["from_table"] = table
+        statement["node"]["cte_map"]["map"] = list({entry["key"].lower(): entry for entry in ctes}.values())
+        try:
+            return bool(binder.describe_query(binder.print_query(statement)))
+        except PlanningError:
+            return False
+
     for reader, reference in _list_replaced_readers(original_from, select["from_table"]):
         for name in _list_virtual_columns(reader):
-            paths = _find_column_paths(clauses, includes_subqueries=has_outer_query or name in aliases)
-            if paths & {(name,), (reference["alias"].lower(), name)} and name not in _list_columns(reference, binder):
+            # With no alias or outer column of that name, an unresolved reference in a subquery fails by itself.
+            resolves = has_column if has_outer_query or name in aliases else lambda table, path: True
+            paths = ((name,), (reference["alias"].lower(), name))
+            if any(_refers_to(clauses, path, resolves) for path in paths) and not has_column(reference, (name,)):
                 raise refuse_virtual_column(name)
 
 
-def _find_column_paths(clauses: list[Json], *, includes_subqueries: bool) -> set[tuple[str, ...]]:
-    """Returns the column references in lower case, with the receivers of calls such as filename.lower()."""
-    search = partial(find_expressions, clauses, includes_subqueries=includes_subqueries)
-    paths = [column["column_names"] for column in search("COLUMN_REF")]
-    paths += [call["qualified_name"]["path"][:-1] for call in search("FUNCTION")]
-    return {tuple(map(str.lower, path)) for path in paths}
+def _refers_to(node: Any, path: tuple[str, ...], resolves: Callable[[Json, tuple[str, ...]], bool]) -> bool:
+    """Whether a syntax tree names the column path, outside the subqueries whose own FROM clause resolves it."""
+    if isinstance(node, list):
+        return any(_refers_to(child, path, resolves) for child in node)
+    if not isinstance(node, dict):
+        return False
+    match node:
+        case {"class": "COLUMN_REF", "column_names": names} | {
+            "class": "FUNCTION",
+            "qualified_name": {"path": [*names, _]},
+        } if tuple(map(str.lower, names)) == path:
+            return True
+    is_found = _refers_to(list(node.values()), path, resolves)
+    if is_found and "from_table" in node and resolves(node["from_table"], path):
+        return _refers_to(node["cte_map"], path, resolves)
+    return is_found
 
 
 def _list_replaced_readers(original: Json, replaced: Json) -> Iterator[tuple[Json, Json]]:
@@ -57,9 +82,3 @@ def _list_replaced_readers(original: Json, replaced: Json) -> Iterator[tuple[Jso
 def _list_virtual_columns(reader: Json) -> list[str]:
     name = reader["function"]["function_name"] if "function" in reader else reader["table_name"]
     return [column for column in VIRTUAL_COLUMNS if column != "file_row_number" or "parquet" in name.lower()]
-
-
-def _list_columns(reference: Json, binder: Binder) -> list[str]:
-    statement = binder.parse_query("FROM t")
-    statement["node"]["from_table"] = reference
-    return [name.lower() for name, _ in binder.describe_query(binder.print_query(statement))]

@@ -281,8 +281,10 @@ def build_integer(value: int, integer_type: DataType = INTEGER) -> Expression:
 
 def get_integer_value(expression: Expression) -> int | None:
     """Returns the value of an integer literal, looking through casts to other integer types."""
-    if isinstance(expression, Call) and expression.name == "CAST" and expression.type in INTEGER_TYPES:
-        return get_integer_value(expression.arguments[0])
+    if expression.type not in INTEGER_TYPES:
+        return None
+    while isinstance(expression, Call) and expression.name == "CAST" and expression.type in INTEGER_TYPES:
+        expression = expression.arguments[0]
     match = re.fullmatch(r"[(']?(-?[0-9]+)[)']?", expression.sql) if isinstance(expression, Literal) else None
     return int(match[1]) if match else None
 

@@ -9,11 +9,11 @@ from collections.abc import Mapping
 import msgspec
 import xxhash
 
+from partita.duckdb_adapter.reader_sql import format_schema_map
 from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, Call, ClockValue, Expression
 from partita.model.functions import POSITIONED_PREFIX
 from partita.model.plan import Source
-from partita.sources.reader import format_schema_map
 
 RESULT_VERSION = 1
 """Increment it when a change of Partita or DuckDB changes a computed value. Nothing stored is reused after that."""

@@ -12,10 +12,11 @@ from partita.duckdb_adapter.bound_expressions import ExpressionReader
 from partita.duckdb_adapter.databases import borrow_database
 from partita.duckdb_adapter.front_end import BoundScript, SourceResolver, bind_script
 from partita.duckdb_adapter.functions import register_functions
-from partita.duckdb_adapter.lowering.query import lower_plan
+from partita.duckdb_adapter.lowering.query import lower_query
 from partita.duckdb_adapter.round_trip import check_round_trip
 from partita.duckdb_adapter.script import Script
 from partita.duckdb_adapter.workarounds.index_list_slices import index_list_slices
+from partita.duckdb_adapter.workarounds.propagate_nulls import propagate_nulls
 from partita.duckdb_adapter.workarounds.simplify_trims import simplify_trims
 from partita.duckdb_adapter.workarounds.wrap_last_values import wrap_last_values
 from partita.ir.context import PlanContext
@@ -101,6 +102,7 @@ NORMALIZING_RULES: tuple[Rule, ...] = (
     wrap_last_values,
     simplify_trims,
     index_list_slices,
+    propagate_nulls,
 )
 RULES: tuple[Rule, ...] = (
     remove_empty_inputs,
@@ -202,7 +204,7 @@ def open_logical_plan(
         context.notes += [f"SET {name} is ignored: it only tunes a single process" for name in bound.ignored_settings]
         reader = ExpressionReader(Binder(cursor), function_names)
         outputs = [
-            replace(lower_plan(query.plan, query.column_names, reader, context), member_index=index)
+            replace(lower_query(query, reader, context), member_index=index)
             for index, query in enumerate(bound.queries)
         ]
         root = build_member_root(outputs) if script.members else outputs[0]

@@ -7,14 +7,13 @@ import duckdb
 
 from partita.duckdb_adapter.databases import borrow_database
 from partita.duckdb_adapter.reader_options import evaluate_option
+from partita.duckdb_adapter.reader_sql import format_schema_map, format_type_struct
 from partita.ir.quoting import format_empty_relation
 from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.model.plan import Column, InputFile, Source
 from partita.model.table import TableFile
 from partita.sources.errors import translate_os_error
 from partita.sources.estimates import estimate_source
-from partita.sources.reader import format_schema_map
-from partita.sources.schema import format_type_struct
 from partita.sources.versions import read_file_version
 from partita.storage.delta.features import check_readable
 from partita.storage.delta.log import LOG_DIRECTORY, list_versions, resolve_log_path

@@ -1,10 +1,10 @@
 """Writes the SQL that reads some files of a source as DuckDB reads them within the whole listing."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
 from partita.duckdb_adapter.reader_sql import format_function_call, format_path_list
 from partita.ir.quoting import quote_identifier, quote_string, quote_string_list
-from partita.model.plan import Column, Source
+from partita.model.plan import Source
 
 FILENAME_COLUMN = "__partita_filename"
 SCHEMA_PATH_PREFIX = "/./././."
@@ -31,13 +31,3 @@ def format_reader_call(source: Source, paths: Sequence[str], file_number_column:
         f"(SELECT {', '.join(columns)} FROM {format_function_call(source.format, path_list, options)} "
         f"WHERE NOT starts_with({filename}, {quote_string(SCHEMA_PATH_PREFIX)}))"
     )
-
-
-def format_schema_map(columns: Iterable[Column]) -> str:
-    """Returns the schema option, which matches columns by name and reads a missing column as NULL."""
-    entries = (
-        f"{quote_string(column.name)}: "
-        f"{{'name': {quote_string(column.name)}, 'type': {quote_string(column.type)}, 'default_value': NULL}}"
-        for column in columns
-    )
-    return "MAP {" + ", ".join(entries) + "}"

@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 
 import duckdb
@@ -10,12 +10,17 @@ import duckdb
 from partita.duckdb_adapter.databases import use_threads
 from partita.duckdb_adapter.error_texts import is_storage_fault
 from partita.duckdb_adapter.reader_options import FILE_OPTIONS, evaluate_option
-from partita.duckdb_adapter.reader_sql import format_function_call, format_path_list
+from partita.duckdb_adapter.reader_sql import (
+    format_function_call,
+    format_path_list,
+    format_schema_map,
+    format_type_struct,
+)
+from partita.duckdb_adapter.type_members import format_without_unnamed_fields
 from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.errors import UnsupportedQueryError
 from partita.model.plan import Column
 from partita.sources.hive import parse_partitions, select_representative_paths
-from partita.sources.reader import format_schema_map
 
 MAX_SCHEMA_FILE_COUNT = 256
 """Applies where no option can pin what DuckDB detected, so that every task samples the schema files again."""
@@ -117,7 +122,6 @@ def _bind_schema(
     elif file_format != "json" and is_union:
         pinned_options |= {"schema": format_schema_map(file_columns), "union_by_name": "false"}
         pinned_options.pop("auto_detect", None)  # union_by_name overrides it.
-        pinned_options.pop("auto_detect", None)  # union_by_name overrides it.
     elif file_format == "parquet":
         pinned_options["bound_schema"] = format_type_struct(columns)
     elif len(paths) > 1:
@@ -185,8 +189,10 @@ def _bind_columns(
     connection: duckdb.DuckDBPyConnection, file_format: str, paths: Sequence[str], options: Mapping[str, str]
 ) -> tuple[Column, ...]:
     call = format_function_call(file_format, format_path_list(paths), options)
-    rows = connection.execute(f"DESCRIBE FROM {call}").fetchall()
-    return tuple(Column(name, type_name) for name, type_name, *_ in rows)
+    result = connection.execute(f"FROM {call} LIMIT 0")
+    types = {name: format_without_unnamed_fields(sql_type) for name, sql_type, *_ in result.description}
+    result.fetchall()
+    return tuple(Column(name, type_name) for name, type_name in types.items())
 
 
 def _refuse_unnamed_columns(
@@ -241,7 +247,3 @@ def _build_filename_expressions(column_name: str | None, paths: Sequence[str]) -
             "write all paths in the same way",
         )
     return {column_name: f"substr({quote_identifier(column_name)}, {len(os.path.join(os.getcwd(), '')) + 1})"}
-
-
-def format_type_struct(columns: Iterable[Column]) -> str:
-    return "{" + ", ".join(f"{quote_string(column.name)}: {quote_string(column.type)}" for column in columns) + "}"

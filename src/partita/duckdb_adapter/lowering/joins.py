@@ -39,6 +39,7 @@ _JOIN_KINDS: dict[str, JoinKind] = {
     "MARK": "mark",
 }
 _INEQUALITIES = ("<", "<=", ">", ">=")
+_NULL_SAFE_COMPARISONS = (NULL_SAFE_EQUAL, "IS DISTINCT FROM")
 _MULTIPLE_ROWS_MESSAGE = "More than one row returned by a subquery used as an expression"
 
 
@@ -151,7 +152,7 @@ def _read_conditions(
 
 def _add_mark(join: Join, comparisons: Sequence[Call], context: PlanContext) -> Join:
     """The null-safe comparisons select the subquery's rows for a correlated value; the others come from IN or ANY."""
-    in_comparisons = tuple(comparison for comparison in comparisons if comparison.name != NULL_SAFE_EQUAL)
+    in_comparisons = tuple(comparison for comparison in comparisons if comparison.name not in _NULL_SAFE_COMPARISONS)
     is_row_inequality = len(in_comparisons) > 1 and any(comparison.name != "=" for comparison in in_comparisons)
     # Here DuckDB compares rows field by field or as whole values, depending on what its optimizer does.
     has_open_null_rule = any(
@@ -162,7 +163,7 @@ def _add_mark(join: Join, comparisons: Sequence[Call], context: PlanContext) -> 
         raise UnsupportedQueryError("This ANY or ALL comparison", "its NULL rules are not known", "use EXISTS")
     return replace(
         join,
-        conditions=tuple(comparison for comparison in comparisons if comparison.name == NULL_SAFE_EQUAL),
+        conditions=tuple(comparison for comparison in comparisons if comparison.name in _NULL_SAFE_COMPARISONS),
         in_comparisons=in_comparisons,
         mark=Attribute(context.allocate_id(), "has_match", BOOLEAN, 1, 2),
     )

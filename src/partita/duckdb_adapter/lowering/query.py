@@ -10,9 +10,11 @@ import msgspec
 from partita.duckdb_adapter import bound_plan as bound
 from partita.duckdb_adapter.bound_expressions import ROW_IDENTITY_NAME, ExpressionReader, refuse_construct
 from partita.duckdb_adapter.constants import read_constant
+from partita.duckdb_adapter.front_end import BoundQuery
 from partita.duckdb_adapter.lowering.aggregates import lower_aggregate, lower_distinct, lower_window
 from partita.duckdb_adapter.lowering.joins import lower_join, lower_set_operation
 from partita.duckdb_adapter.lowering.output_order import is_order_promised
+from partita.duckdb_adapter.lowering.reader_casts import apply_reader_casts
 from partita.duckdb_adapter.lowering.relation import Relation, select_columns
 from partita.duckdb_adapter.randomness import RANDOM_FUNCTIONS
 from partita.duckdb_adapter.readers import SOURCE_TABLE_PREFIX
@@ -57,22 +59,21 @@ UNLIMITED_COUNT = 1 << 61
 _SERIES_FUNCTIONS = ("range", "generate_series")
 
 
-def lower_plan(
-    plan: bound.Operator, column_names: tuple[str, ...], reader: ExpressionReader, context: PlanContext
-) -> Output:
-    relation = _Lowering(plan, reader, context).lower(plan)
-    orders = relation.orders if relation.orders and is_order_promised(plan) else ()
-    return Output(relation.operator, relation.attributes, column_names, orders)
+def lower_query(query: BoundQuery, reader: ExpressionReader, context: PlanContext) -> Output:
+    relation = _Lowering(query, reader, context).lower(query.plan)
+    orders = relation.orders if relation.orders and is_order_promised(query.plan) else ()
+    return Output(relation.operator, relation.attributes, query.column_names, orders)
 
 
 class _Lowering:
-    def __init__(self, plan: bound.Operator, reader: ExpressionReader, context: PlanContext) -> None:
+    def __init__(self, query: BoundQuery, reader: ExpressionReader, context: PlanContext) -> None:
+        self._reader_casts = query.reader_casts
         self._reader = reader
         self._context = context
         self._domains: list[tuple[int, tuple[Attribute, ...]]] = []
         self._ctes: dict[int, Callable[[], Relation]] = {}
         self._cte_reference_counts = Counter(
-            node.cte_index for node in _walk_nodes(plan) if isinstance(node, bound.CteReference)
+            node.cte_index for node in _walk_nodes(query.plan) if isinstance(node, bound.CteReference)
         )
 
     def lower(self, node: bound.Operator) -> Relation:
@@ -244,6 +245,8 @@ class _Lowering:
         passed_columns: tuple[Attribute | None, ...] = ()
         if table_name.startswith(SOURCE_TABLE_PREFIX):
             relation = self._create_scan(int(table_name.removeprefix(SOURCE_TABLE_PREFIX)), types)
+            if casts := self._reader_casts.get(node.table_index):
+                relation = apply_reader_casts(relation, casts, self._reader, self._context)
         elif name in (*_SERIES_FUNCTIONS, "unnest") and children:
             relation = self._lower_lateral_function(name, children[0], node, types)
             passed_columns = tuple(children[0].columns[index] for index in node.projected_input)

@@ -90,6 +90,9 @@ class ContentChecker:
             return not self._has_detected_types or self._finder.check_file(readable_path, readable_path != path)
         except duckdb.OutOfMemoryException:
             raise
+        except (duckdb.InternalException, duckdb.FatalException) as error:
+            # The database is invalid now, so every further file would appear to have a defect.
+            raise PermanentTaskError(f"DuckDB failed on input file {path}: {shorten_message(error)}") from error
         except duckdb.Error as error:
             message = shorten_message(error).replace(readable_path, path)
             raise (StorageUnavailableError if is_storage_fault(error) else ValueError)(message) from error

@@ -36,6 +36,10 @@ class _Selection:
 
     orders: tuple[SortKey, ...]
     conditions: tuple[Expression, ...]
+    prefers_last_tie: bool
+
+    def break_ties(self, ties: tuple[SortKey, ...]) -> tuple[SortKey, ...]:
+        return _append_orders(self.orders, _reverse_orders(ties) if self.prefers_last_tie else ties)
 
 
 def select_rows(root: Operator, context: PlanContext) -> Operator:
@@ -82,22 +86,24 @@ def _select_row(aggregate: Aggregate, context: PlanContext) -> Operator:
         if selection.conditions
     }
     values = {r: _build_result(aggregate.calls[r].arguments[0], widest, flags.get(widest)) for r in selections[widest]}
-    orders = widest.orders if widest not in flags else (SortKey(flags[widest], is_descending=True), *widest.orders)
+    flag_orders = (SortKey(flags[widest], is_descending=True),) if widest in flags else ()
     child, ties = add_source_order(definitions.extend(aggregate.child), context)
     if len(values) == len(aggregate.calls):
-        return Project(TopK(child, aggregate.keys, _append_orders(orders, ties), 1), aggregate.attributes, values)
+        return Project(
+            TopK(child, aggregate.keys, flag_orders + widest.break_ties(ties), 1), aggregate.attributes, values
+        )
 
     child, row_id = add_row_id(child, context)
     ties = _append_orders(ties, (SortKey(row_id),))
     calls = {result: call for result, call in aggregate.calls.items() if result not in values}
     for selection, results in selections.items():
         for result in calls.keys() & results:
-            call_orders = _append_orders(selection.orders, ties)
+            call_orders = selection.break_ties(ties)
             arguments = calls[result].arguments[:1]
             calls[result] = AggregateCall(
                 "first", arguments, result.type, filter=flags.get(selection), orders=call_orders
             )
-    selector = AggregateCall("first", (), row_id.type, orders=_append_orders(orders, ties))
+    selector = AggregateCall("first", (), row_id.type, orders=flag_orders + widest.break_ties(ties))
     return Project(select_attributes(Aggregate(child, aggregate.keys, calls), selector), aggregate.attributes, values)
 
 
@@ -132,10 +138,10 @@ def _describe_selection(call: AggregateCall, child: Operator, definitions: Defin
     is_descending = "max" in call.name  # In a tuple, NULL is the largest value.
     orders = (*(SortKey(definitions.define(member), is_descending, is_descending) for member in members), *call.orders)
     if call.name == "last":
-        orders = tuple(SortKey(key.attribute, not key.is_descending, not key.is_nulls_first) for key in orders)
+        orders = _reverse_orders(orders)
     required = [value, *keys] if kind == "non_null_value" else keys
     conditions = [build_null_test(item, is_null=False) for item in required if not _find_packing(item, child)]
-    return _Selection(orders, (*conditions, *filter(None, [call.filter])))
+    return _Selection(orders, (*conditions, *filter(None, [call.filter])), call.name == "last")
 
 
 def _find_packing(value: Expression, operator: Operator) -> Call | None:
@@ -151,6 +157,10 @@ def _build_result(value: Expression, selection: _Selection, is_candidate: Attrib
     if is_candidate is None or selection.conditions == (build_null_test(value, is_null=False),):
         return value
     return build_case([(is_candidate, value)], build_cast(NULL, value.type))
+
+
+def _reverse_orders(orders: tuple[SortKey, ...]) -> tuple[SortKey, ...]:
+    return tuple(SortKey(key.attribute, not key.is_descending, not key.is_nulls_first) for key in orders)
 
 
 def _append_orders(orders: tuple[SortKey, ...], ties: tuple[SortKey, ...]) -> tuple[SortKey, ...]:

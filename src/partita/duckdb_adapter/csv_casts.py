@@ -1,0 +1,122 @@
+"""Finds the casts that DuckDB's type_pushdown optimizer hands to a CSV reader, which then casts the file's text.
+
+That changes values: 1.005 becomes the DECIMAL 1.01 in the reader, and 1.00 by way of the detected DOUBLE. The optimizer
+runs after most others, so its rule is applied to DuckDB's optimized plan over the tables that stand for the readers.
+"""
+
+from collections.abc import Collection, Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from partita.duckdb_adapter import bound_plan as bound
+from partita.duckdb_adapter.binder import Binder
+from partita.duckdb_adapter.types import Json, read_type
+from partita.ir.types import DataType
+from partita.model.errors import PlanningError
+
+_TABLE_ONLY_OPTIMIZERS = (
+    *("statistics_propagation", "late_materialization", "row_group_pruner", "sampling_pushdown"),
+    *("scalar_fn_pushdown", "common_subplan", "window_self_join"),
+)
+"""These need statistics, row ids or a serializable scan, which a CSV reader lacks."""
+
+
+@dataclass(frozen=True)
+class ReaderCast:
+    keyword: str
+    type: DataType
+
+
+def find_reader_casts(query: str, csv_table_names: Collection[str], binder: Binder) -> dict[int, dict[int, ReaderCast]]:
+    """Returns the casts by the table index of the scan, and by the index of the column in its table."""
+    if not csv_table_names:
+        return {}
+
+    def list_scan_indexes(plan: Json) -> list[int]:
+        scans = (node for node in _walk_plan(plan) if node["type"] == "LOGICAL_GET")
+        return [s["table_index"] for s in scans if (s.get("function_data") or {}).get("table") in csv_table_names]
+
+    (plan,) = binder.serialize_plan(query)["plans"]
+    nodes, scan_indexes = list(_walk_plan(plan)), list_scan_indexes(plan)
+    cte_indexes = [node["cte_index"] for node in nodes if node["type"] == "LOGICAL_CTE_REF"]
+    ctes = (node for node in nodes if node["type"] == "LOGICAL_MATERIALIZED_CTE")
+    # To inline a CTE twice, DuckDB would have to serialize its reader.
+    has_shared_reader = any(
+        cte_indexes.count(c["table_index"]) > 1 and list_scan_indexes(c["children"][0]) for c in ctes
+    )
+    try:
+        optimized = binder.optimize_query(query, (*_TABLE_ONLY_OPTIMIZERS, *["cte_inlining"] * has_shared_reader))
+    except PlanningError:
+        return {}
+    optimized_indexes = list_scan_indexes(optimized)
+    if len(set(optimized_indexes) & set(scan_indexes)) < len(optimized_indexes):
+        return {}  # A copy of a scan may use the column without its cast.
+    subquery_indexes = {
+        node["table_index"]
+        for node in nodes
+        if node["type"] == "LOGICAL_PROJECTION" and node["children"][0].get("table_index") in scan_indexes
+    }
+    casts = {}
+    for node in _walk_plan(optimized):
+        if node["type"] == "LOGICAL_PROJECTION" and (by_reference := _find_sole_casts(node["expressions"])):
+            scan, columns = _trace_columns(node["children"][0], subquery_indexes)
+            if scan.get("table_index") in scan_indexes and not _has_filter(scan["table_filters"]):
+                pairs = {(columns[index], cast) for index, cast in by_reference.items()}
+                used_columns = [column for column, _ in pairs]
+                casts[scan["table_index"]] = {c: cast for c, cast in pairs if cast and used_columns.count(c) == 1}
+    return casts
+
+
+def _walk_plan(node: Json) -> Iterator[Json]:
+    yield node
+    for child in node["children"]:
+        yield from _walk_plan(child)
+
+
+def _find_sole_casts(select_list: Sequence[Json]) -> dict[int, ReaderCast | None]:
+    """Maps each referenced column to a cast if a select item is that cast, and all later uses are alike.
+
+    Only a list of references and casts qualifies.
+    """
+    casts: dict[int, ReaderCast | None] = {}
+
+    def visit_node(node: Any, is_select_item: bool = False) -> None:
+        match node:
+            case {"type": "BOUND_REF", "index": index}:
+                casts[index] = None
+            case {"type": "OPERATOR_CAST", "children": [{"type": "BOUND_REF", "index": index}]}:
+                keyword = "TRY_CAST" if node["function_data"]["try_cast"] else "CAST"
+                cast = ReaderCast(keyword, read_type(bound.decode_node(node["return_type"], bound.Type)))
+                if index in casts or is_select_item:
+                    casts[index] = cast if casts.get(index, cast) == cast else None
+            case dict() if "lambda_expr" not in node:
+                visit_node(list(node.values()))
+            case list():
+                for child in node:
+                    visit_node(child)
+
+    if all(item["type"] in ("BOUND_REF", "OPERATOR_CAST") for item in select_list):
+        for item in select_list:
+            visit_node(item, is_select_item=True)
+    return casts if any(casts.values()) else {}
+
+
+def _trace_columns(node: Json, subquery_indexes: Collection[int], can_skip: bool = True) -> tuple[Json, list[int]]:
+    """Descends past the subquery around a table and one other projection of bare references.
+
+    Returns the operator below them and, if that is a scan, the table's column for each column of node.
+    """
+    if node["type"] == "LOGICAL_GET":
+        columns = [column["index"] for column in node["column_indexes"]]
+        return node, [columns[index] for index in node["projection_ids"]] or columns
+    if node["type"] != "LOGICAL_PROJECTION" or any(item["type"] != "BOUND_REF" for item in node["expressions"]):
+        return node, []
+    if not (is_subquery := node["table_index"] in subquery_indexes) and not can_skip:
+        return node, []
+    scan, columns = _trace_columns(node["children"][0], subquery_indexes, can_skip and is_subquery)
+    return scan, columns and [columns[item["index"]] for item in node["expressions"]]
+
+
+def _has_filter(table_filters: Json) -> bool:
+    """Over a CSV reader, it would be an operator of its own. The optional filter of a Top-N would not."""
+    return any("optional" not in str(item).lower() for items in table_filters.values() for item in items)

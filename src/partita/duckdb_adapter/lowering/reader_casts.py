@@ -1,0 +1,57 @@
+"""Lowers the scan of a CSV reader that applies casts itself."""
+
+from collections.abc import Mapping
+from dataclasses import replace
+
+import msgspec
+
+from partita.duckdb_adapter.bound_expressions import ExpressionReader
+from partita.duckdb_adapter.csv_casts import ReaderCast
+from partita.duckdb_adapter.lowering.relation import Relation
+from partita.duckdb_adapter.reader_sql import format_schema_map, format_type_struct
+from partita.ir.context import PlanContext
+from partita.ir.expressions import build_cast
+from partita.ir.operators import Scan, extend_operator
+from partita.ir.quoting import quote_identifier
+from partita.model.plan import Column, Source
+
+_TYPE_OPTIONS = ("types", "dtypes", "column_types")
+
+
+def apply_reader_casts(
+    relation: Relation, casts: Mapping[int, ReaderCast], reader: ExpressionReader, context: PlanContext
+) -> Relation:
+    """Gives the scan a source of its own. Only expressions that DuckDB prunes still read a column without its cast."""
+    scan = relation.operator
+    assert isinstance(scan, Scan)
+    source, outputs, columns = scan.source, list(scan.outputs), list(scan.source.columns)
+    expressions, reader_types, definitions = dict(source.column_expressions), {}, {}
+    for index, cast in sorted(casts.items()):
+        if (column := outputs[index]).name in source.generated_column_names:
+            continue
+        outputs[index] = replace(context.copy_attribute(column), type=cast.type)
+        columns[index] = Column(column.name, context.engine.format_type(cast.type))
+        reader_types[column.name] = columns[index].type if cast.keyword == "CAST" else "VARCHAR"
+        expressions[column.name] = f"{cast.keyword}({quote_identifier(column.name)} AS {cast.type})"
+        reader.cast_results[build_cast(column, cast.type, cast.keyword)] = outputs[index]
+        definitions[column] = build_cast(outputs[index], column.type, "TRY_CAST")
+    if not definitions:
+        return relation
+    options = _state_types(source, reader_types)
+    source = msgspec.structs.replace(source, options=options, columns=tuple(columns), column_expressions=expressions)
+    context.sources.append(source)
+    context.listings.append(context.listings[scan.source_index])
+    scan = Scan(tuple(outputs), len(context.sources) - 1, source)
+    return replace(relation, operator=extend_operator(scan, definitions))
+
+
+def _state_types(source: Source, types: Mapping[str, str]) -> dict[str, str]:
+    """Returns the source's options, with which the reader returns the named columns in these types."""
+    stored_columns = (column for column in source.columns if column.name not in source.generated_column_names)
+    columns = [Column(column.name, types.get(column.name, column.type)) for column in stored_columns]
+    options = {name: value for name, value in source.options.items() if name not in _TYPE_OPTIONS}
+    if "schema" in options:
+        return source.options | {"schema": format_schema_map(columns)}
+    if "columns" in options:
+        return options | {"columns": format_type_struct(columns)}
+    return options | {"types": format_type_struct(c for c in columns if c.name in types or options != source.options)}
