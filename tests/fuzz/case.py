@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 from pathlib import Path
 
+from partita.ir.quoting import quote_string
+
 
 @dataclass(frozen=True)
 class Query:
@@ -22,6 +24,16 @@ class Query:
     """Whether it joins millions of pairs of rows, which takes minutes with shrunken buffers."""
     other_outputs: tuple["Query", ...] = ()
     """Further COPY statements of the script. They have no setup of their own."""
+    reordered_forms: tuple[str, ...] = ()
+    """sql with its input rows in other orders."""
+    needs_optimizer: bool = False
+    """Whether DuckDB's optimizer defines the expected values, so that a simpler plan is no evidence."""
+
+    def format_copy(self, directory: Path) -> str:
+        return ";\n".join(
+            f"COPY ({output.sql}) TO {quote_string(str(path))} (FORMAT parquet, {output.copy_options})"
+            for path, output in self.locate_outputs(directory).items()
+        )
 
     def locate_outputs(self, directory: Path) -> dict[Path, "Query"]:
         """Returns the query of each COPY statement by its target."""

@@ -14,6 +14,7 @@ from tests.fuzz.positions import generate_position_query
 from tests.fuzz.values import TableBuilder, load_samples
 
 _MAX_ATTEMPT_COUNT = 60
+_ROW_ORDER_COUNT = 64
 _MAX_RESULT_LENGTH = 100_000
 _SKIPPED_FUNCTIONS = re.compile("__.*|pg_sleep|sleep_ms|write_log")
 _AGGREGATE_MACROS = re.compile("geomean|geometric_mean|wavg|weighted_avg|(json|variant)_group_.*")
@@ -140,8 +141,10 @@ class CatalogGenerator:
         rows = call.table.write_files(self._connection, self._directory)
         order = self._random.choice(["", f" ORDER BY {_SHUFFLED_ID}"])
         other = self._random.choice(["", "", ", count(*) AS n", ", count(DISTINCT id % 5) AS n"])
-        sql = template.format(f"{self._remove_uncertainty(call, value)} AS x{other} FROM ({rows}{order})")
-        return Query("", sql, subjects=(f"aggregate {call.overload.name}",))
+        orders = [order, *(f" ORDER BY hash(id * 64 + {index})" for index in range(_ROW_ORDER_COUNT))]
+        select_list = f"{self._remove_uncertainty(call, value)} AS x{other}"
+        sql, *forms = (template.format(f"{select_list} FROM ({rows}{order})") for order in orders)
+        return Query("", sql, subjects=(f"aggregate {call.overload.name}",), reordered_forms=tuple(forms))
 
     def generate_window_query(self) -> Query:
         call = self._choose_call(self._random.choice(["aggregate", "window"]))

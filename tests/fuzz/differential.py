@@ -4,7 +4,7 @@ import random
 import re
 import shutil
 import traceback
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
@@ -13,10 +13,17 @@ import msgspec
 
 from partita.client.request import JobRequest
 from partita.client.submission import submit_to_cluster
-from partita.ir.quoting import quote_string
 from partita.model.errors import PermanentTaskError, UnsupportedQueryError
 from partita.model.plan import BucketedInput, ExchangeInput, FetchInput, Plan, ShardedSink
 from partita.model.settings import JobSettings
+from tests.fuzz.arbitration import (
+    ORACLE_SETTINGS,
+    WITHOUT_OPTIMIZER,
+    is_internal_error_of_file,
+    matches_other_row_order,
+    matches_simpler_plan,
+    run_alternative,
+)
 from tests.fuzz.case import Query
 from tests.fuzz.comparison import describe_difference, read_rows
 from tests.fuzz.expressions import UNGUARDED
@@ -34,18 +41,17 @@ _MAX_FAULT_COUNT = 4
 _OBSERVED_FEATURES = {*FAULT_KINDS, "MergeTask", "CompactionTask", "CommitSplit"}
 _EMPTY_RESULT_ACCEPTANCE = 0.15
 _DATA_ERROR = re.compile("Conversion Error|Out of Range Error")
-_ORACLE_SETTINGS = {
-    "threads": 1,
-    "autoinstall_known_extensions": False,
-    "enable_external_file_cache": False,  # Seeds reuse file names.
-    "disabled_optimizers": "top_n_window_elimination",  # duckdb#23677
-}
-_WITHOUT_OPTIMIZER = "PRAGMA disable_optimizer;"
-_SIMPLER_PLANS = (_WITHOUT_OPTIMIZER, "SET nested_loop_join_threshold = 1000000;")
-"""Each makes DuckDB avoid code that has returned wrong rows: its optimizer, and IEJoin."""
 
 Status = Literal[
-    "matched", "refused", "refused_if_large", "data_error", "skipped_row_error", "lossy_input", "oracle_fault", "failed"
+    "matched",
+    "refused",
+    "refused_if_large",
+    "data_error",
+    "skipped_row_error",
+    "lossy_input",
+    "order_dependent",
+    "oracle_fault",
+    "failed",
 ]
 
 
@@ -57,7 +63,8 @@ class Outcome:
     data_error: an unguarded cast failed the job, as it does in DuckDB without its optimizer.
     skipped_row_error: an unguarded cast failed on a row that DuckDB skips, as when the other side of a join is empty.
     lossy_input: the job failed on a value or a CSV row that DuckDB silently alters or drops.
-    oracle_fault: DuckDB crashed, or the output differs from DuckDB's and equals DuckDB's with a simpler plan."""
+    order_dependent: a NaN, an infinity or the sign of a zero differs, as in DuckDB with the input in another order.
+    oracle_fault: DuckDB crashed, fails on an input file as the job did, or returns the output with a simpler plan."""
     detail: str = ""
     reproduction: str = ""
     features: tuple[str, ...] = ()
@@ -74,7 +81,7 @@ class DifferentialCheck:
     def __init__(
         self, generator_name: str, dataset_index: int, directory: Path, storage_directory: str | None = None
     ) -> None:
-        self._database = duckdb.connect(config=_ORACLE_SETTINGS)
+        self._database = duckdb.connect(config=ORACLE_SETTINGS)
         self._generate_query = create_query_source(generator_name, dataset_index, self._database, directory)
         self._storage_directory = storage_directory
         self._script_path = directory / SCRIPT_NAME
@@ -99,7 +106,7 @@ class DifferentialCheck:
         )
         if seed % 8 == 5 and not (settings.bucket_output_by or query.other_outputs or query.copy_options):
             settings = msgspec.structs.replace(settings, shard_count=seed % 7 + 1)
-        script = f"{query.setup}\n{_format_copy(query, self._output_directory)}"
+        script = f"{query.setup}\n{query.format_copy(self._output_directory)}"
         size_factor = generator.choice([1, 1, 1, 1, 1, 100, 10**9])
         buffer_divisor = generator.choice([1, 1, 1 if query.is_quadratic else 8192])
         is_remote = seed % 3 == 0
@@ -114,18 +121,19 @@ class DifferentialCheck:
         except Exception as error:
             status: Status = "failed"
             if isinstance(error, PermanentTaskError) and _DATA_ERROR.search(str(error)) and UNGUARDED in script:
-                status = "skipped_row_error" if self._run_alternative(query, _WITHOUT_OPTIMIZER) else "data_error"
+                succeeds = run_alternative(query, WITHOUT_OPTIMIZER, self._alternative_path)
+                status = "skipped_row_error" if succeeds else "data_error"
             elif isinstance(error, PermanentTaskError) and _reports_loss(str(error), query):
                 status = "lossy_input"
+            elif isinstance(error, PermanentTaskError) and is_internal_error_of_file(str(error)):
+                status = "oracle_fault"
             return Outcome(
                 seed, status, "".join(traceback.format_exception(error, limit=-3, chain=False)), reproduction
             )
         difference = self._describe_difference(query, self._expected_path)
         if difference is None:
             return Outcome(seed, "matched", "", reproduction, tuple(sorted(features)), query.subjects)
-        return Outcome(
-            seed, "oracle_fault" if self._matches_simpler_plan(query) else "failed", difference, reproduction
-        )
+        return Outcome(seed, self._classify_mismatch(query), difference, reproduction)
 
     def _run_job(self, script: str, settings: JobSettings, seed: int, is_scheduled: bool) -> set[str]:
         """Returns the job's features. If is_scheduled, the real scheduler runs it, with scaled limits and faults."""
@@ -160,10 +168,10 @@ class DifferentialCheck:
                 with self._database.cursor() as cursor:
                     cursor.execute("".join(f"RESET {name};" for name in SETTINGS))
                     query = self._generate_query(cursor, generator)
-                    cursor.execute(f"{query.setup} {_format_copy(query, self._expected_path)}")
+                    cursor.execute(f"{query.setup} {query.format_copy(self._expected_path)}")
                 rows = read_rows(self._database, [self._expected_path / "0"])
             except (duckdb.InternalException, duckdb.FatalException):
-                self._database = duckdb.connect(config=_ORACLE_SETTINGS)
+                self._database = duckdb.connect(config=ORACLE_SETTINGS)
             except (duckdb.Error, UnicodeError) as error:
                 last_error = error
             else:
@@ -171,33 +179,15 @@ class DifferentialCheck:
                     return query
         raise RuntimeError(f"DuckDB rejected {_MAX_ATTEMPT_COUNT} queries in a row") from last_error
 
-    def _matches_simpler_plan(self, query: Query) -> bool:
-        # Without its optimizer, DuckDB would also evaluate the casts of unused columns.
-        query = replace(query, setup=query.setup.replace(UNGUARDED, "TRY"), sql=query.sql.replace(UNGUARDED, "TRY"))
-        return any(
-            self._run_alternative(query, statements) and not self._describe_difference(query, self._alternative_path)
-            for statements in _SIMPLER_PLANS
-        )
-
-    def _run_alternative(self, query: Query, statements: str) -> bool:
-        """Runs the query in a new database after statements. Returns False if it raises an error."""
-        try:
-            with duckdb.connect(config=_ORACLE_SETTINGS) as connection:
-                connection.execute(f"{query.setup} {statements} {_format_copy(query, self._alternative_path)}")
-        except duckdb.Error:
-            return False
-        return True
+    def _classify_mismatch(self, query: Query) -> Status:
+        if not query.needs_optimizer and matches_simpler_plan(query, self._output_directory, self._alternative_path):
+            return "oracle_fault"
+        paths = (self._expected_path / "0", self._output_directory / "0", self._alternative_path)
+        return "order_dependent" if query.reordered_forms and matches_other_row_order(query, *paths) else "failed"
 
 
 def _reports_loss(message: str, query: Query) -> bool:
     return "DuckDB would guess" in message or ("which would be lost" in message and query.may_lose_values)
-
-
-def _format_copy(query: Query, directory: Path) -> str:
-    return ";\n".join(
-        f"COPY ({output.sql}) TO {quote_string(str(path))} (FORMAT parquet, {output.copy_options})"
-        for path, output in query.locate_outputs(directory).items()
-    )
 
 
 def _find_features(plan: Plan) -> set[str]:

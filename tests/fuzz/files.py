@@ -113,7 +113,17 @@ class FileGenerator:
             self._connection.execute(f"COPY ({rows}) TO {quote_string(str(path))} (FORMAT {file_format}, {dialect})")
         reader = self._generate_reader(f"read_{file_format}", self._random.choice([1, 2, 3]))
         sql = self._random.choice(_TEXT_QUERIES).format(reader.sql)
-        return Query("", sql, is_exact=True, subjects=reader.subjects, may_lose_values=reader.may_lose_values)
+        if has_cast := self._random.random() < 0.3:  # DuckDB's CSV reader applies such a cast itself.
+            type_name = self._random.choice(["VARCHAR", "VARCHAR", self._table.choose_type()])
+            sql = f"SELECT #1, CAST(#{self._random.choice([2, 3, 3])} AS {type_name}) AS y FROM {reader.sql}"
+        return Query(
+            "",
+            sql,
+            is_exact=True,
+            subjects=reader.subjects,
+            may_lose_values=reader.may_lose_values,
+            needs_optimizer=has_cast,
+        )
 
     def _create_paths(self, extension: str) -> list[Path]:
         shutil.rmtree(self._directory, ignore_errors=True)
