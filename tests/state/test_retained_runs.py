@@ -208,13 +208,19 @@ def test_purge_removes_every_run_over_current_and_former_inputs(corpus):
     assert corpus.list_runs() == unrelated_runs
 
 
-def test_python_api_reuses_runs_on_a_cluster_unless_told_not_to(corpus, tmp_path_factory):
-    def count_reused_files(use_state):
+def test_python_api_reuses_only_versioned_functions_and_only_with_state(corpus, tmp_path_factory):
+    def count_reused_files(version, use_state=True):
+        def shorten_url(url: str) -> str:
+            return url[:2]
+
         with partita.connect(cluster.storage.directory, use_state=use_state) as session:
-            script = f"COPY ({corpus.format_query(NEWEST)}) TO '{corpus.directory}/output' (FORMAT parquet)"
+            session.create_function("shorten_url", shorten_url, version=version)
+            query = corpus.format_query(NEWEST.replace("BY url", "BY shorten_url(url)"))
+            script = f"COPY ({query}) TO '{corpus.directory}/output' (FORMAT parquet)"
             return session.submit(script, overwrite=True).wait().reused_file_count
 
     with Cluster(tmp_path_factory.mktemp("cluster")) as cluster:
         cluster.start_driver()
         cluster.start_worker()
-        assert list(map(count_reused_files, (True, True, False))) == [0, 4, 0]
+        assert list(map(count_reused_files, (None, None, "1", "1", "2"))) == [0, 0, 0, 4, 0]
+        assert count_reused_files("1", use_state=False) == 0

@@ -38,7 +38,6 @@ from partita.optimizer.distribution.reduce_hot_keys import reduce_hot_keys
 from partita.optimizer.distribution.reduce_join_inputs import reduce_join_inputs
 from partita.optimizer.distribution.shard_output import exchange_sharded_output, order_sharded_output
 from partita.optimizer.distribution.use_bucketed_inputs import use_bucketed_inputs
-from partita.optimizer.fingerprints import compute_fingerprint
 from partita.optimizer.late_materialization.materialize_late import materialize_late
 from partita.optimizer.late_materialization.push_expressions import unpack_structs
 from partita.optimizer.late_materialization.sampling import sample_narrow_filters
@@ -196,7 +195,9 @@ def open_logical_plan(
         function_names |= {name + SINGLE_ROW_SUFFIX for name in batch_names}
         context = PlanContext(settings, binder, batch_names, reserved_ids=_find_numeric_suffixes(bound))
         context.function_identities = {
-            item.name.lower(): compute_fingerprint(item) for item in script.functions if item.kind != "batch"
+            item.name.lower(): identity
+            for item in script.functions
+            if item.kind != "batch" and (identity := item.reuse_identity)
         }
         context.setting_statements = bound.setting_statements
         context.sources += bound.sources
