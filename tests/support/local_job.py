@@ -46,5 +46,6 @@ def interrupt_job(
 
 
 def find_commit_directory(workspace: Workspace) -> Path:
-    (storage_directory,) = (path for path in workspace.list_local_storage() if "-commit-" not in path.name)
+    paths = (path for path in workspace.list_local_storage() if path.match(".partita-local-*"))
+    (storage_directory,) = (path for path in paths if "-commit-" not in path.name)
     return Path(read_commit_directory(PosixStorage(storage_directory)).path)
