@@ -6,6 +6,7 @@ from pathlib import Path
 import duckdb
 import pytest
 
+from partita.model import thresholds
 from partita.sources.reader import format_reader_call
 from partita.sources.resolve import resolve_source
 from tests.support.inline import run_script
@@ -127,3 +128,21 @@ def test_casts_reach_the_csv_reader_in_the_same_plans_as_in_duckdb(tmp_path, mon
     script = f"{setup} COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)"
     run_script(script, seed=seed)
     assert_matches_duckdb(script, tmp_path / "output")
+
+
+@pytest.mark.parametrize("file_format", ["csv", "parquet"])
+def test_union_bound_in_batches_has_the_columns_of_the_whole_listing(tmp_path, monkeypatch, file_format):
+    monkeypatch.setattr(thresholds, "UNION_BATCH_FILE_COUNT", 3)
+    generator = random.Random(0)
+    connection = duckdb.connect(config={"threads": 1, "enable_external_file_cache": False})
+    values = ("NULL", "NULL", "NULL", "1", "1", "1.5", "1::BIGINT << 40", "'text'", "true", "DATE '2024-01-01'")
+    for _ in range(15):
+        for index in range(10):
+            items = ", ".join(f"{generator.choice(values)} AS {name}" for name in generator.sample("abcdE", 2))
+            connection.execute(f"COPY (SELECT 1 AS id, {items}) TO '{tmp_path}/{index}.{file_format}'")
+        if file_format == "csv":
+            (tmp_path / f"{generator.randrange(4)}.csv").write_text("")
+        reader, pattern = f"read_{file_format}", f"{tmp_path}/*"
+        expected = connection.execute(f"DESCRIBE FROM {reader}('{pattern}', union_by_name = true)").fetchall()
+        source, _ = resolve_source(connection, reader, [pattern], {"union_by_name": "true"})
+        assert [(column.name, column.type) for column in source.columns] == [row[:2] for row in expected]

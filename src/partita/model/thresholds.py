@@ -14,6 +14,8 @@ NARROW_VALUE_BYTES = 16
 """Up to this width, a value is not worth a change of the plan."""
 MIN_SAMPLED_SOURCE_BYTES = 256 << 20
 """Below this size on storage, a bad plan costs less than a sample."""
+UNION_BATCH_FILE_COUNT = 128
+"""The files that one binding of a union_by_name reader adds to those that determine the schema."""
 SINGLE_SORT_BYTES = 32 << 20
 SORT_RANGE_BYTES = 1 << 20
 NEGLIGIBLE_BROADCAST_BYTES = 1 << 20

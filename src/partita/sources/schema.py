@@ -4,6 +4,7 @@ import os
 import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 
 import duckdb
 
@@ -21,6 +22,7 @@ from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.errors import UnsupportedQueryError
 from partita.model.plan import Column
 from partita.sources.hive import parse_partitions, select_representative_paths
+from partita.sources.union_schema import select_union_paths
 
 MAX_SCHEMA_FILE_COUNT = 256
 """Applies where no option can pin what DuckDB detected, so that every task samples the schema files again."""
@@ -93,13 +95,20 @@ def _bind_schema(
     is_union = bool(evaluate_option(connection, options, "union_by_name", "BOOLEAN"))
     schema_file_count = _count_schema_files(connection, file_format, options, len(paths), is_union)
     representative_paths = select_representative_paths(paths)
-    bound_paths = [*paths[:schema_file_count], *representative_paths] if len(paths) > schema_file_count else paths
+    schema_paths = paths[:schema_file_count]
     thread_count = _FOOTER_THREAD_COUNT if file_format == "parquet" else len(os.sched_getaffinity(0))
     with use_threads(connection, min(thread_count, schema_file_count)):
+        # JSON detection depends on how often each key occurs, so no subset of the files can stand for all.
+        if is_union and file_format != "json":
+            file_options = {name: value for name, value in options.items() if name in FILE_OPTIONS[file_format]}
+            file_options |= {"union_by_name": "true", "hive_partitioning": "false"}
+            bind_columns = partial(_bind_columns, connection, file_format, options=file_options)
+            schema_paths = select_union_paths(paths, bind_columns, hides_null_type=file_format == "csv")
+        bound_paths = [*schema_paths, *representative_paths] if len(paths) > len(schema_paths) else paths
         columns = _bind_columns(connection, file_format, bound_paths, options)
 
     if file_format == "parquet":
-        _refuse_unnamed_columns(connection, paths[:schema_file_count], columns)
+        _refuse_unnamed_columns(connection, schema_paths, columns)
     hive_columns = _find_hive_columns(connection, options, representative_paths, columns)
     filename_column = _find_filename_column(connection, options)
     has_row_number = evaluate_option(connection, options, "file_row_number", "BOOLEAN")
