@@ -98,7 +98,7 @@ def test_append_keeps_the_rows_and_needs_the_same_schema(crawl):
         crawl.plan_job(row.replace("1::BIGINT", "1"), append=True)
     with pytest.raises(PlanningError, match="remove PARTITION_BY"):
         crawl.plan_job(row, options=", PARTITION_BY (part)", append=True)
-    assert crawl.run_job().deleted_row_count == 1801
+    assert crawl.run_job().deleted_row_count == 1
 
 
 def test_table_of_another_writer_can_be_read_appended_to_and_replaced(tmp_path):

@@ -27,7 +27,7 @@ def test_command_creates_refreshes_verifies_and_vacuums(crawl):
     run_command("run", arguments[0], "--overwrite", "--slots=1", exit_code=3)
     assert "needs --output-format delta" in run_command("explain", arguments[0], "--append", exit_code=2).stderr
     crawl.write_pages("a", "range(11950, 12050)")
-    assert "about 1,800 rows are reused" in run_command("explain", *arguments, "--overwrite").stdout
+    assert "with 2,000 stored rows" in run_command("explain", *arguments, "--overwrite").stdout
 
     report = json.loads(run_command("run", *arguments, "--overwrite", "--slots=2", "--task-size=1", "--json").stdout)
 
@@ -60,9 +60,9 @@ def test_repeating_an_interrupted_append_adds_its_rows_once(crawl, job_id_argume
 
 
 def test_api_reuses_results_of_an_unchanged_function_and_pins_delta_scan(crawl):
-    def write_table(factor):
+    def write_table(factor, version="1"):
         with partita.connect(cluster.storage.directory) as session:
-            session.create_function("scale", lambda value: value * factor, ["BIGINT"], "BIGINT")
+            session.create_function("scale", lambda value: value * factor, ["BIGINT"], "BIGINT", version=version)
             job = session.sql(f"SELECT scale(id) AS id FROM {crawl.source}").write_delta(
                 crawl.table_path, overwrite=True
             )
@@ -79,6 +79,7 @@ def test_api_reuses_results_of_an_unchanged_function_and_pins_delta_scan(crawl):
             cluster.start_worker()
             assert copy.wait().output_row_count == 1800
         assert [write_table(factor) for factor in (2, 2, 3)] == [0, 2000, 0]
+        assert [write_table(3, version=None) for _ in range(2)] == [0, 0]
 
 
 def test_refresh_omits_whole_bad_files_until_they_are_restored(crawl):

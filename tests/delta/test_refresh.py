@@ -2,28 +2,18 @@
 
 import os
 
-import numpy as np
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable
-from hypothesis import given
-from hypothesis import strategies as st
 
-from partita.execution.table.positions import find_unmatched
 from partita.model.errors import PermanentTaskError, UnsupportedQueryError
 from partita.storage.delta.vacuum import vacuum_table
+from tests.delta.forms import FUNCTIONS, FUNCTIONS_AS_MACROS
 from tests.support.delta import assert_table_equals
 
 
 def get_counts(change):
     return change.operation, change.reused_row_count, change.added_row_count, change.deleted_row_count
-
-
-@given(st.lists(st.integers(0, 5)).map(sorted), st.lists(st.integers(0, 5)).map(sorted))
-def test_comparison_is_a_multiset_difference(positions, others):
-    array = np.array(positions, np.uint64)
-    expected = [value for value in range(6) for _ in range(positions.count(value) - others.count(value))]
-    assert array[find_unmatched(array, np.array(others, np.uint64))].tolist() == expected
 
 
 def test_only_the_difference_is_written(crawl):
@@ -41,7 +31,8 @@ def test_only_the_difference_is_written(crawl):
 def test_rejected_rows_are_not_fetched_again(crawl):
     crawl.run_job()
     job = crawl.plan_job()
-    fetch_results = [r for task, r in job.tasks.results if getattr(task, "stage_index", 0) == len(job.plan.stages) - 1]
+    fetch_index = next(index for index, stage in enumerate(job.plan.stages) if stage.description.startswith("fetch"))
+    fetch_results = [r for task, r in job.tasks.results if getattr(task, "stage_index", 0) == fetch_index]
     assert fetch_results and not any(sum(result.input_row_counts.values()) for result in fetch_results)
     assert get_counts(job.commit()) == ("refresh", 1800, 0, 0)
 
@@ -60,36 +51,132 @@ def test_rewritten_file_with_the_same_size_and_time_is_not_reused(crawl):
 @pytest.mark.parametrize(
     ("template", "arguments", "expected_note"),
     [
-        ("SELECT * REPLACE (upper(text) AS text) FROM ({})", {}, "has changed"),
-        ("SELECT id, text FROM ({})", {}, "has changed"),
-        ("{} AND text LIKE 'a%'", {}, "has changed"),
-        ("{}", {"setup": "SET TimeZone = 'Asia/Tokyo';"}, "has changed"),
-        ("{}", {"options": ", PARTITION_BY (part)"}, "has changed"),
-        ("{}", {"full_refresh": True}, "requested"),
-        ("{} ORDER BY id", {}, "ordered"),
-        ("SELECT *, count(*) OVER (PARTITION BY part) AS size FROM ({})", {}, "the column size depends"),
-        ("SELECT part, count(*) AS size FROM ({}) GROUP BY part", {}, "not selected from one Parquet source"),
+        ("SELECT * REPLACE (upper(text) AS text) FROM ({})", {}, "the column text has changed"),
+        ("SELECT id, text FROM ({})", {}, "the list of columns has changed"),
+        ("{} OR id = 0", {}, "a filter that reads a wide column or calls a function has changed"),
+        ("{}", {"setup": "SET TimeZone = 'Asia/Tokyo';"}, "a SET statement or the time zone has changed"),
+        ("{}", {"options": ", PARTITION_BY (part)"}, "an option of COPY has changed"),
+        ("{}", {"full_refresh": True}, "a full refresh was requested"),
     ],
 )
 def test_other_transformation_rewrites_the_table(crawl, template, arguments, expected_note):
     crawl.run_job()
     change = crawl.run_job(template.format(crawl.query), **arguments)
-    assert (change.operation, change.reused_row_count) == ("rewrite", 0) and expected_note in change.note
+    assert (change.operation, change.reused_row_count) == ("rewrite", 0) and change.note == expected_note
 
 
 @pytest.mark.parametrize("value", ["random()", "now()", "CAST(uuid() AS VARCHAR)"])
 def test_unrepeatable_value_is_not_reused(crawl, value):
     changes = [crawl.plan_job(f"SELECT *, {value} AS value FROM {crawl.source}").commit() for _ in range(2)]
-    assert get_counts(changes[1]) == ("rewrite", 0, 2000, 2000)
+    assert get_counts(changes[1]) == ("refresh", 0, 2000, 2000) and "another value" in changes[1].note
 
 
-def test_table_that_another_program_changed_is_rewritten(crawl):
-    crawl.refresh_with_deletions()
-    DeltaTable(crawl.table_path).delete("id % 7 = 0")
-    assert "another program wrote version 2" in crawl.run_job().note
-    next(crawl.table_path.glob("_data/3-*/part-*")).unlink()
-    assert "is missing" in crawl.run_job().note
-    assert crawl.run_job().operation == "refresh"
+def test_only_the_files_that_another_program_changed_are_replaced(crawl):
+    options = ", PARTITION_BY (part)"
+    crawl.run_job(options=options)
+    DeltaTable(crawl.table_path).alter.set_table_properties({"delta.logRetentionDuration": "interval 90 days"})
+    assert get_counts(crawl.run_job(options=options)) == ("refresh", 1800, 0, 0)
+    DeltaTable(crawl.table_path).delete("id = 1")
+    assert get_counts(crawl.run_job(options=options)) == ("refresh", 1200, 600, 599)
+    crawl.plan_job(f"{crawl.query} AND id < 10", options=options, append=True).commit()
+    assert get_counts(crawl.run_job(options=options)) == ("refresh", 1800, 0, 9)
+    next(crawl.table_path.glob("_data/4-*/part-*")).unlink()
+    assert get_counts(crawl.run_job(options=options)) == ("refresh", 1200, 600, 600)
+
+
+def test_row_that_the_table_holds_twice_fails_the_refresh(crawl):
+    crawl.run_job()
+    path = next(crawl.table_path.glob("_data/0-*/part-*"))
+    os.link(path, path.with_name(f"copy-{path.name}"))
+    lines = (crawl.table_path / f"_delta_log/{0:020}.json").read_text().splitlines()
+    (crawl.table_path / f"_delta_log/{1:020}.json").write_text(lines[-1].replace("/part-", "/copy-part-"))
+    with pytest.raises(PermanentTaskError, match="holds a row twice"):
+        crawl.run_job()
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "FROM {source} WHERE id >= {}",
+        "FROM ({newest}) WHERE strlen(text || repeat('x', id)) >= 288 + {}",
+        "FROM ({newest}) WHERE py_count_characters(text || repeat('x', id)) >= 288 + {}",
+        "FROM {source} WHERE strlen(text) + id >= 288 + {} QUALIFY row_number() OVER (PARTITION BY url) = 1",
+        "FROM {source} WHERE now() + id * INTERVAL 1 DAY >= now() + INTERVAL {} DAY AND strlen(text) > 200",
+    ],
+)
+def test_changed_threshold_writes_only_the_rows_that_differ(crawl, template):
+    changes = []
+    for threshold in (27, 29, 25):
+        query = template.format(threshold, source=crawl.source, newest=crawl.newest)
+        job = crawl.plan_job(query, functions=FUNCTIONS if "py_" in query else ())
+        changes.append(job.commit())
+        assert_table_equals(crawl.table_path, query, setup=FUNCTIONS_AS_MACROS)
+    assert [get_counts(change)[2:] for change in changes[1:]] == [(0, 2), (4, 0)]
+    assert sum(file.row_count for file in job.tasks.output_files if not file.partition_directory) == 2
+
+
+@pytest.mark.parametrize(
+    ("template", "added_count", "deleted_count"),
+    [
+        ("SELECT *, count(*) OVER (PARTITION BY url) AS size FROM {source}", 20, 10),
+        ("SELECT *, rank() OVER (PARTITION BY url ORDER BY id) AS rank FROM {source}", 10, 0),
+        ("FROM ({newest}) LEFT JOIN (VALUES (0, 1.5), (0, 1.5), (1, 2)) AS t(part, weight) USING (part)", 13, 14),
+        ("SELECT id, text FROM (SELECT id FROM ({newest})) JOIN {source} USING (id)", 10, 10),
+        ("SELECT DISTINCT ON (url) * FROM {source} ORDER BY url, id DESC", 10, 10),
+        ("FROM {source} UNION ALL FROM {source} WHERE part = 0", 13, 0),
+        ("FROM ({newest}) QUALIFY row_number() OVER (PARTITION BY md5(text) ORDER BY id) = 1", 10, 10),
+        (
+            "SELECT url, arg_max(text, id) AS t FROM {source} WHERE strlen(text) > 40 GROUP BY 1 HAVING count(*) < 2",
+            0,
+            9,
+        ),
+        ("SELECT url, count(*) AS size, max(strlen(text)) AS length FROM {source} GROUP BY url", 10, 10),
+    ],
+)
+def test_form_is_refreshed(crawl, template, added_count, deleted_count):
+    crawl.query = template.format(source=crawl.source, newest=crawl.newest)
+    row_count = crawl.run_job().row_count
+    crawl.write_pages("a", "range(10000, 10010)")
+    assert get_counts(crawl.run_job()) == ("refresh", row_count - deleted_count, added_count, deleted_count)
+
+
+def test_other_aliases_key_and_text_filter_keep_the_rows(crawl):
+    crawl.run_job()
+    newest = f"FROM {crawl.source} AS t(a, b, c, d) QUALIFY row_number() OVER (PARTITION BY a) = 1"
+    query = f"SELECT a AS id, b AS url, c AS part, d AS text FROM ({newest}) WHERE strlen(d) >= 200"
+    assert get_counts(crawl.run_job(query)) == ("refresh", 1800, 0, 0)
+    assert get_counts(crawl.run_job(f"{query} AND NOT starts_with(d, md5('1'))")) == ("refresh", 1799, 0, 1)
+
+
+@pytest.mark.parametrize(
+    "values", [("0.0::DOUBLE", "'-0.0'::DOUBLE"), ("['a', 'b']", "['a, b']"), ("''", "NULL::TEXT")]
+)
+def test_carried_values_are_compared_exactly(crawl, values):
+    for value in values:
+        change = crawl.run_job(f"FROM {crawl.source}, (VALUES (0, {value}), (1, NULL)) AS t(n, value) WHERE id = n")
+    assert get_counts(change) == ("refresh", 1, 1, 1)
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "FROM {source} WHERE id > {} QUALIFY rank() OVER (PARTITION BY {value} ORDER BY id) = 1",
+        "FROM {source} WHERE id > {} AND {value} > 0 QUALIFY rank() OVER (PARTITION BY url ORDER BY id) = 1",
+        "FROM ({newest}) WHERE id > {} QUALIFY rank() OVER (PARTITION BY {value} ORDER BY id) = 1",
+        "SELECT *, {value} AS value FROM ({newest}) WHERE strlen(text) * id > {}",
+    ],
+)
+def test_only_a_row_that_the_query_evaluates_raises_an_error(crawl, template):
+    parts = {"source": crawl.source, "newest": crawl.newest, "value": "CAST(if(id = 0, text, url[5:]) AS INTEGER)"}
+    for _ in range(2):
+        assert crawl.run_job(template.format(0, **parts)).row_count == 1999
+    with pytest.raises(PermanentTaskError, match=r"fails for a row|Could not convert"):
+        crawl.run_job(template.format(-1, **parts))
+
+
+def test_limit_without_order_ends_the_scan(crawl):
+    for _ in range(2):
+        assert "LIMIT without ORDER BY" in crawl.run_job(f"FROM {crawl.source} LIMIT 100").note
 
 
 def test_damaged_deletion_vector_fails_the_refresh(crawl):
@@ -171,7 +258,9 @@ def test_table_at_a_path_with_percent_escapes_gets_no_deletion_vector(crawl, nam
 
 def test_output_with_many_partitions_is_exchanged_by_them(crawl):
     crawl.query = f"SELECT *, id % 100 AS shard FROM {crawl.source}"
-    assert "so many values" in crawl.run_job(options=", PARTITION_BY shard").note
+    for _ in range(2):
+        change = crawl.run_job(options=", PARTITION_BY shard")
+    assert get_counts(change) == ("refresh", 2000, 0, 0)
     assert len(DeltaTable(crawl.table_path).file_uris()) == 100
 
 

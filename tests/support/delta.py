@@ -9,6 +9,7 @@ import duckdb
 import polars as pl
 import pyarrow as pa
 from deltalake import DeltaTable, QueryBuilder
+from msgspec.structs import replace
 
 from partita.duckdb_adapter.script import parse_script
 from partita.model.job import JobHistory, StageLedger
@@ -31,10 +32,10 @@ class SimulatedCrash(BaseException):
 class TableJob:
     """The constructor plans the job and runs its tasks."""
 
-    def __init__(self, query, table_path, settings=None, options="", seed=None, setup="", **flags):
+    def __init__(self, query, table_path, settings=None, options="", seed=None, setup="", functions=(), **flags):
         settings = settings or JobSettings(table=TableOptions(**flags))
         script = f"{setup} COPY ({query}) TO '{table_path}' (FORMAT parquet{options})"
-        planned_job = plan_job(parse_script(script), settings)
+        planned_job = plan_job(replace(parse_script(script), functions=functions), settings)
         storage = initialize_storage(Path(table_path).parent / "storage")
         self.plan = planned_job.plan
         self.spec = build_job_spec(generate_job_id(), script, settings, planned_job, partita_version="test")
@@ -85,10 +86,12 @@ def read_with_polars(table_path, version=None) -> pa.Table:
     return pl.read_delta(str(table_path), version=version).to_arrow()
 
 
-def assert_table_equals(table_path, query, version=None, readers=(read_with_deltalake, read_with_polars)) -> int:
+def assert_table_equals(
+    table_path, query, version=None, readers=(read_with_deltalake, read_with_polars), setup=""
+) -> int:
     """Returns the row count."""
     with duckdb.connect(config={"threads": 1}) as connection:
-        connection.execute(f"CREATE TABLE expected AS {query}")
+        connection.execute(f"{setup} CREATE TABLE expected AS {query}")
         for read_table in readers:
             actual = read_table(table_path, version)
             assert sorted(actual.column_names) == sorted(connection.table("expected").columns)

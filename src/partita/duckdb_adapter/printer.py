@@ -18,7 +18,19 @@ from partita.ir.expressions import (
     format_list,
     walk_expression,
 )
-from partita.ir.operators import Aggregate, Constant, Filter, Join, Operator, Project, TopK, UnionAll, Unnest, Window
+from partita.ir.operators import (
+    Aggregate,
+    Constant,
+    Difference,
+    Filter,
+    Join,
+    Operator,
+    Project,
+    TopK,
+    UnionAll,
+    Unnest,
+    Window,
+)
 from partita.ir.types import BIGINT, INTERVAL
 
 _JOIN_KEYWORDS = {"inner": "JOIN", "left": "LEFT JOIN", "full": "FULL JOIN", "semi": "SEMI JOIN", "anti": "ANTI JOIN"}
@@ -80,6 +92,8 @@ def build_select(operator: Operator, read_input: InputReader, filtered: frozense
             return Select(names, f"(({') UNION ALL ('.join(branches)}))")
         case Join():
             return _build_join(operator, *children)
+        case Difference():
+            return _build_difference(operator, *children)
         case Project() if not operator.definitions:
             return replace(children[0], values={attribute: children[0].values[attribute] for attribute in names})
     child = children[0].expose_attributes()
@@ -146,6 +160,25 @@ def _build_join(join: Join, left: Select, right: Select) -> Select:
     matches = f"(SELECT DISTINCT {keys}, true AS is_found FROM {right.format_source()})"
     return Select(
         names | {join.mark: "(is_found IS NOT NULL)"}, f"{left.format_source()} LEFT JOIN {matches} ON {condition}"
+    )
+
+
+def _build_difference(difference: Difference, left: Select, right: Select) -> Select:
+    """Raises an error if a left row has two matches. A join costs a third of any form that allows repeated keys."""
+    equalities = [f"{key.left.sql} = {key.right.sql}" for key in difference.keys]
+    left_rows = f"(SELECT *, count(*) OVER () AS left_count FROM {left.format_source()})"
+    right_rows = right.format_source()
+    if difference.may_repeat:
+        number = f"row_number() OVER (PARTITION BY {format_list(key.right for key in difference.keys)})"
+        right_rows = f"(SELECT *, {number} = 1 AS is_first FROM {right_rows})"
+        equalities.append("(left_count > 0) = is_first")
+    join = f"{left_rows} FULL JOIN {right_rows} ON {' AND '.join(equalities)}"
+    error = "error('the table holds a row twice. Run the job again with --full-refresh')"
+    is_unmatched = f"left_count IS NULL OR {difference.keys[0].right.sql} IS NULL"
+    return Select(
+        {attribute: attribute.sql for attribute in difference.attributes},
+        f"(SELECT *, count(left_count) OVER () AS joined_count FROM {join})",
+        (f"CASE WHEN left_count < joined_count THEN {error} ELSE {is_unmatched} END",),
     )
 
 

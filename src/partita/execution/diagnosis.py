@@ -21,6 +21,7 @@ from partita.model.errors import BadFileError, PartitaError, PermanentTaskError
 from partita.model.plan import (
     ALL_KEYS,
     POSITION_COLUMN,
+    ROW_GROUP_ID_COLUMN,
     BucketedInput,
     ExchangeInput,
     FetchInput,
@@ -39,7 +40,7 @@ def diagnose_failure(error: PermanentTaskError, task: QueryTask, plan: Plan, con
     if isinstance(error, BadFileError):
         return error
     for stage_input in plan.stages[task.stage_index].inputs:
-        if isinstance(stage_input, ExchangeInput):
+        if isinstance(stage_input, ExchangeInput) or plan.sources[stage_input.source_index].format == "table":
             continue
         if located_error := _Diagnosis(task, stage_input, plan, context).locate_error():
             return located_error
@@ -112,7 +113,9 @@ class _Diagnosis:
 
         is_columnar = self.plan.sources[self.stage_input.source_index].format == "parquet"
         for name in self.stage_input.column_names:
-            if name != POSITION_COLUMN and (error := self._catch_error(partial(search_column, name))):
+            if name not in (POSITION_COLUMN, ROW_GROUP_ID_COLUMN) and (
+                error := self._catch_error(partial(search_column, name))
+            ):
                 defect = f'column "{name}": {error}' if is_columnar else str(error)
                 raise error if isinstance(error, BadFileError) else BadFileError({split.file.path: defect})
         return matching_names

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import ExitStack
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 import pyarrow as pa
 
@@ -25,7 +25,6 @@ class Pipeline:
     context: TaskContext
     stack: ExitStack
     """Closes when the sink has returned."""
-    fetched_positions: list[pa.Array] = field(default_factory=list)
 
     @property
     def stage(self) -> Stage:

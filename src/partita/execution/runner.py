@@ -10,20 +10,21 @@ from partita.execution.arrow.allocator import release_freed_memory
 from partita.execution.context import TaskContext
 from partita.execution.diagnosis import check_suspect_file, diagnose_failure
 from partita.execution.exchange.sorting import merge_files
-from partita.execution.exchange.writer import WrittenExchange, write_exchange, write_sorted_rows
+from partita.execution.exchange.writer import WrittenExchange, write_sorted_rows
 from partita.execution.exchange_input import open_exchange
 from partita.execution.failures import classify_error
 from partita.execution.fetch_reuse import find_written_positions
 from partita.execution.outputs import write_stage_output
 from partita.execution.pipeline import Pipeline
 from partita.execution.scan.snapshot import snapshot_files, verify_unchanged
+from partita.execution.scan.sparse_fetch import remove_unread_files
 from partita.execution.session import open_session
 from partita.execution.sink.compaction import compact_files
 from partita.execution.stage_query import StageQuery
-from partita.execution.table.steps import RefreshStep
+from partita.execution.table.file_updates import update_table_files
 from partita.model.errors import PermanentTaskError
 from partita.model.memory import divide_memory
-from partita.model.plan import FileVersion, Plan, ScanInput, SinkOutput, TableStepCall
+from partita.model.plan import FileVersion, Plan, ScanInput, SinkOutput, TableUpdate
 from partita.model.task import (
     CompactionTask,
     FileSplit,
@@ -75,8 +76,9 @@ def _run_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
     match task:
         case SnapshotTask():
             return TaskResult(snapshots=snapshot_files(task, plan, context))
-        case QueryTask() if isinstance(plan.stages[task.stage_index].strategy, TableStepCall):
-            return _run_table_step(task, plan, context)
+        case QueryTask() if plan.stages[task.stage_index].strategy == TableUpdate():
+            with open_session(plan, context) as session, ExitStack() as stack:
+                return update_table_files(Pipeline(task, plan, session, context, stack))
         case QueryTask():
             return _run_query_task(task, plan, context)
         case MergeTask():
@@ -89,7 +91,8 @@ def _run_query_task(task: QueryTask, plan: Plan, context: TaskContext) -> TaskRe
     context.memory_failure_count = task.memory_failure_count
     check_suspect_file(task, plan, context)
     with ExitStack() as stack:
-        pipeline = Pipeline(task, plan, session := stack.enter_context(open_session(plan, context)), context, stack)
+        session = stack.enter_context(open_session(plan, context))
+        pipeline = Pipeline(task := remove_unread_files(task, plan, session, context), plan, session, context, stack)
         query = StageQuery(pipeline)
         kept_files: tuple[OutputFile, ...] = ()
         if task.superseded and pipeline.stage.output == SinkOutput():
@@ -102,16 +105,6 @@ def _run_query_task(task: QueryTask, plan: Plan, context: TaskContext) -> TaskRe
     return msgspec.structs.replace(
         result, input_row_counts=dict(query.input_row_counts), output_files=kept_files + result.output_files
     )
-
-
-def _run_table_step(task: QueryTask, plan: Plan, context: TaskContext) -> TaskResult:
-    with ExitStack() as stack:
-        step = RefreshStep(task, plan, stack.enter_context(open_session(plan, context)), context, stack)
-        if (index := plan.stages[task.stage_index].output_exchange_index) is None:
-            result = TaskResult(output_files=step.update_files())
-        else:
-            result = _build_exchange_result(write_exchange(step.read_batches(), plan.exchanges[index], context))
-    return msgspec.structs.replace(result, input_row_counts=dict(step.input_row_counts))
 
 
 def _run_merge_task(task: MergeTask, plan: Plan, context: TaskContext) -> TaskResult:
@@ -134,6 +127,8 @@ def _list_input_versions(task: Task, plan: Plan) -> list[tuple[str, FileVersion]
     """A scan of CSV or JSON also reads the files that determine the schema."""
     stage_inputs = plan.stages[task.stage_index].inputs if isinstance(task, QueryTask) else ()
     sources = [plan.sources[each.source_index] for each in stage_inputs if isinstance(each, ScanInput)]
+    if any(source.format == "table" for source in sources):  # Its files never change.
+        return []
     split_versions = [(split.file.path, split.file.version) for split in _list_splits(task)]
     return split_versions + [entry for source in sources for entry in source.schema_versions.items()]
 

@@ -32,7 +32,6 @@ from partita.model.plan import (
     FetchInput,
     KeyRange,
     RowSelection,
-    TableSink,
 )
 
 _SORT_KEY = Column("__partita_sort_key", "BLOB")
@@ -74,8 +73,6 @@ class StageQuery:
                 positions = self._open_exchange(item, task.key_range, stack) if isinstance(item, FetchInput) else None
                 splits = task.file_splits[item.relation]
                 self._sources.append(SourceRelation(item, plan, splits, positions, session, context, stack))
-        if isinstance(plan.sink, TableSink) and plan.sink.table.row_signature and self._stage.writes_output:
-            self._sources[0].fetched_positions = pipeline.fetched_positions
         self._estimate_progress()
         row_bytes = self._estimate_row_bytes(item for item in self._readers if item.can_widen_output)
         self._batch_row_count = min(max(int(self._budget.batch_bytes / row_bytes), 1), thresholds.MAX_BATCH_ROW_COUNT)

@@ -259,6 +259,8 @@ class UnionAll(Operator):
     branches: tuple[Operator, ...]
     outputs: tuple[Attribute, ...]
     origins: tuple[tuple[Attribute, ...], ...]
+    hash_keys: tuple[Attribute, ...] = ()
+    """If every branch is hash-partitioned on the origins of these outputs, one stage reads all branches."""
 
     @property
     def children(self) -> tuple[Operator, ...]:
@@ -294,15 +296,42 @@ class Fetch(Unary):
         return (self.position,)
 
 
-ShuffleKind = Literal["hash", "range", "position", "broadcast"]
+@dataclass(frozen=True, eq=False)
+class Difference(Operator):
+    """The rows of each side that match no row of the other, padded with NULL. Each side has distinct keys."""
+
+    left: Operator
+    right: Operator
+    keys: tuple[JoinKey, ...]
+    may_repeat: bool = False
+    """Right rows may have equal keys. Only one of them then matches."""
+
+    @property
+    def children(self) -> tuple[Operator, ...]:
+        return (self.left, self.right)
+
+    @cached_property
+    def attributes(self) -> tuple[Attribute, ...]:
+        return (*self.left.attributes, *self.right.attributes)
+
+    @property
+    def operands(self) -> tuple[Expression, ...]:
+        return tuple(attribute for key in self.keys for attribute in (key.left, key.right))
+
+    def replace_children(self, children: Sequence[Operator]) -> Self:
+        return replace(self, left=children[0], right=children[1])
+
+
+ShuffleKind = Literal["hash", "prehashed", "range", "position", "broadcast"]
 
 
 @dataclass(frozen=True, eq=False)
 class Shuffle(Unary):
     """A stage boundary, placed by insert_exchanges.
 
-    "hash" routes by the hash of keys, "range" by its one key, which is the routing key itself, and "position" by the
-    row group of its one key. "broadcast" has no keys and gives all rows to every task of the consumer.
+    "hash" routes by the hash of keys, and "prehashed" alike by its one key, which holds such a hash. "range" routes by
+    its one key, which is the routing key itself, and "position" by the row group of its one key. "broadcast" has no
+    keys and gives all rows to every task of the consumer.
     """
 
     kind: ShuffleKind
@@ -332,6 +361,26 @@ class Output(Unary):
     def operands(self) -> tuple[Expression, ...]:
         range_keys = [self.range_key] if self.range_key else []
         return (*self.columns, *(key.attribute for key in self.orders), *range_keys, *self.bucket_keys)
+
+
+@dataclass(frozen=True, eq=False, kw_only=True)
+class Refresh(Output):
+    """The root of a Delta refresh: adds the rows of child to the table, and keeps the stored rows but stale_rows."""
+
+    stale_rows: Operator
+    """Its one attribute is a position in the source that lists the table's files."""
+    table_source_index: int
+
+    @property
+    def children(self) -> tuple[Operator, ...]:
+        return (self.child, self.stale_rows)
+
+    @property
+    def operands(self) -> tuple[Expression, ...]:
+        return (*self.columns, *self.stale_rows.attributes)
+
+    def replace_children(self, children: Sequence[Operator]) -> Self:
+        return replace(self, child=children[0], stale_rows=children[1])
 
 
 @dataclass(frozen=True)

@@ -36,11 +36,16 @@ def add_row_id(operator: op.Operator, context: PlanContext) -> tuple[op.Operator
 
 
 def add_scan_position(scan: op.Scan, context: PlanContext) -> tuple[op.Scan, Attribute]:
+    return add_virtual_column(scan, POSITION_COLUMN, context)
+
+
+def add_virtual_column(scan: op.Scan, name: str, context: PlanContext) -> tuple[op.Scan, Attribute]:
+    """name is POSITION_COLUMN or ROW_GROUP_ID_COLUMN."""
     for attribute in scan.outputs:
-        if attribute.name == POSITION_COLUMN:
+        if attribute.name == name:
             return scan, attribute
-    position = Attribute(context.allocate_id(), POSITION_COLUMN, UBIGINT, 8)
-    return replace(scan, outputs=(*scan.outputs, position)), position
+    column = Attribute(context.allocate_id(), name, UBIGINT, 8)
+    return replace(scan, outputs=(*scan.outputs, column)), column
 
 
 def build_row_group_start(position: Attribute) -> Call:

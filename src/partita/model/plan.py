@@ -12,13 +12,15 @@ from typing import Literal, cast
 from partita.model.functions import PythonFunction
 from partita.model.record import Record
 from partita.model.state import Retention, StatePolicy
-from partita.model.table import TableFile, TableOutput, TableStep
+from partita.model.table import TableFile, TableOutput
 
 Compression = Literal["none", "fast", "zstd"]
 ROUTING_KEY_COUNT = 1 << 32
 HOT_KEY_RELATION = "__partita_hot_rows"
 POSITION_COLUMN = "__partita_position"
 """UBIGINT: (row group index in the source << 32) | row index in the row group. Unique within one scan."""
+ROW_GROUP_ID_COLUMN = "__partita_row_group_id"
+"""UBIGINT: FileSnapshot.version_id XOR the row group's index in the file. It is the same in every job."""
 _POSITION_WIDTH = 8.0
 ROW_INDEX_COLUMN = "__partita_row_index"
 
@@ -167,7 +169,7 @@ class ScanInput(Record, frozen=True, tag="scan"):
     relation: str
     source_index: int
     column_names: tuple[str, ...]
-    """Source columns, and POSITION_COLUMN if the stage uses it. Never empty."""
+    """Source columns, POSITION_COLUMN and ROW_GROUP_ID_COLUMN. Never empty."""
     position_filter: PositionFilter | None = None
     """Runs before the rows are decoded for a RowSelection."""
     null_tested_names: tuple[str, ...] = ()
@@ -222,7 +224,7 @@ class FetchInput(Record, frozen=True, tag="fetch"):
     position_column: str = POSITION_COLUMN
     """The exchange's column that holds the position."""
     is_sparse: bool = False
-    """Most row groups lie outside the key ranges of the exchange's files."""
+    """The positions are those that a refresh adds, so most files have none."""
 
 
 StageInput = ScanInput | BucketedInput | ExchangeInput | FetchInput
@@ -283,11 +285,11 @@ class LimitedScan(Record, frozen=True, tag="limit"):
     row_limit: int
 
 
-class TableStepCall(Record, frozen=True, tag="table_step"):
-    step: TableStep
+class TableUpdate(Record, frozen=True, tag="table_update"):
+    """The stage has no SQL. Its FetchInput names the stale rows of the sink's table, which it removes."""
 
 
-Strategy = PlainSql | RowSelection | ExternalSort | LimitedScan | TableStepCall
+Strategy = PlainSql | RowSelection | ExternalSort | LimitedScan | TableUpdate
 
 
 class ExchangeOutput(Record, frozen=True, tag="exchange"):

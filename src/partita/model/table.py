@@ -5,19 +5,25 @@ from typing import Literal
 from partita.model.errors import UsageError
 from partita.model.record import Record
 
-ORIGIN_FILE_COLUMN = "__partita_origin_file"
-"""BIGINT in a data file, but not in the table's schema: a hash of the source file's path and version."""
+HIDDEN_COLUMN_PREFIX = "__partita_"
+"""Such columns are in the table's files, but not in its schema. See optimizer/incremental/identity.py."""
+ORIGIN_ROW_GROUP_COLUMN = "__partita_origin_row_group"
+"""ROW_GROUP_ID_COLUMN of the source row."""
 ORIGIN_ROW_COLUMN = "__partita_origin_row"
-"""Likewise: (row group index in the source file << 32) | row index in the row group."""
-ORIGIN_COLUMNS = (ORIGIN_FILE_COLUMN, ORIGIN_ROW_COLUMN)
+"""((index among equal rows << 32) | row index in the row group) XOR the fingerprint of the projection."""
+VALUE_HASH_COLUMNS = ("__partita_value_hash_high", "__partita_value_hash_low")
+KEY_HASH_COLUMN = "__partita_key_hash"
+"""Routes the row to the task that selects it again."""
+MEASURE_COLUMN_PREFIX = "__partita_measure_"
+REJECTED_BY_COLUMN = "__partita_rejected_by"
+"""The number of the projection's first filter that the row fails, or 0."""
+REWRITTEN_COLUMN = "rewritten rows"
+"""No file has it. Its estimated width sizes the tasks that update the table's files."""
 
 # Values of OutputFile.partition_directory for files without table rows. A hive directory has an equals sign.
 REJECTED_DIRECTORY = "rejected"
 CHANGES_DIRECTORY = "changes"
 
-SMALL_FILE_BYTES = 2 << 20
-
-TableStep = Literal["identify_files", "locate_rows", "find_added", "find_deleted", "update_files"]
 TableOperation = Literal["create", "append", "rewrite", "refresh"]
 
 
@@ -55,7 +61,7 @@ class TableFile(Record, frozen=True, array_like=True):
     partition_values: dict[str, str | None] = {}
     deletion_vector: DeletionVector | None = None
     is_rejected: bool = False
-    """The file is not in the log. It has the origins of rows that were fetched and then failed a filter."""
+    """The file is not in the log. It has the hidden columns of rows that were fetched and then failed a filter."""
 
     @property
     def deleted_row_count(self) -> int:
@@ -64,6 +70,24 @@ class TableFile(Record, frozen=True, array_like=True):
     @property
     def live_row_count(self) -> int:
         return self.row_count - self.deleted_row_count
+
+    @property
+    def size_tier(self) -> int:
+        """Tier 0 ends at 256 KiB, and each further one at four times the previous limit."""
+        return (self.size_bytes >> 17).bit_length() // 2
+
+
+class RowLayout(Record, frozen=True):
+    """The choices and fingerprints under which rows got their identities."""
+
+    file_tag: str
+    """Ends the name of each file. Files with one tag have the same columns, options and settings."""
+    branch_fingerprints: tuple[str, ...]
+    filter_fingerprints: tuple[str, ...]
+    parts: dict[str, str]
+    """For messages: the fingerprint of each thing whose change prevents reuse, by its description."""
+    key_fingerprint: str = ""
+    """Of the keys whose hash is KEY_HASH_COLUMN. If it is empty, the comparison ignores that column."""
 
 
 class TableOutput(Record, frozen=True):
@@ -79,14 +103,12 @@ class TableOutput(Record, frozen=True):
     file_size_bytes: int
     note: str = ""
     """Why no row is reused."""
-    row_signature: str = ""
-    """Identifies how a source row becomes an output row. If set, the sink's last columns are ORIGIN_COLUMNS."""
-    row_source_index: int = 0
-    """The source that the origins refer to."""
+    row_layout: RowLayout | None = None
+    """If set, the sink's last columns are hidden."""
     table_source_index: int | None = None
-    """The source that lists the files of version - 1, unless all of them stay as they are."""
-    selection_exchange_index: int | None = None
-    """In a refresh: the exchange with the positions of all selected rows."""
+    """In a refresh: the source that lists the compared files of version - 1."""
+    removed_source_index: int | None = None
+    """The source that lists the files of version - 1 that are removed without a comparison."""
     purge_deleted: bool = False
 
 
@@ -100,6 +122,8 @@ class FileChange(Record, frozen=True, array_like=True):
     vector_offset: int | None = None
     """Of the new deletion vector, in the file that reports this change. None removes the file from the table."""
     vector_size_bytes: int = 0
+    restored_row_count: int = 0
+    """The rows that only the previous deletion vector has."""
 
 
 class TableChange(Record, frozen=True):
@@ -134,6 +158,8 @@ class TableState(Record, frozen=True):
 
     change: TableChange
     entry_hash: str
-    row_signature: str
-    row_source_index: int
     rejected_files: tuple[TableFile, ...]
+    row_layout: RowLayout | None = None
+    row_signature: str = ""
+    row_source_index: int = 0
+    """Only format 2 has values for these two."""

@@ -19,6 +19,7 @@ from partita.ir.operators import (
     SMALL_RELATION_BYTES,
     Aggregate,
     Constant,
+    Difference,
     DomainScan,
     Filter,
     Join,
@@ -42,6 +43,7 @@ _PATTERN_SELECTIVITY = 0.1
 _MIN_FILTER_SELECTIVITY = 0.01
 """Limits how far a stack of guesses can shrink an estimate."""
 _MAX_SEMI_JOIN_SELECTIVITY = 0.9
+_CHANGED_SHARE = 0.05
 _VALUE_COUNTS: dict[DataType, int] = {BOOLEAN: 2, TINYINT: 2**8, UTINYINT: 2**8, SMALLINT: 2**16, USMALLINT: 2**16}
 _YEAR_COUNT = 10_000
 """Dates are assumed to have four-digit years."""
@@ -111,6 +113,8 @@ def _compute_row_count(operator: Operator, context: PlanContext) -> float:
             return sum(estimate_row_count(branch, context) for branch in operator.branches)
         case Join():
             return _estimate_join(operator, context)
+        case Difference():
+            return estimate_row_count(operator.left, context) * _CHANGED_SHARE
     assert isinstance(operator, Unary)
     row_count = estimate_row_count(operator.child, context)
     match operator:

@@ -11,7 +11,7 @@ import xxhash
 
 from partita.duckdb_adapter.reader_sql import format_schema_map
 from partita.ir.context import PlanContext
-from partita.ir.expressions import Attribute, Call, ClockValue, Expression
+from partita.ir.expressions import Attribute, Call, ClockValue, Expression, find_attributes
 from partita.model.functions import POSITIONED_PREFIX
 from partita.model.plan import Source
 
@@ -55,3 +55,8 @@ def fingerprint_expression(value: Expression, inputs: Fingerprints, context: Pla
         function = context.function_identities.get(value.name.removeprefix(POSITIONED_PREFIX).lower())
     parts = [function, *(fingerprint_expression(argument, inputs, context) for argument in arguments)]
     return None if None in parts else compute_fingerprint(*parts)
+
+
+def is_repeatable(value: Expression, context: PlanContext) -> bool:
+    """Whether every job computes the same value from the same attributes."""
+    return fingerprint_expression(value, dict.fromkeys(find_attributes(value), ""), context) is not None

@@ -17,6 +17,7 @@ from partita.ir.operators import (
     Project,
     Scan,
     SharedScan,
+    Shuffle,
     UnionAll,
     Unnest,
     Window,
@@ -34,6 +35,8 @@ def prune_plan(root: Operator, context: PlanContext) -> Operator:
     readers = [node for node in walk_operators(root) if isinstance(node, SharedScan)]
     for shared_id in reversed(list_shared_ids(root, context)):
         required = {origin for reader in readers if reader.shared_id == shared_id for origin in reader.origins}
+        if isinstance(shuffle := context.shared[shared_id], Shuffle):
+            required.update(shuffle.keys)
         context.shared[shared_id] = prune_attributes(context.shared[shared_id], required)
         readers += [node for node in walk_operators(context.shared[shared_id]) if isinstance(node, SharedScan)]
     return root

@@ -12,12 +12,14 @@ from partita.ir.expressions import TRUE, Attribute, SortKey, build_sort_key, fin
 from partita.ir.members import list_member_branches
 from partita.ir.operators import (
     Aggregate,
+    Difference,
     Fetch,
     Filter,
     Join,
     Operator,
     Output,
     Project,
+    Refresh,
     Scan,
     SharedScan,
     Shuffle,
@@ -50,9 +52,11 @@ from partita.model.plan import (
     Stage,
     StageInput,
     StageOutput,
+    TableUpdate,
     WindowColumns,
 )
-from partita.optimizer.distribution.distribution import derive_distribution, format_hash_routing_key
+from partita.model.table import REWRITTEN_COLUMN
+from partita.optimizer.distribution.distribution import ARBITRARY, derive_distribution, format_hash_routing_key
 from partita.optimizer.estimates import estimate_bytes
 from partita.physical.fan_out import describe_targets, lift_tee
 from partita.physical.input_selection import format_input_selection, is_input_selection
@@ -94,6 +98,8 @@ class StageBuilder:
             self.stages += [
                 self._build_stage(branch, columns, output.orders) for branch in self._split_unions(output.child)
             ]
+        if isinstance(output, Refresh):
+            self._add_table_update(output)
         self.stages = drop_limits_of_shared_sources(self.stages)
 
     def describe_attributes(self, attributes: Sequence[Attribute], names: Sequence[str]) -> tuple[Column, ...]:
@@ -105,6 +111,19 @@ class StageBuilder:
                 )
         types = (self.context.engine.format_type(attribute.type) for attribute in attributes)
         return tuple(map(Column, names, types))
+
+    def _add_table_update(self, refresh: Refresh) -> None:
+        assert isinstance(refresh.stale_rows, Shuffle)
+        source_index, exchange_index = (
+            self.source_indexes.index(refresh.table_source_index),
+            self._add_exchange(refresh.stale_rows),
+        )
+        rows = FetchInput(
+            "stale_rows", source_index, (REWRITTEN_COLUMN,), exchange_index, refresh.stale_rows.keys[0].sql
+        )
+        self.stages.append(
+            Stage("write deletion vectors, rewrite files", (rows,), "", SinkOutput(), strategy=TableUpdate())
+        )
 
     def _add_members(self, root: Output) -> None:
         branches, shared = list_member_branches(root), self.context.shared
@@ -161,6 +180,10 @@ class StageBuilder:
             case "hash":
                 routing_key = format_hash_routing_key(key.sql for key in shuffle.keys)
                 return Exchange("hash", columns, routing_key, bucket_count, size_bytes, shuffle.hot_key_filter)
+            case "prehashed":
+                return Exchange(
+                    "hash", columns, f"CAST({shuffle.keys[0].sql} >> 32 AS UINTEGER)", bucket_count, size_bytes
+                )
             case "range":
                 return Exchange("range", columns, shuffle.keys[0].sql, bucket_count, size_bytes, shuffle.hot_key_filter)
             case "position":
@@ -172,7 +195,7 @@ class StageBuilder:
 
         The union's distribution is arbitrary, so every operator above it in the stage accepts any division of its rows.
         """
-        if isinstance(operator, UnionAll) and not derive_distribution(operator, self.context).is_single:
+        if isinstance(operator, UnionAll) and derive_distribution(operator, self.context) == ARBITRARY:
             for branch, origins in zip(operator.branches, operator.origins, strict=True):
                 renames = {
                     output: origin for output, origin in zip(operator.outputs, origins, strict=True) if output != origin
@@ -260,7 +283,10 @@ class StageBuilder:
         names = tuple(dict.fromkeys(attribute.name for attribute in attributes))
         if isinstance(operator, Fetch):
             assert isinstance(operator.child, Shuffle)
-            return FetchInput(relation, source_index, names, self._add_exchange(operator.child), operator.position.sql)
+            is_sparse = any(isinstance(node, Difference) for node in walk_plan(operator, self.context))
+            return FetchInput(
+                relation, source_index, names, self._add_exchange(operator.child), operator.position.sql, is_sparse
+            )
         if operator.bucket_keys:
             routing_key = format_hash_routing_key(quote_identifier(key.name) for key in operator.bucket_keys)
             return BucketedInput(relation, source_index, names, routing_key)
@@ -331,5 +357,7 @@ def _list_steps(operator: Operator) -> Iterator[str]:
         case TopK():
             step = f"top {operator.count} per key" if operator.keys else "limit"
             yield f"partial {step}" if operator.is_partial else step
+        case Difference():
+            yield "compare with the table"
         case Filter() | Unnest() | Window():
             yield type(operator).__name__.lower()

@@ -28,7 +28,7 @@ from partita.model.plan import Plan, PlannedJob
 from partita.model.settings import JobSettings
 from partita.model.state import StatePolicy
 from partita.optimizer.distribution.bucket_output import bucket_output
-from partita.optimizer.distribution.exchanges import insert_exchanges, insert_shared_exchanges
+from partita.optimizer.distribution.exchanges import insert_all_exchanges
 from partita.optimizer.distribution.group_output_partitions import group_output_partitions
 from partita.optimizer.distribution.merge_exchanges import merge_exchanges
 from partita.optimizer.distribution.partition_global_windows import partition_global_windows
@@ -113,6 +113,9 @@ RULES: tuple[Rule, ...] = (
     remove_aliases,
     isolate_python_calls,
     sample_narrow_filters,
+)
+"""Choices that depend on sizes. The plan is pruned before each one, as before each of OUTPUT_RULES."""
+OUTPUT_RULES: tuple[Rule, ...] = (
     bucket_output,
     order_sharded_output,
     partition_ordered_members,
@@ -122,7 +125,7 @@ RULES: tuple[Rule, ...] = (
     use_bucketed_inputs,
     partition_ordered_output,
 )
-"""Choices that depend on sizes. The plan is pruned before each one."""
+"""A Delta table has the rewrite of optimizer/incremental in their place."""
 PHYSICAL_RULES: tuple[Rule, ...] = (
     reduce_hot_keys,
     reduce_join_inputs,
@@ -131,6 +134,8 @@ PHYSICAL_RULES: tuple[Rule, ...] = (
     pass_positions_to_functions,
 )
 """Applied once the Shuffles are in place."""
+TABLE_RULES: tuple[Rule, ...] = (reduce_hot_keys, pass_positions_to_functions)
+"""Those of PHYSICAL_RULES that leave a scan's stage independent of sizes and of other inputs."""
 CHECKS_EVERY_RULE = False
 """The tests turn it on, to find the rule that breaks a plan. A job needs only the check of the finished plan, which
 costs a thirtieth as much (journal/duckdb-boundary.md)."""
@@ -156,19 +161,17 @@ def _plan_job(script: Script, settings: JobSettings, resolve: SourceResolver, st
     with open_logical_plan(script, settings, resolve) as (root, bound, context):
         members = {item.member_index: item for item in list_member_branches(root) if isinstance(item, Output)}
         root = sample_files(root, context)
-        table = TablePlanner(script, bound.setting_statements, context) if settings.table else None
-        for rule in RULES:
-            if table and rule is bucket_output:  # The earlier rules reveal selections, and the later ones add fetches.
-                root = prune_plan(root, context)
-                assert isinstance(root, Output)
-                root = table.extract_selection(root, resolve_partition_columns(script, root.names))
-            root = _apply_rules([rule], prune_plan(root, context), context)
-        root = table.restore_output(root) if table else root
-        root = prune_plan(root, context)
-        insert_shared_exchanges(root, context)
-        root = _apply_rules(PHYSICAL_RULES, insert_exchanges(root, context), context)
-        if not (table and table.has_origins):
-            root = _group_partitions(root, script, context)
+        table = TablePlanner(script, context) if settings.table else None
+        if table and isinstance(root, Output):
+            root = replace(root, orders=())  # A table has no row order.
+        root = _apply_pruned_rules(RULES, root, context)
+        assert isinstance(root, Output)
+        if table and (table_root := table.plan_rows(root)):
+            root = _apply_rules(TABLE_RULES, table_root, context)
+        else:
+            root = insert_all_exchanges(_apply_pruned_rules(OUTPUT_RULES, root, context), context)
+            root = _apply_rules(PHYSICAL_RULES, root, context)
+        root = _group_partitions(root, script, context)
         assert isinstance(root, Output)
         check_operators(root, context.shared)
         job = _assemble_job(root, list(members.values()) or [root], script, bound, context, state_policy)
@@ -221,6 +224,12 @@ def _apply_rules(rules: Iterable[Rule], root: Operator, context: PlanContext) ->
         if CHECKS_EVERY_RULE:
             check_structure(root, context.shared)
     return root
+
+
+def _apply_pruned_rules(rules: Iterable[Rule], root: Operator, context: PlanContext) -> Operator:
+    for rule in rules:
+        root = _apply_rules([rule], prune_plan(root, context), context)
+    return prune_plan(root, context)
 
 
 def _find_numeric_suffixes(bound: BoundScript) -> set[int]:

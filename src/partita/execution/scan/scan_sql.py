@@ -1,11 +1,11 @@
 """Builds the SELECT that reads some row groups of a source, with each row's position if the stage asks for it."""
 
 import itertools
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from partita.duckdb_adapter.file_system import PATH_PREFIX_LENGTH
 from partita.ir.quoting import quote_identifier, quote_string_list
-from partita.model.plan import POSITION_COLUMN, Source
+from partita.model.plan import POSITION_COLUMN, ROW_GROUP_ID_COLUMN, Source
 from partita.model.task import FileSplit
 from partita.sources.reader import format_reader_call
 
@@ -17,18 +17,27 @@ _GROUP_NUMBER = "__partita_row_group_number"
 _ROW_NUMBER = "__partita_row_number"
 
 
-def build_scan_sql(source: Source, column_names: Sequence[str], splits: Sequence[FileSplit]) -> str:
-    """The splits of a Parquet source have paths in the session's VirtualFileSystem."""
+def build_scan_sql(
+    source: Source, column_names: Sequence[str], splits: Sequence[FileSplit], version_ids: Mapping[int, int] = {}
+) -> str:
+    """The splits of a Parquet source have paths in the session's VirtualFileSystem.
+
+    ROW_GROUP_ID_COLUMN needs version_ids, which has those of the real files by first routing key.
+    """
     splits = [split for split in splits if split.row_group_start < split.row_group_end]
+    if ROW_GROUP_ID_COLUMN in column_names and POSITION_COLUMN not in column_names:
+        rows_sql = build_scan_sql(source, [*column_names, POSITION_COLUMN], splits, version_ids)
+        return f"SELECT * EXCLUDE ({POSITION_COLUMN}) FROM ({rows_sql})"
     if not splits:
-        types = {column.name: column.type for column in source.columns} | {POSITION_COLUMN: "UBIGINT"}
+        types = {column.name: column.type for column in source.columns}
+        types |= {POSITION_COLUMN: "UBIGINT", ROW_GROUP_ID_COLUMN: "UBIGINT"}
         nulls = ", ".join(f"CAST(NULL AS {types[name]}) AS {quote_identifier(name)}" for name in column_names)
         return f"SELECT {nulls} WHERE false"
     has_file_numbers = _has_virtual_columns(source) or (
         source.format != "parquet" and len({split.file.path for split in splits}) == len(splits)
     )
     groups = _group_splits(splits, has_file_numbers or POSITION_COLUMN not in column_names)
-    return _build_union([_build_group_sql(source, column_names, group) for group in groups])
+    return _build_union([_build_group_sql(source, column_names, group, version_ids) for group in groups])
 
 
 def list_partial_file_boundaries(splits: Sequence[FileSplit]) -> list[int]:
@@ -48,7 +57,9 @@ def _group_splits(splits: Sequence[FileSplit], can_share_reader: bool) -> list[l
     return groups
 
 
-def _build_group_sql(source: Source, column_names: Sequence[str], group: Sequence[FileSplit]) -> str:
+def _build_group_sql(
+    source: Source, column_names: Sequence[str], group: Sequence[FileSplit], version_ids: Mapping[int, int]
+) -> str:
     first = group[0]
     row_starts = list(itertools.accumulate(first.file.row_group_row_counts, initial=0))
     rows_sql = format_reader_call(source, [split.file.path for split in group])
@@ -65,6 +76,11 @@ def _build_group_sql(source: Source, column_names: Sequence[str], group: Sequenc
             rows_sql = f"(SELECT *, 1 AS {_FILE_NUMBER}, row_number() OVER () - 1 AS {_ROW_NUMBER} FROM {rows_sql})"
     if POSITION_COLUMN in column_names:
         rows_sql = _add_positions(rows_sql, group)
+    if ROW_GROUP_ID_COLUMN in column_names:
+        first_key = _format_lookup([split.first_routing_key for split in group], _FILE_NUMBER, "UBIGINT")
+        version_id = _format_lookup([version_ids[split.first_routing_key] for split in group], _FILE_NUMBER, "UBIGINT")
+        index = f"({POSITION_COLUMN} >> {ROW_INDEX_BITS}) - {first_key}"
+        rows_sql = f"(SELECT *, xor({version_id}, {index}) AS {ROW_GROUP_ID_COLUMN} FROM {rows_sql})"
     if source.format == "parquet" and "filename" in source.options:
         name = quote_identifier(_get_filename_column(source))
         rows_sql = f"(SELECT * REPLACE (substr({name}, {PATH_PREFIX_LENGTH + 1}) AS {name}) FROM {rows_sql})"
@@ -129,8 +145,10 @@ def _add_positions(rows_sql: str, group: Sequence[FileSplit]) -> str:
     return f"(SELECT *, {position} AS {POSITION_COLUMN} FROM {rows_sql})"
 
 
-def _format_lookup(values: list[int], number_sql: str) -> str:
-    return f"CAST({values[0]} AS BIGINT)" if len(set(values)) == 1 else f"CAST('{values}' AS BIGINT[])[{number_sql}]"
+def _format_lookup(values: list[int], number_sql: str, sql_type: str = "BIGINT") -> str:
+    if len(set(values)) == 1:
+        return f"CAST({values[0]} AS {sql_type})"
+    return f"CAST('{values}' AS {sql_type}[])[{number_sql}]"
 
 
 def _get_filename_column(source: Source) -> str:

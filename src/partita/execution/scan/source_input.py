@@ -19,14 +19,16 @@ from partita.execution.scan.fetch import fetch_rows
 from partita.execution.scan.parquet_input import ParquetInput
 from partita.execution.scan.read_ahead import ReadAhead
 from partita.execution.scan.row_request import RowGroup
-from partita.execution.scan.scan_sql import build_scan_sql, list_partial_file_boundaries
+from partita.execution.scan.scan_sql import ROW_INDEX_BITS, build_scan_sql, list_partial_file_boundaries
 from partita.execution.scan.snapshot import map_concurrently, verify_unchanged
 from partita.execution.session import Session
+from partita.execution.table.file_reader import TableFileReader
 from partita.model import thresholds
 from partita.model.memory import divide_memory
 from partita.model.plan import (
     ALL_KEYS,
     POSITION_COLUMN,
+    ROW_GROUP_ID_COLUMN,
     BucketedInput,
     Column,
     FetchInput,
@@ -64,8 +66,10 @@ class SourceRelation:
         self._context = context
         self._budget = divide_memory(context.memory_limit_bytes)
         source_columns = {column.name: column for column in self._source.columns}
-        self._stored_columns = tuple(source_columns[n] for n in stage_input.column_names if n != POSITION_COLUMN)
+        self._stored_columns = tuple(source_columns[n] for n in stage_input.column_names if n in source_columns)
         leading_columns: tuple[Column, ...] = (_POSITION,)
+        if ROW_GROUP_ID_COLUMN in stage_input.column_names:
+            leading_columns += (Column(ROW_GROUP_ID_COLUMN, "UBIGINT"),)
         if isinstance(stage_input, FetchInput):
             leading_columns = plan.exchanges[stage_input.exchange_index].columns
         self.columns = (*leading_columns, *self._stored_columns)
@@ -83,6 +87,7 @@ class SourceRelation:
             scan = ScanInput(self.name, stage_input.source_index, stage_input.position_filter.column_names)
             relation = SourceRelation(scan, plan, splits, None, session, context, stack)
             self._filter = None if relation.is_streamed else (relation, stage_input.position_filter.sql)
+        self._version_ids = {split.first_routing_key: split.file.version_id for split in splits}
         self._read_ahead = ReadAhead(context)
         self._row_groups: list[RowGroup] = []
         self._listed_row_count = sum(
@@ -90,7 +95,6 @@ class SourceRelation:
         )
         self.written_positions: np.ndarray | None = None
         """The positions that a fetch omits."""
-        self.fetched_positions: list[pa.Array] | None = None
         if (sample := self._source.row_group_sample) is not None:
             splits = [
                 msgspec.structs.replace(split, row_group_start=index, row_group_end=index + 1)
@@ -98,10 +102,12 @@ class SourceRelation:
                 for index in range(split.row_group_start, split.row_group_end)
                 if sample.includes(split.first_routing_key + index)
             ]
-        self._splits = (
-            self._open_parquet(splits, stack) if self._source.format == "parquet" else self._open_text(splits)
-        )
+        self._splits = self._open_parquet(splits, stack) if self._source.format == "parquet" else splits
+        if self._source.format in ("csv", "json"):
+            self._open_text(splits)
         self.split_row_count = sum(row_group.row_count for row_group in self._row_groups)
+        if self._source.format == "table":
+            self.split_row_count = self._listed_row_count
         self.row_bytes = self._source.estimate_row_width(stage_input.column_names)
         self.max_row_bytes = max(
             [self.row_bytes, *(item.estimate_row_sizes(context).max() for item in self._row_groups)]
@@ -112,7 +118,7 @@ class SourceRelation:
     def is_streamed(self) -> bool:
         """Whether a query reads read_batches. DuckDB's own reader decodes a whole vector, whatever its size."""
         if not isinstance(self._input, ScanInput) or not self._row_groups:
-            return isinstance(self._input, FetchInput)
+            return isinstance(self._input, FetchInput) or self._source.format == "table"
         is_lossless = self._session.get_cursor("stage").get_transport(self.columns).is_lossless
         return self._has_deleted_rows or (is_lossless and not self._budget.can_hold_vector(self.max_row_bytes))
 
@@ -149,7 +155,7 @@ class SourceRelation:
             if row_group.routing_key in keys:
                 row_group.file.counts_progress = True
                 row_group.file.schedule_row_group(row_group.index, [*struct_names, *constants])
-        query = build_scan_sql(source, self._input.column_names, splits)
+        query = build_scan_sql(source, self._input.column_names, splits, self._version_ids)
         if isinstance(self._input, BucketedInput):
             bounds = f"{key_range.start} AND {key_range.end - 1}"
             query = f"SELECT * FROM ({query}) WHERE ({self._input.routing_key}) BETWEEN {bounds}"
@@ -159,7 +165,10 @@ class SourceRelation:
         """Yields rows in transport encoding and source order. Wide text columns are string views."""
         if isinstance(self._input, FetchInput):
             return self.fetch_rows(self._read_positions(), self._input.position_column)
-        return self.fetch_rows(self._list_positions(), POSITION_COLUMN)
+        if self._source.format == "table":
+            reader = TableFileReader(self._source.description, self._context)
+            return reader.scan_files(self._splits, self._session.get_cursor("stage").get_transport(self.columns).schema)
+        return self.fetch_rows(map(self._add_row_group_ids, self._list_positions()), POSITION_COLUMN)
 
     def fetch_rows(self, positions: Iterator[pa.RecordBatch], position_column: str) -> Iterator[pa.RecordBatch]:
         if not self._stored_columns:
@@ -176,16 +185,25 @@ class SourceRelation:
             return self._positions.count_rows(self._positions.key_range)
         return self._position_count
 
+    def _add_row_group_ids(self, positions: pa.RecordBatch) -> pa.RecordBatch:
+        if ROW_GROUP_ID_COLUMN not in self._input.column_names:
+            return positions
+        first_keys, version_ids = np.array(list(self._version_ids.items()), np.uint64).T
+        keys = positions[POSITION_COLUMN].to_numpy() >> ROW_INDEX_BITS
+        indexes = first_keys.searchsorted(keys, "right") - 1
+        return positions.append_column(
+            ROW_GROUP_ID_COLUMN, pa.array(version_ids[indexes] ^ (keys - first_keys[indexes]))
+        )
+
     def _list_constant_columns(self) -> list[str]:
         """Returns the columns that any value other than NULL can stand for."""
         names = self._input.null_tested_names if isinstance(self._input, ScanInput) and self._row_groups else ()
         return [name for name in names if all(file.has_no_nulls(name) for file in {g.file for g in self._row_groups})]
 
-    def _open_text(self, splits: Sequence[FileSplit]) -> Sequence[FileSplit]:
+    def _open_text(self, splits: Sequence[FileSplit]) -> None:
         verify_unchanged([(split.file.path, split.file.version) for split in splits], self._context)
         self._context.counters.input_bytes += sum(split.file.size_bytes for split in splits)
         self._context.counters.files_opened += len(splits)
-        return splits
 
     def _open_parquet(self, splits: Sequence[FileSplit], stack: ExitStack) -> Sequence[FileSplit]:
         """Returns the splits with the paths that DuckDB reads."""
@@ -207,16 +225,12 @@ class SourceRelation:
     def _read_positions(self) -> Iterator[pa.RecordBatch]:
         assert self._positions is not None and isinstance(self._input, FetchInput)
         row_count = 0
-        if self.fetched_positions:  # DuckDB may scan the relation again.
-            self.fetched_positions.clear()
         for rows in merge_files(self._positions, self._budget.sort_bytes // 4):
             row_count += len(rows)
             batch = rows.gather_rows(0, len(rows)).remove_column(0)
             if self.written_positions is not None:
                 positions = batch[self._input.position_column].to_numpy()
                 batch = batch.filter(np.isin(positions, self.written_positions, invert=True))
-            if self.fetched_positions is not None:
-                self.fetched_positions.append(batch[self._input.position_column])
             yield batch
         self._position_count = row_count
 

@@ -46,7 +46,12 @@ def compact_files(files: Sequence[OutputFile], context: TaskContext) -> tuple[Ou
         results = create_output_files(requests, context)
     origins = {file.partition_directory: file for file in files}
     return tuple(
-        replace(file, member_index=origins[file.partition_directory].member_index, is_shard=files[0].is_shard)
+        replace(
+            file,
+            member_index=origins[file.partition_directory].member_index,
+            is_shard=files[0].is_shard,
+            tag=files[0].tag,
+        )
         for file in results
     )
 

@@ -5,7 +5,18 @@ from dataclasses import dataclass
 
 from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, Expression
-from partita.ir.operators import Constant, Join, Operator, Project, Scan, SharedScan, Shuffle, Unary, UnionAll
+from partita.ir.operators import (
+    Constant,
+    Difference,
+    Join,
+    Operator,
+    Project,
+    Scan,
+    SharedScan,
+    Shuffle,
+    Unary,
+    UnionAll,
+)
 
 
 @dataclass(frozen=True)
@@ -53,7 +64,9 @@ def derive_distribution(operator: Operator, context: PlanContext) -> Distributio
             provided = derive_distribution(definition, context) if isinstance(definition, Shuffle) else ARBITRARY
             return _rename_keys(provided, dict(zip(operator.outputs, operator.origins, strict=True)))
         case UnionAll():
-            return Distribution(is_single=all(derive_distribution(b, context).is_single for b in operator.branches))
+            return _derive_union_distribution(operator, context)
+        case Difference():
+            return ARBITRARY
         case Join():
             return _derive_join_distribution(operator, context)
     assert isinstance(operator, Unary)
@@ -61,6 +74,15 @@ def derive_distribution(operator: Operator, context: PlanContext) -> Distributio
     return _rename_keys(
         derive_distribution(operator.child, context), {a: definitions.get(a, a) for a in operator.attributes}
     )
+
+
+def _derive_union_distribution(union: UnionAll, context: PlanContext) -> Distribution:
+    branches = [derive_distribution(branch, context) for branch in union.branches]
+    if union.hash_keys and set(union.hash_keys) <= set(union.outputs):
+        keys = ([origins[union.outputs.index(key)] for key in union.hash_keys] for origins in union.origins)
+        if all(map(Distribution.is_hashed_on, branches, keys)):
+            return _hash_on(union.hash_keys)
+    return Distribution(is_single=all(branch.is_single for branch in branches))
 
 
 def _derive_join_distribution(join: Join, context: PlanContext) -> Distribution:

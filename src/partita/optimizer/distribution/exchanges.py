@@ -40,6 +40,11 @@ _TYPICAL_TASK_BYTES = 256 << 20
 _TOO_LARGE = f"its input may exceed {SMALL_RELATION_BYTES >> 20} MiB, and all of it would go to one task"
 
 
+def insert_all_exchanges(root: Operator, context: PlanContext) -> Operator:
+    insert_shared_exchanges(root, context)
+    return insert_exchanges(root, context)
+
+
 def insert_shared_exchanges(root: Operator, context: PlanContext) -> None:
     """Makes each shared subplan end in the Shuffle that its readers read."""
     shared_ids = list_shared_ids(root, context)

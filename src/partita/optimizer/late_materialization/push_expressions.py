@@ -11,6 +11,7 @@ from partita.duckdb_adapter.function_properties import can_fail
 from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, Call, Expression, find_attributes, substitute_attributes, walk_expression
 from partita.ir.operators import (
+    Aggregate,
     Fetch,
     Filter,
     Join,
@@ -92,14 +93,14 @@ def _push_expressions(root: Operator, is_moved: Callable[[Call], bool], context:
                     return attribute
             return replace(value, arguments=tuple(map(rewrite_value, value.arguments)))
 
-        return _map_operands(operator, rewrite_value).replace_children(children)
+        return map_operands(operator, rewrite_value).replace_children(children)
 
     for shared_id in list_shared_ids(root, context):
         context.shared[shared_id] = transform_bottom_up(context.shared[shared_id], rewrite_operator)
     return transform_bottom_up(root, rewrite_operator)
 
 
-def _map_operands(operator: Operator, transform: Callable[[Expression], Expression]) -> Operator:
+def map_operands(operator: Operator, transform: Callable[[Expression], Expression]) -> Operator:
     match operator:
         case Filter():
             return replace(operator, predicates=tuple(map(transform, operator.predicates)))
@@ -107,6 +108,11 @@ def _map_operands(operator: Operator, transform: Callable[[Expression], Expressi
             return replace(operator, conditions=tuple(map(transform, operator.conditions)))
         case Project():
             return replace(operator, definitions={a: transform(value) for a, value in operator.definitions.items()})
+        case Aggregate():
+            aggregates = {
+                a: replace(c, arguments=tuple(map(transform, c.arguments))) for a, c in operator.calls.items()
+            }
+            return replace(operator, calls=aggregates)
         case Window():
             calls = {
                 result: replace(call, function=replace(call.function, arguments=arguments))
@@ -117,7 +123,7 @@ def _map_operands(operator: Operator, transform: Callable[[Expression], Expressi
     return operator
 
 
-def _compute_value(operator: Operator, value: Expression, context: PlanContext) -> _Computed:
+def compute_value(operator: Operator, value: Expression, context: PlanContext) -> _Computed:
     if isinstance(value, Attribute):
         return operator, value
     name = value.name if isinstance(value, Call) else "value"
@@ -130,24 +136,24 @@ def _move_into(operator: Operator, value: Expression, context: PlanContext) -> _
         case Project():
             return _move_into_projection(operator, value, context)
         case Fetch() if find_attributes(value) <= set(operator.child.attributes):
-            child, result = _compute_value(operator.child, value, context)
+            child, result = compute_value(operator.child, value, context)
             carried = tuple(dict.fromkeys([*operator.child.attributes, result]))
             return replace(operator, child=Project(child, carried, {})), result
         case SharedScan():
             value = substitute_attributes(value, dict(zip(operator.outputs, operator.origins, strict=True)))
             shared_id = operator.shared_id
-            context.shared[shared_id], origin = _compute_value(context.shared[shared_id], value, context)
+            context.shared[shared_id], origin = compute_value(context.shared[shared_id], value, context)
             return read_shared_attribute(operator, origin, context)
         case UnionAll():
             branches, origins = [], []
             for branch, columns in zip(operator.branches, operator.origins, strict=True):
                 branch_value = substitute_attributes(value, dict(zip(operator.outputs, columns, strict=True)))
-                branch, origin = _compute_value(branch, branch_value, context)
+                branch, origin = compute_value(branch, branch_value, context)
                 branches.append(branch)
                 origins.append((*columns, origin))
             output = context.copy_attribute(origin)
             return UnionAll(tuple(branches), (*operator.outputs, output), tuple(origins)), output
-    move_value = _move_into if is_row_wise(operator) else _compute_value
+    move_value = _move_into if is_row_wise(operator) else compute_value
     for child in list_row_inputs(operator):
         if find_attributes(value) <= set(child.attributes) and (moved := move_value(child, value, context)):
             return replace_row_input(operator, child, moved[0]), moved[1]
@@ -161,5 +167,5 @@ def _move_into_projection(project: Project, value: Expression, context: PlanCont
     if can_fail(folded) or sum(1 for _ in walk_expression(folded)) > _MAX_INLINED_NODE_COUNT:
         moved = context.define_attribute(project.child, "member", folded) if is_simplified else None
     else:
-        moved = (_compute_value if is_simplified else _move_into)(project.child, folded, context)
+        moved = (compute_value if is_simplified else _move_into)(project.child, folded, context)
     return moved and (extend_operator(moved[0], project.definitions), moved[1])

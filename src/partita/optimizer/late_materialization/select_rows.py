@@ -76,6 +76,7 @@ def _select_row(aggregate: Aggregate, context: PlanContext) -> Operator:
         estimate_width(selections[widest]) >= thresholds.WIDE_VALUE_BYTES
         or context.settings.late_materialization == "on"
     )
+    is_wide |= context.settings.table is not None  # No estimate may decide whether a table's rows have origins.
     # A partial aggregate exchanges a sort key for each call, and a TopK only the attributes.
     state_width = estimate_width([*selections[widest], *(key.attribute for key in widest.orders)])
     if not is_wide and (len(selections[widest]) < len(aggregate.calls) or state_width < thresholds.POSITION_COST_BYTES):

@@ -3,11 +3,12 @@
 from collections.abc import Mapping
 
 from partita.ir import operators as op
-from partita.ir.expressions import AggregateCall, Attribute, Call, Expression, Literal
+from partita.ir.expressions import NULL, AggregateCall, Attribute, Call, Expression, Literal
 from partita.ir.types import ScalarType
 from partita.model.plan import POSITION_COLUMN
 
 Constants = Mapping[Attribute, Literal]
+_NOT_NULL = Literal("NOT NULL", NULL.type)
 
 
 def find_position_sources(
@@ -38,6 +39,14 @@ def find_position_sources(
             return find_position_sources(operator.child, position, shared, {**constants, **_find_constants(operator)})
         case op.Join(kind="inner") if position in operator.right.attributes:
             return find_position_sources(operator.right, position, shared, constants)
+        case op.Difference(right=right) if position in right.attributes:
+            return (
+                find_position_sources(right, position, shared, {}) if constants.get(position) == _NOT_NULL else {None}
+            )
+        case op.Difference(right=right) if all(
+            a.name != POSITION_COLUMN or constants.get(a) != NULL for a in right.attributes
+        ):
+            return {None}
         case op.Aggregate() if operator.keys:
             values = {a: origin for a, call in operator.calls.items() if (origin := _get_selected_attribute(call))}
             values |= {key: key for key in operator.keys}
@@ -82,4 +91,6 @@ def _find_constants(operator: op.Filter) -> Constants:
         match predicate:
             case Call(name="=", arguments=(Attribute(type=ScalarType.INTEGER) as attribute, Literal() as constant)):
                 constants[attribute] = constant
+            case Call(name="IS NULL" | "IS NOT NULL", arguments=(Attribute() as attribute,)):
+                constants[attribute] = NULL if predicate.name == "IS NULL" else _NOT_NULL
     return constants

@@ -9,9 +9,10 @@ from itertools import product
 from typing import Literal
 
 from partita.ir import operators as op
-from partita.ir.expressions import Attribute, Expression
+from partita.ir.expressions import Attribute, Call, Expression
+from partita.ir.members import split_row_steps
 from partita.optimizer.validation.position_sources import find_position_sources
-from partita.optimizer.validation.structure import check_structure, require_condition
+from partita.optimizer.validation.structure import InvalidPlanError, check_structure, require_condition
 
 Routing = Literal["whole", "any"] | frozenset[tuple[Attribute, ...]]
 
@@ -42,7 +43,12 @@ class _Checker:
                     self._check_shared(operator), dict(zip(operator.outputs, operator.origins, strict=True))
                 )
             case op.UnionAll():
-                return "whole" if all(routing == "whole" for routing in routings) else "any"
+                return _derive_union_routing(operator, routings)
+            case op.Difference():
+                self._check_difference(operator, *routings)
+                return "any"
+            case op.Refresh():
+                _check_positions(operator.stale_rows, operator.table_source_index, self._shared)
             case op.Join():
                 return _check_join(operator, *routings)
             case op.Project():
@@ -65,6 +71,18 @@ class _Checker:
                     f"{name} is not executable",
                 )
         return _map_routing(routings[0], {attribute: attribute for attribute in operator.attributes})
+
+    def _check_difference(self, difference: op.Difference, left: Routing, right: Routing) -> None:
+        """The right side is routed by the same keys as the left, or by a key that equals the hash of those."""
+        left_keys = {key.right: key.left for key in difference.keys}
+        candidates: list[object] = [] if isinstance(right, str) else [tuple(map(left_keys.get, keys)) for keys in right]
+        match split_row_steps(difference.right)[0], difference.left:
+            case op.Shuffle(kind="prehashed", keys=(key,)), op.Project() as project if key in left_keys:
+                value = project.definitions.get(left_keys[key])
+                candidates = [value.arguments] if isinstance(value, Call) and value.name == "hash" else []
+                left = self.check(project.child)
+        is_aligned = not isinstance(left, str) and not left.isdisjoint(candidates)
+        require_condition(is_aligned, "a row and its copy in the table can be in different tasks")
 
     def _check_shared(self, scan: op.SharedScan) -> Routing:
         definition = self._shared[scan.shared_id]
@@ -106,6 +124,14 @@ def _check_join(join: op.Join, left: Routing, right: Routing) -> Routing:
     return frozenset(choice for keys in left for choice in product(*(equal[attribute] for attribute in keys)))
 
 
+def _derive_union_routing(union: op.UnionAll, routings: list[Routing]) -> Routing:
+    pairs = zip(routings, union.origins, strict=True)
+    renamed = [_map_routing(routing, dict(zip(union.outputs, origins, strict=True))) for routing, origins in pairs]
+    if all(not isinstance(routing, str) and union.hash_keys in routing for routing in renamed):
+        return frozenset({union.hash_keys})
+    return "whole" if all(routing == "whole" for routing in routings) else "any"
+
+
 def _check_output(output: op.Output, routing: Routing) -> None:
     if output.bucket_keys:
         require_condition(
@@ -128,10 +154,12 @@ def _is_range_key(operator: op.Operator, attribute: Attribute) -> bool:
 
 def _check_fetch(fetch: op.Fetch, shared: Mapping[int, op.Operator]) -> None:
     """A fetch is a join on the position. So a position may repeat, but each must name a row of the fetched source."""
-    shuffle = fetch.child
-    is_routed = isinstance(shuffle, op.Shuffle) and (shuffle.kind, shuffle.keys) == ("position", (fetch.position,))
-    require_condition(is_routed, "the rows of a fetch are not routed by position")
-    source_indexes = find_position_sources(shuffle, fetch.position, shared, {})
-    require_condition(
-        source_indexes <= {fetch.source_index}, "a fetch position can be NULL or belong to another source"
-    )
+    require_condition(fetch.child.operands == (fetch.position,), "the rows of a fetch are not routed by position")
+    _check_positions(fetch.child, fetch.source_index, shared)
+
+
+def _check_positions(shuffle: op.Operator, source_index: int, shared: Mapping[int, op.Operator]) -> None:
+    if not isinstance(shuffle, op.Shuffle) or shuffle.kind != "position":
+        raise InvalidPlanError("the rows of a fetch are not routed by position")
+    source_indexes = find_position_sources(shuffle, shuffle.keys[0], shared, {})
+    require_condition(source_indexes <= {source_index}, "a fetch position can be NULL or belong to another source")

@@ -8,6 +8,7 @@ from partita.model.errors import PlanningError
 from partita.model.plan import (
     HOT_KEY_RELATION,
     POSITION_COLUMN,
+    ROW_GROUP_ID_COLUMN,
     ROW_INDEX_COLUMN,
     BucketedInput,
     Column,
@@ -22,6 +23,7 @@ from partita.model.plan import (
     SinkOutput,
     Stage,
     StageInput,
+    TableUpdate,
     WindowColumns,
 )
 from partita.optimizer.validation.structure import InvalidPlanError, require_condition
@@ -56,6 +58,8 @@ def _check_fan_outs(plan: Plan) -> None:
 
 
 def _list_stage_queries(plan: Plan, stage: Stage) -> Iterator[_Query]:
+    if stage.strategy == TableUpdate():
+        return
     inputs = {item.relation: _list_input_columns(plan, item) for item in stage.inputs}
     outputs = plan.get_output_columns(stage.output)
     yield stage.sql, inputs, outputs
@@ -108,7 +112,10 @@ def _list_input_columns(plan: Plan, item: StageInput) -> list[Column]:
     if isinstance(item, ExchangeInput):
         columns += item.narrow_query.columns if isinstance(item.narrow_query, WindowColumns) else ()
     else:
-        available = {c.name: c for c in (_POSITION, *plan.sources[item.source_index].columns)}
+        available = {
+            c.name: c
+            for c in (_POSITION, Column(ROW_GROUP_ID_COLUMN, "UBIGINT"), *plan.sources[item.source_index].columns)
+        }
         columns += [available[name] for name in item.column_names]
     return columns
 

@@ -1,6 +1,7 @@
 """Builds the content of a version's directory, with its log entry, from the files that the job's tasks wrote."""
 
 import time
+from collections import Counter
 from collections.abc import Sequence
 
 import msgspec
@@ -8,8 +9,8 @@ import xxhash
 from msgspec.structs import replace
 
 from partita.model.errors import CorruptRecordError
-from partita.model.job import JobSpec
-from partita.model.plan import TableSink
+from partita.model.job import JobSpec, StageLedger
+from partita.model.plan import ExchangeInput, FetchInput, Plan, Stage, TableSink, TableUpdate
 from partita.model.table import (
     REJECTED_DIRECTORY,
     DeletionVector,
@@ -26,26 +27,20 @@ from partita.storage.delta.snapshot import Json
 from partita.storage.staging import JobResult, StagedContent, format_file_stem
 
 
-def name_table_file(file: OutputFile, commit_id: str) -> str:
-    kind = "rejected" if file.partition_directory == REJECTED_DIRECTORY else "part"
-    return f"{kind}-{format_file_stem(file)}{log.DATA_SUFFIX}"
-
-
 def arrange_version(result: JobResult, commit_id: str) -> StagedContent:
     spec, plan, output_files, row_ledger, snapshots, _ = result
     assert isinstance(plan.sink, TableSink)
     table = plan.sink.table
-    old_snapshots = () if table.table_source_index is None else snapshots[table.table_source_index]
-    version = _VersionBuilder(table, commit_id, [item.table_file for item in old_snapshots if item.table_file])
+    compared_files, removed_files = (
+        [item.table_file for item in (() if index is None else snapshots[index]) if item.table_file]
+        for index in (table.table_source_index, table.removed_source_index)
+    )
+    version = _VersionBuilder(table, commit_id, compared_files, removed_files)
     named_files = {version.add_output_file(file): file for file in output_files if file.row_count}
-    if table.operation == "refresh":
-        exchange_index = table.selection_exchange_index
-        producers = [
-            item for item in row_ledger if plan.stages[item.stage_index].output_exchange_index == exchange_index
-        ]
-        expected_count = sum(item.output_row_count for item in producers)
+    if update := next((stage for stage in plan.stages if stage.strategy == TableUpdate()), None):
+        expected_count = sum(file.row_count for file in compared_files) + _count_difference(update, plan, row_ledger)
         if (row_count := sum(file.live_row_count for file in version.list_files())) != expected_count:
-            reason = f"it accounts for {row_count} source rows, but the query selected {expected_count}"
+            reason = f"it accounts for {row_count} rows, but the query selected {expected_count}"
             raise CorruptRecordError(f"the refresh of {spec.output_path}", f"{reason}. Use --full-refresh.")
     change = version.summarize_change()
     entry = version.format_entry(spec, change)
@@ -53,22 +48,44 @@ def arrange_version(result: JobResult, commit_id: str) -> StagedContent:
     return StagedContent(
         named_files,
         {log.STAGED_ENTRY_NAME: entry},
-        TableState(change, log.compute_entry_hash(entry), table.row_signature, table.row_source_index, rejected_files),
+        TableState(change, log.compute_entry_hash(entry), rejected_files, table.row_layout),
         TableIntent(change, table.previous_entry_hash, plan.sink.umask),
     )
 
 
+def name_table_file(file: OutputFile, commit_id: str) -> str:
+    kind = "rejected" if file.partition_directory == REJECTED_DIRECTORY else "part"
+    return f"{kind}-{format_file_stem(file)}{file.tag and '-'}{file.tag}{log.DATA_SUFFIX}"
+
+
+def _count_difference(update: Stage, plan: Plan, row_ledger: Sequence[StageLedger]) -> int:
+    """Returns the rows that the comparison found missing from the table's files, less those that it found stale."""
+    row_counts = Counter[int]()
+    for entry in row_ledger:
+        row_counts[entry.stage_index] += entry.output_row_count
+    producers = {stage.output_exchange_index: index for index, stage in enumerate(plan.stages)}
+
+    def find_producer(stage: Stage) -> int:
+        (item,) = stage.inputs
+        assert isinstance(item, ExchangeInput | FetchInput)
+        return producers[item.exchange_index]
+
+    stale_index = find_producer(update)
+    return row_counts[find_producer(plan.stages[stale_index])] - 2 * row_counts[stale_index]
+
+
 class _VersionBuilder:
-    def __init__(self, table: TableOutput, commit_id: str, old_files: Sequence[TableFile]) -> None:
+    def __init__(
+        self, table: TableOutput, commit_id: str, compared_files: Sequence[TableFile], removed_files: list[TableFile]
+    ) -> None:
         self._table = table
         self._commit_id = commit_id
         self._directory = log.get_commit_directory(table.version, commit_id)
-        is_refresh = table.operation == "refresh"
-        self._unchanged_files = dict(enumerate(old_files)) if is_refresh else {}
-        self._removed_files = [] if is_refresh else list(old_files)
+        self._unchanged_files = dict(enumerate(compared_files))
+        self._removed_files = removed_files
         self._added_files: list[TableFile] = []
-        self._deleted_row_count = table.previous_row_count if table.operation == "rewrite" else 0
-        self._written_row_count = self._rewritten_row_count = 0
+        self._deleted_row_count = sum(file.live_row_count for file in removed_files)
+        self._added_row_count = self._rewritten_row_count = 0
 
     def add_output_file(self, file: OutputFile) -> str:
         """Return the file's name in the version's directory."""
@@ -79,7 +96,7 @@ class _VersionBuilder:
         values = parse_partition_directory(file.partition_directory)
         path = f"{self._directory}/{name}"
         self._added_files.append(TableFile(path, file.size_bytes, file.row_count, values, is_rejected=is_rejected))
-        self._written_row_count += 0 if is_rejected else file.row_count
+        self._added_row_count += 0 if is_rejected else file.row_count
         return name
 
     def list_files(self) -> list[TableFile]:
@@ -88,9 +105,11 @@ class _VersionBuilder:
     def summarize_change(self) -> TableChange:
         table = self._table
         reused_count = table.previous_row_count - self._deleted_row_count
-        added_count = self._written_row_count - self._rewritten_row_count
+        added_count = self._added_row_count - self._rewritten_row_count
         counts = (reused_count, added_count, self._deleted_row_count, self._rewritten_row_count)
-        return TableChange(table.version, table.operation, reused_count + added_count, *counts, table.note)
+        is_replaced = table.operation == "refresh" and not reused_count and self._deleted_row_count and added_count
+        note = "every row has another input file or another value from other rows" if is_replaced else table.note
+        return TableChange(table.version, table.operation, reused_count + added_count, *counts, note)
 
     def format_entry(self, spec: JobSpec, change: TableChange) -> bytes:
         timestamp = int(time.time() * 1000)
@@ -128,7 +147,10 @@ class _VersionBuilder:
                 vector = DeletionVector("u", location, change.vector_size_bytes, change.deleted_row_count, offset)
                 self._added_files.append(replace(old_file, deletion_vector=vector))
             if not old_file.is_rejected:
-                self._deleted_row_count += change.deleted_row_count - old_file.deleted_row_count
+                self._deleted_row_count += (
+                    change.deleted_row_count + change.restored_row_count - old_file.deleted_row_count
+                )
+                self._added_row_count += change.restored_row_count
                 self._rewritten_row_count += old_file.row_count - change.deleted_row_count if offset is None else 0
         return deletion_vectors.format_file_name(file_id)
 

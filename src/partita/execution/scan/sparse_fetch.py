@@ -1,0 +1,30 @@
+"""Spares a fetch of few rows the opens of the files that have none of them."""
+
+from contextlib import ExitStack
+
+import numpy as np
+from msgspec.structs import replace
+
+from partita.execution.context import TaskContext
+from partita.execution.exchange_input import open_exchange
+from partita.execution.session import Session
+from partita.model.plan import FetchInput, Plan
+from partita.model.task import QueryTask
+
+
+def remove_unread_files(task: QueryTask, plan: Plan, session: Session, context: TaskContext) -> QueryTask:
+    """Reads the positions of a sparse fetch in advance."""
+    match plan.stages[task.stage_index].inputs:
+        case [FetchInput(is_sparse=True) as fetch]:
+            exchange, files = plan.exchanges[fetch.exchange_index], task.exchange_files[fetch.relation]
+        case _:
+            return task
+    with ExitStack() as stack:
+        batches = open_exchange(exchange, files, task.key_range, session, context, stack).read_batches(task.key_range)
+        keys = {key for batch in batches for key in np.unique(batch.column(0).to_numpy()).tolist()}
+    splits = tuple(
+        split
+        for split in task.file_splits[fetch.relation]
+        if not keys.isdisjoint(range(split.first_routing_key, split.first_routing_key + split.row_group_end))
+    )
+    return replace(task, file_splits={fetch.relation: splits})

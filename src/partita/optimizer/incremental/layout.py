@@ -1,0 +1,52 @@
+"""Describes how a projection stores its rows, so that the next run can make the same choices or name what changed."""
+
+from partita.ir.context import PlanContext
+from partita.ir.expressions import Call
+from partita.model.plan import ParquetOptions
+from partita.model.table import RowLayout
+from partita.optimizer.fingerprints import RESULT_VERSION, compute_fingerprint, fingerprint_reader
+from partita.optimizer.incremental.identity import fingerprint_branches
+from partita.optimizer.incremental.projection import Projection, walk_definitions
+
+
+def describe_layout(
+    projection: Projection, names: tuple[str, ...], options: ParquetOptions, context: PlanContext
+) -> RowLayout:
+    """Leaves RowLayout.key_fingerprint empty."""
+    file_parts: dict[str, object] = {
+        "the way in which Partita computes values": RESULT_VERSION,
+        "a SET statement or the time zone": context.setting_statements,
+        "an option of COPY": options,
+        "the list of columns": (names, [str(column.type) for column in projection.columns]),
+    }
+    hidden_types = (bool(projection.origin), bool(projection.carried), [str(m.type) for m in projection.measures])
+    values = (*projection.columns, *projection.measures)
+    parts = file_parts | {"an option of the reader": {fingerprint_reader(b.scan.source) for b in projection.branches}}
+    if not projection.origin:
+        parts.popitem()
+    for branch in projection.branches:
+        for node in walk_definitions(values, projection.list_definitions(branch)):
+            if isinstance(node, Call) and node.is_python:
+                parts[f"the function {node.name}"] = context.function_identities[node.name.lower()]
+    fingerprints = [projection.fingerprint_values(values, branch, context) for branch in projection.branches]
+    parts |= {f"the column {name}": {row[index] for row in fingerprints} for index, name in enumerate(names)}
+    parts["a filter that reads a wide column or calls a function"] = [item.fingerprint for item in projection.filters]
+    return RowLayout(
+        file_tag=compute_fingerprint(list(file_parts.values()), hidden_types)[:16],
+        branch_fingerprints=tuple(fingerprint_branches(projection, context)) or ("",),
+        filter_fingerprints=tuple(item.fingerprint for item in projection.filters),
+        parts={name: compute_fingerprint(value)[:16] for name, value in parts.items()},
+    )
+
+
+def is_compatible(stored: RowLayout, layout: RowLayout) -> bool:
+    """Whether some rows can have the same identity under both."""
+    return stored.file_tag == layout.file_tag and not set(stored.branch_fingerprints).isdisjoint(
+        layout.branch_fingerprints
+    )
+
+
+def describe_change(stored: RowLayout, layout: RowLayout) -> str:
+    """Names the first part that differs. The later ones may depend on it."""
+    names = (name for name, fingerprint in layout.parts.items() if stored.parts.get(name, fingerprint) != fingerprint)
+    return f"{next(names, 'the input that the rows come from')} has changed"

@@ -1,0 +1,191 @@
+"""Finds the Parquet rows from which the rows of a result come, and the values that those rows determine."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field, replace
+
+from partita.ir import operators as op
+from partita.ir.context import PlanContext
+from partita.ir.expressions import Attribute, Call, Expression, build_infix, build_integer, find_attributes
+from partita.ir.positions import add_scan_position, add_virtual_column
+from partita.ir.types import ScalarType, contains_type, get_fixed_width
+from partita.ir.uniqueness import is_lookup_join, is_unique
+from partita.model.plan import ROW_GROUP_ID_COLUMN
+from partita.optimizer.estimates import estimate_width
+from partita.optimizer.fingerprints import Fingerprints, fingerprint_column, fingerprint_expression, is_repeatable
+from partita.optimizer.late_materialization.row_flow import list_row_inputs, read_shared_attribute, replace_row_input
+
+
+@dataclass(frozen=True)
+class Branch:
+    """The rows of one scan."""
+
+    scan: op.Scan
+    fingerprints: Fingerprints
+    """Of the scan's stored columns, and of the definitions."""
+    definitions: Mapping[Attribute, Expression] = field(default_factory=dict)
+    union_indexes: Mapping[Attribute, int] = field(default_factory=dict)
+    """For each union above the scan: an attribute, and its value in the rows of this branch."""
+
+    def build_conditions(self) -> list[Expression]:
+        return [build_infix("=", [name, build_integer(index)]) for name, index in self.union_indexes.items()]
+
+    def add_definitions(self, definitions: Mapping[Attribute, Expression], context: PlanContext) -> "Branch":
+        added = {attribute: value for attribute, value in definitions.items() if attribute != value}
+        fingerprints = {
+            a: fingerprint_expression(value, self.fingerprints, context) or "" for a, value in added.items()
+        }
+        return replace(
+            self, fingerprints={**self.fingerprints, **fingerprints}, definitions={**self.definitions, **added}
+        )
+
+
+@dataclass(frozen=True)
+class Origin:
+    """Each row of an operator holds one unchanged row of one of the branches."""
+
+    position: Attribute
+    row_group_id: Attribute
+    branches: tuple[Branch, ...]
+    derived: frozenset[Attribute]
+    """The operator's attributes that depend on that row alone."""
+    mixed: Mapping[Attribute, Expression] = field(default_factory=dict)
+    """Definitions that combine the row's variable-width values with other attributes."""
+    is_unique: bool = True
+    """No two rows have one branch and position."""
+
+    @property
+    def union_attributes(self) -> tuple[Attribute, ...]:
+        return tuple(dict.fromkeys(attribute for branch in self.branches for attribute in branch.union_indexes))
+
+    @property
+    def attributes(self) -> tuple[Attribute, ...]:
+        return (self.position, self.row_group_id, *self.union_attributes)
+
+
+_Traced = tuple[op.Operator, list[Origin]]
+
+
+def trace_origins(operator: op.Operator, context: PlanContext) -> _Traced:
+    """Returns operator with the attributes of all its origins, and with every attribute that a projection dropped."""
+    return _Tracer(context).trace_operator(operator)
+
+
+@dataclass
+class _Tracer:
+    context: PlanContext
+    shared_origins: dict[int, list[Origin]] = field(default_factory=dict)
+
+    def trace_operator(self, operator: op.Operator) -> _Traced:
+        match operator:
+            case op.Scan() if operator.source.format == "parquet":
+                return self._trace_scan(operator)
+            case op.SharedScan():
+                return self._trace_shared_scan(operator)
+            case op.UnionAll():
+                return self._trace_union(operator)
+        result, origins = operator, []
+        for child in list_row_inputs(operator):
+            traced_child, child_origins = self.trace_operator(child)
+            result = replace_row_input(result, child, traced_child)
+            is_repeated = _may_repeat_rows(operator, child)
+            origins += [replace(origin, is_unique=False) if is_repeated else origin for origin in child_origins]
+        if isinstance(operator, op.Project):
+            origins = [self._add_definitions(origin, operator.definitions) for origin in origins]
+        return result, origins
+
+    def _trace_scan(self, scan: op.Scan) -> _Traced:
+        scan, position = add_scan_position(scan, self.context)
+        scan, row_group_id = add_virtual_column(scan, ROW_GROUP_ID_COLUMN, self.context)
+        fingerprints = {
+            column: fingerprint_column(scan.source, column)
+            for column in scan.outputs
+            if column not in (position, row_group_id) and not contains_type(column.type, ScalarType.VARIANT)
+        }
+        branch = Branch(replace(scan, outputs=tuple(fingerprints)), fingerprints)
+        return scan, [Origin(position, row_group_id, (branch,), frozenset(fingerprints))]
+
+    def _add_definitions(self, origin: Origin, definitions: Mapping[Attribute, Expression]) -> Origin:
+        repeatable = {a: value for a, value in definitions.items() if is_repeatable(value, self.context)}
+        derived = {a: value for a, value in repeatable.items() if find_attributes(value) <= origin.derived}
+        mixed = {a: value for a, value in repeatable.items() if a not in derived and _needs_fetch(value, origin)}
+        return replace(
+            origin,
+            branches=tuple(branch.add_definitions(derived, self.context) for branch in origin.branches),
+            derived=origin.derived.union(derived),
+            mixed={**origin.mixed, **mixed},
+        )
+
+    def _trace_shared_scan(self, scan: op.SharedScan) -> _Traced:
+        shared_id, shared = scan.shared_id, self.context.shared
+        if shared_id not in self.shared_origins:
+            shared[shared_id], self.shared_origins[shared_id] = self.trace_operator(shared[shared_id])
+        origins = []
+        for origin in self.shared_origins[shared_id]:
+            names = {}
+            for attribute in origin.attributes:
+                scan, names[attribute] = read_shared_attribute(scan, attribute, self.context)
+            origins.append(self._rename_origin(origin, names, scan.outputs, scan.origins))
+        return scan, origins
+
+    def _trace_union(self, union: op.UnionAll) -> _Traced:
+        children, origins = [], []
+        for child, columns in zip(union.branches, union.origins, strict=True):
+            child, candidates = self.trace_operator(child)
+            if not candidates:
+                return union, []
+            children.append(child)
+            origins.append(max(candidates, key=lambda origin: estimate_width(origin.derived.intersection(columns))))
+        position, row_group_id = map(self.context.copy_attribute, origins[0].attributes[:2])
+        union_index = self.context.create_attribute("branch", build_integer(0))
+        inner_indexes = {a: self.context.copy_attribute(a) for origin in origins for a in origin.union_attributes}
+        rows, branches = [], []
+        for index, (origin, columns) in enumerate(zip(origins, union.origins, strict=True)):
+            child, constant = self.context.define_attribute(children[index], "branch", build_integer(index))
+            inner_values = (a if a in origin.union_attributes else constant for a in inner_indexes)
+            rows.append((*columns, origin.position, origin.row_group_id, constant, *inner_values))
+            names = {origin.position: position, origin.row_group_id: row_group_id, **inner_indexes}
+            children[index], origins[index] = child, self._rename_origin(origin, names, union.outputs, columns)
+            branches += [
+                replace(branch, union_indexes={**branch.union_indexes, union_index: index})
+                for branch in origins[index].branches
+            ]
+        outputs = (*union.outputs, position, row_group_id, union_index, *inner_indexes.values())
+        derived = frozenset.intersection(*(origin.derived for origin in origins))
+        origin = Origin(position, row_group_id, tuple(branches), derived, {}, all(o.is_unique for o in origins))
+        return op.UnionAll(tuple(children), outputs, tuple(rows)), [origin]
+
+    def _rename_origin(
+        self,
+        origin: Origin,
+        names: Mapping[Attribute, Attribute],
+        outputs: Sequence[Attribute],
+        inputs: Sequence[Attribute],
+    ) -> Origin:
+        """names replaces origin.attributes, and outputs[i] is inputs[i]."""
+        aliases = {output: value for output, value in zip(outputs, inputs, strict=True) if value in origin.derived}
+        branches = tuple(
+            replace(
+                branch.add_definitions(aliases, self.context),
+                union_indexes={names[attribute]: index for attribute, index in branch.union_indexes.items()},
+            )
+            for branch in origin.branches
+        )
+        position, row_group_id = names[origin.position], names[origin.row_group_id]
+        return Origin(position, row_group_id, branches, frozenset(aliases), {}, origin.is_unique)
+
+
+def _may_repeat_rows(operator: op.Operator, child: op.Operator) -> bool:
+    if not isinstance(operator, op.Join):
+        return isinstance(operator, op.Unnest)
+    if child is operator.left:
+        return not is_lookup_join(operator)
+    return not is_unique(operator.left, {key.left for key in operator.keys})
+
+
+def _needs_fetch(value: Expression, origin: Origin) -> bool:
+    """Whether the core could compute value only from a variable-width value of the source row."""
+    if (inputs := find_attributes(value)) <= origin.derived:
+        return bool(inputs) and not get_fixed_width(value.type)
+    if isinstance(value, Call):
+        return any(_needs_fetch(argument, origin) for argument in value.arguments)
+    return value in origin.mixed

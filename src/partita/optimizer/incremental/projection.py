@@ -1,0 +1,208 @@
+"""The projection turns one source row, and the values that the core carried to it, into a row of the table."""
+
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+
+from partita.ir import operators as op
+from partita.ir.context import PlanContext
+from partita.ir.expressions import (
+    FALSE,
+    NULL,
+    Attribute,
+    Call,
+    Expression,
+    build_case,
+    build_cast,
+    build_coalesce,
+    build_infix,
+    build_integer,
+    build_not,
+    contains_python_call,
+    walk_expression,
+)
+from partita.ir.sharing import copy_operator, isolate_shared_subplans, replace_expressions, walk_plan
+from partita.model import thresholds
+from partita.optimizer.fingerprints import compute_fingerprint, fingerprint_expression
+from partita.optimizer.incremental.late_filters import LateFilter, build_cost_test, extract_late_filters
+from partita.optimizer.incremental.origins import Branch, Origin
+from partita.optimizer.pruning import prune_plan
+
+
+@dataclass(frozen=True)
+class Projection:
+    core: op.Operator
+    columns: tuple[Attribute, ...]
+    carried: tuple[Attribute, ...]
+    """The inputs that the source row does not determine."""
+    origin: Origin | None = None
+    """Without one, all columns are carried."""
+    filters: tuple[LateFilter, ...] = ()
+    precomputed: tuple[Attribute, ...] = ()
+    """Costly values of the source row that the core needs itself, and passes on."""
+
+    @property
+    def branches(self) -> tuple[Branch, ...]:
+        return self.origin.branches if self.origin else ()
+
+    @property
+    def inputs(self) -> tuple[Attribute, ...]:
+        return (*(self.origin.attributes if self.origin else ()), *self.carried, *self.precomputed)
+
+    @cached_property
+    def measures(self) -> tuple[Expression, ...]:
+        return tuple(measure for item in self.filters for measure in item.measures)
+
+    def list_definitions(self, branch: Branch) -> dict[Attribute, Expression]:
+        """Each follows those that it reads."""
+        assert self.origin is not None
+        return {**branch.definitions, **{a: value for a, value in self.origin.mixed.items() if a not in self.carried}}
+
+    def fingerprint_values(self, values: Iterable[Expression], branch: Branch, context: PlanContext) -> list[str]:
+        known = {a: compute_fingerprint("carried", index, str(a.type)) for index, a in enumerate(self.carried)}
+        known.update(branch.fingerprints)
+        for attribute, value in self.list_definitions(branch).items():
+            if attribute not in known and (fingerprint := fingerprint_expression(value, known, context)):
+                known[attribute] = fingerprint
+        fingerprints = [fingerprint_expression(value, known, context) for value in values]
+        assert None not in fingerprints, "the projection reads a value that is neither derived nor carried"
+        return list(filter(None, fingerprints))
+
+    def list_fetched_columns(self, branch: Branch) -> tuple[Attribute, ...]:
+        definitions = {a: value for a, value in self.list_definitions(branch).items() if a not in self.precomputed}
+        inputs = list_inputs((*self.measures, *self.columns), definitions)
+        return tuple(column for column in branch.scan.outputs if column in inputs)
+
+
+def extract_projection(
+    rows: op.Operator,
+    columns: tuple[Attribute, ...],
+    origin: Origin,
+    filter_fingerprints: Collection[str] | None,
+    context: PlanContext,
+) -> Projection:
+    """rows and origin are results of trace_origins. See extract_late_filters for filter_fingerprints."""
+    core, filters = extract_late_filters(rows, origin, filter_fingerprints, context)
+    with isolate_shared_subplans(context):
+        selection = prune_plan(op.Output(core, (origin.position,), ("",)), context)
+        projects = [node for node in walk_plan(selection, context) if isinstance(node, op.Project)]
+    computed = {a for node in projects for a, value in node.definitions.items() if isinstance(value, Call)}
+    for branch in origin.branches:
+        for alias, value in branch.definitions.items():
+            computed |= {alias} if value in computed else set()
+    mixed = {a: value for a, value in origin.mixed.items() if not (a in computed and contains_python_call(value))}
+    carried = tuple(attribute for attribute in list_inputs(columns, mixed) if attribute not in origin.derived)
+    is_costly = build_cost_test(origin)
+    available = {a for a in computed & origin.derived if is_costly(a) and a.width < thresholds.WIDE_VALUE_BYTES}
+    definitions = {a: value for a, value in origin.branches[0].definitions.items() if a not in available} | mixed
+    inputs = list_inputs((*columns, *(measure for item in filters for measure in item.measures)), definitions)
+    return Projection(core, columns, carried, origin, tuple(filters), tuple(a for a in inputs if a in available))
+
+
+def list_inputs(values: Iterable[Expression], definitions: Mapping[Attribute, Expression]) -> list[Attribute]:
+    """Returns the attributes without a definition that values depend on, in the order of their first use."""
+    return [
+        node
+        for node in walk_definitions(values, definitions)
+        if isinstance(node, Attribute) and node not in definitions
+    ]
+
+
+def walk_definitions(values: Iterable[Expression], definitions: Mapping[Attribute, Expression]) -> list[Expression]:
+    """Returns each node of values, and of the definitions that they depend on, once."""
+    nodes: dict[Expression, None] = {}
+
+    def visit_value(value: Expression) -> None:
+        for node in walk_expression(value):
+            if node not in nodes:
+                nodes[node] = None
+                if isinstance(node, Attribute) and node in definitions:
+                    visit_value(definitions[node])
+
+    for value in values:
+        visit_value(value)
+    return list(nodes)
+
+
+def apply_projection(
+    projection: Projection, rows: op.Operator, identity: Sequence[Attribute], context: PlanContext
+) -> tuple[op.Operator, tuple[Attribute, ...]]:
+    """Returns the table's columns, identity, and with filters their measures and the number of the rejecting one.
+
+    rows have projection.inputs and identity. With several branches, they must be read from a shared subplan.
+    """
+    results = [_BranchBuilder(projection, branch, rows, context).build_rows(identity) for branch in projection.branches]
+    if len(results) < 2:
+        return results[0] if results else (rows, (*projection.columns, *identity))
+    branches, origins = [], []
+    for operator, columns in results:
+        operator, copies = copy_operator(operator, context)
+        branches.append(operator)
+        origins.append(tuple(copies[column] for column in columns))
+    outputs = tuple(map(context.copy_attribute, origins[0]))
+    return op.UnionAll(tuple(branches), outputs, tuple(origins)), outputs
+
+
+def build_currency_test(projection: Projection, measures: Sequence[Attribute], rejected_by: Attribute) -> Expression:
+    """The test holds if the current filters, given a row's stored measures, decide as the stored rejected_by says."""
+    stored = dict(zip(projection.measures, measures, strict=True))
+    cases: list[tuple[Expression, Expression]] = []
+    for number, item in enumerate(projection.filters, start=1):
+        was_rejected = build_infix("=", [rejected_by, build_integer(number)])
+        predicates = _replace_measures(item, stored)
+        cases += [(_build_rejection_test(predicate), was_rejected) for predicate in predicates]
+        cases.append((was_rejected, FALSE))  # The later measures were not computed.
+    return build_case(cases, build_infix("=", [rejected_by, build_integer(0)]))
+
+
+def _replace_measures(item: LateFilter, attributes: Mapping[Expression, Attribute]) -> list[Expression]:
+    return list(replace_expressions(item.predicates, lambda value: attributes.get(value, value)))
+
+
+def _build_rejection_test(predicate: Expression) -> Expression:
+    return build_not(build_coalesce([predicate, FALSE]))
+
+
+class _BranchBuilder:
+    """Keeps the rejected rows, but evaluates nothing more for them."""
+
+    def __init__(self, projection: Projection, branch: Branch, rows: op.Operator, context: PlanContext) -> None:
+        assert projection.origin is not None
+        rows = op.filter_operator(rows, branch.build_conditions())
+        if fetched := projection.list_fetched_columns(branch):
+            position, scan = projection.origin.position, branch.scan
+            rows = op.Fetch(
+                op.Shuffle(rows, "position", (position,)), position, fetched, scan.source_index, scan.source
+            )
+        self._operator = rows
+        self._projection = projection
+        self._definitions = projection.list_definitions(branch)
+        self._context = context
+        self._is_kept: Expression | None = None
+
+    def build_rows(self, identity: Sequence[Attribute]) -> tuple[op.Operator, tuple[Attribute, ...]]:
+        measures: dict[Expression, Attribute] = {}
+        rejected_by: list[Attribute] = []
+        for number, item in enumerate(self._projection.filters, start=1):
+            measures |= {measure: self._compute_value(measure) for measure in item.measures}
+            predicates = _replace_measures(item, measures)
+            cases: list[tuple[Expression, Expression]] = [
+                (build_infix(">", [a, build_integer(0)]), a) for a in rejected_by
+            ]
+            cases += [(_build_rejection_test(predicate), build_integer(number)) for predicate in predicates]
+            value = build_case(cases, build_integer(0))
+            self._operator, attribute = self._context.define_attribute(self._operator, "rejected_by", value)
+            self._is_kept, rejected_by = build_infix("=", [attribute, build_integer(0)]), [attribute]
+        columns = list(map(self._compute_value, self._projection.columns))
+        return self._operator, (*columns, *identity, *measures.values(), *rejected_by)
+
+    def _compute_value(self, value: Expression) -> Attribute:
+        result = value if isinstance(value, Attribute) else self._context.create_attribute("measure", value)
+        if result not in self._operator.attributes:
+            value = self._definitions.get(result, value)
+            for attribute in list_inputs([value], {}):
+                self._compute_value(attribute)
+            if self._is_kept and isinstance(value, Call):
+                value = build_case([(self._is_kept, value)], build_cast(NULL, value.type))
+            self._operator = op.extend_operator(self._operator, {result: value})
+        return result

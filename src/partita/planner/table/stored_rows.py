@@ -1,0 +1,51 @@
+"""Finds the files of a table whose rows a refresh can compare with the query's."""
+
+from collections.abc import Sequence
+
+from partita.model.plan import InputFile, Source
+from partita.model.table import REWRITTEN_COLUMN, TableFile, TableState
+from partita.storage.delta import log
+from partita.storage.delta.snapshot import TableSnapshot
+from partita.storage.interface import translate_storage_errors
+from partita.storage.posix import PosixStorage
+
+
+@translate_storage_errors()
+def find_table_state(storage: PosixStorage, snapshot: TableSnapshot) -> TableState | None:
+    """Returns that of the last version that Partita wrote in full. Appends and other programs may have followed it."""
+    versions = (
+        version for version in reversed(log.list_versions(storage, snapshot.path)) if version <= snapshot.version
+    )
+    for version in versions:
+        manifest = log.read_version_manifest(storage, snapshot.path, version)
+        if manifest and manifest.table and manifest.table.change.operation != "append":
+            return manifest.table
+    return None
+
+
+@translate_storage_errors()
+def select_comparable_files(storage: PosixStorage, files: Sequence[TableFile], file_tag: str) -> list[TableFile]:
+    """Returns the files that have file_tag and their logged size. A refresh replaces the rows of all others."""
+
+    def is_intact(file: TableFile) -> bool:
+        try:
+            return storage.get_info(file.log_path).size_bytes == file.size_bytes
+        except FileNotFoundError:
+            return False
+
+    tagged_files = [file for file in files if file.log_path.endswith(f"-{file_tag}{log.DATA_SUFFIX}")]
+    return [
+        file
+        for file, is_kept in zip(tagged_files, storage.run_parallel(is_intact, tagged_files), strict=True)
+        if is_kept
+    ]
+
+
+def describe_table_files(
+    table_path: str, files: Sequence[TableFile], rewritten_width: float = 0
+) -> tuple[Source, tuple[InputFile, ...]]:
+    """Files that can be merged are adjacent, so that one task gets them."""
+    files = sorted(files, key=lambda file: (file.is_rejected, str(file.partition_values), file.size_tier))
+    size_bytes, row_count = sum(file.size_bytes for file in files), sum(file.row_count for file in files)
+    source = Source("table", table_path, {}, (), len(files), size_bytes, row_count, {REWRITTEN_COLUMN: rewritten_width})
+    return source, tuple(InputFile(f"{table_path}/{file.log_path}", table_file=file) for file in files)
