@@ -1,8 +1,8 @@
 """The bytes of an exchange file: blocks, then one index entry per block, then a trailer.
 
-A block is one Arrow IPC record batch message, optionally compressed as a whole with zstd. Its first column is the
-routing key, by which rows are sorted within and across blocks. The manifest holds the hash of the index and trailer,
-and the index holds the hash of each block, so every byte is verified before it is decoded.
+A block is one Arrow IPC record batch message, optionally compressed with zstd, whole or in byte planes. Its first
+column is the routing key, by which rows are sorted within and across blocks. The manifest holds the hash of the index
+and trailer, and the index holds the hash of each block, so every byte is verified before it is decoded.
 """
 
 import struct
@@ -14,6 +14,7 @@ import xxhash
 import zstandard
 from numpy.typing import NDArray
 
+from partita.execution.exchange.byte_planes import compress_planes, decompress_planes
 from partita.model import thresholds
 from partita.model.plan import Compression
 
@@ -23,7 +24,7 @@ INDEX_ENTRY = np.dtype(
         ("first_key", "<u4"),
         ("last_key", "<u4"),
         ("row_count", "<u4"),
-        ("is_compressed", "<u4"),
+        ("encoding", "<u4"),
         ("offset", "<i8"),
         ("stored_bytes", "<i8"),
         ("decoded_bytes", "<i8"),
@@ -33,6 +34,7 @@ INDEX_ENTRY = np.dtype(
 TRAILER = struct.Struct("<Q8s")
 """The number of blocks, and MAGIC."""
 MAGIC = b"PARTEX01"
+_PLAIN_ENCODING, _ZSTD_ENCODING, _PLANES_ENCODING = range(3)
 _ZSTD = pa.Codec("zstd", 1)
 _FAST_ZSTD = zstandard.ZstdCompressor(
     # The smallest hash table finds few matches, which leaves the cheap Huffman stage to do most of the work.
@@ -74,21 +76,26 @@ def decode_index(encoded_index: memoryview, checksum: str) -> BlockIndex:
 def encode_block(batch: pa.RecordBatch, compression: Compression, offset: int) -> tuple[pa.Buffer, tuple[int, ...]]:
     """Returns the bytes to store at offset and their index entry."""
     message = stored = batch.serialize()
-    if compression == "zstd":
+    encoding = _ZSTD_ENCODING
+    if compression == "zstd" and batch.num_rows >= thresholds.MIN_BYTE_PLANE_ROW_COUNT:
+        stored, encoding = min(message, compress_planes(message, batch.schema), key=len), _PLANES_ENCODING
+    elif compression == "zstd":
         stored = min(message, _ZSTD.compress(message), key=len)
     elif compression == "fast" and message.size >= thresholds.MIN_COMPRESSED_ROW_BYTES * batch.num_rows:
         stored = min(message, pa.py_buffer(_FAST_ZSTD.compress(message)), key=len)
-    is_compressed = stored is not message
+    encoding = _PLAIN_ENCODING if stored is message else encoding
     keys = get_routing_keys(batch)
     block_hash = xxhash.xxh3_64_intdigest(stored)
-    return stored, (keys[0], keys[-1], len(keys), is_compressed, offset, stored.size, message.size, block_hash)
+    return stored, (keys[0], keys[-1], len(keys), encoding, offset, stored.size, message.size, block_hash)
 
 
 def decode_block(stored: pa.Buffer, entry: tuple[Any, ...], schema: pa.Schema) -> pa.RecordBatch:
-    _, _, _, is_compressed, offset, _, decoded_bytes, block_hash = entry
+    _, _, _, encoding, offset, _, decoded_bytes, block_hash = entry
     if xxhash.xxh3_64_intdigest(stored) != block_hash:
         raise CorruptDataError(f"the block at offset {offset} does not match its checksum")
-    return pa.ipc.read_record_batch(_ZSTD.decompress(stored, decoded_bytes) if is_compressed else stored, schema)
+    if encoding != _PLAIN_ENCODING:
+        stored = (decompress_planes if encoding == _PLANES_ENCODING else _ZSTD.decompress)(stored, decoded_bytes)
+    return pa.ipc.read_record_batch(stored, schema)
 
 
 def get_routing_keys(batch: pa.RecordBatch) -> NDArray[np.uint32]:
