@@ -13,9 +13,11 @@ from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.schedule import ScheduleResult, run_schedule
 
 
-def run_seed(bug_name: str | None, has_table: bool, seed: int, is_verbose: bool = False) -> ScheduleResult:
+def run_seed(
+    bug_name: str | None, has_table: bool, has_state: bool, seed: int, is_verbose: bool = False
+) -> ScheduleResult:
     with PLANTED_BUGS[bug_name]() if bug_name else nullcontext():
-        return run_schedule(seed, is_verbose, has_table)
+        return run_schedule(seed, is_verbose, has_table, has_state)
 
 
 def main() -> int:
@@ -25,10 +27,11 @@ def main() -> int:
     parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--bug", choices=PLANTED_BUGS, help="plant this bug, which the checker should report")
     parser.add_argument("--table", action="store_true", help="simulate the writers of a Delta table, and vacuum")
+    parser.add_argument("--state", action="store_true", help="simulate jobs that share retained runs")
     parser.add_argument("--replay", type=int, metavar="SEED")
     arguments = parser.parse_args()
     if arguments.replay is not None:
-        result = run_seed(arguments.bug, arguments.table, arguments.replay, is_verbose=True)
+        result = run_seed(arguments.bug, arguments.table, arguments.state, arguments.replay, is_verbose=True)
         print(f"trace {result.trace_digest}: {result.violation or 'no violation'}")
         return int(result.violation is not None)
 
@@ -37,7 +40,9 @@ def main() -> int:
     violation_count = 0
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     with Pool(arguments.processes) as pool:
-        for result in pool.imap(partial(run_seed, arguments.bug, arguments.table), seeds, chunksize=20):
+        for result in pool.imap(
+            partial(run_seed, arguments.bug, arguments.table, arguments.state), seeds, chunksize=20
+        ):
             counters += result.counters
             if result.violation is not None:
                 violation_count += 1

@@ -8,6 +8,7 @@ import msgspec
 from partita.model.assignment import Assignment, Attempt
 from partita.model.job import CorruptTaskRecord, JobHistory, TaskCommit, TaskManifest, TaskRecord
 from partita.model.status import JobStatus
+from partita.scheduler.graph.task_builder import list_intermediate_files
 from tests.simulation.faulty_storage import STORAGE_DIRECTORY
 from tests.simulation.file_system import Directory, File
 from tests.simulation.kernel import Violation
@@ -71,6 +72,9 @@ class Checker:
         self._world.counters["compaction attempt"] += "compaction" in attempt.task_id
         self._world.counters["recomputation"] += attempt.generation > 0
         self._world.counters["reused output"] += bool(getattr(assignment.task, "superseded", None))
+        for file in list_intermediate_files(assignment.task):
+            if file.path.startswith("../"):
+                self._world.counters["run compacted" if "-run" in attempt.task_id else "run read"] += 1
 
     def check_execution(self, assignment: Assignment) -> None:
         """A driver cannot know what a concurrent driver's attempts commit, but must find what was there before it."""
@@ -170,6 +174,7 @@ class Checker:
             self._check_job(job_id)
 
     def _observe_change(self, operation: str, paths: tuple[str, ...]) -> None:
+        self._world.counters["reselection"] += operation == "link" and "-selection1." in paths[1]
         if operation == "rename" and paths[0].startswith(f"{STORAGE_DIRECTORY}/work-") and "/trash/" in paths[1]:
             self.cleaned_job_ids.add(paths[0].rpartition("/work-")[2])
         if operation == "rename" and "/output-" in paths[0] and paths[1].startswith(OUTPUT_DIRECTORY):

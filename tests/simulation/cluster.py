@@ -3,7 +3,7 @@
 import re
 
 from partita.model.settings import JobSettings
-from partita.storage.layout import TOP_LEVEL_DIRECTORIES
+from partita.storage.layout import STATE_DIRECTORY, TOP_LEVEL_DIRECTORIES
 from partita.storage.submission import build_job_spec
 from tests.simulation.checker import FINAL_DECISIONS, Checker
 from tests.simulation.clients import Clients
@@ -11,7 +11,7 @@ from tests.simulation.faulty_storage import STORAGE_DIRECTORY
 from tests.simulation.file_system import Directory
 from tests.simulation.kernel import Violation
 from tests.simulation.nodes import Driver, Worker
-from tests.simulation.workloads import ROW_BYTES, generate_workload
+from tests.simulation.workloads import ROW_BYTES, SourceData, generate_workload
 from tests.simulation.world import OUTPUT_DIRECTORY, SimulatedJob, World
 
 _RESTART_SECONDS = 1.0
@@ -34,10 +34,17 @@ class Cluster:
         world.file_system.sync_all()
         self._restart_nodes()
 
-    def add_job(self, output_name: str, shape: str | None = None, overwrite: bool = False, job_id: str = "") -> str:
+    def add_job(
+        self,
+        output_name: str,
+        shape: str | None = None,
+        overwrite: bool = False,
+        job_id: str = "",
+        sources: list[SourceData] | None = None,
+    ) -> str:
         """Define a job without submitting it."""
         random, job_id = self.world.random, job_id or f"job{len(self.world.jobs)}"
-        workload = generate_workload(random, f"{OUTPUT_DIRECTORY}/{output_name}", shape)
+        workload = generate_workload(random, f"{OUTPUT_DIRECTORY}/{output_name}", shape, sources)
         settings = JobSettings(
             bucket_count=random.choice([None, *(item.bucket_count for item in workload.planned_job.plan.exchanges)]),
             task_size_bytes=random.choice([None, ROW_BYTES]),
@@ -95,7 +102,10 @@ class Cluster:
         process = self.clients.collect_garbage(0.0, clock_offset=1e6)
         while process.is_alive:
             self.world.kernel.run_until(self.world.kernel.now + 3.0)
-        names = sorted(set(self._find("").entries) - set(TOP_LEVEL_DIRECTORIES)) + list(self._find("scratch").entries)
+        names = sorted(set(self._find("").entries) - {*TOP_LEVEL_DIRECTORIES, STATE_DIRECTORY})
+        names += [
+            name for path in ("scratch", STATE_DIRECTORY) if self._find(path) for name in self._find(path).entries
+        ]
         # A late driver may queue the removal of a replaced output again.
         if names := names + [name for name in self._find("trash").entries if not name.startswith("replaced-")]:
             raise Violation(f"cleanup: gc left {names}")

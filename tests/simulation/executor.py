@@ -1,5 +1,7 @@
 """Stands in for partita.execution: runs a task of a Workload, reading and writing files through Storage."""
 
+import bisect
+import itertools
 import random
 import struct
 from collections import Counter
@@ -7,10 +9,12 @@ from collections.abc import Iterable
 from contextlib import suppress
 
 import msgspec
+import numpy as np
 import xxhash
 
 from partita.model.errors import BadFileError, IntermediateFileError
 from partita.model.plan import ALL_KEYS, ROUTING_KEY_COUNT, ExchangeInput, FetchInput, KeyRange
+from partita.model.position_map import decode_map
 from partita.model.task import (
     CompactionTask,
     ExchangeFile,
@@ -27,7 +31,7 @@ from partita.model.task import (
     TaskResult,
 )
 from partita.storage.job_store import JobStore
-from tests.simulation.workloads import ROW_BYTES, Relations, Row, Workload
+from tests.simulation.workloads import ROW_BYTES, ROWS_PER_GROUP, Relations, Row, Workload
 
 RoutedRow = tuple[int, Row]
 EXCHANGE_SUFFIX = ".exchange"
@@ -73,6 +77,8 @@ class TaskExecutor:
             parts = list(filter(None, (rows[:cut], rows[cut:]))) or ([[]] if task.key_range.start == 0 else [])
             files = tuple(self._write_output(part, task.key_range, index) for index, part in enumerate(parts))
             return msgspec.structs.replace(result, output_files=kept_files + files)
+        if stage.retention:
+            result = msgspec.structs.replace(result, file_row_counts=_count_file_rows(rows, task.file_splits["rows"]))
         route = self._workload.routing_functions[stage.output_exchange_index]
         routed_rows = [(route(row, self._generator), row) for row in rows]
         histogram = _build_histogram(routed_rows, self._plan.exchanges[stage.output_exchange_index].bucket_count)
@@ -124,8 +130,25 @@ class TaskExecutor:
         return [row for group in groups for row in group]
 
     def _read_exchange(self, files: Iterable[ExchangeFile], key_range: KeyRange) -> list[RoutedRow]:
-        routed_rows = [item for file in files for item in self._read_file(file, RoutedRow)]
+        routed_rows = [item for file in files for item in self._read_routed_rows(file)]
         return [item for item in routed_rows if key_range.start <= item[0] < key_range.end]
+
+    def _read_routed_rows(self, file: ExchangeFile) -> list[RoutedRow]:
+        rows = self._read_file(file, RoutedRow)
+        if (reference := file.position_map) is None:
+            return rows
+        content = self._store.storage.read_file(f"{self._store.job_directory}/{reference.path}")
+        if xxhash.xxh3_128_hexdigest(content) != reference.checksum:
+            raise IntermediateFileError(reference.path, "the checksum does not match")
+        stored = np.array([position // ROWS_PER_GROUP << 32 for _, (_, position) in rows], np.uint64)
+        current, is_kept = decode_map(content, reference.run_index).translate_positions(
+            stored, reference.skipped_ranges
+        )
+        translated_rows = (
+            (routing_key, (key, (start >> 32) * ROWS_PER_GROUP + position % ROWS_PER_GROUP))
+            for (routing_key, (key, position)), start in zip(rows, current.tolist(), strict=True)
+        )
+        return list(itertools.compress(translated_rows, is_kept))
 
     def _read_file(self, file: ExchangeFile | OutputFile, row_type: type) -> list:
         data = self._store.storage.read_file(f"{self._store.job_directory}/{file.path}")
@@ -149,6 +172,11 @@ class TaskExecutor:
         path, data = self._attempt_id + suffix, msgspec.msgpack.encode(rows)
         self._store.storage.write_file(f"{self._store.job_directory}/{path}", data)
         return path, len(data), xxhash.xxh3_64_hexdigest(data)
+
+
+def _count_file_rows(rows: list[Row], splits: Iterable[FileSplit]) -> dict[int, int]:
+    first_keys = [split.first_routing_key for split in splits]
+    return dict(Counter(first_keys[bisect.bisect(first_keys, position // ROWS_PER_GROUP) - 1] for _, position in rows))
 
 
 def _build_histogram(routed_rows: list[RoutedRow], bucket_count: int) -> KeyHistogram:

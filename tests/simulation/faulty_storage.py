@@ -93,6 +93,7 @@ class FaultyStorage:
         self.write_file(path, b"")
 
     def read_file(self, path: str, offset: int = 0, max_bytes: int | None = None, *, use_cache: bool = True) -> bytes:
+        path = posixpath.normpath(self.resolve_path(path)) if "../" in path else path
         return self._call("read", self._file_system.read_file, path)[offset:][:max_bytes]
 
     def get_info(self, path: str) -> FileInfo:

@@ -11,6 +11,7 @@ from partita.model.assignment import Assignment, Attempt, AttemptFailure
 from partita.model.errors import BadFileError, IntermediateFileError, JobNotFoundError, StorageUnavailableError
 from partita.model.job import EpochRecord, TaskManifest, TaskRecord
 from partita.scheduler import commands, events
+from partita.scheduler.graph.task_builder import list_intermediate_files
 from partita.scheduler.scheduler import Scheduler
 from partita.storage.cluster import claim_epoch, read_latest_epoch
 from partita.storage.committer import link_output_files
@@ -243,7 +244,9 @@ class Worker:
             outcome = AttemptFailure("intermediate" if is_mounted else "storage", str(error), error.path)
         except StorageUnavailableError as error:
             path = getattr(error.__cause__, "filename", None)
-            outcome = AttemptFailure("storage", str(error), path and path.rpartition("/")[2])
+            name = path and path.rpartition("/")[2]
+            paths = (file.path for file in list_intermediate_files(assignment.task) if file.path.endswith(f"/{name}"))
+            outcome = AttemptFailure("storage", str(error), next(paths, name))
         if isinstance(outcome, AttemptFailure):
             self._report_failure(attempt_id, outcome)
         else:

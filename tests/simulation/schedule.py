@@ -10,6 +10,7 @@ from unittest import mock
 from tests.simulation.cluster import Cluster
 from tests.simulation.faults import PROFILES, FaultInjector
 from tests.simulation.kernel import Violation
+from tests.simulation.retained_runs import run_jobs_with_state
 from tests.simulation.tables import run_table_writers
 from tests.simulation.world import World
 
@@ -31,11 +32,13 @@ def create_world(seed: int, is_verbose: bool = False) -> Iterator[World]:
             world.kernel.close()
 
 
-def run_schedule(seed: int, is_verbose: bool = False, has_table: bool = False) -> ScheduleResult:
+def run_schedule(
+    seed: int, is_verbose: bool = False, has_table: bool = False, has_state: bool = False
+) -> ScheduleResult:
     with create_world(seed, is_verbose) as world:
         violation = None
         try:
-            (run_table_writers if has_table else _run_jobs_under_faults)(world)
+            (run_table_writers if has_table else run_jobs_with_state if has_state else _run_jobs_under_faults)(world)
         except Violation as error:
             violation = str(error)
         except Exception:

@@ -5,6 +5,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
+from msgspec.structs import replace
+
 from partita.model.plan import (
     ROUTING_KEY_COUNT,
     Column,
@@ -25,6 +27,7 @@ from partita.model.plan import (
     Stage,
     StageInput,
 )
+from partita.model.state import Retention
 from partita.model.task import SnapshotTask
 
 Row = tuple[int, int]
@@ -86,16 +89,21 @@ class Workload:
 SHAPES = ("payload", "broadcast", "late_materialization", "divisible_join", "random_routing", "union", "limit")
 
 
-def generate_workload(generator: random.Random, output_path: str, shape: str | None = None) -> Workload:
+def generate_workload(
+    generator: random.Random, output_path: str, shape: str | None = None, shared_sources: list[SourceData] | None = None
+) -> Workload:
+    """The scans of shared_sources are retained, so a path must have the same keys in all jobs."""
     key_count, hot_share = generator.choice([3, 20, 1000]), generator.choice([0.0, 0.0, 0.7])
-    sources = [
-        _generate_source(generator, "pages", generator.choice([1, 3, 5, 9]), key_count, hot_share),
-        _generate_source(generator, "blocklist", 1, 2 * key_count, 0.0),
+    sources = shared_sources or [
+        generate_source(generator, "pages", generator.choice([1, 3, 5, 9]), key_count, hot_share),
+        generate_source(generator, "blocklist", 1, 2 * key_count, 0.0),
     ]
-    builder = _PlanBuilder(generator.choice([1, 4, 16]))
+    builder = _PlanBuilder(generator.choice([1, 4, 16]), is_retained=bool(shared_sources))
     is_damaged = shape is None and generator.random() < 0.3
     shape = shape or generator.choice(SHAPES)
     readers = [SnapshotTask, ScanInput, *[FetchInput] * 4 * (shape in ("late_materialization", "divisible_join"))]
+    if shared_sources:  # No task scans a file that another job has retained.
+        readers.remove(ScanInput)
     damaged_paths = [path for path in sources[0] if is_damaged and generator.random() < 0.3][: len(sources[0]) - 1]
     damaged_files = {path: generator.choice(readers) for path in damaged_paths}
     pages, blocklist = (
@@ -146,6 +154,7 @@ def generate_workload(generator: random.Random, output_path: str, shape: str | N
         tuple(builder.stages),
         DirectorySink(output_path, (Column("key", "BIGINT"),), ParquetOptions()),
         "simulated",
+        state_policy="reuse" if shared_sources else "off",
     )
     planned_job = PlannedJob(plan, tuple(tuple(map(InputFile, data)) for data in sources))
     return Workload(
@@ -161,7 +170,8 @@ def generate_workload(generator: random.Random, output_path: str, shape: str | N
 
 
 class _PlanBuilder:
-    def __init__(self, bucket_count: int) -> None:
+    def __init__(self, bucket_count: int, is_retained: bool = False) -> None:
+        self._is_retained = is_retained
         self.stages: list[Stage] = []
         self.exchanges: list[Exchange] = []
         self.stage_functions: list[Callable[[Relations], list[Row]]] = []
@@ -191,11 +201,13 @@ class _PlanBuilder:
                 PlainSql() if row_limit is None else LimitedScan(row_limit),
             )
         )
+        if self._is_retained and route is route_by_key and function is copy_rows and isinstance(inputs[0], ScanInput):
+            self.stages[-1] = replace(self.stages[-1], retention=Retention("0", position_column_index=1))
         self.stage_functions.append(function)
         return exchange_index
 
 
-def _generate_source(
+def generate_source(
     generator: random.Random, name: str, file_count: int, key_count: int, hot_share: float
 ) -> SourceData:
     files: SourceData = {}

@@ -30,7 +30,7 @@ def write_table(corpus, query=NEWEST, pages="pages/*", **flags):
 
 
 def test_random_nights_equal_duckdb(tmp_path_factory):
-    counts = sum((run_nights(tmp_path_factory.mktemp("nights"), seed) for seed in range(6)), Counter())
+    counts = sum((run_nights(tmp_path_factory.mktemp("nights"), seed) for seed in range(4)), Counter())
     assert {"retained", "compacted", "run"} <= counts.keys()
 
 

@@ -25,4 +25,4 @@ def try_trim_state(store: JobStore, command: TrimState) -> None:
         for scan in command.scans:
             remove_superseded_runs(state, store.job_id, scan.fingerprint, scan.list_files())
     with suppress(OSError):
-        state.evict_entries(command.now, DEFAULT_RETENTION_SECONDS, command.max_state_bytes)
+        state.evict_entries(command.now, DEFAULT_RETENTION_SECONDS, command.max_state_bytes, store.job_id)

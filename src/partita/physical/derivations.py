@@ -37,7 +37,12 @@ def describe_derivation(shuffle: Shuffle, context: PlanContext) -> Derivation | 
     names = {position.sql: "position"} | {attribute.sql: tracer.values[attribute] for attribute in attributes}
     reduction = shuffle.hot_key_filter and re.sub(r"\w+", lambda m: names.get(m[0], m[0]), shuffle.hot_key_filter.sql)
     exchange = (list(names.values()), shuffle.kind, [tracer.values[key] for key in shuffle.keys], reduction)
-    fingerprint = compute_fingerprint(RESULT_VERSION, context.setting_statements, tracer.steps, exchange)
+    is_position_read = position in shuffle.attributes
+    fingerprint = compute_fingerprint(
+        RESULT_VERSION, context.setting_statements, tracer.steps, exchange, is_position_read
+    )
+    if not is_position_read:  # Masking needs only the row group, and row numbers do not compress.
+        rows, position = context.define_attribute(rows, "row_group", build_row_group_start(position))
     return Derivation(Project(rows, (position, *attributes), {}), fingerprint)
 
 

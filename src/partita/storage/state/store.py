@@ -97,8 +97,11 @@ class StateStore:
             if entry.key in (_INCOMPLETE_KEY, _REMOVED_KEY):
                 self.remove_entry(entry)
 
-    def evict_entries(self, now: float, max_idle_seconds: float, max_bytes: float) -> int:
-        """Remove the idle entries, and the least recently used ones beyond max_bytes. Return the file count."""
+    def evict_entries(self, now: float, max_idle_seconds: float, max_bytes: float, ended_job_id: str = "") -> int:
+        """Remove the idle entries, and the least recently used ones beyond max_bytes. Return the file count.
+
+        An entry that an unfinished job uses is kept beyond max_bytes, like that job's own files.
+        """
 
         def read_usage(entry: StateEntry) -> tuple[float, StateEntry] | None:
             with suppress(FileNotFoundError):
@@ -110,7 +113,9 @@ class StateStore:
         kept_bytes = file_count = 0
         for idle_seconds, entry in sorted(filter(None, usages)):
             is_idle = max(idle_seconds, 0.0) >= idle_limits.get(entry.key, max_idle_seconds)
-            if is_idle or kept_bytes + entry.size_bytes > max_bytes:
+            if is_idle or (
+                kept_bytes + entry.size_bytes > max_bytes and not self.is_used_by_other_job(entry, ended_job_id)
+            ):
                 file_count += self.remove_entry(entry)
             else:
                 kept_bytes += entry.size_bytes
