@@ -3,13 +3,14 @@
 import pytest
 
 from partita.model.plan import InputFile
-from partita.sources.defects import is_file_removed
+from partita.sources.defects import MISSING_DEFECT, is_defect_current
 from partita.sources.versions import read_file_version
 
 
 @pytest.mark.parametrize(
     ("missing_path", "expected"),
     [
+        ("day=1/a", False),
         ("day=1/b", True),
         ("removed/hour=0/b", True),
         ("mount_point/b", False),
@@ -23,6 +24,6 @@ def test_removal_needs_a_listed_file_below_the_same_directory(tmp_path, missing_
     (tmp_path / "link").symlink_to("mount_point/day=2")
     (path := tmp_path / "day=1/a").write_text("listed")
     listing = [InputFile(str(path), planned_version=read_file_version(str(path)))]
-    assert is_file_removed(str(tmp_path / missing_path), listing) == expected
+    assert is_defect_current(str(tmp_path / missing_path), MISSING_DEFECT, listing) == expected
     path.write_text("another file")
-    assert not is_file_removed(str(tmp_path / missing_path), listing)
+    assert not is_defect_current(str(tmp_path / missing_path), MISSING_DEFECT, listing)

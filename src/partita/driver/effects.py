@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 from functools import partial
+from operator import attrgetter
 
 from partita.driver.migration import read_or_migrate_plan
 from partita.driver.state_commands import try_publish_run, try_trim_state
@@ -14,10 +15,11 @@ from partita.model.errors import (
     StorageUnavailableError,
 )
 from partita.model.job import Failure, JobHistory, TaskManifest
+from partita.model.plan import InputFile
 from partita.model.status import JobStatus
 from partita.scheduler import commands, events
 from partita.scheduler.graph.layout import decode_layout, encode_decision
-from partita.sources.defects import is_defect_outdated
+from partita.sources.defects import is_defect_current
 from partita.storage.cleanup import clean_up_job, remove_intermediate_files
 from partita.storage.commit_directory import create_staging_directory
 from partita.storage.committer import link_output_files, publish_output, stage_output
@@ -108,12 +110,14 @@ def _run_command(store: JobStore, command: commands.StorageCommand) -> events.St
 def _find_skipped_files(saved_work: SavedWork) -> dict[str, str]:
     manifests = (record for record in saved_work.task_records if isinstance(record, TaskManifest))
     latest_snapshots = {manifest.task_id: files for manifest in manifests if (files := manifest.result.snapshots)}
-    return {
-        file.path: file.defect
-        for files in latest_snapshots.values()
-        for file in files
-        if file.defect and not is_defect_outdated(file.path, file.defect)
-    }
+    defects = {}
+    for files in latest_snapshots.values():
+        for file in filter(attrgetter("defect"), files):
+            listed_files = (InputFile(other.path, planned_version=other.version) for other in files)
+            with suppress(OSError):  # Tasks then check the file again.
+                if is_defect_current(file.path, file.defect, listed_files):
+                    defects[file.path] = file.defect
+    return defects
 
 
 def _commit_job(store: JobStore, command: commands.CommitJob) -> events.StorageEvent:

@@ -18,17 +18,14 @@ def append_change_time(path: str, defect: str) -> str:
     return defect if defect == MISSING_DEFECT else defect + _format_change_time(path)
 
 
-def is_defect_outdated(path: str, defect: str) -> bool:
-    """Also true if the file cannot be examined, so that tasks check it again."""
-    try:
-        if defect == MISSING_DEFECT:
-            return revalidate_entry(path)
-        return bool(_CHANGE_TIME.search(defect)) and not defect.endswith(_format_change_time(path))
-    except OSError:
-        return True
+def is_defect_current(path: str, defect: str, listed_files: Iterable[InputFile]) -> bool:
+    """False if the file has changed since defect was found, or if this machine cannot tell. Raises OSError."""
+    if defect == MISSING_DEFECT:
+        return _is_file_removed(path, listed_files)
+    return not _CHANGE_TIME.search(defect) or defect.endswith(_format_change_time(path))
 
 
-def is_file_removed(path: str, listed_files: Iterable[InputFile]) -> bool:
+def _is_file_removed(path: str, listed_files: Iterable[InputFile]) -> bool:
     """Tells a removed file from one whose file system is not mounted.
 
     The directory that lacks the name must still lead to another listed file on its own device. One descriptor serves

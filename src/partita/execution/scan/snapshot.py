@@ -19,7 +19,7 @@ from partita.execution.session import open_session
 from partita.model.errors import BadFileError, InputFileError, StorageUnavailableError
 from partita.model.plan import FileVersion, InputFile, Plan
 from partita.model.task import FileSnapshot, RowGroups, SnapshotTask
-from partita.sources.defects import MISSING_DEFECT, is_defect_outdated, is_file_removed
+from partita.sources.defects import MISSING_DEFECT, is_defect_current
 from partita.sources.read_access import ReadAccess
 from partita.sources.versions import read_file_version, read_file_versions
 from partita.storage.file_systems import is_on_network_mount
@@ -79,13 +79,14 @@ def _confirm_defects(task: SnapshotTask, found_defects: dict[str, str], context:
     """A file is skipped once this task commits, so the evidence of an earlier task must still hold."""
     for path, defect in (task.defects | found_defects).items():
         with _translate_errors(path, context):
-            if path not in found_defects and is_defect_outdated(path, defect):
-                raise InputFileError(f"input file {path} was unusable, but has been restored. Resume the job.")
-            if defect == MISSING_DEFECT and not is_file_removed(path, task.adjacent_files + task.files):
-                raise InputFileError(
-                    f"input file {path} is missing, and no other input file shows that its file system is mounted. "
-                    "Restore it and resume the job, or run the script as a new job."
-                )
+            if is_defect_current(path, defect, task.adjacent_files + task.files):
+                continue
+        if path not in found_defects:
+            raise InputFileError(f"input file {path} was unusable, but has been restored. Resume the job.")
+        raise InputFileError(
+            f"input file {path} is missing, and no other input file shows that its file system is mounted. "
+            "Restore it and resume the job, or run the script as a new job."
+        )
 
 
 @contextmanager
