@@ -16,8 +16,11 @@ from partita.client.submission import parse_request, submit_request
 from partita.duckdb_adapter.functions import PYTHON_VERSION
 from partita.model.status import JobStatus
 from partita.storage.cluster import read_latest_epoch
+from partita.storage.commit_directory import read_commit_directory
 from partita.storage.job_store import JobStore
 from partita.storage.output_manifest import read_output_manifest
+from partita.storage.posix import PosixStorage
+from partita.storage.records import encode_record
 from partita.storage.reports import read_status
 from partita.storage.submission import list_job_ids
 from partita.storage.verification import verify_output
@@ -232,3 +235,14 @@ def test_job_reads_the_table_version_of_its_submission(scenario_cluster, name):
     run_command("run", "job.sql", "--output-format", "delta", "--overwrite", "--force")
     continue_job(scenario_cluster, "wait", find_job(scenario_cluster, "running"))
     assert read_scenario_rows(name) == compute_scenario_rows(name)
+
+
+def test_local_run_of_version_1_publishes_from_a_path_beyond_path_max(tmp_path):
+    storage, path = PosixStorage(tmp_path), str(tmp_path)
+    storage.write_file("commit-directory", encode_record({"path": path, "is_padded": True}))
+    assert read_commit_directory(storage).path == path
+    while len(path) <= 4096:
+        storage.create_directory(path := f"{path}/{'x' * 250}")
+    storage.write_file(f"{path}/file", b"staged")
+    storage.rename(path, "output")
+    assert (tmp_path / "output/file").read_bytes() == b"staged"
