@@ -126,8 +126,6 @@ class JobGraph:
         stage_set.buckets = layout.buckets
         if (stage := self.find_retained_stage(stage_set)) and layout.is_output_merged:
             self._add_sets([topology.insert_run_set(stage, self.plan)])
-        elif stage:
-            stage_set.file_state = "retained"
         self.add_tasks(layout.tasks)
 
     def add_tasks(self, batch: TaskBatch) -> None:

@@ -61,6 +61,8 @@ def create_task_sets(plan: Plan) -> tuple[list[TaskSet], list[TaskSet], TaskSet]
             snapshot_set = None if isinstance(item, ExchangeInput) else snapshot_sets[item.source_index]
             file_sets = producer_sets[item.exchange_index] if isinstance(item, ExchangeInput | FetchInput) else []
             task_set.inputs.append(SetInput(item, snapshot_set, file_sets))
+        if stage.retention:  # If its merged files were deleted, skipping a bad file would repeat every scan task.
+            task_set.file_state = "retained"
         if stage.writes_output:
             compaction_set.sink_sets.append(task_set)
         if stage.output_exchange_index is not None:
