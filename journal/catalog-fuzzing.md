@@ -115,9 +115,19 @@ Correlated subqueries over 2,100 rows with buffers divided by 8,192 ran for minu
 | Failure | Example seeds | State |
 |---|---|---|
 | `min(wide_value, n)` crashed the planner | 1029364 | Fixed |
-| `covar_samp` over infinities gives NaN or an infinity, and `ORDER BY` ties 0.0 with -0.0 | 1039348, 7011025, 1030636 | Probably open in SQL; not minimized |
+| `covar_samp` over infinities gives NaN or an infinity, and `ORDER BY` ties 0.0 with -0.0 | 1039348, 7011025, 1030636 | Open in SQL: DuckDB returns the same rows for another input order |
 | `arg_max` of a nested value differs in the sign of a zero | 7034551, 7007793 | DuckDB returns 0.0 for a stored -0.0, and Partita the stored value |
-| `is_histogram_other_bin` as a partition key gives one group fewer | 7007067 | Open |
-| A snapshot task fails with "Negation of HUGEINT is out of range" on a file that DuckDB reads. The invalid database then fails the process's next seeds. | 1038470, 7000006 | Open |
-| A task fails with "connection has an open result" | 7010128 | Open |
+| `is_histogram_other_bin` as a partition key gives one group fewer | 7007067 | DuckDB returns NULL or false for NULL, depending on the plan. Tasks test for NULL first. |
+| A snapshot task fails with "Negation of HUGEINT is out of range" | 1038470, 7000006 | DuckDB fails alike on that file alone. The error invalidated the database, but counted as a defect of the file, so the task went on and kept the session. It now fails the task. |
+| A task fails with "connection has an open result" | 7010128 | The decoder's fallback to DuckDB |
 | Planning fails on a subquery in a join condition, or on an unknown coordinate system | 1041662, 7024785 | Refused |
+
+Only these seeds of the 30 were recorded.
+
+`tests/fuzz/arbitration.py` accepts a mismatch only on evidence from plain DuckDB. Comparing all non-finite values as equal
+would also have passed a `sum` that turns an infinity into NaN.
+
+| Outcome | Evidence |
+|---|---|
+| `order_dependent` | Only non-finite values and signs of zero differ, and DuckDB returns each such row for one of 64 input orders. |
+| `oracle_fault` | DuckDB returns the whole output with a simpler plan or a macro in place of the faulty function, or raises the job's internal error on the named file. |

@@ -33,6 +33,11 @@ WRONG_AND_AVOIDING_QUERIES = {
         f"SELECT {LAST_OF_STATES.format([1], [2])}[1]",
         2,
     ),
+    "propagate_nulls: a NULL struct of constant_or_null keeps its fields": (
+        "SELECT count(constant_or_null({'w': 5}, fee).w) FROM l",
+        "SELECT count((CASE WHEN fee IS NOT NULL THEN constant_or_null({'w': 5}, fee) END).w) FROM l",
+        750,
+    ),
     "partition_global_windows: greatest() does not normalize intervals": (
         "SELECT greatest(INTERVAL 1 MONTH, INTERVAL 40 DAY)::VARCHAR",
         "SELECT list_aggregate([INTERVAL 1 MONTH, INTERVAL 40 DAY], 'max')::VARCHAR",

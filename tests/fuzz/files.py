@@ -34,7 +34,6 @@ _VALUES_BY_NAMES = {
     "columns": ("{id: 'DOUBLE', k: 'VARCHAR', x: 'VARCHAR'}",),
     "column_types dtypes types": ("{k: 'VARCHAR'}", "['DECIMAL(9, 1)']"),
     "auto_type_candidates": ("['SMALLINT', 'DATE']",),
-    "force_not_null": ("['x']",),
     "names column_names": ("['first']",),
     "decimal_separator thousands": ("','", "'.'"),
     "comment": ("'1'", "'#'"),
@@ -44,7 +43,7 @@ _VALUES_BY_NAMES = {
     "maximum_object_size": ("100000",),
     "field_appearance_threshold": ("0.9",),
     # Partita refuses these.
-    "schema bound_schema column_statistics encryption_config": (),
+    "schema bound_schema column_statistics encryption_config force_not_null": (),
     "store_rejects rejects_table rejects_scan rejects_limit rejects_line_size_limit": (),
 }
 _TEXT_QUERIES = ("FROM {}", "FROM {}", "FROM {} ORDER BY ALL", "SELECT t::VARCHAR, count(*) FROM {} t GROUP BY ALL")

@@ -262,6 +262,7 @@ def test_csv_value_after_the_sample(first_value, later_value, is_lost):
         ("word,n\na,1\n'tis,2\nb,3\nc',4\n", "", "is a quote"),
         ("page.url\nhttps://a.com/\n", "", None),
         ("page.host,page.title\na.com,Home\n", "", None),
+        ("page.host,zip\na.com,0123\n", "", None),
         ("@id,url,url.1\nx,a.com,b.com\n", "", None),
         ("'host','note'\n'a.com','it\\'s'\n'b.com','x, y'\n", "", None),
         ("host,note\na.com,'x\ny'\nb.com,'x, y'\n", "", None),

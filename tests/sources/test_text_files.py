@@ -7,6 +7,7 @@ import duckdb
 import pytest
 
 from partita.model import thresholds
+from partita.model.errors import UnsupportedQueryError
 from partita.sources.reader import format_reader_call
 from partita.sources.resolve import resolve_source
 from tests.support.inline import run_script
@@ -61,6 +62,14 @@ def test_ignore_errors_drops_the_same_rows_for_all_readers_of_a_scan(tmp_path: P
     script = f"COPY (WITH t AS (FROM {reader}) {query}) TO '{tmp_path}/output' (FORMAT parquet)"
     run_script(script)
     assert assert_matches_duckdb(script, tmp_path / "output") > 0
+
+
+def test_force_not_null_is_refused_while_duckdb_applies_it_to_the_wrong_column(tmp_path):
+    (tmp_path / "input.csv").write_text("a,b\nx,\nx,y\n")
+    query = f"SELECT b FROM read_csv('{tmp_path}/input.csv', force_not_null = ['a'])"
+    assert duckdb.execute(query).fetchall() == [("",), ("y",)]
+    with pytest.raises(UnsupportedQueryError, match="force_not_null"):
+        run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
 
 
 def test_union_by_name_overrides_auto_detect(tmp_path):

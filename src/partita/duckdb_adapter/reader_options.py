@@ -42,7 +42,7 @@ FILE_OPTIONS = {
     "csv": frozenset(
         {"all_varchar", "allow_quoted_nulls", "auto_detect", "auto_type_candidates", "buffer_size", "column_names"}
         | {"column_types", "columns", "comment", "compression", "date_format", "dateformat", "decimal_separator"}
-        | {"delim", "delimiter", "dtypes", "encoding", "escape", "files_to_sniff", "force_not_null", "header"}
+        | {"delim", "delimiter", "dtypes", "encoding", "escape", "files_to_sniff", "header"}
         | {"ignore_errors", "max_line_size", "maximum_line_size", "names", "new_line", "normalize_names", "null"}
         | {"null_padding", "nullstr", "parallel", "quote", "sample_size", "sep", "separator", "skip", "strict_mode"}
         | {"thousands", "timestamp_format", "timestampformat", "types"}
@@ -57,6 +57,7 @@ FILE_OPTIONS = {
 REFUSED_OPTIONS = {
     **dict.fromkeys(("schema", "bound_schema"), "Partita sets it to read all files with one schema"),
     "column_statistics": "they describe all files, and a task reads some",
+    "force_not_null": "DuckDB applies it to other columns if a query omits or reorders some; use coalesce(column, '')",
     "encryption_config": "tasks read footers without the key",
     **dict.fromkeys(
         ("store_rejects", "rejects_table", "rejects_scan", "rejects_limit", "rejects_line_size_limit"),

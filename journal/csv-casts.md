@@ -1,0 +1,26 @@
+# Casts of CSV columns
+
+## The problem
+
+`SELECT price::DECIMAL(10, 2) FROM 'a.csv'` returned 1.00 for `1.005`, and DuckDB 1.01. A date moved by a day. DuckDB's
+`type_pushdown` optimizer gives the cast to the reader, which parses the text. Partita binds over an empty table, and cast
+the detected type.
+
+DuckDB's own answer depends on its plan. The optimizer runs last, and takes a cast only from a projection of nothing but
+columns and casts, directly above the reader or above one projection of columns. A filter, a constant in the select list,
+`LIMIT 1` or a join above prevents it. `max(x::VARCHAR), min(x::VARCHAR)` causes it, by way of a common subexpression.
+
+## Options
+
+Each was compared with default DuckDB on 700 generated queries (`tests/sources/test_text_files.py` keeps 50).
+
+| Option | Mismatches |
+|---|---|
+| Always cast the text | Not built: it differs from DuckDB above every filter. |
+| Read the reader's types from DuckDB's plan | Impossible: `read_csv` is not serializable, and `EXPLAIN` shows no types. |
+| Apply the rule to the unoptimized plan | 100. We guessed from an earlier version's source that it runs early. |
+| Apply it to the optimized plan over the tables, and let the task's DuckDB push the cast | 19: a filter or limit of the stage moves below the cast. |
+| The same, with the types stated in the reader's options, and `type_pushdown` off in tasks | Chosen. 1, from a variant of the rule that was then withdrawn. |
+
+In one more query DuckDB raises an internal error, and Partita returns rows. A cast that appears only after DuckDB
+simplifies an expression, such as `(x + 0)::INT`, sees the reader's result cast back to the detected type.
