@@ -24,3 +24,4 @@ Each was compared with default DuckDB on 700 generated queries (`tests/sources/t
 
 In one more query DuckDB raises an internal error, and Partita returns rows. A cast that appears only after DuckDB
 simplifies an expression, such as `(x + 0)::INT`, sees the reader's result cast back to the detected type.
+With `ignore_errors`, DuckDB drops the rows on which a pushed `TRY_CAST` fails. Partita keeps them, with NULL.

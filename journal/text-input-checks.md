@@ -21,8 +21,8 @@ makes the map NULL, which would leave the record unchecked.
 
 Of 130 files from pandas, Polars and Python's modules, 117 equalled DuckDB. Ten were refused for a `page.host` beside
 digits, which is now evidence too. Three were refused for an apostrophe: in two DuckDB would strip real ones, and one is a
-single column of multi-line fields with `'` as its quote. About 110 files with one trait of a spreadsheet or an editor
-each all equalled DuckDB.
+single column of multi-line fields with `'` as its quote. Of the files with one trait of a spreadsheet or an editor
+each, DuckDB rejected 4, and 116 gave its rows.
 
 The fuzzer found that `force_not_null` names a position in the projection, not a column. It is refused.
 

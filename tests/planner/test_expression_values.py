@@ -66,3 +66,5 @@ def test_stored_filename_column_beside_another_reader(tables, tmp_path, settings
     join = f"(SELECT id, filename AS warc FROM {pages.format(tmp_path)}) JOIN '{tmp_path}/t/0.parquet' USING (id)"
     query = f"WITH page_cte AS (FROM pages) SELECT warc FROM (FROM {join}) JOIN t USING (id)"
     assert tables.run_query(query, settings) == Counter([("a.warc",)])
+    query = f"SELECT filename FROM pages SEMI JOIN '{tmp_path}/t/0.parquet' USING (id)"
+    assert tables.run_query(query, settings) == Counter([("a.warc",)])

@@ -44,12 +44,12 @@ def check_virtual_columns(
         except PlanningError:
             return False
 
-    for reader, reference in _list_replaced_readers(original_from, select["from_table"]):
+    for reader, reference, scope in _list_replaced_readers(original_from, select["from_table"], clauses):
         for name in _list_virtual_columns(reader):
             # With no alias or outer column of that name, an unresolved reference in a subquery fails by itself.
             resolves = has_column if has_outer_query or name in aliases else lambda table, path: True
             paths = ((name,), (reference["alias"].lower(), name))
-            if any(_refers_to(clauses, path, resolves) for path in paths) and not has_column(reference, (name,)):
+            if any(_refers_to(scope, path, resolves) for path in paths) and not has_column(reference, (name,)):
                 raise refuse_virtual_column(name)
 
 
@@ -71,12 +71,14 @@ def _refers_to(node: Any, path: tuple[str, ...], resolves: Callable[[Json, tuple
     return is_found
 
 
-def _list_replaced_readers(original: Json, replaced: Json) -> Iterator[tuple[Json, Json]]:
+def _list_replaced_readers(original: Json, replaced: Json, scope: Any) -> Iterator[tuple[Json, Json, Any]]:
+    """Yields each reader, its replacement, and the syntax trees that can see its columns."""
     if original["type"] == "JOIN":
-        for side in ("left", "right"):
-            yield from _list_replaced_readers(original[side], replaced[side])
+        right_scope = replaced["condition"] if replaced["join_type"] in ("SEMI", "ANTI") else scope
+        yield from _list_replaced_readers(original["left"], replaced["left"], scope)
+        yield from _list_replaced_readers(original["right"], replaced["right"], right_scope)
     elif original["type"] != replaced["type"]:
-        yield original, replaced
+        yield original, replaced, scope
 
 
 def _list_virtual_columns(reader: Json) -> list[str]:
