@@ -7,6 +7,7 @@ import partita
 
 INTERNALS = re.compile(
     r"duckdb\._[a-z]|\b_duckdb\b|(connection|database)\._[a-z]|json_(de)?serialize_|"
+    r"ArrowScanSource|PRAGMA |SET (en|dis)able|"
     r'"(Binder|Conversion|IO|Invalid|Invalid Input|Out of Memory) Error'
 )
 

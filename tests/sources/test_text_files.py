@@ -6,9 +6,9 @@ from pathlib import Path
 import duckdb
 import pytest
 
+from partita.duckdb_adapter.reader_sql import format_reader_call
 from partita.model import thresholds
 from partita.model.errors import UnsupportedQueryError
-from partita.sources.reader import format_reader_call
 from partita.sources.resolve import resolve_source
 from tests.support.inline import run_script
 from tests.support.oracle import assert_matches_duckdb, read_output

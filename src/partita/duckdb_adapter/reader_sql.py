@@ -1,9 +1,35 @@
 """Writes calls of DuckDB's file readers."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 
-from partita.ir.quoting import quote_identifier, quote_string
-from partita.model.plan import Column
+from partita.ir.quoting import quote_identifier, quote_string, quote_string_list
+from partita.model.plan import Column, Source
+
+FILENAME_COLUMN = "__partita_filename"
+SCHEMA_PATH_PREFIX = "/./././."
+"""Gives a file a second spelling, by which a filter tells a schema file from the same file as an input."""
+
+
+def format_reader_call(source: Source, paths: Sequence[str], file_number_column: str | None = None) -> str:
+    """Returns a FROM item with the source's columns, to which source.column_expressions still have to be applied.
+
+    For Parquet it is the bare table function, so its virtual columns are available. For CSV and JSON,
+    file_number_column adds the number of each row's file in paths, counted from 1.
+    """
+    if not source.schema_paths and file_number_column is None:
+        return format_function_call(source.format, format_path_list(paths), source.options)
+    # No option pins all that DuckDB detects in CSV and JSON files. So the files that it would sample come first, and
+    # a filter on the file name removes them before the scan starts.
+    path_list = format_path_list([*(SCHEMA_PATH_PREFIX + path for path in source.schema_paths), *paths])
+    options = {"filename": quote_string(FILENAME_COLUMN), **source.options}
+    filename = quote_identifier(options["filename"][1:-1].replace("''", "'"))
+    columns = [quote_identifier(column.name) for column in source.columns]
+    if file_number_column is not None:
+        columns.append(f"list_position({quote_string_list(paths)}, {filename}) AS {file_number_column}")
+    return (
+        f"(SELECT {', '.join(columns)} FROM {format_function_call(source.format, path_list, options)} "
+        f"WHERE NOT starts_with({filename}, {quote_string(SCHEMA_PATH_PREFIX)}))"
+    )
 
 
 def format_function_call(file_format: str, path_list: str, options: Mapping[str, str]) -> str:

@@ -26,3 +26,7 @@ CONNECTION_STATEMENTS = (
 )
 SINK_STATEMENTS = ("SET SESSION TimeZone = 'UTC'", "SET SESSION Calendar = 'gregorian'")
 """COPY names partition directories without regard to the script's settings."""
+VECTOR_FILLING_STATEMENTS = {True: "SET enable_caching_operators = true", False: "SET enable_caching_operators = false"}
+"""By default, filters and joins copy small outputs into a full vector, outside DuckDB's memory limit."""
+SMALL_SORT_STATEMENTS = {True: "PRAGMA verify_parallelism", False: "PRAGMA disable_verify_parallelism"}
+"""Makes an external sort merge 2,048 rows at a time instead of 122,880. Only this pragma controls that."""

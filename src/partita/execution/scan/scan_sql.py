@@ -4,10 +4,10 @@ import itertools
 from collections.abc import Mapping, Sequence
 
 from partita.duckdb_adapter.file_system import PATH_PREFIX_LENGTH
+from partita.duckdb_adapter.reader_sql import format_reader_call
 from partita.ir.quoting import quote_identifier, quote_string_list
 from partita.model.plan import POSITION_COLUMN, ROW_GROUP_ID_COLUMN, Source
 from partita.model.task import FileSplit
-from partita.sources.reader import format_reader_call
 
 ROW_INDEX_BITS = 32
 _ROW_NUMBER_BITS = 40

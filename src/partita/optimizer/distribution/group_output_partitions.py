@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import replace
 
+from partita.duckdb_adapter.reader_sql import format_reader_call
 from partita.ir.context import PlanContext
 from partita.ir.expressions import (
     Attribute,
@@ -19,7 +20,6 @@ from partita.model import thresholds
 from partita.model.errors import PlanningError
 from partita.optimizer.distribution.distribution import derive_distribution
 from partita.optimizer.estimates import estimate_bytes, estimate_group_count, estimate_row_count, estimate_width
-from partita.sources.reader import format_reader_call
 
 _MIN_TASK_COUNT = 32
 _MAX_TASK_BYTES = 512 << 20

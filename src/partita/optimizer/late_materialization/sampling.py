@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 from partita.duckdb_adapter.printer import Select, build_select
+from partita.duckdb_adapter.reader_sql import format_reader_call
 from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, Expression, SortKey, build_formula, build_sort_key, find_attributes
 from partita.ir.operators import Filter, Join, Operator, Output, Scan, walk_operators
@@ -17,7 +18,6 @@ from partita.model.errors import PlanningError
 from partita.optimizer.estimates import estimate_width
 from partita.optimizer.late_materialization.lineage import trace_lineage
 from partita.optimizer.pruning import prune_attributes
-from partita.sources.reader import format_reader_call
 
 _ROWS_PER_FILE = 256
 
