@@ -11,7 +11,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from partita.client import submission
+from partita.client import planning
 from partita.client.errors import OutcomeUnknownError
 from partita.client.local_run import LocalRun
 from partita.client.local_storage import LocalStorage
@@ -93,12 +93,12 @@ def test_job_of_the_same_id_that_publishes_during_planning_is_followed(
 ) -> None:
     storage, request = initialize_storage(workspace.directory / "storage"), build_request(workspace, workspace.output)
 
-    def plan_after_other_submission(*arguments: object) -> object:
+    def plan_after_other_submission(*arguments: object, **options: object) -> object:
         monkeypatch.undo()
         submit_request(storage, request, parse_request(request))
         workspace.output.mkdir()
-        return submission.plan_job(*arguments)
+        return planning.plan_job(*arguments, **options)
 
-    monkeypatch.setattr(submission, "plan_job", plan_after_other_submission)
+    monkeypatch.setattr(planning, "plan_job", plan_after_other_submission)
     job = submit_request(storage, request, parse_request(request)).job
     assert job.spec == JobStore(storage, "job").read_spec()

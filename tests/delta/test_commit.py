@@ -82,9 +82,10 @@ def test_vacuum_keeps_the_retained_versions(crawl):
     assert not list(crawl.table_path.glob("_data/[012]-*/*"))
 
 
-def test_reader_that_ignores_the_log_gets_no_row(crawl):
+def test_reader_that_ignores_the_log_raises_an_error(crawl):
     crawl.refresh_with_deletions()
-    assert pyarrow.dataset.dataset(crawl.table_path).count_rows() == 0
+    with pytest.raises(pa.ArrowInvalid, match="read-this-delta-table-through-its-log"):
+        pyarrow.dataset.dataset(crawl.table_path)
     with pytest.raises(duckdb.IOException, match="No files found"):
         duckdb.sql(f"FROM '{crawl.table_path}/**/*.parquet'")
 

@@ -9,14 +9,16 @@ from contextlib import nullcontext
 from functools import partial
 from multiprocessing import Pool
 
-from tests.simulation.planted_bugs import PLANTED_BUGS
+from tests.simulation.planted_bugs import PLANTED_BUGS, PLANTED_TABLE_BUGS
 from tests.simulation.schedule import ScheduleResult, run_schedule
+
+_BUGS = PLANTED_BUGS | PLANTED_TABLE_BUGS
 
 
 def run_seed(
     bug_name: str | None, has_table: bool, has_state: bool, seed: int, is_verbose: bool = False
 ) -> ScheduleResult:
-    with PLANTED_BUGS[bug_name]() if bug_name else nullcontext():
+    with _BUGS[bug_name]() if bug_name else nullcontext():
         return run_schedule(seed, is_verbose, has_table, has_state)
 
 
@@ -25,7 +27,7 @@ def main() -> int:
     parser.add_argument("--count", type=int, default=1000)
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
-    parser.add_argument("--bug", choices=PLANTED_BUGS, help="plant this bug, which the checker should report")
+    parser.add_argument("--bug", choices=_BUGS, help="plant this bug, which the checker should report")
     parser.add_argument("--table", action="store_true", help="simulate the writers of a Delta table, and vacuum")
     parser.add_argument("--state", action="store_true", help="simulate jobs that share retained runs")
     parser.add_argument("--replay", type=int, metavar="SEED")

@@ -59,7 +59,7 @@ class FaultyStorage:
         self._kernel = service.kernel
         self._file_system = service.file_system
         self._process = process
-        self._directory_path = STORAGE_DIRECTORY
+        self.directory = STORAGE_DIRECTORY
         self._directory: Directory | None = None
 
     @contextmanager
@@ -67,11 +67,11 @@ class FaultyStorage:
         directory = copy.copy(self)
         directory._directory = self._call("open", self._file_system.get_directory, path)
         directory._generation = self.mount.generation
-        directory._directory_path = posixpath.join(self._directory_path, path)
+        directory.directory = posixpath.join(self.directory, path)
         yield directory
 
     def resolve_path(self, path: str) -> str:
-        return posixpath.join(self._directory_path, path)
+        return posixpath.join(self.directory, path)
 
     get_real_path = resolve_path
 
@@ -99,7 +99,7 @@ class FaultyStorage:
     def get_info(self, path: str) -> FileInfo:
         node = self._call("stat", self._file_system.get_node, path)
         is_directory = isinstance(node, Directory)
-        info = FileInfo(is_directory, 0 if is_directory else len(node.data), node.modified_at)
+        info = FileInfo(is_directory, 0 if is_directory else len(node.data), node.modified_at, node.link_count)
         return self.mount.cache.read("attributes", node, info) if self.mount.cache else info
 
     def list_directory(self, path: str) -> list[str]:
@@ -119,6 +119,10 @@ class FaultyStorage:
 
     def restrict_mode(self, path: str, umask: int) -> None:
         """The simulated file system has no modes."""
+
+    def update_modification_time(self, path: str) -> None:
+        node = self._call("stat", self._file_system.get_node, path)
+        node.modified_at = self._kernel.now
 
     def sync_directory(self, path: str) -> None:
         self._call("sync", self._file_system.sync_directory, path)
@@ -150,6 +154,8 @@ class FaultyStorage:
 
     def _resolve(self, path: str, should_revalidate: bool = False) -> Entry:
         start = None if path.startswith("/") else self._directory
+        if path.startswith(".."):  # Relative to the storage directory, whose parent is the root.
+            start, path = self._file_system.root, path[2:]
         path, cache = path if start else self.resolve_path(path), self.mount.cache
         if cache is None:
             return self._file_system.resolve(path, start)

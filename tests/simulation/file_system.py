@@ -13,6 +13,7 @@ class File:
     is_synced: bool
     modified_at: float
     read_errno: int = 0
+    link_count: int = 0
 
 
 @dataclass(eq=False)
@@ -21,6 +22,7 @@ class Directory:
     entries: dict[str, "File | Directory"] = field(default_factory=dict)
     is_removed: bool = False
     last_journal_index: int = 0
+    link_count: int = 0
 
 
 Entry = tuple[Directory, str]
@@ -158,7 +160,10 @@ class FileSystem:
 
     @staticmethod
     def _set_entry(directory: Directory, name: str, node: File | Directory | None) -> None:
+        if name in directory.entries:
+            directory.entries[name].link_count -= 1
         if node is None:
             del directory.entries[name]
         else:
+            node.link_count += 1
             directory.entries[name] = node

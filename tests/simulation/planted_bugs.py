@@ -1,15 +1,29 @@
 """Protocol bugs that show that the checker can fail. Each function returns a patch that plants one."""
 
+import dataclasses
 from collections.abc import Callable
 from contextlib import AbstractContextManager, suppress
 from unittest import mock
 
 import msgspec
 
-from partita.model.job import JobHistory, JobSpec, TaskCommit, TaskManifest, TaskSplit
+from partita.client import submission
+from partita.model.job import JobHistory, JobSpec, Preconditions, TaskCommit, TaskManifest, TaskSplit
 from partita.scheduler.dispatch.dispatch import Dispatcher
 from partita.scheduler.graph import transitions
-from partita.storage import cleanup, garbage_collection, output_path, publish, replaced_outputs, staged_files
+from partita.storage import (
+    cleanup,
+    committer,
+    garbage_collection,
+    output_path,
+    publish,
+    replaced_outputs,
+    reserve,
+    staged_files,
+    unreported_jobs,
+)
+from partita.storage.delta import identity, vacuum
+from partita.storage.delta.publish import _VersionPublication
 from partita.storage.interface import is_present
 from partita.storage.job_store import JobStore, SavedWork
 from tests.simulation.faulty_storage import FaultyStorage
@@ -21,7 +35,7 @@ Patch = AbstractContextManager[object]
 def _wrap(owner: object, name: str, wrapper: Callable[..., object]) -> Patch:
     """wrapper receives the original function, then its arguments."""
     original = getattr(owner, name)
-    return mock.patch.object(owner, name, lambda *arguments: wrapper(original, *arguments))
+    return mock.patch.object(owner, name, lambda *arguments, **options: wrapper(original, *arguments))
 
 
 def commit_by_rename() -> Patch:
@@ -137,6 +151,91 @@ def collect_garbage_without_decision() -> Patch:
     return _wrap(garbage_collection, "clean_up_job", clean_up_job)
 
 
+def ignore_replaced_commit() -> Patch:
+    return _wrap(
+        committer,
+        "publish_directory",
+        lambda original, store, spec, history: original(
+            store, msgspec.structs.replace(spec, preconditions=Preconditions()), history
+        ),
+    )
+
+
+def check_replaced_commit_only_before_rename() -> Patch:
+    return _wrap(publish._Publication, "_check_replaced_commit", lambda *arguments: None)
+
+
+def omit_backup_on_full_storage() -> Patch:
+    return mock.patch.object(reserve, "BACKUP_NOTICE", "absent text")
+
+
+def vacuum_future_versions() -> Patch:
+    return _wrap(vacuum, "_select_commit_directories", lambda original, *arguments: original(*arguments[:2], 99))
+
+
+def take_any_entry_for_own() -> Patch:
+    return _wrap(_VersionPublication, "_holds_own_entry", lambda original, *arguments: original(*arguments) or True)
+
+
+def find_writes_only_in_entries() -> Patch:
+    return _wrap(
+        identity,
+        "read_latest_snapshot",
+        lambda original, *arguments: (
+            (snapshot := original(*arguments)) and dataclasses.replace(snapshot, transactions={})
+        ),
+    )
+
+
+def find_writes_only_in_manifests() -> Patch:
+    return _wrap(
+        identity,
+        "_describe_write",
+        lambda original, *arguments: write if (write := original(*arguments)).manifest else None,
+    )
+
+
+def forget_unreported_job() -> Patch:
+    return _wrap(submission, "add_unreported_job", lambda *arguments: None)
+
+
+def keep_reported_job() -> Patch:
+    return _wrap(unreported_jobs, "_remove_entry", lambda *arguments: None)
+
+
+def ignore_commit_during_planning() -> Patch:
+    return _wrap(committer.delta, "read_table_head", lambda *arguments: "")
+
+
+def trust_name_of_expired_entry() -> Patch:
+    return mock.patch.multiple(
+        _VersionPublication, _find_refusal=lambda *arguments: "", _read_checkpointed_outcome=lambda *arguments: None
+    )
+
+
+def fail_if_table_was_renamed() -> Patch:
+    return _wrap(_VersionPublication, "_is_linked", lambda *arguments: False)
+
+
+def date_entry_by_its_staging() -> Patch:
+    return _wrap(FaultyStorage, "update_modification_time", lambda *arguments: None)
+
+
+PLANTED_TABLE_BUGS: dict[str, Callable[[], Patch]] = {
+    function.__name__: function
+    for function in (
+        vacuum_future_versions,
+        take_any_entry_for_own,
+        find_writes_only_in_entries,
+        find_writes_only_in_manifests,
+        forget_unreported_job,
+        keep_reported_job,
+        ignore_commit_during_planning,
+        trust_name_of_expired_entry,
+        fail_if_table_was_renamed,
+        date_entry_by_its_staging,
+    )
+}
 PLANTED_BUGS: dict[str, Callable[[], Patch]] = {
     function.__name__: function
     for function in (
@@ -159,5 +258,8 @@ PLANTED_BUGS: dict[str, Callable[[], Patch]] = {
         ignore_enclosing_output,
         retry_unreadable_output_path,
         keep_obsolete_links,
+        ignore_replaced_commit,
+        check_replaced_commit_only_before_rename,
+        omit_backup_on_full_storage,
     )
 }

@@ -12,6 +12,7 @@ from tests.simulation.workloads import SHAPES
 RARELY_CAUGHT_BUGS = (
     *("abort_without_rename", "omit_tombstone", "trust_enoent_of_unmounted_storage"),
     *("trust_failed_lookup_of_aborted_directory", "retry_unreadable_output_path"),
+    *("ignore_replaced_commit", "check_replaced_commit_only_before_rename", "omit_backup_on_full_storage"),
 )
 """Each needs hundreds of schedules: run them with --bug. tests/storage scripts their interleavings."""
 REQUIRED_EVENTS = (

@@ -17,7 +17,7 @@ from partita.model.settings import JobSettings
 from partita.model.table import TableChange, TableOptions
 from partita.model.task import QueryTask
 from partita.planner.planner import plan_job
-from partita.storage.committer import publish_output, stage_output
+from partita.storage.committer import publish_output, stage_output, write_table_checkpoint
 from partita.storage.crash_points import CRASH_POINT_VARIABLE
 from partita.storage.job_store import JobStore
 from partita.storage.mount import initialize_storage
@@ -57,6 +57,7 @@ class TableJob:
             self.has_crashed = raise_signal.called
         history = self.publish()
         assert history.state == "committed", history
+        write_table_checkpoint(self.store, history)
         return history.intents[-1].table.change
 
     def decide_commit(self) -> JobHistory:

@@ -159,6 +159,7 @@ class Dataset:
         append: bool = False,
         full_refresh: bool = False,
         purge_deleted: bool = False,
+        max_deleted_rows: float | None = None,
         priority: int = 0,
         resume: bool = False,
         force: bool = False,
@@ -166,7 +167,7 @@ class Dataset:
     ) -> Job:
         """Like write_parquet, for a version of the Delta table at path. overwrite reuses the rows that it can."""
         fields = {"job_id": job_id, "overwrite": overwrite, "priority": priority, "resume": resume, "force": force}
-        table = TableOptions(append, full_refresh, purge_deleted)
+        table = TableOptions(append, full_refresh, purge_deleted, max_deleted_rows)
         request = self.context.build_request({os.fspath(path): self}, options, table=table)
         return self.context.submit_request(request, wait, fields)
 

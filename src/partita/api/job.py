@@ -45,10 +45,11 @@ class JobCancelledError(PartitaError):
 class Job:
     """While one thread waits, another may call cancel."""
 
-    def __init__(self, job_id: str, client: JobClient | None, local_run: LocalRun | None = None) -> None:
-        """client is None if local_run has its final status from the start."""
-        self.job_id = job_id
-        self._client = client
+    def __init__(self, job: JobClient | JobStatus, local_run: LocalRun | None = None) -> None:
+        """job is the final status if only the output has a record of the job."""
+        self.job_id = job.job_id if isinstance(job, JobStatus) else job.spec.job_id
+        self._earlier_status = job if isinstance(job, JobStatus) else None
+        self._client = job if isinstance(job, JobClient) else None
         self._local_run = local_run
         self._logged_stall_reason: str | None = None
         self._running_at = time.monotonic()
@@ -62,7 +63,7 @@ class Job:
         Without on_progress, a stall is logged as a warning.
         Raises JobFailedError, JobCancelledError, OutcomeUnknownError, or TimeoutError after timeout seconds.
         """
-        status = self._get_local_outcome()
+        status = self._get_known_outcome()
         if status is None:
             waiter = self._local_run or self._require_client()
             timeout_seconds = float("inf") if timeout is None else timeout
@@ -83,11 +84,11 @@ class Job:
         statuses: list[JobStatus] = []
         with contextlib.suppress(TimeoutError, JobFailedError, JobCancelledError):
             self.wait(timeout=0, on_progress=statuses.append)
-        return self._get_local_outcome() or statuses[-1]
+        return self._get_known_outcome() or statuses[-1]
 
     def cancel(self, *, force: bool = False) -> bool:
         """Returns False if the commit was decided first. Another user's job needs force."""
-        if (status := self._get_local_outcome()) is not None:
+        if (status := self._get_known_outcome()) is not None:
             return status.state != "committed"
         client = self._require_client()
         with contextlib.closing(JobClient(client.storage, client.spec)) as own_client:
@@ -97,7 +98,8 @@ class Job:
         """Continues a failed job on a shared cluster from its committed tasks."""
         if self._local_run is not None:
             raise UsageError("a local job resumes when the same dataset is written again")
-        call_unless_blocked(partial(self._require_client().resume, force, max_bad_files))
+        if self._earlier_status is None:
+            call_unless_blocked(partial(self._require_client().resume, force, max_bad_files))
 
     def close(self) -> None:
         """Stops the job's local cluster. A job on a shared cluster continues."""
@@ -117,11 +119,12 @@ class Job:
             self._logged_stall_reason = status.stall_reason
             _logger.warning("job %s is stalled: %s", self.job_id, status.stall_reason)
 
-    def _get_local_outcome(self) -> JobStatus | None:
+    def _get_known_outcome(self) -> JobStatus | None:
         if self._local_run is not None and self._local_run.final_status is not None:
             return self._local_run.final_status
-        self._require_client()
-        return None
+        if self._earlier_status is None:
+            self._require_client()
+        return self._earlier_status
 
     def _require_client(self) -> JobClient:
         if self._client is None:
@@ -156,8 +159,8 @@ class JobLauncher:
 
     def _submit_request(self, request: JobRequest) -> Job:
         if not isinstance(self._target, ClusterSize):
-            client = submit_to_cluster(self._target.directory, request).job
-            return Job(client.spec.job_id, client)
+            result = submit_to_cluster(self._target.directory, request)
+            return Job(result if isinstance(result, JobStatus) else result.job)
         run = LocalRun(self._idle_cluster or LocalCluster(self._target))
         self._idle_cluster = None
         try:
@@ -167,14 +170,15 @@ class JobLauncher:
             raise
         if submission is None:
             run.close()
-            return Job(str(request.job_id), None, run)
-        self._local_jobs.append(Job(submission.job.spec.job_id, submission.job, run))
+            assert run.final_status is not None
+            return Job(run.final_status, run)
+        self._local_jobs.append(Job(submission.job, run))
         return self._local_jobs[-1]
 
     def open_job(self, job_id: str) -> Job:
         if isinstance(self._target, ClusterSize):
             raise UsageError("a local session keeps no job records. Connect to a cluster's storage directory.")
-        return Job(job_id, call_unless_blocked(partial(JobClient.open, self._target, job_id)))
+        return Job(call_unless_blocked(partial(JobClient.open, self._target, job_id)))
 
     @contextlib.contextmanager
     def create_result_directory(self) -> Iterator[str]:

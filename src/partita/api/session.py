@@ -119,6 +119,7 @@ class Session:
         append: bool = False,
         full_refresh: bool = False,
         purge_deleted: bool = False,
+        max_deleted_rows: float | None = None,
         shards: int | None = None,
         shuffle_seed: int | None = None,
     ) -> Job:
@@ -127,7 +128,7 @@ class Session:
         script = ";\n".join([*catalog.statements, _substitute_values(script, variables or {})])
         functions = catalog.capture_functions(script)
         table = build_table_options(
-            output_format, append=append, full_refresh=full_refresh, purge_deleted=purge_deleted
+            output_format, max_deleted_rows, append=append, full_refresh=full_refresh, purge_deleted=purge_deleted
         )
         settings = msgspec.structs.replace(
             self._context.settings, table=table, shard_count=shards, shuffle_seed=shuffle_seed

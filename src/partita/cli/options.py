@@ -101,6 +101,12 @@ def add_script_arguments(parser: argparse.ArgumentParser) -> None:
         "--purge-deleted": "rewrite every file of the Delta table that has deleted rows",
     }.items():
         group.add_argument(name, action="store_true", help=description)
+    group.add_argument(
+        "--max-deleted-rows",
+        metavar="PERCENT",
+        type=_parse_percent,
+        help="fail instead of committing a version that deletes more of the Delta table's rows, such as 5%%",
+    )
     parser.add_argument(
         "--sample-files",
         metavar="PERCENT",
@@ -181,6 +187,7 @@ def read_request(arguments: argparse.Namespace, **fields: Any) -> "JobRequest":
         sampled_file_share=arguments.sample_files,
         table=build_table_options(
             arguments.output_format,
+            arguments.max_deleted_rows,
             append=arguments.append,
             full_refresh=arguments.full_refresh,
             purge_deleted=arguments.purge_deleted,
@@ -207,6 +214,12 @@ def _parse_percentage(text: str) -> float:
         if text.endswith("%"):
             return float(text[:-1]) / 100
     raise argparse.ArgumentTypeError(f"{text!r} is not a percentage: write a number and a percent sign")
+
+
+def _parse_percent(text: str) -> float:
+    with suppress(ValueError):
+        return float(text.removesuffix("%"))
+    raise argparse.ArgumentTypeError(f"{text!r} is not a percentage, such as 5%")
 
 
 def _parse_variable(text: str) -> tuple[str, str]:

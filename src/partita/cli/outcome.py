@@ -33,7 +33,11 @@ def follow_job(job: JobClient, arguments: argparse.Namespace) -> ExitCode:
 
 def report_detached_job(job: JobClient, arguments: argparse.Namespace) -> ExitCode:
     job.mark_reported()
-    print_outcome(format_json({"job_id": job.spec.job_id}) if arguments.json else job.spec.job_id)
+    return print_job_id(job.spec.job_id, arguments)
+
+
+def print_job_id(job_id: str, arguments: argparse.Namespace) -> ExitCode:
+    print_outcome(format_json({"job_id": job_id}) if arguments.json else job_id)
     return ExitCode.SUCCESS
 
 

@@ -27,6 +27,7 @@ from partita.storage.output_manifest import read_output_manifest
 from partita.storage.posix import PosixStorage
 from partita.storage.reports import read_status
 from partita.storage.submission import get_user_name
+from partita.storage.unreported_jobs import add_unreported_job, remove_unreported_job
 
 _FINAL_STATUS_WAIT_SECONDS = 2.0
 _MIN_RETRY_SECONDS = 0.002
@@ -57,7 +58,11 @@ class JobClient:
     def get_status(self, wait_seconds: float = 0.0) -> JobStatus:
         """Returns when the job finishes, after wait_seconds, or at once if no driver holds the job."""
         is_finished = (self._history or self.store.read_history()).has_outcome
-        return self.read_recorded_status(None if is_finished else self._request_status(wait_seconds))
+        status = self.read_recorded_status(None if is_finished else self._request_status(wait_seconds))
+        is_local = f"/{layout.LOCAL_STORAGE_PREFIX}" in self.storage.directory  # LocalRun reports after its cleanup.
+        if status.state in FINAL_JOB_STATES and not is_local:
+            self.mark_reported(status.state == "committed")
+        return status
 
     def read_recorded_status(self, live_status: JobStatus | None) -> JobStatus:
         """Combines the job's history with a status that the driver returned earlier."""
@@ -119,6 +124,9 @@ class JobClient:
         with self._report_unknown_outcome():
             history = self.store.commit_latest_decision(Cancellation(get_user_name(), time.time()))
         self.notify_driver()
+        if history.state == "cancelled":
+            with suppress(StorageUnavailableError):
+                self.mark_reported()
         return history.job_state
 
     def resume(self, force: bool = False, max_bad_files: int | None = None) -> None:
@@ -134,6 +142,8 @@ class JobClient:
         if history.state == "running" and max_bad_files != previous.max_bad_files:
             raise UsageError(f"job {self.spec.job_id} is running with --max-bad-files {previous.max_bad_files}")
         replaced_files = self.find_replaced_files() if history.state == "failed" else previous.replaced_files
+        if history.state == "failed":
+            self.mark_unreported()
         with self._report_unknown_outcome():
             resumption = Resumption(get_user_name(), time.time(), max_bad_files, replaced_files)
             history = self.store.commit_latest_decision(resumption)
@@ -149,11 +159,17 @@ class JobClient:
             return {}
         return find_replaced_files(PlannedJob(self.store.read_plan(), self.store.read_listings()))
 
-    def mark_reported(self) -> None:
-        """From now on, repeating an in-place update applies it again. A local run's marker goes with its storage."""
-        if self.spec.overwrite and f"/{layout.LOCAL_STORAGE_PREFIX}" not in self.storage.directory:
+    def mark_unreported(self) -> None:
+        if self.spec.input_digest:
+            add_unreported_job(self.storage, self.spec)
+
+    def mark_reported(self, is_committed: bool = False) -> None:
+        """From now on, repeating the job's command is a new write."""
+        if self.spec.input_digest:
+            remove_unreported_job(self.storage, self.spec.output_path, self.spec.job_id, is_committed=is_committed)
+        elif is_committed and not self.spec.request_digest and self.spec.user == get_user_name():
             with translate_storage_errors():
-                remove_tree(self.storage, layout.get_unreported_path(self.spec.job_id))
+                remove_tree(self.storage, layout.FORMAT_2_UNREPORTED_PREFIX + self.spec.job_id)
 
     def notify_driver(self) -> None:
         """Saves time only: a driver also finds changed records by itself."""
@@ -194,8 +210,6 @@ class JobClient:
         if state == "committed":
             with translate_storage_errors():  # This machine's cached directory entry may lead to the replaced output.
                 self.storage.revalidate(self.spec.output_path)
-            if self.spec.user == get_user_name():
-                self.mark_reported()
         status = live_status
         if status is not None and status.state != state:
             status = self._request_status(_FINAL_STATUS_WAIT_SECONDS) or status

@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable
 
 from partita.client.errors import ClusterStartError, OutcomeUnknownError
-from partita.client.job import JobClient, add_output_size
+from partita.client.job import JobClient
 from partita.client.local_cluster import LocalCluster
 from partita.client.local_storage import LocalStorage
 from partita.client.request import JobRequest
@@ -12,8 +12,6 @@ from partita.client.submission import Submission, parse_request, submit_request
 from partita.model.job import Failure
 from partita.model.status import FINAL_JOB_STATES, JobStatus
 from partita.storage.commit_directory import prepare_commit_directory
-from partita.storage.committer import get_committer
-from partita.storage.posix import PosixStorage
 
 
 class LocalRun:
@@ -28,21 +26,21 @@ class LocalRun:
         """After close: the storage directory, if it holds work that a repeated run would resume."""
 
     def submit(self, request: JobRequest) -> Submission | None:
-        """Returns None and sets final_status if the output was committed by an earlier run with the same job id."""
+        """Returns None and sets final_status if an earlier run has applied the request."""
         script = parse_request(request)
         local_storage = self._local_storage = LocalStorage(script.output_path)
         storage = local_storage.storage
         # This request would find the output of its own interrupted commit in the way, instead of resuming it.
         earlier_job_ids = local_storage.finish_commits(excluded_script=request.script)
-        self.final_status = _find_committed_output(storage, request, script.output_path)
-        if self.final_status is not None:
-            return None
         if request.job_id in earlier_job_ids:
             request.check_named_job_may_resume()
         if not earlier_job_ids:  # Otherwise the driver would continue a job that this run may replace.
             self._cluster.serve_storage(storage.directory)
         prepare_commit_directory(storage)
         submission = submit_request(storage, request, script)
+        if isinstance(submission, JobStatus):
+            self.final_status = submission
+            return None
         self._job = submission.job
         for job_id in set(earlier_job_ids) - {self._job.spec.job_id}:
             local_storage.cancel_job(job_id)
@@ -89,7 +87,7 @@ class LocalRun:
                 self.final_status = status if status.state in FINAL_JOB_STATES else None
             if self.final_status is not None and _has_failed_without_saved_work(self.final_status):
                 local_storage.cancel_job(self.final_status.job_id)
-        if local_storage.close():
+        if local_storage.close(self.final_status):
             self.kept_directory = local_storage.storage.directory
 
     def _supervise_cluster(self) -> None:
@@ -99,22 +97,6 @@ class LocalRun:
         except ClusterStartError as error:
             self._local_storage.finish_commits()
             self._job.store.commit_latest_decision(Failure(str(error), time.time()))
-
-
-def _find_committed_output(storage: PosixStorage, request: JobRequest, output_path: str) -> JobStatus | None:
-    """A local run removes its records on success, so the output's manifest keeps a job id idempotent."""
-    if request.job_id is None or request.functions:  # The manifest does not identify Python code.
-        return None
-    committer = get_committer(request.settings)
-    manifest = committer.find_manifest(storage, output_path, request.job_id)
-    if manifest is None or (manifest.job_id, manifest.script) != (request.job_id, request.script):
-        return None
-    if (manifest.sample is None) != (request.settings.sampled_file_share is None):
-        return None
-    committer.check_committed(storage, output_path, manifest.job_id, manifest.commit_id)
-    return add_output_size(
-        JobStatus(manifest.job_id, "committed", output_path, finished_at=manifest.created_at), manifest
-    )
 
 
 def _has_failed_without_saved_work(status: JobStatus) -> bool:

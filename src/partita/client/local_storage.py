@@ -8,15 +8,18 @@ import zlib
 from contextlib import suppress
 from pathlib import PurePath
 
-from partita.model.errors import PlanningError
+from partita.model.errors import PlanningError, StorageUnavailableError
 from partita.model.job import Cancellation, JobHistory
+from partita.model.status import JobStatus
 from partita.storage import layout
+from partita.storage.cleanup import clean_up_job
 from partita.storage.commit_directory import remove_commit_directory
-from partita.storage.committer import publish_output
+from partita.storage.committer import publish_output, write_table_checkpoint
 from partita.storage.interface import OUTAGE_ERRNOS, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.mount import create_directories, initialize_storage
 from partita.storage.submission import get_user_name, list_job_ids, list_open_job_ids
+from partita.storage.unreported_jobs import remove_unreported_job
 
 
 class LocalStorage:
@@ -61,17 +64,24 @@ class LocalStorage:
     def cancel_job(self, job_id: str) -> None:
         """A job whose commit is decided is published instead, now, so that it cannot overwrite a later job's output."""
         self._finish_commit(job_id, None)
-        JobStore(self.storage, job_id).commit_latest_decision(Cancellation(get_user_name(), time.time()))
+        store = JobStore(self.storage, job_id)
+        if store.commit_latest_decision(Cancellation(get_user_name(), time.time())).state == "cancelled":
+            remove_unreported_job(self.storage, store.read_spec().output_path, job_id)
 
-    def close(self) -> bool:
+    def close(self, outcome: JobStatus | None = None) -> bool:
         """Removes the directory unless it holds an unfinished job. Returns whether it was kept.
 
-        The cluster must have stopped.
+        The cluster must have stopped. The caller is about to report outcome.
         """
         try:
             job_ids = self.finish_commits()
-            histories = [JobStore(self.storage, job_id).read_history() for job_id in list_job_ids(self.storage)]
+            stores = [JobStore(self.storage, job_id) for job_id in list_job_ids(self.storage)]
+            histories = [store.read_history() for store in stores]
+            for store, history in zip(stores, histories, strict=True):
+                write_table_checkpoint(store, history)
             remove_commit_directory(self.storage, {history.published_commit_id for history in histories})
+            if outcome is not None:
+                self._mark_reported(outcome)
             if not job_ids:
                 self._remove_directory()
             return bool(job_ids)
@@ -80,6 +90,13 @@ class LocalStorage:
 
     def release_lock(self) -> None:
         os.close(self._descriptor)
+
+    def _mark_reported(self, outcome: JobStatus) -> None:
+        """The slow part of the cleanup comes first: if the command is killed after this, its retry is a new write."""
+        with suppress(StorageUnavailableError):
+            clean_up_job(store := JobStore(self.storage, outcome.job_id), store.read_history())
+        is_committed = outcome.state == "committed"
+        remove_unreported_job(self.storage, outcome.output_path, outcome.job_id, is_committed=is_committed)
 
     def _remove_directory(self) -> None:
         """Renames each job away first: a later run with the same job id must not find part of its records."""
@@ -95,9 +112,8 @@ class LocalStorage:
     def _finish_commit(self, job_id: str, excluded_script: str | None) -> JobHistory:
         store = JobStore(self.storage, job_id)
         spec = store.read_spec()
-        is_in_place = os.path.isdir(self.storage.resolve_path(layout.get_unreported_path(job_id)))
         # An in-place update and the next version of a table are planned from the new output.
-        if spec.script == excluded_script and not is_in_place and spec.settings.table is None:
+        if spec.script == excluded_script and spec.preconditions.commit_id is None and spec.settings.table is None:
             return store.read_history()
         return publish_output(store, spec, JobHistory())
 

@@ -2,6 +2,9 @@
 
 import math
 
+import msgspec
+import xxhash
+
 from partita.model.errors import UsageError
 from partita.model.functions import PythonFunction
 from partita.model.job import DEFAULT_STALL_TIMEOUT_SECONDS, MAX_BAD_FILE_COUNT, MAX_PRIORITY
@@ -42,6 +45,7 @@ class JobRequest(Record, frozen=True):
         if (table := self.settings.table) is not None:
             if table.append and (self.overwrite or table.full_refresh or table.purge_deleted):
                 raise UsageError("--append cannot be combined with --overwrite, --full-refresh or --purge-deleted")
+            _check_range("--max-deleted-rows, in percent,", table.max_deleted_percent, 0, 100)
             if self.settings.bucket_output_by:
                 raise UsageError("a Delta table cannot be bucketed: omit --bucket-output-by")
         if self.settings.late_materialization not in ("auto", "on", "off"):
@@ -54,6 +58,13 @@ class JobRequest(Record, frozen=True):
     @property
     def may_reuse_saved_work(self) -> bool:
         return self.resume or not self.functions
+
+    def compute_digest(self) -> str:
+        """Identifies what the request writes. Outputs store it, so it must not change between releases."""
+        settings, functions = self.settings, sorted(function.identity for function in self.functions)
+        layout = (settings.bucket_output_by, settings.shard_count, settings.shuffle_seed)
+        fields = (self.script, functions, settings.table and settings.table.append, settings.sampled_file_share, layout)
+        return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(fields))
 
     def check_named_job_may_resume(self) -> None:
         if not self.may_reuse_saved_work:

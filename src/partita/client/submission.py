@@ -4,13 +4,12 @@ from contextlib import suppress
 from typing import Literal, NamedTuple
 
 import msgspec
-import xxhash
 
+from partita.client.applied_writes import find_applied_request, find_unreported_write
 from partita.client.discovery import wait_for_cluster
-from partita.client.earlier_format import has_same_other_inputs, is_continued_by
-from partita.client.in_place_update import list_other_inputs, list_unreported_updates, mark_if_in_place
+from partita.client.earlier_format import is_continued_by, list_continuable_job_ids
 from partita.client.job import JobClient
-from partita.client.permissions import check_permissions, read_output_umask
+from partita.client.planning import plan_request
 from partita.client.request import JobRequest
 from partita.duckdb_adapter.script import Script, parse_script
 from partita.model.errors import (
@@ -23,14 +22,13 @@ from partita.model.errors import (
 )
 from partita.model.functions import PythonFunction
 from partita.model.job import JobSpec
-from partita.model.plan import PlannedJob, TableSink
-from partita.model.version import __version__
-from partita.planner.planner import plan_job
+from partita.model.plan import PlannedJob
+from partita.model.status import JobStatus
 from partita.sources.changes import ChangedInputError
-from partita.storage.commit_directory import read_commit_directory
 from partita.storage.committer import check_output_path, get_committer
 from partita.storage.posix import PosixStorage
-from partita.storage.submission import build_job_spec, generate_job_id, list_open_job_ids, submit_job
+from partita.storage.submission import list_open_job_ids, submit_job
+from partita.storage.unreported_jobs import add_unreported_job, remove_unreported_job
 
 
 class Submission(NamedTuple):
@@ -43,84 +41,77 @@ def parse_request(request: JobRequest) -> Script:
     return msgspec.structs.replace(parse_script(request.script), functions=request.functions)
 
 
-def submit_to_cluster(storage_directory: str, request: JobRequest) -> Submission:
-    script = parse_request(request)
-    submission = submit_request(wait_for_cluster(storage_directory), request, script)
-    submission.job.notify_driver()
+def submit_to_cluster(storage_directory: str, request: JobRequest) -> Submission | JobStatus:
+    script, storage = parse_request(request), wait_for_cluster(storage_directory)
+    submission = submit_request(storage, request, script)
+    if isinstance(submission, JobStatus):
+        remove_unreported_job(storage, script.output_path, submission.job_id, is_committed=True)
+    else:
+        submission.job.notify_driver()
     return submission
 
 
-def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -> Submission:
-    """Writes the job to storage. The caller notifies the driver."""
-    if request.job_id is not None and (job := _find_job(storage, request.job_id)) is not None:
-        return _repeat_named_job(job, request, script)
+def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -> Submission | JobStatus:
+    """Writes the job to storage, and the caller notifies the driver.
+
+    Returns the final status instead if a job that has no record in this storage directory has applied the request.
+    """
+    if submission := _find_named_job(storage, request, script):
+        return submission
+    # An earlier command's job can commit while this one plans. Once the plan exists, its preconditions exclude that.
     try:
-        planned_job = _plan_request(storage, request, script)
-    except PlanningError:  # The input of an in-place update is absent between the two renames of its commit.
-        if submission := _find_job_by_request(storage, request, script, None):
+        spec, planned_job = plan_request(storage, request, script)
+    except PlanningError:  # The commit of an in-place update removes its input, and can change its columns.
+        if submission := _find_repeated_job(storage, request, script, None, None):
             return submission
         raise
-    if submission := _find_job_by_request(storage, request, script, planned_job):
+    if submission := _find_repeated_job(storage, request, script, spec, planned_job):
         return submission
-    spec = _build_spec(request.job_id or generate_job_id(), request, planned_job)
-    if (
-        request.job_id is None
-        and request.may_reuse_saved_work
-        and (job := _find_resumable_job(storage, spec)) is not None
-    ):
+    if request.job_id is None and request.may_reuse_saved_work and (job := _find_resumable_job(storage, spec)):
         return _continue_job(job, request)
     try:
         check_output_path(storage, spec)
     except PlanningError:
-        # An earlier command's submission can take effect, and its job can commit, while this one plans.
-        if request.job_id is not None and (job := _find_job(storage, request.job_id)) is not None:
-            return _repeat_named_job(job, request, script)
+        if submission := _find_repeated_job(storage, request, script, spec, planned_job):
+            return submission
         raise
-    if request.job_id is None:
-        mark_if_in_place(storage, spec, planned_job.listings)
+    if spec.input_digest:
+        add_unreported_job(storage, spec)
     try:
         return Submission(JobClient(storage, submit_job(storage, spec, planned_job)), "submitted")
     except StorageUnavailableError as error:
         raise JobClient(storage, spec).build_unknown_outcome_error(str(error)) from error
 
 
-def _plan_request(storage: PosixStorage, request: JobRequest, script: Script) -> PlannedJob:
-    is_shared = read_commit_directory(storage) is None  # A local run removes its storage directory.
-    job = plan_job(script, request.settings, has_state_directory=is_shared)
-    sink = msgspec.structs.replace(job.plan.sink, umask=read_output_umask(storage, script.output_path))
-    plan = msgspec.structs.replace(job.plan, sink=sink, submitter=check_permissions(storage, job))
-    return msgspec.structs.replace(job, plan=plan)
-
-
-def _find_job_by_request(
-    storage: PosixStorage, request: JobRequest, script: Script, planned_job: PlannedJob | None
-) -> Submission | None:
-    """Finds the unnamed jobs that a fingerprint cannot: those of an earlier format version, and in-place updates."""
-    if request.job_id is not None:
+def _find_named_job(storage: PosixStorage, request: JobRequest, script: Script) -> Submission | JobStatus | None:
+    if request.job_id is None:
         return None
-    for job_id in list_open_job_ids(storage) if request.may_reuse_saved_work and not request.max_bad_files else ():
+    if job := _find_job(storage, request.job_id):
+        return _repeat_named_job(job, request, script)
+    return find_applied_request(storage, request, script.output_path, request.job_id)
+
+
+def _find_repeated_job(
+    storage: PosixStorage, request: JobRequest, script: Script, spec: JobSpec | None, planned_job: PlannedJob | None
+) -> Submission | JobStatus | None:
+    """Finds the jobs that a fingerprint cannot. spec and planned_job are None if planning has failed."""
+    if request.job_id is not None:
+        return _find_named_job(storage, request, script)
+    may_reuse = request.may_reuse_saved_work and not request.max_bad_files
+    for job_id in list_continuable_job_ids(storage, may_reuse):
         with suppress(CorruptRecordError, FormatVersionError, JobNotFoundError):
             job = JobClient.open(storage, job_id)
             if (
-                job.spec.partita_version != __version__
+                not job.spec.request_digest
                 and job.store.has_earlier_format()
                 and _is_same_request(job, request, script)
-                and is_continued_by(job, planned_job)
+                and is_continued_by(job, planned_job, may_reuse)
             ):
                 return Submission(job, "resumed")
-    if not (request.overwrite or (request.settings.table and planned_job)):
+    if not (spec.input_digest if spec else request.overwrite):
         return None
-    for job in list_unreported_updates(storage):
-        if _is_same_request(job, request, script) and (planned_job is None or _has_same_inputs(job, planned_job)):
-            return Submission(job, "resumed")
-    return None
-
-
-def _has_same_inputs(job: JobClient, planned_job: PlannedJob) -> bool:
-    if job.store.has_earlier_format():
-        return has_same_other_inputs(job, planned_job)
-    path = job.spec.output_path
-    return list_other_inputs(planned_job.listings, path) == list_other_inputs(job.store.read_listings(), path)
+    found = find_unreported_write(storage, request, script.output_path, spec.input_digest if spec else None)
+    return Submission(found, "resumed") if isinstance(found, JobClient) else found
 
 
 def _is_same_request(job: JobClient, request: JobRequest, script: Script) -> bool:
@@ -128,28 +119,6 @@ def _is_same_request(job: JobClient, request: JobRequest, script: Script) -> boo
     requested = (request.script, request.settings, script.output_path, request.overwrite, len(request.functions))
     stored = (spec.script, spec.settings, spec.output_path, spec.overwrite, len(functions))
     return requested == stored and all(map(PythonFunction.is_same_as, request.functions, functions))
-
-
-def _build_spec(job_id: str, request: JobRequest, planned_job: PlannedJob) -> JobSpec:
-    plan = planned_job.plan
-    schemas = [(source.columns, source.options) for source in plan.sources]
-    functions = [function.identity for function in request.functions]
-    table = plan.sink.table.previous_entry_hash if isinstance(plan.sink, TableSink) else None
-    # The setup statements hold settings that come from the environment, such as the time zone.
-    identity = (schemas, () if plan.pins_clock else plan.setup_statements, functions, plan.sink.umask)
-    return build_job_spec(
-        job_id,
-        request.script,
-        request.settings,
-        planned_job,
-        partita_version=__version__,
-        overwrite=request.overwrite,
-        force=request.force,
-        priority=request.priority,
-        stall_timeout_seconds=request.stall_timeout_seconds,
-        max_bad_files=request.max_bad_files,
-        input_identity=xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode((identity, table))),
-    )
 
 
 def _find_job(storage: PosixStorage, job_id: str) -> JobClient | None:
@@ -180,7 +149,7 @@ def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Su
     if state == "failed":
         request.check_named_job_may_resume()
     if state == "failed" and not job.store.has_earlier_format():  # The migration checks such a job's input.
-        fresh_spec = _build_spec(spec.job_id, request, _plan_request(job.storage, request, script))
+        fresh_spec, _ = plan_request(job.storage, request, script)
         if fresh_spec.fingerprint != spec.fingerprint:
             raise _build_job_id_error(spec, "belongs to a failed job whose input has changed since")
     return _continue_job(job, request)
@@ -205,6 +174,7 @@ def _continue_job(job: JobClient, request: JobRequest) -> Submission:
     if job.store.read_history().state == "failed":
         check_output_path(job.storage, job.spec)
         job.resume(request.force, request.max_bad_files)
+    job.mark_unreported()
     return Submission(job, "resumed")
 
 

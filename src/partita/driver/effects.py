@@ -22,10 +22,11 @@ from partita.scheduler.graph.layout import decode_layout, encode_decision
 from partita.sources.defects import is_defect_current
 from partita.storage.cleanup import clean_up_job, remove_intermediate_files
 from partita.storage.commit_directory import create_staging_directory
-from partita.storage.committer import link_output_files, publish_output, stage_output
+from partita.storage.committer import link_output_files, publish_output, stage_output, write_table_checkpoint
 from partita.storage.delta.log import DATA_DIRECTORY
 from partita.storage.interface import Storage
 from partita.storage.job_store import JobStore, SavedWork
+from partita.storage.layout import LOCAL_STORAGE_PREFIX
 from partita.storage.lost_files import find_lost_files, probe_job_directory
 from partita.storage.output_path import check_parent_writable
 from partita.storage.reports import write_status
@@ -102,6 +103,8 @@ def _run_command(store: JobStore, command: commands.StorageCommand) -> events.St
             if command.status is not None:
                 _try_write_status(store, command.history, command.status)
             clean_up_job(store, command.history)
+            if LOCAL_STORAGE_PREFIX not in store.storage.resolve_path(""):  # A local run stops its driver first.
+                write_table_checkpoint(store, command.history)
         case _:
             raise TypeError(f"unknown storage command {type(command).__name__}")
     return events.StorageEvent(command)

@@ -20,6 +20,15 @@ MAX_PRIORITY = 16
 MAX_BAD_FILE_COUNT = 10_000
 
 
+class Preconditions(Record, frozen=True):
+    """What a Parquet output must be for the job to replace it. Those of a table are in TableIntent."""
+
+    commit_id: str | None = None
+    """Set if the job reads its output: the commit that it read."""
+    member_names: tuple[str, ...] = ()
+    """Set if the script has several COPY statements: the only subdirectories that it may replace."""
+
+
 class JobSpec(Record, frozen=True):
     """What was submitted. The plan and the listings are stored beside it."""
 
@@ -42,6 +51,13 @@ class JobSpec(Record, frozen=True):
     """The job may replace another user's output."""
     max_bad_files: int = 0
     """The number of input files that the first run may skip."""
+    request_digest: str = ""
+    """With job_id, the identity of the write, which the output records. Empty in format versions 1 and 2."""
+    input_digest: str = ""
+    """Of the files outside the output. Set if a retry must find the generated job_id (storage/unreported_jobs.py)."""
+    preconditions: Preconditions = Preconditions()
+    earlier_writes: dict[str, str] = {}
+    """OutputManifest.writes of the Parquet output that the job reads and replaces."""
 
     @property
     def submission_id(self) -> str:
@@ -291,8 +307,19 @@ class OutputManifest(Record, frozen=True):
     sample: FileSample | None = None
     members: tuple[str, ...] = ()
     """The subdirectories that hold the files of several COPY statements. Each has a manifest of its own too."""
+    writes: dict[str, str] = {}
+    """The request digests of this job and of those whose output it updated in place, by job id."""
 
     def list_member_files(self, name: str) -> tuple[ManifestFile, ...]:
         """Their paths are relative to the member's directory."""
         files = (file for file in self.files if file.path.startswith(f"{name}/"))
         return tuple(replace(file, path=file.path.removeprefix(f"{name}/")) for file in files)
+
+
+class AppliedWrite(Record, frozen=True):
+    """An output's record of one job."""
+
+    request_digest: str
+    """Empty in format versions 1 and 2."""
+    manifest: OutputManifest | None
+    """None once vacuum or an in-place update has removed it."""

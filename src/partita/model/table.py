@@ -31,15 +31,19 @@ class TableOptions(Record, frozen=True):
     append: bool = False
     full_refresh: bool = False
     purge_deleted: bool = False
+    max_deleted_percent: float | None = None
 
 
-def build_table_options(output_format: str, **flags: bool) -> TableOptions | None:
+def build_table_options(
+    output_format: str, max_deleted_rows: float | None = None, **flags: bool
+) -> TableOptions | None:
     """flags are the fields of TableOptions."""
     if output_format not in ("parquet", "delta"):
         raise UsageError(f"the output format is {output_format!r}: use parquet or delta")
-    if output_format == "parquet" and (name := next(filter(flags.get, flags), None)):
+    given = flags | {"max_deleted_rows": max_deleted_rows is not None}
+    if output_format == "parquet" and (name := next(filter(given.get, given), None)):
         raise UsageError(f"--{name.replace('_', '-')} needs --output-format delta")
-    return TableOptions(**flags) if output_format == "delta" else None
+    return TableOptions(max_deleted_percent=max_deleted_rows, **flags) if output_format == "delta" else None
 
 
 class DeletionVector(Record, frozen=True, rename="camel", omit_defaults=True, forbid_unknown_fields=False):
@@ -151,6 +155,8 @@ class TableIntent(Record, frozen=True):
     change: TableChange
     previous_entry_hash: str
     umask: int
+    write_id: str = ""
+    """The appId of the entry's txn action. Empty in format version 2."""
 
 
 class TableState(Record, frozen=True):

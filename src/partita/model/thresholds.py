@@ -84,3 +84,6 @@ MAX_MERGED_RUN_COUNT = 16
 OUTPUT_FILE_BYTES = 1 << 30
 OUTPUT_ROW_GROUP_BYTES = 32 << 20
 OUTPUT_PAGE_BYTES = 1 << 20
+
+MAX_REPLAYED_LOG_BYTES = 8 << 20
+"""A Delta table gets a checkpoint once the entries since the last one are larger."""

@@ -1,9 +1,11 @@
 """Resolves a call of delta_scan to the files of one version of the table."""
 
 import os
+import re
 from collections.abc import Mapping, Sequence
 
 import duckdb
+from msgspec.structs import replace
 
 from partita.duckdb_adapter.databases import borrow_database
 from partita.duckdb_adapter.reader_options import evaluate_option
@@ -18,7 +20,7 @@ from partita.sources.versions import read_file_version
 from partita.storage.delta.features import check_readable
 from partita.storage.delta.log import LOG_DIRECTORY, list_versions, resolve_log_path
 from partita.storage.delta.schema import parse_type
-from partita.storage.delta.snapshot import read_snapshot
+from partita.storage.delta.snapshot import TableSnapshot, read_snapshot
 from partita.storage.posix import PosixStorage
 
 
@@ -38,7 +40,8 @@ def resolve_delta_scan(
             raise PlanningError(f"{paths[0]} has the versions {versions[0]} to {versions[-1]}, and not {version}")
         snapshot = read_snapshot(storage, storage.directory, versions[-1] if version is None else version)
         check_readable(snapshot)
-        listing = tuple(storage.run_parallel(lambda file: _describe_file(snapshot.path, file), snapshot.files))
+        files = _normalize_partition_values(snapshot)
+        listing = tuple(storage.run_parallel(lambda file: _describe_file(snapshot.path, file), files))
     except OSError as error:
         raise translate_os_error(paths[0], error) from error
     columns = tuple(Column(f["name"], str(connection.sqltype(str(parse_type(f["type"]))))) for f in snapshot.fields)
@@ -77,6 +80,27 @@ def define_delta_scan_macro(connection: duckdb.DuckDBPyConnection) -> None:
     connection.execute(
         "CREATE MACRO delta_scan(path, version := -1) AS TABLE FROM query(__partita_delta_query(path, version))"
     )
+
+
+def _normalize_partition_values(snapshot: TableSnapshot) -> Sequence[TableFile]:
+    """A timestamp without an offset is in UTC, where DuckDB would apply the session's time zone."""
+    types = {f["name"]: f["type"] for f in snapshot.fields if f["name"] in snapshot.metadata["partitionColumns"]}
+    if binary_names := [name for name in types if types[name] == "binary"]:
+        raise UnsupportedQueryError(
+            f"The binary partition column {binary_names[0]} of {snapshot.path}",
+            "writers do not agree on its text form",
+            "partition the table by a string",
+        )
+
+    def normalize_value(name: str, value: str | None) -> str | None:
+        is_local = value and types[name] == "timestamp" and re.search(r"[ T][\d:.]+$", value)
+        return f"{value}+00" if is_local else value
+
+    def normalize_file(file: TableFile) -> TableFile:
+        values = {name.lower(): value for name, value in file.partition_values.items()}
+        return replace(file, partition_values={name: normalize_value(name, values.get(name.lower())) for name in types})
+
+    return list(map(normalize_file, snapshot.files)) if types else snapshot.files
 
 
 def _describe_file(table_path: str, file: TableFile) -> InputFile:

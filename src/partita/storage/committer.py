@@ -6,7 +6,15 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 from partita.model.assignment import StagingDirectory
-from partita.model.job import CommitIntent, JobHistory, JobSpec, OutputManifest, RunDecision, StageLedger, TaskManifest
+from partita.model.job import (
+    AppliedWrite,
+    CommitIntent,
+    JobHistory,
+    JobSpec,
+    RunDecision,
+    StageLedger,
+    TaskManifest,
+)
 from partita.model.plan import Plan, Sink, TableSink
 from partita.model.settings import JobSettings
 from partita.model.task import FileSnapshot, OutputFile
@@ -14,10 +22,12 @@ from partita.storage.cleanup import remove_entries
 from partita.storage.commit_directory import create_staging_directory
 from partita.storage.crash_points import CrashPoint
 from partita.storage.delta import publish as delta
+from partita.storage.delta.checkpoint import write_checkpoint_if_due
 from partita.storage.delta.entry import arrange_version, name_table_file
+from partita.storage.delta.identity import find_applied_write
 from partita.storage.interface import Storage, translate_storage_errors
 from partita.storage.job_store import JobStore
-from partita.storage.output_manifest import read_output_manifest
+from partita.storage.output_manifest import find_output_write, read_output_head
 from partita.storage.output_path import check_committed_output, check_existing_output, check_publishable
 from partita.storage.posix import PosixStorage
 from partita.storage.publish import publish_directory
@@ -49,8 +59,10 @@ class Committer(NamedTuple):
     publish_intent: Callable[[JobStore, JobSpec, JobHistory], RunDecision]
     check_committed: Callable[[Storage, str, str, str], None]
     """Given the output path, a job id and its commit id: raises UsageError if the commit is gone."""
-    find_manifest: Callable[[Storage, str, str], OutputManifest | None]
-    """Given the output path and a job id: returns the manifest that the job may have written."""
+    find_write: Callable[[Storage, str, str], AppliedWrite | None]
+    """Given the output path and a job id: returns the output's record of that job."""
+    read_head: Callable[[Storage, str], str]
+    """Given the output path: returns a value that changes with every commit."""
 
 
 def get_committer(settings: JobSettings | Sink) -> Committer:
@@ -61,7 +73,8 @@ def get_committer(settings: JobSettings | Sink) -> Committer:
             arrange_parquet_files,
             publish_directory,
             check_committed_output,
-            lambda storage, output_path, job_id: read_output_manifest(storage, output_path),
+            find_output_write,
+            read_output_head,
         )
     return Committer(
         delta.check_existing_table,
@@ -69,7 +82,8 @@ def get_committer(settings: JobSettings | Sink) -> Committer:
         arrange_version,
         delta.publish_version,
         delta.check_committed_version,
-        delta.find_job_manifest,
+        find_applied_write,
+        delta.read_table_head,
     )
 
 
@@ -124,6 +138,12 @@ def publish_output(store: JobStore, spec: JobSpec, history: JobHistory) -> JobHi
         decision = get_committer(spec.settings).publish_intent(store, spec, history)
         history = store.append_decision(history, decision, _OUTCOME_CRASH_POINTS)
     return history
+
+
+def write_table_checkpoint(store: JobStore, history: JobHistory) -> None:
+    """Call after the job's outcome is recorded, so that no client of a shared cluster waits for it."""
+    if history.state == "committed" and (table := history.intents[-1].table):
+        write_checkpoint_if_due(store.storage, store.read_spec().output_path, table.change.version, table.umask)
 
 
 def _complete_output(store: JobStore, result: JobResult, partial_output: PartialOutput) -> CommitIntent | None:

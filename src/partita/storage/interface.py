@@ -18,6 +18,7 @@ class FileInfo(NamedTuple):
     is_directory: bool
     size_bytes: int
     modified_at: float
+    link_count: int
 
 
 class Storage(Protocol):
@@ -70,6 +71,9 @@ class Storage(Protocol):
 
     def restrict_mode(self, path: str, umask: int) -> None:
         """Clear the mode bits in umask."""
+
+    def update_modification_time(self, path: str) -> None:
+        """Set it to the file service's current time."""
 
     def sync_directory(self, path: str) -> None:
         """Make the directory's entries durable."""

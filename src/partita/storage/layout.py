@@ -22,9 +22,12 @@ RESULT_PREFIX = f"{SCRATCH_DIRECTORY}/result-"
 """Temporary outputs, which the Python API reads and removes."""
 RETAINED_PREFIX = f"{SCRATCH_DIRECTORY}/retained-"
 """Exchange files that Partita 0.4.0 kept for the next version of a Delta table."""
-UNREPORTED_PREFIX = "unreported-"
+FORMAT_2_UNREPORTED_PREFIX = f"{SCRATCH_DIRECTORY}/unreported-"
 JOB_DIRECTORY_PREFIX = "work-"
 COMMIT_DIRECTORY_PATH = "commit-directory"
+
+# Beside an output.
+UNREPORTED_PREFIX = ".partita-unreported-"
 
 # The directories of a local run.
 LOCAL_STORAGE_PREFIX = ".partita-local-"
@@ -85,10 +88,6 @@ def get_record_directory(job_id: str) -> str:
 
 def get_job_directory(job_id: str) -> str:
     return f"{JOB_DIRECTORY_PREFIX}{job_id}"
-
-
-def get_unreported_path(job_id: str) -> str:
-    return f"{SCRATCH_DIRECTORY}/{UNREPORTED_PREFIX}{job_id}"
 
 
 def get_epoch_path(epoch: int) -> str:

@@ -10,7 +10,7 @@ from contextlib import suppress
 import msgspec
 
 from partita.model.errors import CorruptRecordError, FormatVersionError
-from partita.model.job import ManifestFile, ManifestInput, OutputManifest
+from partita.model.job import AppliedWrite, ManifestFile, ManifestInput, OutputManifest
 from partita.storage.interface import Storage, translate_storage_errors
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
 from partita.storage.records import check_format_version
@@ -89,6 +89,31 @@ def read_output_manifest(storage: Storage, output_path: str) -> OutputManifest |
     Raises CorruptRecordError or FormatVersionError for a Partita manifest that cannot be used.
     """
     return _read_manifest(storage, output_path, includes_inputs=True)
+
+
+@translate_storage_errors()
+def read_output_head(storage: Storage, output_path: str) -> str:
+    with suppress(PermissionError):  # The check of the output path reports it.
+        storage.revalidate(output_path)
+        if header := find_manifest_header(storage, output_path):
+            return header.commit_id
+    return ""
+
+
+@translate_storage_errors()
+def read_applied_writes(storage: Storage, output_path: str) -> dict[str, str]:
+    manifest = find_output_manifest(storage, output_path)
+    return manifest.writes if manifest else {}
+
+
+@translate_storage_errors()
+def find_output_write(storage: Storage, output_path: str, job_id: str) -> AppliedWrite | None:
+    with suppress(PermissionError):
+        storage.revalidate(output_path)
+        manifest = find_output_manifest(storage, output_path)
+        if manifest is not None and (job_id == manifest.job_id or job_id in manifest.writes):
+            return AppliedWrite(manifest.writes.get(job_id, ""), manifest if manifest.job_id == job_id else None)
+    return None
 
 
 def _read_manifest(storage: Storage, output_path: str, includes_inputs: bool) -> OutputManifest | None:

@@ -6,7 +6,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import PurePath
 
 from partita.model.errors import PlanningError, UsageError
-from partita.model.job import JobSpec, ManifestFile, OutputManifest
+from partita.model.job import OUTPUT_MANIFEST_NAME, JobSpec, ManifestFile, OutputManifest
 from partita.storage import layout
 from partita.storage.commit_directory import read_commit_directory
 from partita.storage.interface import Storage, is_present, translate_storage_errors
@@ -69,7 +69,7 @@ def check_committed_output(storage: Storage, output_path: str, job_id: str, comm
             return directory.get_info(file.path).size_bytes == file.size_bytes
         return False
 
-    storage.revalidate(f"{output_path}/{layout.OUTPUT_MANIFEST_NAME}")
+    storage.revalidate(f"{output_path}/{OUTPUT_MANIFEST_NAME}")
     manifest = find_output_manifest(storage, output_path)
     if manifest is None:
         change = "was removed"
@@ -84,6 +84,18 @@ def check_committed_output(storage: Storage, output_path: str, job_id: str, comm
     raise UsageError(
         f"job id {job_id} was committed earlier, but its output {output_path} {change}. Choose another --job-id."
     )
+
+
+@contextmanager
+def open_mount(storage: Storage, output_path: str) -> Iterator[tuple[Storage, str]]:
+    """Yield the open storage directory, and the output's path relative to it.
+
+    During a remount, an absolute path gives ENOENT although it exists. This one works, or raises another error.
+    """
+    storage_path = storage.get_real_path("")
+    with translate_storage_errors(), storage.open_directory(storage_path) as root:
+        root.get_info(layout.JOBS_DIRECTORY)  # Raises if the file system is not mounted.
+        yield root, os.path.relpath(storage.get_real_path(output_path), storage_path)
 
 
 @contextmanager
@@ -109,7 +121,7 @@ def check_replaceable(parent: Storage, name: str, spec: JobSpec) -> OutputManife
     Raises PlanningError if the job may not replace it, and FileNotFoundError if it is absent.
     """
     parent.revalidate(name)
-    manifest, names = None, [name]
+    manifest, names, member_names = None, [name], spec.preconditions.member_names
     if parent.get_info(name).is_directory:
         with parent.open_directory(name) as directory:
             manifest, names = find_output_manifest(directory, ""), directory.list_directory("")
@@ -127,6 +139,10 @@ def check_replaceable(parent: Storage, name: str, spec: JobSpec) -> OutputManife
         )
     elif added_names := set(names) - list_output_names(manifest):
         reason = f"it already exists and holds {min(added_names)}, which is not in its manifest. Move or remove that."
+    elif member_names and (other_names := {n.partition("/")[0] for n in names} - {OUTPUT_MANIFEST_NAME, *member_names}):
+        reason = f"it holds {min(other_names)}, which this script does not write. Move that or choose another path."
+    elif spec.preconditions.commit_id not in (None, manifest.commit_id):
+        reason = f"job {manifest.job_id} has replaced the output that this job read. Run the job again."
     elif not spec.force and manifest.user not in ("", spec.user):
         reason = f"it belongs to {manifest.user}. Use --force to replace it."
     else:

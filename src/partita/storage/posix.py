@@ -105,7 +105,7 @@ class PosixStorage:
 
     def get_info(self, path: str) -> FileInfo:
         status = self._call(os.lstat, path)
-        return FileInfo(stat.S_ISDIR(status.st_mode), status.st_size, status.st_mtime)
+        return FileInfo(stat.S_ISDIR(status.st_mode), status.st_size, status.st_mtime, status.st_nlink)
 
     def list_directory(self, path: str) -> list[str]:
         with self._open(path, os.O_RDONLY | os.O_DIRECTORY) as descriptor:
@@ -127,6 +127,9 @@ class PosixStorage:
     def restrict_mode(self, path: str, umask: int) -> None:
         if (mode := self._call(os.stat, path).st_mode) & umask:
             self._call(os.chmod, path, stat.S_IMODE(mode) & ~umask)
+
+    def update_modification_time(self, path: str) -> None:
+        self._call(os.utime, path)
 
     def sync_directory(self, path: str) -> None:
         with self._open(path, os.O_RDONLY | os.O_DIRECTORY) as descriptor:

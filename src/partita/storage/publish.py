@@ -13,7 +13,7 @@ import errno
 import posixpath
 import time
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 from partita.model.errors import PlanningError
 from partita.model.job import CommitIntent, Failure, JobHistory, JobSpec, Published
@@ -26,7 +26,7 @@ from partita.storage.output_manifest import ManifestHeader, find_manifest_header
 from partita.storage.output_path import check_replaceable, open_output_parent
 from partita.storage.records import create_exclusively, read_recomputable_record
 from partita.storage.replaced_outputs import create_tombstone
-from partita.storage.reserve import ignore_full_storage
+from partita.storage.reserve import BACKUP_NOTICE, ignore_full_storage
 from partita.storage.staging import restage_output
 
 _OCCUPIED_ERRNOS = (errno.EEXIST, errno.ENOTEMPTY)
@@ -122,6 +122,7 @@ class _Publication:
                 with suppress(FileNotFoundError):
                     self._backup_refusal = _capture_refusal(lambda: self._rename_to_backup(parent, name))
                 self._occupy_backup_path()
+                self._check_replaced_commit()
             reach_crash_point(CrashPoint.PUBLISH_BEFORE_RENAME)
             parent.rename(self._storage.resolve_path(self._staged_path), name)
             reach_crash_point(CrashPoint.PUBLISH_AFTER_RENAME)
@@ -146,6 +147,15 @@ class _Publication:
         if not self._holds_old_output(self._backup_paths[-1]):
             create_tombstone(self._storage, self._backup_paths[-1])
 
+    def _check_replaced_commit(self) -> None:
+        """The path can change between its check and the rename, so only the backup shows what the job replaces."""
+        if (commit_id := self._spec.preconditions.commit_id) is not None:
+            with self._storage.open_directory(self._backup_paths[-1]) as backup:
+                manifest = find_manifest_header(backup, "")
+            if manifest is None or manifest.commit_id != commit_id:
+                reason = "the output that this job read was removed or replaced. Run the job again."
+                raise self._backup_refusal or PlanningError(reason)
+
     def _abort(self, refusal: _Refusal) -> None:
         if self._spec.overwrite:
             self._occupy_backup_path()
@@ -159,8 +169,8 @@ class _Publication:
             for backup_path in filter(self._holds_old_output, self._backup_paths):
                 if isinstance(refusal, OSError) and refusal is not self._backup_refusal:
                     raise refusal  # A failed job should leave the old output in place, so this one waits for a repair.
-                reason += f" The previous output is kept in {self._storage.resolve_path(backup_path)}."
-            with ignore_full_storage():  # A job must be able to end on a full file system.
+                reason += f" {BACKUP_NOTICE} {self._storage.resolve_path(backup_path)}."
+            with nullcontext() if BACKUP_NOTICE in reason else ignore_full_storage():
                 create_exclusively(self._storage, self._reason_path, reason.encode(errors="backslashreplace"))
         reach_crash_point(CrashPoint.ABORT_BEFORE_RENAME)
         self._storage.rename(self._staged_path, self._aborted_path)

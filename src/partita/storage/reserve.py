@@ -13,6 +13,8 @@ from partita.storage.layout import RESERVE_DIRECTORY
 from partita.storage.records import create_exclusively, encode_record
 
 NO_SPACE_ERRNOS = (errno.ENOSPC, errno.EDQUOT)
+BACKUP_NOTICE = "The previous output is kept in"
+"""A failure with this text waits for space, because nothing else tells the user where that output is."""
 _RESERVED_DECISIONS = (
     Published(),
     Failure("the storage file system was full, so the cause could not be recorded. Free space, then resume the job."),
@@ -33,7 +35,8 @@ def write_reserved_decisions(storage: Storage) -> None:
 def find_reserved_decision(decision: RunDecision, error: OSError) -> str | None:
     """Return the path of the record that can stand in for a decision whose write failed with error."""
     is_reserved = any(type(decision) is type(reserved) for reserved in _RESERVED_DECISIONS)
-    if is_reserved and error.errno in NO_SPACE_ERRNOS:
+    names_backup = isinstance(decision, Failure) and BACKUP_NOTICE in decision.message
+    if is_reserved and not names_backup and error.errno in NO_SPACE_ERRNOS:
         return f"{RESERVE_DIRECTORY}/{_get_name(decision)}"
     return None
 

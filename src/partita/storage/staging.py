@@ -63,7 +63,8 @@ class JobResult(NamedTuple):
 class StagedContent(NamedTuple):
     files: Mapping[str, OutputFile]
     """By relative path."""
-    generated_files: Mapping[str, bytes] = {}
+    private_files: Mapping[str, bytes] = {}
+    """They stay in the job directory, under get_private_path."""
     table_state: TableState | None = None
     table_intent: TableIntent | None = None
 
@@ -127,9 +128,10 @@ def stage_directory(
         inputs=tuple(
             ManifestInput(source.description, tuple(_describe_input_file(f) for f in files if not f.defect))
             for source, files in zip(plan.sources, snapshots, strict=True)
-            if source.format != "table"
+            if content.table_state is None  # A night's commit must not take time for each unchanged input file.
         ),
         user=spec.user,
+        writes=spec.earlier_writes | {spec.job_id: spec.request_digest},
         table=content.table_state,
         skipped_files={file.path: file.defect for files in snapshots for file in files if file.defect},
         sample=next((source.file_sample for source in plan.sources if source.file_sample), None),
@@ -137,23 +139,23 @@ def stage_directory(
     )
     with _open_job_directory(store, staging.path) as job_directory:
         # The generated files are written outside the directory, so that its listing need not wait for them.
-        prefix = posixpath.basename(staging.path)
-        generated_files = {**content.generated_files, layout.OUTPUT_MANIFEST_NAME: encode_output_manifest(manifest)}
+        generated_files = {layout.OUTPUT_MANIFEST_NAME: encode_output_manifest(manifest)}
         generated_files.update(_encode_member_manifests(manifest, plan.sink))
-        paths = {
-            name: prefix + (xxhash.xxh3_64_hexdigest(name.encode()) if "/" in name else name)
-            for name in generated_files
-        }
+        contents = {**generated_files, **content.private_files}
+        paths = {name: get_private_path(staging.path, name) for name in contents}
         job_directory.run_concurrently(
             partial(complete_directory, job_directory, staging.path, content.files, obsolete_names),
             partial(job_directory.create_empty_file, staging.path + layout.FENCE_SUFFIX),
-            *(partial(job_directory.write_file, paths[name], data) for name, data in generated_files.items()),
+            *(partial(job_directory.write_file, paths[name], data) for name, data in contents.items()),
         )
         reach_crash_point(CrashPoint.STAGING_BEFORE_MANIFEST)
+        for path in paths.values():
+            job_directory.restrict_mode(path, plan.sink.umask)
         for name in generated_files:
-            job_directory.restrict_mode(paths[name], plan.sink.umask)
             _link_staged_file(job_directory, paths[name], f"{staging.path}/{name}")
         _finish_directories(job_directory, list_directories(staging.path, content.files), plan.sink.umask)
+        if content.private_files:
+            job_directory.sync_directory("")
     reach_crash_point(CrashPoint.STAGING_AFTER_MANIFEST)
     return intent
 
@@ -177,6 +179,11 @@ def restage_output(store: JobStore, intent: CommitIntent, aborted_path: str) -> 
     return CommitIntent(intent.commit_id, staging_path, time.time())
 
 
+def get_private_path(staging_path: str, name: str) -> str:
+    """Return where a generated file is written, relative to the job directory."""
+    return posixpath.basename(staging_path) + (xxhash.xxh3_64_hexdigest(name.encode()) if "/" in name else name)
+
+
 def generate_sibling_path(storage: Storage, staging: StagingDirectory) -> str:
     prefix = staging.path.rpartition(staging.commit_id)[0]
     return f"{prefix}{staging.commit_id}.{storage.generate_token()}{layout.HIDDEN_SUFFIX}"
@@ -193,7 +200,7 @@ def _open_job_directory(store: JobStore, staging_path: str) -> Iterator[Storage]
             paths = [
                 staging_path,
                 staging_path + layout.FENCE_SUFFIX,
-                posixpath.basename(staging_path) + layout.OUTPUT_MANIFEST_NAME,
+                get_private_path(staging_path, layout.OUTPUT_MANIFEST_NAME),
             ]
             remove_entries(store.storage, store.job_directory, paths)
         raise

@@ -16,6 +16,13 @@ if TYPE_CHECKING:
     from partita.client.request import JobRequest
     from partita.client.submission import Submission
 
+_ACTION_DESCRIPTIONS = {
+    "submitted": "submitted",
+    "resumed": "resumed from an identical earlier submission",
+    "committed": "was committed earlier, so it does not run again",
+    "cancelled": "was cancelled earlier, so it does not run again",
+}
+
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_storage_option(parser, is_required=False)
@@ -65,8 +72,9 @@ def _load_planner() -> None:
 
 def _run_on_shared_cluster(arguments: argparse.Namespace) -> ExitCode:
     _load_planner()
-    from partita.cli.outcome import follow_job, report_detached_job
+    from partita.cli.outcome import follow_job, print_job_id, report_detached_job, report_outcome
     from partita.client.submission import submit_to_cluster
+    from partita.model.status import JobStatus
 
     try:
         request = _read_request(arguments)
@@ -75,6 +83,9 @@ def _run_on_shared_cluster(arguments: argparse.Namespace) -> ExitCode:
     except KeyboardInterrupt:
         print_message("interrupted during submission. `partita status` shows whether the job exists.")
         return ExitCode.INTERRUPTED
+    if isinstance(submission, JobStatus):
+        print_message(f"job {submission.job_id} {_ACTION_DESCRIPTIONS['committed']}")
+        return print_job_id(submission.job_id, arguments) if arguments.detach else report_outcome(submission, arguments)
     _announce_submission(submission)
     is_detached = arguments.detach and submission.action != "cancelled"
     return (report_detached_job if is_detached else follow_job)(submission.job, arguments)
@@ -95,6 +106,8 @@ def _run_on_local_cluster(cluster: LocalCluster, arguments: argparse.Namespace) 
             _announce_submission(submission)
             with open_progress_display() as display:
                 run.wait(display.show_status, interval_seconds=display.interval_seconds)
+        elif run.final_status is not None:
+            print_message(f"job {run.final_status.job_id} {_ACTION_DESCRIPTIONS['committed']}")
     except KeyboardInterrupt:
         pass
     finally:
@@ -126,10 +139,4 @@ def _read_request(arguments: argparse.Namespace) -> "JobRequest":
 
 
 def _announce_submission(submission: "Submission") -> None:
-    descriptions = {
-        "submitted": "submitted",
-        "resumed": "resumed from an identical earlier submission",
-        "committed": "was committed earlier, so it does not run again",
-        "cancelled": "was cancelled earlier, so it does not run again",
-    }
-    print_message(f"job {submission.job.spec.job_id} {descriptions[submission.action]}")
+    print_message(f"job {submission.job.spec.job_id} {_ACTION_DESCRIPTIONS[submission.action]}")

@@ -6,7 +6,7 @@ from partita.cli import options
 from partita.cli.terminal import format_json, print_result
 from partita.cli.watchdog import exit_when_blocked
 from partita.model.units import format_size
-from partita.storage.delta.vacuum import DEFAULT_RETENTION_SECONDS, vacuum_table
+from partita.storage.delta.vacuum import vacuum_table
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -15,15 +15,16 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--retention",
         metavar="DURATION",
         type=options.parse_duration_argument,
-        default=DEFAULT_RETENTION_SECONDS,
-        help="how long a version stays readable after the next one; 0 keeps only the latest (default: 7d)",
+        help="how long a version stays readable after the next one; 0 keeps only the latest "
+        "(default: the table's delta.deletedFileRetentionDuration, or 7d)",
     )
+    parser.add_argument("--force", action="store_true", help="allow a retention below the table's property")
     options.add_json_option(parser)
 
 
 @exit_when_blocked()
 def run_command(arguments: argparse.Namespace) -> None:
-    report = vacuum_table(arguments.table, arguments.retention)
+    report = vacuum_table(arguments.table, arguments.retention, force=arguments.force)
     summary = (
         f"removed {report.removed_file_count:,} files, {format_size(report.removed_bytes)}; "
         f"versions {report.first_retained_version} to {report.latest_version} are retained"

@@ -13,9 +13,9 @@ import pyarrow as pa
 
 from partita.duckdb_adapter.error_texts import is_storage_fault, shorten_message
 from partita.duckdb_adapter.reader_options import evaluate_option, infer_codec
-from partita.duckdb_adapter.reader_sql import format_path_list
 from partita.duckdb_adapter.schema_drift import DriftFinder
 from partita.execution.context import TaskContext
+from partita.execution.scan.table_timestamps import check_table_timestamps
 from partita.model.errors import LocalDiskError, PermanentTaskError, StorageUnavailableError
 from partita.model.plan import Source
 
@@ -36,12 +36,12 @@ class ContentChecker:
         self._compression_option = evaluate_option(connection, source.options, "compression", "VARCHAR")
         self._context = context
         self._connection = connection
-        self._has_zoned_table_column = bool(source.table_path) and any("TIME ZONE" in c.type for c in source.columns)
+        self._table_columns = source.columns if source.table_path else ()
         self._lossless_schemas: set[Hashable] = set()
 
     def check_parquet_file(self, path: str, schema: Hashable) -> None:
-        if schema not in self._lossless_schemas and self._has_zoned_table_column:
-            self._check_legacy_timestamps(path)
+        if schema not in self._lossless_schemas:
+            check_table_timestamps(self._connection, path, self._table_columns)
         if schema not in self._lossless_schemas and self._check_values(path, path):
             self._lossless_schemas.add(schema)
 
@@ -62,12 +62,6 @@ class ContentChecker:
     def _copy(self) -> IO[bytes]:
         """One file serves all copies, because overwriting its pages is faster than allocating them."""
         return self._stack.enter_context(tempfile.NamedTemporaryFile(dir=self._context.spill_directory))
-
-    def _check_legacy_timestamps(self, path: str) -> None:
-        """In a Delta table, INT96 values are in UTC. DuckDB would take them for local times."""
-        condition = "type = 'INT96' AND current_setting('TimeZone') NOT IN ('UTC', 'Etc/UTC')"
-        if self._connection.execute(f"FROM parquet_schema({format_path_list([path])}) WHERE {condition}").fetchall():
-            raise PermanentTaskError(f"input file {path} has INT96 timestamps, which need SET TimeZone = 'UTC'")
 
     def _decompress_file(self, path: str, codec: str, max_copy_bytes: float) -> bool:
         """Reads the whole stream, which verifies its checksums and its end. Returns whether the copy is complete."""

@@ -56,6 +56,8 @@ class TablePlanner:
         self._operation: TableOperation = "create"
         if self._snapshot is not None:
             features.check_writable(self._snapshot, self._options.append)
+            if not features.allows_deletion_vectors(self._snapshot):
+                self._options = replace(self._options, purge_deleted=True)
             self._operation = "append" if self._options.append else "rewrite"
         self._removed_files = self._snapshot.files if self._snapshot and not self._options.append else ()
         self._note = ""

@@ -1,45 +1,71 @@
-"""Writes the checkpoints that keep a table's log quick to replay."""
+"""Writes the checkpoints that keep a table's log quick to replay.
+
+The driver runs this module as a process, with the storage directory, the table's path, the version and the umask as
+arguments, because a checkpoint takes memory and time in proportion to the table.
+"""
 
 import logging
+import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
+from partita.model import thresholds
 from partita.storage.delta import log
 from partita.storage.interface import Storage
 from partita.storage.layout import TEMPORARY_SUFFIX
+from partita.storage.posix import PosixStorage
 
-_INTERVAL = 10
+_MAX_ENTRY_COUNT = 10
 _POINTER_NAME = "_last_checkpoint"
 _logger = logging.getLogger(__name__)
 
 
 def write_checkpoint_if_due(storage: Storage, table_path: str, version: int, umask: int) -> None:
-    """No guarantee depends on a checkpoint, so a failure is only logged."""
-    if version == 0 or version % _INTERVAL:
-        return
+    """No guarantee depends on a checkpoint, so a failure is only logged, and the next version gets one instead."""
     try:
-        with storage.open_directory(f"{table_path}/{log.LOG_DIRECTORY}") as directory:
-            for name, data in _build_checkpoint(directory, version).items():
-                temporary_name = f".{storage.generate_token()}{TEMPORARY_SUFFIX}"
-                directory.write_file(temporary_name, data)
-                directory.restrict_mode(temporary_name, umask)
-                directory.rename(temporary_name, name)
-                directory.sync_directory("")
-    except Exception as error:  # deltalake also raises the base class.
-        _logger.warning("checkpoint not written", extra={"table_path": table_path, "reason": str(error)})
+        if _is_checkpoint_due(storage, table_path, version):
+            arguments = (storage.resolve_path(""), table_path, str(version), str(umask))
+            subprocess.run([sys.executable, "-Pm", __name__, *arguments], capture_output=True, text=True, check=True)
+    except (OSError, subprocess.CalledProcessError) as error:
+        reason = error.stderr if isinstance(error, subprocess.CalledProcessError) else str(error)
+        _logger.warning("checkpoint not written", extra={"table_path": table_path, "reason": reason})
 
 
-def _build_checkpoint(directory: Storage, version: int) -> dict[str, bytes]:
+def _is_checkpoint_due(storage: Storage, table_path: str, version: int) -> bool:
+    checkpoints = log.list_log(storage, table_path).checkpoints
+    if version - max(checkpoints, default=0) >= _MAX_ENTRY_COUNT:
+        return True
+    paths = [log.get_entry_path(table_path, item) for item in range(max(checkpoints, default=-1) + 1, version + 1)]
+    return sum(storage.get_info(path).size_bytes for path in paths) > thresholds.MAX_REPLAYED_LOG_BYTES
+
+
+def _write_checkpoint(table: Storage, version: int, umask: int) -> None:
     """deltalake does not fsync, so it works on a local copy of the log since the previous checkpoint."""
     from deltalake import DeltaTable
 
-    names = [name for name in directory.list_directory("") if name[:20].isdigit() and int(name[:20]) < version]
-    first_version = max((int(name[:20]) for name in names if name.endswith(".checkpoint.parquet")), default=0)
+    checkpoints = log.list_log(table, "").checkpoints
+    previous_version = max((item for item in checkpoints if item < version), default=-1)
+    entry_paths = [log.get_entry_path("", item) for item in range(previous_version + 1, version + 1)]
     with tempfile.TemporaryDirectory() as table_copy:
-        log_copy = Path(table_copy, log.LOG_DIRECTORY)
-        log_copy.mkdir()
-        for name in (*names, f"{version:020}.json"):
-            if int(name[:20]) >= first_version:
-                (log_copy / name).write_bytes(directory.read_file(name))
-        DeltaTable(table_copy, version).create_checkpoint()
-        return {name: (log_copy / name).read_bytes() for name in (f"{version:020}.checkpoint.parquet", _POINTER_NAME)}
+        Path(table_copy, log.LOG_DIRECTORY).mkdir()
+        for path in (*checkpoints.get(previous_version, ()), *entry_paths):
+            Path(table_copy, path).write_bytes(table.read_file(path))
+        DeltaTable(table_copy, version, without_files=True).create_checkpoint()
+        for name in (f"{version:020}.checkpoint.parquet", _POINTER_NAME):
+            path = f"{log.LOG_DIRECTORY}/{name}"
+            temporary_path = f"{log.LOG_DIRECTORY}/.{table.generate_token()}{TEMPORARY_SUFFIX}"
+            table.write_file(temporary_path, Path(table_copy, path).read_bytes())
+            table.restrict_mode(temporary_path, umask)
+            table.rename(temporary_path, path)
+            table.sync_directory(log.LOG_DIRECTORY)
+
+
+def main() -> None:
+    storage_directory, table_path, version, umask = sys.argv[1:]
+    with PosixStorage(storage_directory).open_directory(table_path) as table:
+        _write_checkpoint(table, int(version), int(umask))
+
+
+if __name__ == "__main__":
+    main()

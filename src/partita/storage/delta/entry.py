@@ -1,14 +1,12 @@
 """Builds the content of a version's directory, with its log entry, from the files that the job's tasks wrote."""
 
-import time
 from collections import Counter
 from collections.abc import Sequence
 
-import msgspec
 import xxhash
 from msgspec.structs import replace
 
-from partita.model.errors import CorruptRecordError
+from partita.model.errors import CorruptRecordError, PlanningError
 from partita.model.job import JobSpec, StageLedger
 from partita.model.plan import ExchangeInput, FetchInput, Plan, Stage, TableSink, TableUpdate
 from partita.model.table import (
@@ -22,8 +20,9 @@ from partita.model.table import (
 )
 from partita.model.task import OutputFile
 from partita.storage.delta import deletion_vectors, log
+from partita.storage.delta.entry_format import format_entry
+from partita.storage.delta.identity import format_write_id
 from partita.storage.delta.schema import parse_partition_directory
-from partita.storage.delta.snapshot import Json
 from partita.storage.staging import JobResult, StagedContent, format_file_stem
 
 
@@ -43,13 +42,15 @@ def arrange_version(result: JobResult, commit_id: str) -> StagedContent:
             reason = f"it accounts for {row_count} rows, but the query selected {expected_count}"
             raise CorruptRecordError(f"the refresh of {spec.output_path}", f"{reason}. Use --full-refresh.")
     change = version.summarize_change()
-    entry = version.format_entry(spec, change)
+    if spec.settings.table and (limit := spec.settings.table.max_deleted_percent) is not None:
+        _check_deleted_rows(spec.output_path, table, change, limit)
+    entry = version.format_entry(spec)
     rejected_files = tuple(file for file in version.list_files() if file.is_rejected)
     return StagedContent(
         named_files,
         {log.STAGED_ENTRY_NAME: entry},
         TableState(change, log.compute_entry_hash(entry), rejected_files, table.row_layout),
-        TableIntent(change, table.previous_entry_hash, plan.sink.umask),
+        TableIntent(change, table.previous_entry_hash, plan.sink.umask, format_write_id(spec)),
     )
 
 
@@ -72,6 +73,18 @@ def _count_difference(update: Stage, plan: Plan, row_ledger: Sequence[StageLedge
 
     stale_index = find_producer(update)
     return row_counts[find_producer(plan.stages[stale_index])] - 2 * row_counts[stale_index]
+
+
+def _check_deleted_rows(table_path: str, table: TableOutput, change: TableChange, max_percent: float) -> None:
+    """A rewrite compares no rows, so only the decrease of the row count is known."""
+    previous_count = table.previous_row_count
+    deleted_count = previous_count - change.row_count if table.operation == "rewrite" else change.deleted_row_count
+    if deleted_count * 100 > max_percent * previous_count:
+        raise PlanningError(
+            f"the {table.operation} would delete {deleted_count:,} of the {previous_count:,} rows of {table_path} "
+            f"({deleted_count / previous_count:.2%}), and --max-deleted-rows is {max_percent:g}%. The table is "
+            "unchanged. Check the inputs, or run a new job with a higher limit."
+        )
 
 
 class _VersionBuilder:
@@ -111,31 +124,9 @@ class _VersionBuilder:
         note = "every row has another input file or another value from other rows" if is_replaced else table.note
         return TableChange(table.version, table.operation, reused_count + added_count, *counts, note)
 
-    def format_entry(self, spec: JobSpec, change: TableChange) -> bytes:
-        timestamp = int(time.time() * 1000)
-        commit_info = {
-            "timestamp": timestamp,
-            "operation": "WRITE",
-            "operationParameters": {"mode": "Append" if change.operation == "append" else "Overwrite"},
-            "engineInfo": f"Partita/{spec.partita_version}",
-            "partita": log.CommitMarker(self._commit_id, spec.job_id, spec.user),
-        }
-        removal = {"deletionTimestamp": timestamp, "extendedFileMetadata": True}
-        actions = [{"remove": _describe_file(file) | removal} for file in self._removed_files if not file.is_rejected]
-        actions += [
-            {
-                "add": _describe_file(file)
-                | {"modificationTime": timestamp, "stats": f'{{"numRecords":{file.row_count}}}'}
-            }
-            for file in self._added_files
-            if not file.is_rejected
-        ]
-        encode_lines = msgspec.json.Encoder().encode_lines
-        return (
-            encode_lines([{"commitInfo": commit_info}])
-            + self._table.definition_actions.encode()
-            + encode_lines(actions)
-        )
+    def format_entry(self, spec: JobSpec) -> bytes:
+        removed, added = ([f for f in files if not f.is_rejected] for files in (self._removed_files, self._added_files))
+        return format_entry(spec, self._commit_id, self._table, removed, added)
 
     def _add_vector_file(self, file: OutputFile) -> str:
         file_id = xxhash.xxh3_128_digest(f"{self._commit_id}/{file.path}".encode())
@@ -153,13 +144,3 @@ class _VersionBuilder:
                 self._added_row_count += change.restored_row_count
                 self._rewritten_row_count += old_file.row_count - change.deleted_row_count if offset is None else 0
         return deletion_vectors.format_file_name(file_id)
-
-
-def _describe_file(file: TableFile) -> Json:
-    fields = {
-        "path": file.log_path,
-        "partitionValues": file.partition_values,
-        "size": file.size_bytes,
-        "dataChange": True,
-    }
-    return fields | ({"deletionVector": file.deletion_vector} if file.deletion_vector else {})

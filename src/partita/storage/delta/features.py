@@ -4,10 +4,12 @@ import json
 import time
 import uuid
 from collections.abc import Iterable, Sequence
+from typing import Any
 
 from partita.model.errors import PlanningError, UnsupportedQueryError
+from partita.storage.delta.actions import Json
 from partita.storage.delta.schema import parse_type
-from partita.storage.delta.snapshot import Json, TableSnapshot
+from partita.storage.delta.snapshot import TableSnapshot
 
 _WRITABLE_FEATURES = {"deletionVectors", "timestampNtz", "vacuumProtocolCheck", "domainMetadata", "variantType"}
 _READABLE_FEATURES = _WRITABLE_FEATURES | {"v2Checkpoint", "typeWidening"}
@@ -21,24 +23,38 @@ _LEGACY_FEATURES = {
     "identityColumns": (6, '"delta.identity.'),
 }
 """The writer version that implies each, and the text in the metadata without which it demands nothing."""
-_NOT_NULL_MARKERS = ('"nullable":false', 'ontainsNull":false')
+_NOT_NULL_MARKERS = ('"nullable": false', 'ontainsNull": false')
+_CHILD_KEYS = ("elementType", "keyType", "valueType")
+_DELETION_VECTOR_PROPERTY = "delta.enableDeletionVectors"
+_READER_VERSION, _WRITER_VERSION = 3, 7
+"""The highest ones, at which a protocol lists its features."""
 
 
 def check_readable(snapshot: TableSnapshot) -> None:
     features = set(snapshot.protocol["readerFeatures"]) - {"columnMapping"}
     features |= _find_used_legacy_features(snapshot) & {"columnMapping"}
+    if (version := snapshot.protocol["minReaderVersion"]) > _READER_VERSION:
+        features.add(f"minReaderVersion {version}")
     _refuse_features("Reading", snapshot, features - _READABLE_FEATURES)
 
 
 def check_writable(snapshot: TableSnapshot, is_append: bool) -> None:
     features = set(snapshot.protocol["writerFeatures"]) - _LEGACY_FEATURES.keys()
     features |= _find_used_legacy_features(snapshot) - ({"appendOnly"} if is_append else set())
+    if (version := snapshot.protocol["minWriterVersion"]) > _WRITER_VERSION:
+        features.add(f"minWriterVersion {version}")
     _refuse_features("Changing", snapshot, features - _WRITABLE_FEATURES)
+    check_readable(snapshot)
+
+
+def allows_deletion_vectors(snapshot: TableSnapshot) -> bool:
+    is_enabled = (snapshot.get_property(_DELETION_VECTOR_PROPERTY) or "").lower() == "true"
+    return is_enabled and "deletionVectors" in snapshot.protocol["writerFeatures"]
 
 
 def check_appendable(snapshot: TableSnapshot, fields: Sequence[Json], partition_by: Sequence[str]) -> None:
     """Readers match columns by name, so their order may differ."""
-    if any(marker in snapshot.metadata["schemaString"] for marker in _NOT_NULL_MARKERS):
+    if any(marker in json.dumps(snapshot.fields) for marker in _NOT_NULL_MARKERS):
         _refuse_features("Appending to", snapshot, ["invariants (NOT NULL)"])
     table_types, query_types = ({f["name"]: parse_type(f["type"]) for f in each} for each in (snapshot.fields, fields))
     for name in table_types | query_types:
@@ -53,39 +69,58 @@ def check_appendable(snapshot: TableSnapshot, fields: Sequence[Json], partition_
 
 
 def format_definition_actions(snapshot: TableSnapshot | None, fields: list[Json], partition_by: Sequence[str]) -> str:
-    """Return the log lines that give the table this schema and deletion vectors, where it lacks them."""
-    schema_string = json.dumps({"type": "struct", "fields": fields}, separators=(",", ":"), ensure_ascii=False)
-    features = {"deletionVectors", *(["timestampNtz"] if '"timestamp_ntz"' in schema_string else [])}
-    writer_features = set(features)
-    metadata: Json = {
-        "id": str(uuid.uuid4()),
-        "format": {"provider": "parquet", "options": {}},
-        "configuration": {},
-        "createdTime": time.time_ns() // 10**6,
-    }
-    if snapshot is not None:
-        metadata, writer_version = snapshot.metadata, snapshot.protocol["minWriterVersion"]
-        writer_features |= {name for name, (version, _) in _LEGACY_FEATURES.items() if version <= writer_version < 7}
-        writer_features.update(snapshot.protocol["writerFeatures"])
-        features |= {*snapshot.protocol["readerFeatures"], *(writer_features & {"columnMapping"})}
-    actions = {
-        "protocol": {
-            "minReaderVersion": 3,
-            "minWriterVersion": 7,
-            "readerFeatures": sorted(features),
-            "writerFeatures": sorted(writer_features),
-        },
-        "metaData": {
-            **metadata,
-            "schemaString": schema_string,
-            "partitionColumns": list(partition_by),
-            "configuration": metadata["configuration"] | {"delta.enableDeletionVectors": "true"},
-        },
-    }
-    current_actions = (snapshot.protocol, snapshot.metadata) if snapshot else ()
-    return "".join(
-        json.dumps({name: action}) + "\n" for name, action in actions.items() if action not in current_actions
-    )
+    """Return the log lines that give the table this schema. An existing table keeps its properties and comments."""
+    schema: Json = {"type": "struct", "fields": fields}
+    features = ["timestampNtz"] if _contains_type(schema, "timestamp_ntz") else []
+    if snapshot is None:
+        features = ["deletionVectors", *features]
+        protocol: Json = {"minReaderVersion": _READER_VERSION, "minWriterVersion": _WRITER_VERSION}
+        metadata: Json = {
+            "id": str(uuid.uuid4()),
+            "format": {"provider": "parquet", "options": {}},
+            "configuration": {_DELETION_VECTOR_PROPERTY: "true"},
+            "createdTime": time.time_ns() // 10**6,
+        }
+    else:
+        protocol, metadata = snapshot.protocol, snapshot.metadata
+        schema = _keep_field_metadata(schema, {"type": "struct", "fields": snapshot.fields})
+    actions = {}
+    if not set(features) <= set(protocol.get("readerFeatures", ())):
+        if (protocol["minReaderVersion"], protocol["minWriterVersion"]) != (_READER_VERSION, _WRITER_VERSION):
+            raise UnsupportedQueryError(
+                f"Writing a TIMESTAMP column to a Delta table with minReaderVersion {protocol['minReaderVersion']}",
+                "the feature timestampNtz would exclude its present readers",
+                "cast the column to TIMESTAMPTZ, or add that feature to the table",
+            )
+        lists = {name: sorted({*features, *protocol.get(name, ())}) for name in ("readerFeatures", "writerFeatures")}
+        actions["protocol"] = protocol | lists
+    if snapshot is None or (schema["fields"], list(partition_by)) != (snapshot.fields, metadata["partitionColumns"]):
+        schema_string = json.dumps(schema, separators=(",", ":"), ensure_ascii=False)
+        actions["metaData"] = metadata | {"schemaString": schema_string, "partitionColumns": list(partition_by)}
+    return "".join(json.dumps({name: action}) + "\n" for name, action in actions.items())
+
+
+def _contains_type(delta_type: Any, name: str) -> bool:
+    if isinstance(delta_type, str):
+        return delta_type == name
+    children = [field["type"] for field in delta_type.get("fields", ())]
+    return any(_contains_type(child, name) for child in children or filter(None, map(delta_type.get, _CHILD_KEYS)))
+
+
+def _keep_field_metadata(new_type: Any, old_type: Any) -> Any:
+    """Copies the metadata, such as the comment, of each field that has the same name in old_type."""
+    if isinstance(new_type, str) or not isinstance(old_type, dict):
+        return new_type
+    children = {key: _keep_field_metadata(new_type[key], old_type.get(key)) for key in _CHILD_KEYS if key in new_type}
+    old_fields = {field["name"].lower(): field for field in old_type.get("fields", ())}
+    for field in new_type.get("fields", ()):
+        old_field = old_fields.get(field["name"].lower(), field)
+        metadata = old_field.get("metadata") or {}
+        if isinstance(old_field["type"], str) and old_field["type"] != field["type"]:  # Other keys may describe a type.
+            metadata = {key: value for key, value in metadata.items() if key == "comment"}
+        field_type = _keep_field_metadata(field["type"], old_field["type"])
+        children.setdefault("fields", []).append(field | {"type": field_type, "metadata": metadata})
+    return new_type | children
 
 
 def _find_used_legacy_features(snapshot: TableSnapshot) -> set[str]:

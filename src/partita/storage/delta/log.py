@@ -2,7 +2,9 @@
 
 import posixpath
 import re
+from collections import defaultdict
 from contextlib import suppress
+from typing import NamedTuple
 from urllib.parse import unquote
 
 import msgspec
@@ -17,9 +19,14 @@ LOG_DIRECTORY = "_delta_log"
 DATA_DIRECTORY = "_data"
 """Holds one directory per commit. Readers that ignore the log skip its name, or do not match DATA_SUFFIX."""
 DATA_SUFFIX = ".data"
+GUARD_NAME = "read-this-delta-table-through-its-log_train.guard"
+"""The one visible file, on which a reader of the directory fails. Hugging Face `datasets` would otherwise load the JSON
+files, but reads only files that are named after a split if there are any."""
+GUARD_CONTENT = b"This directory is a Delta table. Read it with delta_scan, deltalake or polars.scan_delta.\n"
 STAGED_ENTRY_NAME = "_log_entry"
 COMMIT_DIRECTORY_PATTERN = re.compile(r"(\d+)-[0-9a-f]+")
 _ENTRY_PATTERN = re.compile(r"(\d{20})\.json")
+_CHECKPOINT_PATTERN = re.compile(r"(\d{20})\.checkpoint(?:\.\d{10}\.(\d{10})|(\.[0-9a-f-]{36}))?\.(?:parquet|json)")
 _MAX_COMMIT_INFO_BYTES = 4096
 
 
@@ -29,6 +36,13 @@ class CommitMarker(msgspec.Struct, frozen=True, rename="camel"):
     commit_id: str
     job_id: str
     user: str
+
+
+class LogListing(NamedTuple):
+    versions: list[int]
+    """Those that have an entry, in ascending order."""
+    checkpoints: dict[int, list[str]]
+    """The paths of one complete checkpoint, relative to the table, by version."""
 
 
 def get_entry_path(table_path: str, version: int) -> str:
@@ -53,22 +67,42 @@ def compute_entry_hash(entry: bytes) -> str:
     return xxhash.xxh3_128_hexdigest(entry)
 
 
-def list_versions(storage: Storage, table_path: str) -> list[int]:
-    """Return the versions that have an entry, in ascending order. A cached listing may lack the last ones."""
-    try:
+def read_entry_hash(storage: Storage, table_path: str, version: int) -> str:
+    storage.revalidate(path := get_entry_path(table_path, version))
+    return compute_entry_hash(storage.read_file(path))
+
+
+def list_log(storage: Storage, table_path: str) -> LogListing:
+    """A cached listing may lack the last files."""
+    names: list[str] = []
+    with suppress(NotADirectoryError):
         storage.revalidate(log_path := posixpath.join(table_path, LOG_DIRECTORY))
-        names = list_if_present(storage, log_path)
-    except NotADirectoryError:
-        return []
-    versions = sorted(int(match[1]) for name in names if (match := _ENTRY_PATTERN.fullmatch(name)))
+        names = sorted(list_if_present(storage, log_path))
+    parts = defaultdict(list)
+    for match in filter(None, map(_CHECKPOINT_PATTERN.fullmatch, names)):
+        parts[int(match[1]), int(match[2] or 1), match[3]].append(f"{LOG_DIRECTORY}/{match[0]}")
+    return LogListing(
+        [int(match[1]) for match in map(_ENTRY_PATTERN.fullmatch, names) if match],
+        {version: paths for (version, part_count, _), paths in parts.items() if len(paths) == part_count},
+    )
+
+
+def list_versions(storage: Storage, table_path: str) -> list[int]:
+    """Return the versions that have an entry, in ascending order."""
+    versions = list_log(storage, table_path).versions
     while is_present(storage, get_entry_path(table_path, version := versions[-1] + 1 if versions else 0)):
         versions.append(version)
     return versions
 
 
+def read_entry_start(storage: Storage, table_path: str, version: int) -> bytes:
+    """It has the commit's time or id, or else the unique name of a data file."""
+    return storage.read_file(get_entry_path(table_path, version), 0, _MAX_COMMIT_INFO_BYTES)
+
+
 def read_commit_marker(storage: Storage, table_path: str, version: int) -> CommitMarker | None:
     """Return None if another program wrote the entry. Raises FileNotFoundError if there is no entry."""
-    first_line = storage.read_file(get_entry_path(table_path, version), 0, _MAX_COMMIT_INFO_BYTES).partition(b"\n")[0]
+    first_line = read_entry_start(storage, table_path, version).partition(b"\n")[0]
     with suppress(msgspec.DecodeError, KeyError, TypeError):
         return msgspec.convert(msgspec.json.decode(first_line)["commitInfo"]["partita"], CommitMarker)
     return None

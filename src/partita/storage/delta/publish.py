@@ -1,8 +1,9 @@
 """Carries out the commit intent of a table version. Any number of drivers may do so at once.
 
-The staged directory first moves into the table, where no reader sees it. The drivers then compete for a *verdict*
-record: either the reason to give up, or empty, which allows the link of the log entry to the version's name. From then
-on the content under that name is the outcome. Its absence proves nothing, because a failed lookup may be cached.
+The staged directory first moves into the table, where no reader sees it. The drivers then check the job's preconditions
+and compete for a *verdict* record: either the reason to give up, or empty, which allows the link of the log entry from
+the job directory to the version's name. From then on the log holds the outcome. The absence of that name proves
+nothing, because a failed lookup may be cached. If the table has left its path, the entry's link count is the outcome.
 """
 
 import posixpath
@@ -12,26 +13,38 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from partita.model.errors import PlanningError, UsageError
-from partita.model.job import CommitIntent, Failure, JobHistory, JobSpec, OutputManifest, Published
+from partita.model.job import CommitIntent, Failure, JobHistory, JobSpec, Published
 from partita.storage.cleanup import remove_entries
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.delta import log
-from partita.storage.delta.checkpoint import write_checkpoint_if_due
-from partita.storage.interface import Storage, list_if_present, read_if_present, translate_storage_errors
+from partita.storage.delta.identity import find_applied_write
+from partita.storage.delta.snapshot import read_snapshot
+from partita.storage.interface import Storage, is_present, list_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.output_path import open_output_parent
 from partita.storage.publish import publish_directory
 from partita.storage.records import create_exclusively
+from partita.storage.staging import get_private_path
 
 _REPLACED_REASON = "the table was removed or replaced while the job ran. Run the job again."
+_CONFLICT_REASON = "another writer committed it first. Run the job again."
 
 
 def publish_version(store: JobStore, spec: JobSpec, history: JobHistory) -> Published | Failure | CommitIntent:
     publication = _VersionPublication(store, spec.output_path, history.intents[-1])
-    outcome = publish_directory(store, replace(spec, output_path=publication.directory_path, overwrite=False), history)
+    directory_spec = replace(spec, output_path=publication.directory_path, overwrite=False)
+    outcome = publish_directory(store, directory_spec, history)
     if isinstance(outcome, Published) and (reason := publication.run()):
         return Failure(f"cannot publish version {publication.version} of {spec.output_path}: {reason}", time.time())
     return outcome
+
+
+@translate_storage_errors()
+def read_table_head(storage: Storage, table_path: str) -> str:
+    with suppress(PermissionError):  # The planner reports it.
+        if versions := log.list_versions(storage, table_path):
+            return f"{versions[-1]}-{log.compute_entry_hash(log.read_entry_start(storage, table_path, versions[-1]))}"
+    return ""
 
 
 def check_existing_table(parent: Storage, spec: JobSpec) -> None:
@@ -43,27 +56,20 @@ def check_existing_table(parent: Storage, spec: JobSpec) -> None:
         marker = log.read_commit_marker(parent, name, versions[-1])
         if marker is not None and marker.user != spec.user and not spec.force:
             raise PlanningError(f"the table {spec.output_path} belongs to {marker.user}. Use --force to change it.")
-    elif set(list_if_present(parent, name)) - {log.DATA_DIRECTORY, log.LOG_DIRECTORY}:
+    elif _has_other_files(parent, name):
         raise PlanningError(f"output {spec.output_path} already exists and is not a Delta table. Choose another path.")
 
 
-@translate_storage_errors()
 def check_committed_version(storage: Storage, table_path: str, job_id: str, commit_id: str) -> None:
-    """Raise UsageError unless the table's history has the commit."""
-    versions = reversed(log.list_versions(storage, table_path))
-    markers = (log.read_commit_marker(storage, table_path, version) for version in versions)
-    if not any(marker and marker.commit_id == commit_id for marker in markers):
+    """Raise UsageError unless the table has applied the job's write."""
+    if find_applied_write(storage, table_path, job_id) is None:
         raise UsageError(
             f"job id {job_id} was committed earlier, but its table {table_path} was removed. Choose another --job-id."
         )
 
 
-@translate_storage_errors()
-def find_job_manifest(storage: Storage, table_path: str, job_id: str) -> OutputManifest | None:
-    for version in reversed(log.list_versions(storage, table_path)):
-        if (marker := log.read_commit_marker(storage, table_path, version)) and marker.job_id == job_id:
-            return log.read_version_manifest(storage, table_path, version)
-    return None
+def _has_other_files(storage: Storage, table_path: str) -> bool:
+    return bool(set(list_if_present(storage, table_path)) - {log.DATA_DIRECTORY, log.LOG_DIRECTORY, log.GUARD_NAME})
 
 
 class _VersionPublication:
@@ -74,62 +80,122 @@ class _VersionPublication:
         self._commit_id = intent.commit_id
         self._intent = intent.table
         self._verdict_path = f"{store.record_directory}/verdict-{intent.commit_id}"
+        self._staged_path = f"{store.job_directory}/{get_private_path(intent.staging_directory, log.STAGED_ENTRY_NAME)}"
+        self._withdrawn_path = f"{self._staged_path}.withdrawn"
         self.version = intent.table.change.version
+        self._entry_path = log.get_entry_path("", self.version)
         self._directory = log.get_commit_directory(self.version, intent.commit_id)
         self.directory_path = f"{table_path}/{self._directory}"
 
     def run(self) -> str:
         """Return why the version can never be published, or "" once it is. Raises OSError if that is unknown."""
+        if is_present(self._storage, self._withdrawn_path):
+            return self._withdraw_entry()
+        if not is_present(self._storage, self._table_path) and self._is_linked(self._staged_path):
+            return ""
         try:
             with open_output_parent(self._storage, f"{self._table_path}/{log.DATA_DIRECTORY}") as table:
                 verdict = create_exclusively(self._storage, self._verdict_path, self._find_refusal(table).encode())
-                if reason := verdict.decode() or self._link_entry(table):
+                if verdict:
                     remove_entries(table, "", [self._directory])
-                    return reason
+                return verdict.decode() or self._commit_entry(table)
         except (PlanningError, NotADirectoryError):
-            return _REPLACED_REASON
-        write_checkpoint_if_due(self._storage, self._table_path, self.version, self._intent.umask)
-        return ""
+            return self._withdraw_entry()
 
     def _find_refusal(self, table: Storage) -> str:
-        if self.version == 0:
-            return ""
-        table.revalidate(previous_path := log.get_entry_path("", self.version - 1))
+        """Checks again what planning found at the table's path."""
         with suppress(PermissionError):
-            if log.compute_entry_hash(read_if_present(table, previous_path) or b"") != self._intent.previous_entry_hash:
+            versions = log.list_versions(table, "")
+            if versions and versions[-1] >= self.version:
+                return _CONFLICT_REASON
+            if self.version == 0:
+                return "the path now holds files that are not a Delta table" if _has_other_files(table, "") else ""
+            if not self._has_previous_entry(table):
                 return _REPLACED_REASON
             if table.is_writable(log.LOG_DIRECTORY):
                 return ""
         return f"the driver has no permission for its {log.LOG_DIRECTORY}"
 
-    def _link_entry(self, table: Storage) -> str:
-        if self.version == 0:
-            table.create_directory(log.LOG_DIRECTORY)
-            for path in ("", log.DATA_DIRECTORY, log.LOG_DIRECTORY):
-                with suppress(PermissionError, FileNotFoundError):  # The submitter created it, or has removed it.
-                    table.restrict_mode(path, self._intent.umask)
-            table.sync_directory("")
+    def _has_previous_entry(self, table: Storage) -> bool:
+        with suppress(FileNotFoundError):
+            return log.read_entry_hash(table, "", self.version - 1) == self._intent.previous_entry_hash
+        return False
+
+    def _commit_entry(self, table: Storage) -> str:
+        if self._is_directory_removed(table):
+            return self._withdraw_entry()
+        self._prepare_table(table)
         reach_crash_point(CrashPoint.VERSION_BEFORE_LINK)
         with suppress(FileExistsError, FileNotFoundError):
-            table.link(f"{self._directory}/{log.STAGED_ENTRY_NAME}", log.get_entry_path("", self.version))
+            with suppress(PermissionError):  # Vacuum and time travel take the modification time for the commit's.
+                self._storage.update_modification_time(self._staged_path)
+            table.link(self._storage.resolve_path(self._staged_path), self._entry_path)
         reach_crash_point(CrashPoint.VERSION_AFTER_LINK)
-        try:
-            is_winner = self._is_winner(table)
-        except FileNotFoundError:
-            if self._is_directory_removed(table):
-                return _REPLACED_REASON
-            raise
+        has_entry = self._holds_own_entry(table)
         table.sync_directory(log.LOG_DIRECTORY)
-        return "" if is_winner else "another writer committed it first. Run the job again."
+        if (is_applied := self._read_checkpointed_outcome(table)) is not None:
+            if has_entry and not is_applied:
+                remove_entries(table, "", [self._entry_path])
+            return "" if is_applied else _CONFLICT_REASON
+        if has_entry:
+            with suppress(PermissionError):  # The link may have been delayed.
+                table.update_modification_time(self._entry_path)
+            return ""
+        remove_entries(table, "", [self._directory])
+        return _CONFLICT_REASON
 
-    def _is_winner(self, table: Storage) -> bool:
-        table.revalidate(log.get_entry_path("", self.version))
+    def _prepare_table(self, table: Storage) -> None:
+        new_paths: list[str] = []
+        if self.version == 0:
+            table.create_directory(log.LOG_DIRECTORY)
+            new_paths += ("", log.DATA_DIRECTORY, log.LOG_DIRECTORY)
+        if not (is_present(table, log.GUARD_NAME) and table.get_info(log.GUARD_NAME).size_bytes):
+            with suppress(PermissionError, FileExistsError):
+                table.write_file(log.GUARD_NAME, log.GUARD_CONTENT)
+            new_paths.append(log.GUARD_NAME)
+        for path in new_paths:
+            with suppress(PermissionError, FileNotFoundError):  # The submitter created it, or has removed it.
+                table.restrict_mode(path, self._intent.umask)
+        if new_paths:
+            table.sync_directory("")
+
+    def _holds_own_entry(self, table: Storage) -> bool:
+        table.revalidate(self._entry_path)
         marker = log.read_commit_marker(table, "", self.version)
         return marker is not None and marker.commit_id == self._commit_id
 
+    def _read_checkpointed_outcome(self, table: Storage) -> bool | None:
+        """Return None unless log cleanup may have freed the version's name, so that winning it proves nothing.
+
+        Cleanup removes the oldest entries first, and only those before a checkpoint.
+        """
+        table.revalidate(previous_path := log.get_entry_path("", max(self.version - 1, 0)))
+        if not self._intent.write_id or (self.version and is_present(table, previous_path)):
+            return None
+        if (checkpoint_version := max(log.list_log(table, "").checkpoints, default=0)) <= self.version:
+            return None
+        try:
+            snapshot = read_snapshot(table, "", checkpoint_version, includes_files=False)
+        except PlanningError as error:
+            raise OSError(str(error)) from error
+        return snapshot.transactions.get(self._intent.write_id) == self.version
+
     def _is_directory_removed(self, table: Storage) -> bool:
         """Only a link that takes the directory's name proves it. Vacuum keeps the directory of every version."""
-        table.create_directory(log.DATA_DIRECTORY)
-        with suppress(FileExistsError):
-            table.link(self._storage.resolve_path(self._verdict_path), self._directory)
+        table.revalidate(self._directory)
+        if not is_present(table, self._directory):
+            table.create_directory(log.DATA_DIRECTORY)
+            with suppress(FileExistsError):
+                table.link(self._storage.resolve_path(self._verdict_path), self._directory)
         return not table.get_info(self._directory).is_directory
+
+    def _withdraw_entry(self) -> str:
+        """For a table that has left its path. After the rename, no driver can link the entry."""
+        with suppress(FileNotFoundError):
+            self._storage.rename(self._staged_path, self._withdrawn_path)
+        return "" if self._is_linked(self._withdrawn_path) else _REPLACED_REASON
+
+    def _is_linked(self, path: str) -> bool:
+        """Return whether the entry has a name in a log. Format version 2 has another in the version's directory."""
+        self._storage.revalidate(path)
+        return self._storage.get_info(path).link_count > (1 if self._intent.write_id else 2)

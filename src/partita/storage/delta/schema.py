@@ -7,7 +7,7 @@ from urllib.parse import quote, unquote
 
 from partita.ir.types import SIGNED_TYPES, DataType, DecimalType, ListType, MapType, ScalarType, StructType
 from partita.model.errors import UnsupportedQueryError
-from partita.storage.delta.snapshot import Json
+from partita.storage.delta.actions import Json
 
 _DELTA_NAMES: dict[DataType, str] = {
     ScalarType.BOOLEAN: "boolean",

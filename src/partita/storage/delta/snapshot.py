@@ -1,20 +1,16 @@
-"""The state of a table at one version. deltalake replays the log, and is imported only when that is needed."""
+"""The state of a table at one version: the last checkpoint and the later entries, reconciled."""
 
-import datetime
 import json
+import posixpath
+from collections.abc import Iterator
 from dataclasses import dataclass
-from decimal import Decimal
-from pathlib import Path
-from typing import Any
+from urllib.parse import unquote
 
-import msgspec
-
-from partita.model.errors import PlanningError, StorageUnavailableError
+from partita.model.errors import PlanningError
 from partita.model.table import DeletionVector, TableFile
 from partita.storage.delta import log
-from partita.storage.interface import OUTAGE_ERRNOS, Storage, translate_storage_errors
-
-Json = dict[str, Any]
+from partita.storage.delta.actions import Json, LogFileContent, decode_checkpoint, decode_entry
+from partita.storage.interface import Storage, translate_storage_errors
 
 
 @dataclass(frozen=True)
@@ -27,86 +23,85 @@ class TableSnapshot:
     """These two are actions of the Delta protocol."""
     files: tuple[TableFile, ...]
     """In the order of their paths."""
+    transactions: dict[str, int]
+    """The version of each txn action, by its appId."""
 
     @property
     def fields(self) -> list[Json]:
         return list(json.loads(self.metadata["schemaString"])["fields"])
 
+    def get_property(self, name: str) -> str | None:
+        """Names of table properties ignore letter case."""
+        values = (value for key, value in self.metadata["configuration"].items() if key.lower() == name.lower())
+        return next(values, None)
+
 
 @translate_storage_errors()
-def read_latest_snapshot(storage: Storage, table_path: str) -> TableSnapshot | None:
+def read_latest_snapshot(storage: Storage, table_path: str, *, includes_files: bool = True) -> TableSnapshot | None:
     """Return None if there is no table at the absolute table_path."""
     try:
         versions = log.list_versions(storage, table_path)
-        return read_snapshot(storage, table_path, versions[-1]) if versions else None
+        return read_snapshot(storage, table_path, versions[-1], includes_files=includes_files) if versions else None
     except PermissionError as error:
-        raise PlanningError(f"cannot read the table {table_path}: {error.strerror}") from error
+        path = posixpath.normpath(storage.resolve_path(table_path))
+        raise PlanningError(f"cannot read the table {path}: {error.strerror}") from error
 
 
-def read_snapshot(storage: Storage, table_path: str, version: int) -> TableSnapshot:
-    from deltalake import DeltaTable
+def read_snapshot(storage: Storage, table_path: str, version: int, *, includes_files: bool = True) -> TableSnapshot:
+    """Without includes_files, files and entry_hash are empty. Raises PlanningError for a damaged log, and OSError."""
+    absolute_path = posixpath.normpath(storage.resolve_path(table_path))
+    with storage.open_directory(table_path) as table:  # So that all entries belong to one table.
+        try:
+            return _replay_log(table, absolute_path, version, includes_files)
+        except (ValueError, KeyError) as error:
+            raise PlanningError(f"cannot read version {version} of the Delta table {absolute_path}: {error}") from error
 
-    entry = storage.read_file(log.get_entry_path(table_path, version))
+
+def _replay_log(table: Storage, table_path: str, version: int, includes_files: bool) -> TableSnapshot:
+    entry_hash = log.read_entry_hash(table, "", version) if includes_files else ""
+    protocol = metadata = None
+    files: dict[str, TableFile] = {}
+    transactions: dict[str, int] = {}
+    for content in _read_log_files(table, version, includes_files):
+        for action in content.table_actions:
+            protocol, metadata = action.protocol or protocol, action.meta_data or metadata
+            if action.txn:
+                transactions[action.txn["appId"]] = action.txn["version"]
+        for removed in content.removed_files:  # The actions of one entry have no order.
+            file = files.get(removed.path)
+            if file and _identify_vector(file.deletion_vector) == _identify_vector(removed.deletion_vector):
+                del files[removed.path]
+        files.update({file.log_path: file for file in content.added_files})
+    if protocol is None or metadata is None:
+        raise ValueError("its log has no protocol or no metaData action")
+    protocol |= {name: sorted(protocol.get(name) or ()) for name in ("readerFeatures", "writerFeatures")}
+    metadata["configuration"] = metadata.get("configuration") or {}
+    ordered_files = tuple(map(files.__getitem__, sorted(files)))
+    return TableSnapshot(table_path, version, entry_hash, protocol, metadata, ordered_files, transactions)
+
+
+def _read_log_files(table: Storage, version: int, includes_files: bool) -> Iterator[LogFileContent]:
+    listing = log.list_log(table, "")
+    checkpoint_version = max((item for item in listing.checkpoints if item <= version), default=-1)
+    versions = range(checkpoint_version + 1, version + 1)
+    if expired_versions := set(versions).intersection(range(max(listing.versions, default=0))) - set(listing.versions):
+        raise ValueError(f"its log has no entry {min(expired_versions)}")
+    paths = [*listing.checkpoints.get(checkpoint_version, ()), *(log.get_entry_path("", item) for item in versions)]
+    for path in paths:
+        yield from _read_log_file(table, path, includes_files)
+
+
+def _read_log_file(table: Storage, path: str, includes_files: bool) -> Iterator[LogFileContent]:
     try:
-        table = DeltaTable(Path(table_path).as_uri(), version)
-        protocol, metadata, schema = table.protocol(), table.metadata(), table.schema()
-        files = _convert_add_actions(table.get_add_actions())
-    except Exception as error:  # deltalake also raises the base class.
-        is_outage = any(f"(os error {code})" in str(error) for code in OUTAGE_ERRNOS)
-        error_type = StorageUnavailableError if is_outage else PlanningError
-        raise error_type(f"cannot read version {version} of the Delta table {table_path}: {error}") from error
-    if storage.read_file(log.get_entry_path(table_path, version)) != entry:
-        raise PlanningError(f"the table {table_path} was replaced while it was read. Repeat the command.")
-    return TableSnapshot(
-        table_path,
-        version,
-        log.compute_entry_hash(entry),
-        {
-            "minReaderVersion": protocol.min_reader_version,
-            "minWriterVersion": protocol.min_writer_version,
-            "readerFeatures": sorted(protocol.reader_features or ()),
-            "writerFeatures": sorted(protocol.writer_features or ()),
-        },
-        {
-            "id": metadata.id,
-            "name": metadata.name,
-            "description": metadata.description,
-            "format": {"provider": "parquet", "options": {}},
-            "schemaString": schema.to_json(),
-            "partitionColumns": metadata.partition_columns,
-            "configuration": metadata.configuration,
-            "createdTime": metadata.created_time,
-        },
-        tuple(sorted(files, key=lambda file: file.log_path)),
-    )
+        content = (decode_entry if path.endswith(".json") else decode_checkpoint)(table.read_file(path), includes_files)
+    except ValueError as error:
+        raise ValueError(f"{path} is damaged: {error}") from error
+    yield content
+    for action in content.table_actions:
+        if action.sidecar:
+            name = posixpath.basename(unquote(action.sidecar["path"]))
+            yield from _read_log_file(table, f"{log.LOG_DIRECTORY}/_sidecars/{name}", includes_files)
 
 
-def _convert_add_actions(actions: Any) -> list[TableFile]:
-    names = ("path", "size_bytes", "num_records", "partition", "deletion_vector")
-    columns = [
-        actions.column(name).to_pylist() if name in actions.column_names else [None] * actions.num_rows
-        for name in names
-    ]
-    return [
-        TableFile(
-            path,
-            size_bytes,
-            row_count or 0,
-            {name: _format_partition_value(value) for name, value in (partition or {}).items()},
-            vector and msgspec.convert(vector, DeletionVector),
-        )
-        for path, size_bytes, row_count, partition, vector in zip(*columns, strict=True)
-    ]
-
-
-def _format_partition_value(value: object) -> str | None:
-    match value:
-        case None | "":
-            return None
-        case bool():
-            return str(value).lower()
-        case Decimal():
-            return f"{value:f}"
-        case datetime.datetime():
-            return value.isoformat(" ", "microseconds")
-    return str(value)
+def _identify_vector(vector: DeletionVector | None) -> object:
+    return vector and (vector.storage_type, vector.path_or_inline_dv, vector.offset)

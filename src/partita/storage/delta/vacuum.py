@@ -7,24 +7,27 @@ because its writer may not have learned yet that it committed.
 
 import math
 import os
+import re
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
-
-import msgspec
+from itertools import chain
 
 from partita.model.errors import UsageError
 from partita.model.record import Record
-from partita.model.table import DeletionVector, TableFile
+from partita.model.table import TableFile
 from partita.storage.delta import log
+from partita.storage.delta.actions import FileAction, decode_removed_files
 from partita.storage.delta.deletion_vectors import get_vector_path
 from partita.storage.delta.features import check_writable
-from partita.storage.delta.snapshot import read_snapshot
+from partita.storage.delta.snapshot import read_latest_snapshot, read_snapshot
 from partita.storage.interface import Storage, list_if_present, translate_storage_errors
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
 from partita.storage.posix import PosixStorage
 
-DEFAULT_RETENTION_SECONDS = 7 * 24 * 3600.0
+_DEFAULT_RETENTION_SECONDS = 7 * 24 * 3600.0
+_RETENTION_PROPERTY = "delta.deletedFileRetentionDuration"
+_UNIT_SECONDS = {"week": 604_800, "day": 86_400, "hour": 3600, "minute": 60, "second": 1, "millisecond": 1e-3}
 
 
 class VacuumReport(Record, frozen=True):
@@ -34,24 +37,24 @@ class VacuumReport(Record, frozen=True):
     removed_bytes: int
 
 
-class _FileAction(msgspec.Struct, rename="camel"):
-    path: str
-    deletion_vector: DeletionVector | None = None
-
-
-class _Action(msgspec.Struct):
-    remove: _FileAction | None = None
-
-
 @translate_storage_errors()
-def vacuum_table(path: str | os.PathLike[str], retention_seconds: float = DEFAULT_RETENTION_SECONDS) -> VacuumReport:
-    """Remove the files of a Delta table that no version of the last retention_seconds needs."""
-    cutoff_time = time.time() - retention_seconds if retention_seconds else math.inf
+def vacuum_table(
+    path: str | os.PathLike[str], retention_seconds: float | None = None, *, force: bool = False
+) -> VacuumReport:
+    """Remove the files of a Delta table that no version of the last retention_seconds needs.
+
+    The default is the table's delta.deletedFileRetentionDuration, or else 7 days. Less than that property needs force.
+    """
     storage = PosixStorage(os.path.realpath(path))
-    if not log.list_versions(storage, ""):
+    if (snapshot := read_latest_snapshot(storage, storage.directory, includes_files=False)) is None:
         raise UsageError(f"{path} is not a Delta table: it has no {log.LOG_DIRECTORY}")
+    interval = snapshot.get_property(_RETENTION_PROPERTY)
+    if retention_seconds is None:
+        retention_seconds = _DEFAULT_RETENTION_SECONDS if interval is None else _parse_interval(interval)
+    elif interval is not None and not force and retention_seconds < _parse_interval(interval):
+        raise UsageError(f"{path} has {_RETENTION_PROPERTY} = {interval!r}. Use --force for a shorter retention.")
     with storage.open_directory("") as table:
-        return remove_unneeded_files(table, cutoff_time)
+        return remove_unneeded_files(table, time.time() - retention_seconds if retention_seconds else math.inf)
 
 
 def remove_unneeded_files(table: Storage, cutoff_time: float) -> VacuumReport:
@@ -60,32 +63,43 @@ def remove_unneeded_files(table: Storage, cutoff_time: float) -> VacuumReport:
     # Listed first, so that none belongs to a table that later took this path.
     directory_names = list_if_present(table, log.DATA_DIRECTORY)
     versions = log.list_versions(table, "")
-    latest = read_snapshot(table, table_path, versions[-1])
+    latest = read_snapshot(table, "", versions[-1])
     check_writable(latest, is_append=True)
     table.sync_directory(log.LOG_DIRECTORY)  # The writer of the latest entry may not have made it durable yet.
-    index = len(versions) - 1
-    while index and table.get_info(log.get_entry_path("", versions[index])).modified_at > cutoff_time:
+    entry_paths, index = [log.get_entry_path("", version) for version in versions], len(versions) - 1
+    while index >= 0 and table.get_info(entry_paths[index]).modified_at > cutoff_time:
         index -= 1
+    recent_paths = entry_paths[index + 1 :]
+    if index < 0 and versions[0]:  # The entry of cutoff_time has expired, and the first checkpoint has its tombstones.
+        checkpoints = log.list_log(table, "").checkpoints
+        recent_paths += checkpoints.get(min(checkpoints, default=0), ())
     # A file of a retained version is either in the latest one, or was removed since.
-    needed_files = [*latest.files, *_read_removed_files(table, versions[index + 1 :])]
     manifest = log.read_version_manifest(table, "", latest.version)
-    needed_files += manifest.table.rejected_files if manifest and manifest.table else ()
-    needed_paths = set(_list_paths(table_path, needed_files))
+    current_files = latest.files + (manifest.table.rejected_files if manifest and manifest.table else ())
+    needed_paths = _list_paths(table_path, chain(current_files, _read_removed_files(table, recent_paths)))
     directories = _select_commit_directories(table_path, directory_names, latest.version)
-    kept_directories = {os.path.dirname(path) for path in needed_paths}
+    kept_directories = {path.rpartition("/")[0] for path in needed_paths}
     if manifest is not None:
         kept_directories.add(table.resolve_path(log.get_commit_directory(latest.version, manifest.commit_id)))
     needed_paths |= {f"{directory}/{OUTPUT_MANIFEST_NAME}" for directory in kept_directories}
     paths = {f"{directory}/{name}" for directory in directories for name in _list_files(table, directory)}
-    if any(not name.startswith(("_", ".")) for name in table.list_directory("")):  # Files of other writers.
-        removed_paths = _list_paths(table_path, _read_removed_files(table, versions[: index + 1]))
+    if any(not name.startswith(("_", ".", log.GUARD_NAME)) for name in table.list_directory("")):  # Of other writers.
+        removed_paths = _list_paths(table_path, _read_removed_files(table, entry_paths[: index + 1]))
         paths |= {path for path in removed_paths if path.startswith(f"{table_path}/")}
     try:
         results = table.run_parallel(lambda path: _remove_file(table, path), sorted(paths - needed_paths))
     except PermissionError as error:
         raise UsageError(f"cannot remove {error.filename}: {error.strerror}. Run vacuum as its owner.") from error
     sizes = [size for size in results if size is not None]
-    return VacuumReport(versions[index], latest.version, len(sizes), sum(sizes))
+    return VacuumReport(versions[max(index, 0)], latest.version, len(sizes), sum(sizes))
+
+
+def _parse_interval(text: str) -> float:
+    """Return the seconds of a text such as "interval 1 week 2 days"."""
+    term = rf"\s*(\d+(?:\.\d+)?)\s+({'|'.join(_UNIT_SECONDS)})s?"
+    if not re.fullmatch(rf"(?:interval)?(?:{term})+", text.strip().lower()):
+        raise UsageError(f"cannot interpret {_RETENTION_PROPERTY} = {text!r}. Give --retention and --force.")
+    return sum(float(count) * _UNIT_SECONDS[unit] for count, unit in re.findall(term, text.lower()))
 
 
 def _select_commit_directories(table_path: str, names: Iterable[str], last_version: int) -> list[str]:
@@ -100,18 +114,21 @@ def _list_files(table: Storage, directory: str) -> list[str]:
     return []
 
 
-def _read_removed_files(table: Storage, versions: Iterable[int]) -> Iterator[TableFile]:
-    for version in versions:
-        for action in msgspec.json.Decoder(_Action).decode_lines(table.read_file(log.get_entry_path("", version))):
-            if action.remove is not None:
-                yield TableFile(action.remove.path, 0, 0, deletion_vector=action.remove.deletion_vector)
+def _read_removed_files(table: Storage, paths: Iterable[str]) -> Iterator[FileAction]:
+    for path in paths:
+        yield from decode_removed_files(path, table.read_file(path))
 
 
-def _list_paths(table_path: str, files: Iterable[TableFile]) -> Iterator[str]:
+def _list_paths(table_path: str, files: Iterable[TableFile | FileAction]) -> set[str]:
+    """Return the absolute paths of the data files and their deletion vectors."""
+    log_paths, vectors = set(), {}
     for file in files:
-        yield os.path.normpath(log.resolve_log_path(table_path, file.log_path))
-        if file.deletion_vector and (path := get_vector_path(table_path, file.deletion_vector)):
-            yield os.path.normpath(path)
+        log_paths.add(file.log_path if isinstance(file, TableFile) else file.path)
+        if vector := file.deletion_vector:
+            vectors[vector.path_or_inline_dv] = vector
+    paths = [log.resolve_log_path(table_path, path) for path in log_paths]
+    paths += filter(None, (get_vector_path(table_path, vector) for vector in vectors.values()))
+    return set(map(os.path.normpath, paths))
 
 
 def _remove_file(table: Storage, path: str) -> int | None:

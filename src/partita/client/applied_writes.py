@@ -1,0 +1,59 @@
+"""Finds out whether a request has already been applied. Only the output answers that, by job id."""
+
+from contextlib import suppress
+
+from partita.client.job import JobClient, add_output_size
+from partita.client.request import JobRequest
+from partita.model.errors import JobNotFoundError, UsageError
+from partita.model.job import AppliedWrite
+from partita.model.status import JobStatus
+from partita.storage.committer import get_committer
+from partita.storage.output_path import open_mount
+from partita.storage.posix import PosixStorage
+from partita.storage.unreported_jobs import list_unreported_jobs
+
+
+def find_applied_request(storage: PosixStorage, request: JobRequest, output_path: str, job_id: str) -> JobStatus | None:
+    """Needs no record of the job, which may have run locally or on another cluster."""
+    committer = get_committer(request.settings)
+    with open_mount(storage, output_path) as location:
+        write = committer.find_write(*location, job_id)
+    if write is None:
+        return None
+    if not _is_same_write(write, request):
+        if request.settings.table is None:
+            return None
+        raise UsageError(
+            f"job id {job_id} has written {output_path} with a different script, function or output option. "
+            "Choose another --job-id."
+        )
+    if (manifest := write.manifest) is None:
+        return JobStatus(job_id, "committed", output_path)
+    committer.check_committed(storage, output_path, job_id, manifest.commit_id)
+    return add_output_size(JobStatus(job_id, "committed", output_path, finished_at=manifest.created_at), manifest)
+
+
+def find_unreported_write(
+    storage: PosixStorage, request: JobRequest, output_path: str, input_digest: str | None
+) -> JobClient | JobStatus | None:
+    """Returns the job of an identical, unnamed request whose commit is decided. None matches any input_digest."""
+    request_digest = request.compute_digest()
+    for entry in list_unreported_jobs(storage, output_path):
+        if entry.request_digest != request_digest or input_digest not in (None, entry.input_digest):
+            continue
+        job = None
+        with suppress(JobNotFoundError):
+            job = JobClient.open(storage, entry.job_id)
+            if job.store.read_history().state == "publishing":
+                return job
+        if status := find_applied_request(storage, request, output_path, entry.job_id):
+            return job or status
+    return None
+
+
+def _is_same_write(write: AppliedWrite, request: JobRequest) -> bool:
+    if write.request_digest or (manifest := write.manifest) is None:
+        return write.request_digest in ("", request.compute_digest())
+    is_sample = request.settings.sampled_file_share is not None
+    is_code_known = request.settings.table is not None or not request.functions
+    return is_code_known and (manifest.script, manifest.sample is not None) == (request.script, is_sample)

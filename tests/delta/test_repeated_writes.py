@@ -1,0 +1,249 @@
+"""Each write is applied once, and only to the output that it was planned for."""
+
+import os
+import shutil
+import time
+from unittest import mock
+
+import duckdb
+import pyarrow as pa
+import pytest
+from deltalake import DeltaTable, write_deltalake
+
+import partita
+from partita.client import planning
+from partita.model.errors import UsageError
+from partita.storage.crash_points import CrashPoint
+from partita.storage.delta import publish
+from partita.storage.garbage_collection import collect_garbage
+from partita.storage.job_store import JobStore
+from tests.support.cluster import Cluster, wait_until
+from tests.support.delta import SimulatedCrash, TableJob, read_with_deltalake
+
+EXPIRING_LOG = {"delta.logRetentionDuration": "interval 0 days"}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("cluster")) as cluster:
+        cluster.start_driver()
+        cluster.start_worker()
+        yield cluster
+
+
+@pytest.fixture
+def session(cluster):
+    with partita.connect(cluster.storage.directory) as session:
+        yield session
+
+
+@pytest.fixture
+def path(tmp_path):
+    return tmp_path / "table"
+
+
+def read_ids(path):
+    return sorted(read_with_deltalake(path)["id"].to_pylist())
+
+
+def expire_log(path):
+    DeltaTable(path).alter.set_table_properties(EXPIRING_LOG)
+    DeltaTable(path).create_checkpoint()
+    DeltaTable(path).cleanup_metadata()
+    assert not (path / f"_delta_log/{0:020}.json").exists()
+
+
+def interrupt_publication(job, crash_point):
+    def reach_crash_point(point):
+        if point == crash_point:
+            raise SimulatedCrash
+
+    with mock.patch.object(publish, "reach_crash_point", reach_crash_point), pytest.raises(SimulatedCrash):
+        job.publish()
+
+
+def test_reported_write_is_applied_again(session, path):
+    rows = session.sql("SELECT 1 AS id")
+    rows.write_delta(path)
+    shutil.rmtree(path)
+    rows.write_delta(path)
+    for _ in range(2):
+        rows.write_delta(path, append=True)
+    assert read_ids(path) == [1, 1, 1]
+    assert os.listdir(path.parent) == ["table"]
+
+
+@pytest.mark.parametrize("is_retry_local", [False, True])
+def test_unreported_append_is_applied_once(cluster, session, path, is_retry_local):
+    job = session.sql("SELECT 1 AS id").write_delta(path, append=True, wait=False)
+    assert cluster.wait_for_job(JobStore(cluster.storage, job.job_id)).state == "committed"
+    session.sql("SELECT 2 AS id").write_delta(path, append=True)
+    collect_garbage(cluster.storage, time.time() + 1e7)
+    expire_log(path)
+    with partita.connect(slots=1) if is_retry_local else partita.connect(cluster.storage.directory, buckets=3) as other:
+        assert other.sql("SELECT 1 AS id").write_delta(path, append=True).job_id == job.job_id
+    assert read_ids(path) == [1, 2]
+    session.sql("SELECT 1 AS id").write_delta(path, append=True)
+    assert read_ids(path) == [1, 1, 2]
+
+
+def test_unreported_append_of_other_input_is_another_write(cluster, session, path):
+    for value in (1, 22):
+        duckdb.execute(f"COPY (SELECT {value} AS id) TO '{path}.parquet'")
+        job = session.sql(f"FROM '{path}.parquet'").write_delta(path, append=True, wait=False)
+        cluster.wait_for_job(JobStore(cluster.storage, job.job_id))
+    assert read_ids(path) == [1, 22]
+
+
+def test_unreported_update_of_an_empty_table_is_applied_once(cluster, session, path):
+    session.sql("SELECT 1 AS id WHERE false").write_delta(path)
+    rows = session.sql(f"FROM delta_scan('{path}') UNION ALL SELECT 5")
+    cluster.wait_for_job(JobStore(cluster.storage, rows.write_delta(path, overwrite=True, wait=False).job_id))
+    for expected in ([5], [5, 5]):
+        rows.write_delta(path, overwrite=True)
+        assert read_ids(path) == expected
+
+
+def test_job_id_outlives_job_records_vacuum_and_log_entries(session, path):
+    def append_row(target, increment):
+        target.create_function(f"add_{increment}", lambda value: value + increment, ["INTEGER"], "INTEGER")
+        return target.sql(f"SELECT add_{increment}(1) AS id").write_delta(path, append=True, job_id="monday").wait()
+
+    with partita.connect(slots=1) as local_session:
+        append_row(local_session, 1)
+    session.sql(f"FROM delta_scan('{path}')").write_delta(path, overwrite=True, full_refresh=True)
+    partita.vacuum_table(path, 0)
+    expire_log(path)
+    assert append_row(session, 1).state == "committed"
+    with pytest.raises(UsageError, match="different script"):
+        append_row(session, 2)
+    assert read_ids(path) == [2]
+
+
+def test_job_id_of_an_entry_without_txn_is_recognized(cluster, session, path):
+    session.sql("SELECT 1 AS id").write_delta(path, append=True, job_id="old")
+    cluster.wait_for_cleanup(JobStore(cluster.storage, "old"))
+    shutil.rmtree(cluster.storage.resolve_path("jobs/old"))
+    entry_path = path / f"_delta_log/{0:020}.json"
+    entry_path.write_text("".join(line for line in entry_path.read_text().splitlines(True) if '"txn"' not in line))
+    session.sql("SELECT 1 AS id").write_delta(path, append=True, job_id="old")
+    assert read_ids(path) == [1]
+
+
+def test_parquet_update_is_recognized_after_a_later_update(session, path):
+    def update_rows(target, expression, job_id):
+        query = f"SELECT {expression} AS id FROM '{path}/*.parquet'"
+        target.sql(query).write_parquet(path, overwrite=True, job_id=job_id)
+
+    session.sql("SELECT 1 AS id").write_parquet(path)
+    with partita.connect(slots=1) as local_session:
+        update_rows(local_session, "id + 1", "increment")
+    update_rows(session, "id * 10", "multiply")
+    update_rows(session, "id + 1", "increment")
+    assert duckdb.sql(f"FROM '{path}/*.parquet'").fetchall() == [(20,)]
+
+
+def test_append_during_planning_is_not_overwritten(session, path, monkeypatch):
+    def resolve_and_append(*arguments):
+        monkeypatch.undo()
+        result = planning.resolve_source(*arguments)
+        write_deltalake(path, pa.table({"id": [2]}), mode="append")
+        return result
+
+    write_deltalake(path, pa.table({"id": [1]}))
+    monkeypatch.setattr(planning, "resolve_source", resolve_and_append)
+    session.sql(f"SELECT id * 10 AS id FROM delta_scan('{path}')").write_delta(path, overwrite=True)
+    assert read_ids(path) == [10, 20]
+
+
+def submit_before_commit(session, monkeypatch, script, other_script):
+    """other_script commits after script has been planned and its output path checked."""
+
+    def submit_job(*arguments):
+        monkeypatch.undo()
+        session.submit(other_script, overwrite=True).wait()
+        return partita.client.submission.submit_job(*arguments)
+
+    monkeypatch.setattr("partita.client.submission.submit_job", submit_job)
+    return session.submit(script, overwrite=True)
+
+
+def test_parquet_update_fails_if_its_input_was_replaced(session, path, monkeypatch):
+    session.sql("SELECT 1 AS id").write_parquet(path)
+    script = f"CREATE VIEW old AS FROM '{path}/*.parquet'; COPY (FROM old WHERE false) TO '{path}' (FORMAT parquet)"
+    job = submit_before_commit(session, monkeypatch, script, f"COPY (SELECT 2 AS id) TO '{path}' (FORMAT parquet)")
+    with pytest.raises(partita.JobFailedError, match="has replaced the output that this job read"):
+        job.wait()
+    assert duckdb.sql(f"FROM '{path}/*.parquet'").fetchall() == [(2,)]
+
+
+def test_overwrite_keeps_outputs_that_its_script_does_not_write(session, path, monkeypatch):
+    scripts = (";".join(f"COPY (SELECT 1) TO '{path}/{n}' (FORMAT parquet)" for n in names) for names in ("bc", "ab"))
+    with pytest.raises(partita.JobFailedError, match="it holds a, which this script does not write"):
+        submit_before_commit(session, monkeypatch, *scripts).wait()
+    assert sorted(os.listdir(path)) == ["_manifest.json", "a", "b"]
+
+
+@pytest.mark.parametrize("is_recreated", [False, True])
+@pytest.mark.parametrize(
+    ("crash_point", "expected"),
+    [(CrashPoint.VERSION_BEFORE_LINK, ("failed", [1])), (CrashPoint.VERSION_AFTER_LINK, ("committed", [1, 2]))],
+)
+def test_outcome_follows_a_renamed_table(path, crash_point, expected, is_recreated):
+    TableJob("SELECT 1 AS id", path).commit()
+    interrupt_publication(job := TableJob("SELECT 2 AS id", path, append=True), crash_point)
+    renamed_path = path.rename(path.with_name("renamed"))
+    if is_recreated:
+        TableJob("SELECT 3 AS id", path).commit()
+    assert (job.publish().state, read_ids(renamed_path)) == expected
+    assert not is_recreated or read_ids(path) == [3]
+
+
+@pytest.mark.parametrize(
+    ("crash_point", "expected"),
+    [
+        (None, ("failed", [2])),
+        (CrashPoint.VERSION_BEFORE_LINK, ("failed", [2])),
+        (CrashPoint.VERSION_AFTER_LINK, ("committed", [1, 2])),
+    ],
+)
+def test_outcome_after_the_planned_version_has_expired(path, crash_point, expected):
+    job = TableJob("SELECT 1::BIGINT AS id", path, append=True)
+    if crash_point:
+        interrupt_publication(job, crash_point)
+    write_deltalake(path, pa.table({"id": [2]}), mode="append")
+    expire_log(path)
+    assert (job.publish().state, read_ids(path)) == expected
+
+
+def test_retention_starts_at_the_commit_of_a_delayed_version(path):
+    TableJob("SELECT 1 AS id", path).commit()
+    interrupt_publication(job := TableJob("SELECT 2 AS id", path), CrashPoint.VERSION_BEFORE_LINK)
+    for file_path in path.parent.rglob("*"):
+        os.utime(file_path, (0, 0))
+    job.commit()
+    assert partita.vacuum_table(path).first_retained_version == 0
+
+
+@pytest.mark.parametrize("full_refresh", [False, True])
+def test_max_deleted_rows_fails_the_job_before_its_commit(session, crawl, full_refresh):
+    def write_table(first_id):
+        rows = session.sql(f"{crawl.query} AND id >= {first_id}")
+        rows.write_delta(crawl.table_path, overwrite=True, full_refresh=full_refresh, max_deleted_rows=5)
+
+    write_table(0)
+    with pytest.raises(partita.JobFailedError, match=r"delete 91 of the 1,800 rows .* --max-deleted-rows is 5%"):
+        write_table(102)
+    assert len(read_ids(crawl.table_path)) == 1800
+    write_table(100)
+    assert len(read_ids(crawl.table_path)) == 1710
+
+
+def test_driver_writes_a_checkpoint_after_the_tenth_version(session, path):
+    for value in range(10):
+        write_deltalake(path, pa.table({"id": [value]}), mode="append")
+    session.sql("SELECT 10::BIGINT AS id").write_delta(path, append=True)
+    wait_until((path / "_delta_log/_last_checkpoint").exists, "the checkpoint exists")
+    for version in range(10):
+        (path / f"_delta_log/{version:020}.json").unlink()
+    assert read_ids(path) == list(range(11))
