@@ -17,8 +17,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from deltalake import DeltaTable
 
+from partita.client.request import JobRequest
 from partita.model.settings import JobSettings
-from partita.model.table import TableOptions
+from partita.model.table import TableChange, TableOptions
 from partita.storage.crash_points import CrashPoint
 from partita.storage.delta.snapshot import read_latest_snapshot
 from partita.storage.delta.vacuum import vacuum_table
@@ -26,6 +27,7 @@ from partita.storage.delta.verification import verify_table
 from partita.storage.posix import PosixStorage
 from tests.delta.forms import FUNCTIONS, FUNCTIONS_AS_MACROS, QueryForm
 from tests.support.delta import TableJob, assert_table_equals
+from tests.support.in_process_cluster import InProcessCluster
 
 CRASH_POINTS = [
     point for point in CrashPoint if point.startswith(("staging", "decision", "publish", "version", "outc"))
@@ -38,6 +40,8 @@ class NightSequence:
         self.directory = directory
         self.table_path = directory / "table"
         self.counts = Counter()
+        self.cluster = InProcessCluster(directory / "cluster", seed, max_fault_count=seed % 3) if seed % 2 else None
+        """Has the real scheduler, faults and retained runs. Without it, tasks are cut at random and commits crash."""
         self._next_id = self._write_count = 0
         self._paths = []
         self.form = QueryForm(self.random)
@@ -76,20 +80,12 @@ class NightSequence:
         table = TableOptions(full_refresh=self.random.random() < 0.05, purge_deleted=self.random.random() < 0.1)
         settings = JobSettings(choose((None, 3)), choose((None, 2000)), choose((None, 0)), table=table)
         options = self.form.choose("options", ("", "", ", PARTITION_BY (language)", ", ROW_GROUP_SIZE 16"))
-        job = TableJob(
-            query,
-            self.table_path,
-            settings,
-            options,
-            self.random.getrandbits(32),
-            functions=FUNCTIONS if "py_" in query else (),
-        )
-        change = job.commit(crash_point=choose(CRASH_POINTS) if self.random.random() < 0.3 else None)
+        change = self.run_job(query, settings, options)
         if self.random.random() < 0.3:
             vacuum_table(self.table_path, 0)
 
         assert assert_table_equals(self.table_path, expected, setup=FUNCTIONS_AS_MACROS) == change.row_count
-        if self._is_unchanged and job.plan.sink.table.row_layout:
+        if self._is_unchanged and change.operation == "refresh":
             assert (change.added_row_count, change.deleted_row_count) == (0, 0), change
         self._is_unchanged = len(set(self._paths)) == len(self._paths)  # Either copy of a row may win a tie.
         snapshot = read_latest_snapshot(PosixStorage(self.table_path), str(self.table_path))
@@ -100,8 +96,22 @@ class NightSequence:
             copy_path = self.directory / "copy"
             TableJob(f"FROM delta_scan('{self.table_path}') WHERE id % 5 > 0", copy_path, settings).commit()
             assert_table_equals(copy_path, f"FROM ({expected}) WHERE id % 5 > 0", setup=FUNCTIONS_AS_MACROS)
-        self.counts.update({change.operation: 1, "deletion vectors": vector_count, "crashes": job.has_crashed})
+        self.counts.update({change.operation: 1, "deletion vectors": vector_count})
         self.counts.update({"reused rows": change.reused_row_count, "rewritten rows": change.rewritten_row_count})
+
+    def run_job(self, query: str, settings: JobSettings, options: str) -> TableChange:
+        functions = FUNCTIONS if "py_" in query else ()
+        if self.cluster:
+            script = f"COPY ({query}) TO '{self.table_path}' (FORMAT parquet{options})"
+            status = self.cluster.run_request(
+                JobRequest(script, settings=settings, overwrite=True, functions=functions)
+            )
+            self.counts["files in retained runs"] += status.reused_file_count
+            return status.table
+        job = TableJob(query, self.table_path, settings, options, self.random.getrandbits(32), functions=functions)
+        change = job.commit(crash_point=self.random.choice(CRASH_POINTS) if self.random.random() < 0.3 else None)
+        self.counts["crashes"] += job.has_crashed
+        return change
 
     def add_file(self) -> None:
         self._paths.insert(self.random.randint(0, len(self._paths)), self._generate_path())

@@ -104,15 +104,14 @@ class Dataset:
         schema: Any = None,
         *,
         files: Sequence[str | os.PathLike[str]] = (),
-        version: str | None = None,
     ) -> "Dataset":
         """Replaces each pyarrow.RecordBatch by the RecordBatch, Table or dictionary of columns that function returns.
 
         schema is the pyarrow.Schema of the result, by default that of the input. function may add and drop rows, but
         what it makes of a row must not depend on the other rows of the batch. Ends a declared partitioning.
-        files and version are those of Session.create_function.
+        files are those of Session.create_function.
         """
-        catalog, options = self.context.catalog, parse_function_options(version)
+        catalog, options = self.context.catalog, parse_function_options(None)
         name, paths = catalog.generate_function_name("map_batches"), resolve_file_paths(files)
         arguments = catalog.connection, name, function, self.definition.columns, schema, paths, options
         catalog.add_function(partial(build_batch_function, *arguments))

@@ -73,10 +73,9 @@ class PythonFunction(Record, frozen=True):
 def explain_missing_version(functions: Iterable[PythonFunction]) -> str:
     """Returns why the results of these functions cannot be reused, or "" if they can."""
     for function in functions:
-        if function.reuse_identity is None:
-            method_name = "map_batches" if function.kind == "batch" else "create_function"
+        if function.kind != "batch" and function.reuse_identity is None:
             return (
-                f'the Python function {function.name} has no version. Pass version="1" to {method_name}, '
+                f'the Python function {function.name} has no version. Pass version="1" to create_function, '
                 "and change it whenever a file, module or package that the function reads changes"
             )
     return ""

@@ -253,10 +253,12 @@ class Exchange(Record, frozen=True):
     routing_key: str
     """UINTEGER SQL expression over columns, never NULL. Constant 0 for kind "single"."""
     bucket_count: int
-    """Resolution of the size histogram. The bucket of routing key k is k * bucket_count // ROUTING_KEY_COUNT."""
+    """Resolution of the size histogram. The bucket of routing key k is k * bucket_count // key_count."""
     estimated_bytes: int
     hot_key_filter: HotKeyFilter | None = None
     compression: Compression = "none"
+    key_count: int = ROUTING_KEY_COUNT
+    """The buckets divide this many routing keys. Any greater key counts in the last bucket."""
 
 
 class PlainSql(Record, frozen=True, tag="plain"):

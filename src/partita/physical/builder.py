@@ -72,6 +72,8 @@ from partita.physical.row_selection import plan_row_selection
 from partita.physical.scan_limits import drop_limits_of_shared_sources, plan_scan_limit
 
 _BUCKET_COUNTS = (256, 8192)
+_ROW_GROUP_MARGIN = 4
+"""The histogram of a sparse fetch covers this multiple of the estimated row groups."""
 _BYTES_PER_BUCKET = 16 << 20
 
 NamedColumns = Sequence[tuple[Attribute, str]]
@@ -283,10 +285,14 @@ class StageBuilder:
         names = tuple(dict.fromkeys(attribute.name for attribute in attributes))
         if isinstance(operator, Fetch):
             assert isinstance(operator.child, Shuffle)
-            is_sparse = any(isinstance(node, Difference) for node in walk_plan(operator, self.context))
-            return FetchInput(
-                relation, source_index, names, self._add_exchange(operator.child), operator.position.sql, is_sparse
-            )
+            index = self._add_exchange(operator.child)
+            if is_sparse := any(isinstance(node, Difference) for node in walk_plan(operator, self.context)):
+                row_group_count = round(operator.source.file_count * operator.source.row_groups_per_file)
+                key_count = max(_ROW_GROUP_MARGIN * row_group_count, _BUCKET_COUNTS[1])
+                self.exchanges[index] = msgspec.structs.replace(
+                    self.exchanges[index], bucket_count=_BUCKET_COUNTS[1], key_count=key_count
+                )
+            return FetchInput(relation, source_index, names, index, operator.position.sql, is_sparse)
         if operator.bucket_keys:
             routing_key = format_hash_routing_key(quote_identifier(key.name) for key in operator.bucket_keys)
             return BucketedInput(relation, source_index, names, routing_key)

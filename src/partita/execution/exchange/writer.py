@@ -83,7 +83,7 @@ def write_sorted_rows(
 ) -> WrittenExchange:
     """Stores rows that arrive in routing key order. total_bytes, their decoded size, may be an estimate."""
     with ExitStack() as stack:
-        histogram = HistogramBuilder(exchange.bucket_count, total_bytes)
+        histogram = HistogramBuilder(exchange.bucket_count, total_bytes, exchange.key_count)
         blocks = None
         for rows in sorted_rows:
             if blocks is None:

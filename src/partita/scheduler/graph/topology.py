@@ -66,7 +66,8 @@ def create_task_sets(plan: Plan) -> tuple[list[TaskSet], list[TaskSet], TaskSet]
         if stage.writes_output:
             compaction_set.sink_sets.append(task_set)
         if stage.output_exchange_index is not None:
-            task_set.histogram = BucketHistogram(plan.exchanges[stage.output_exchange_index].bucket_count)
+            exchange = plan.exchanges[stage.output_exchange_index]
+            task_set.histogram = BucketHistogram(exchange.bucket_count, exchange.key_count)
             producer_sets[stage.output_exchange_index].append(task_set)
         stage_sets.append(task_set)
     for task_set in (*stage_sets, compaction_set):

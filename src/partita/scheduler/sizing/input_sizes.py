@@ -13,8 +13,9 @@ from partita.scheduler.sizing.profile import Keys, SizeProfile, Sizes, build_pro
 
 _MAX_UNPACKED_FILE_COUNT = 16_384
 """The row groups of a file that holds less than one part in this many of its source count as equal in size."""
-_MIN_FETCHED_SHARE = 0.1
-"""A row group is decoded whole, even for one row."""
+_ROWS_PER_PAGE = 256
+_MAX_SCATTERED_SHARE = 0.03
+"""Of a full run's tasks. More would write too many small files."""
 
 
 def build_input_profile(set_input: ResolvedInput, plan: Plan) -> SizeProfile:
@@ -29,20 +30,15 @@ def build_input_profile(set_input: ResolvedInput, plan: Plan) -> SizeProfile:
     segments = np.fromiter(points, np.float64).reshape(-1, 2)
     boundaries, sizes = np.concatenate(([0], np.cumsum(segments[:, 0]))).astype(np.int64), segments[:, 1]
     if isinstance(declaration, FetchInput) and declaration.is_sparse:
-        sizes *= _estimate_fetched_shares(set_input, boundaries)
+        sizes = sizes * _estimate_fetched_shares(set_input, boundaries) + 1  # An empty range would get no task.
     return build_profile(boundaries, sizes)
 
 
 def _estimate_fetched_shares(set_input: ResolvedInput, boundaries: Keys) -> Sizes:
-    """Between adjacent boundaries, if the positions of each exchange file are spread evenly over its key range."""
-    files = set_input.exchange_index.files
-    row_groups_per_row = int(boundaries[-1]) / max(set_input.source_index.row_count, 1)
-    row_group_counts = [
-        max(file.row_count * row_groups_per_row, _MIN_FETCHED_SHARE * (file.key_range.end - file.key_range.start))
-        for file in files
-    ]
-    profile = build_range_profile([file.key_range for file in files], row_group_counts)
-    return profile.get_range_sizes(boundaries) / np.diff(boundaries)
+    """Between adjacent boundaries. Scattered rows cost more than they write, because each needs its whole page."""
+    row_counts = get_exchange_profile(set_input).scale_to(set_input.row_count).get_range_sizes(boundaries)
+    shares = row_counts / np.diff(boundaries) * int(boundaries[-1]) / max(set_input.source_index.row_count, 1)
+    return np.asarray(shares + np.minimum(shares * _ROWS_PER_PAGE, _MAX_SCATTERED_SHARE))
 
 
 def _iterate_segments(index: SourceIndex, expansion: float) -> Iterator[tuple[int, float]]:

@@ -77,15 +77,16 @@ def add_profiles(profiles: Sequence[SizeProfile]) -> SizeProfile:
     return SizeProfile(keys, np.sum([profile.get_bytes_below(keys) for profile in profiles], axis=0), hot_keys)
 
 
-def get_bucket_boundaries(bucket_count: int) -> Keys:
-    """The first routing key of each bucket, then ROUTING_KEY_COUNT."""
-    return -(-np.arange(bucket_count + 1, dtype=np.int64) * ROUTING_KEY_COUNT // bucket_count)
+def get_bucket_boundaries(bucket_count: int, key_count: int = ROUTING_KEY_COUNT) -> Keys:
+    """The first routing key of each bucket, then key_count."""
+    return -(-np.arange(bucket_count + 1, dtype=np.int64) * key_count // bucket_count)
 
 
 class BucketHistogram:
     """The sum of the histograms of a stage's tasks, so that nothing is kept per producer and bucket."""
 
-    def __init__(self, bucket_count: int) -> None:
+    def __init__(self, bucket_count: int, key_count: int = ROUTING_KEY_COUNT) -> None:
+        self._key_count = key_count
         self.bucket_count = bucket_count
         self._sizes = np.zeros(bucket_count, np.uint64)
         self._hot_keys: dict[int, int] = {}
@@ -97,7 +98,7 @@ class BucketHistogram:
             self._hot_keys = self._select_hot_keys()
 
     def copy(self) -> "BucketHistogram":
-        histogram = BucketHistogram(self.bucket_count)
+        histogram = BucketHistogram(self.bucket_count, self._key_count)
         histogram._sizes, histogram._hot_keys = self._sizes.copy(), self._hot_keys.copy()
         return histogram
 
@@ -106,10 +107,10 @@ class BucketHistogram:
         hot_keys = self._select_hot_keys()
         other_sizes = self._sizes.astype(np.float64)
         for key, size_bytes in hot_keys.items():
-            other_sizes[key * bucket_count // ROUTING_KEY_COUNT] -= size_bytes
+            other_sizes[min(key * bucket_count // self._key_count, bucket_count - 1)] -= size_bytes
         profile = add_profiles(
             [
-                build_profile(get_bucket_boundaries(bucket_count), np.maximum(other_sizes, 0)),
+                build_profile(get_bucket_boundaries(bucket_count, self._key_count), np.maximum(other_sizes, 0)),
                 build_range_profile([KeyRange(key, key + 1) for key in hot_keys], list(hot_keys.values())),
             ]
         )

@@ -51,17 +51,17 @@ def limit_reader_count(
     task_count = math.ceil(max(best_count, total_bytes / max_bytes, config.min_merge_open_count / max(file_count, 1)))
     if task_count > slot_count:
         task_count += -task_count % slot_count
-    return _reduce_task_count(sizes, max(task_count, 1))
+    return reduce_task_count(sizes, max(task_count, 1))
 
 
 def limit_producer_count(sizes: list[float], max_bytes: float, config: SchedulerConfig) -> list[float]:
     """Every reader opens each task's file. Return fewer tasks if there are many that are small."""
     min_bytes = min(config.tail_task_bytes / 2, max_bytes / 2, thresholds.SMALL_PRODUCER_BYTES)
     task_count = max(min(sum(sizes) / min_bytes, config.max_stage_task_count), sum(sizes) / max_bytes)
-    return _reduce_task_count(sizes, max(math.isqrt(config.min_merge_open_count), math.ceil(task_count), 1))
+    return reduce_task_count(sizes, max(math.isqrt(config.min_merge_open_count), math.ceil(task_count), 1))
 
 
-def _reduce_task_count(sizes: list[float], task_count: int) -> list[float]:
+def reduce_task_count(sizes: list[float], task_count: int) -> list[float]:
     return sizes if len(sizes) <= task_count else [sum(sizes) / task_count] * task_count
 
 

@@ -9,7 +9,7 @@ import numpy as np
 
 from partita.model import thresholds
 from partita.model.memory import divide_memory
-from partita.model.plan import ALL_KEYS, BucketedInput, ExchangeInput, Plan
+from partita.model.plan import ALL_KEYS, BucketedInput, ExchangeInput, FetchInput, Plan, TableSink
 from partita.model.settings import JobSettings
 from partita.model.status import BucketSummary
 from partita.scheduler.config import SchedulerConfig
@@ -28,6 +28,10 @@ from partita.scheduler.sizing.profile import Keys, SizeProfile, add_profiles, bu
 
 _MEMORY_PER_TASK_BYTE = 3
 """A task of this fraction of the memory limit sorts or joins its rows without spilling."""
+_MAX_SPARSE_FILE_COUNT = 4096
+"""The description of a sparse fetch task lists every file in its range, whether or not it reads that file."""
+_TASK_BYTES_PER_FILE_BYTE = 0.75
+"""Each task of a refresh leaves a file in the table. Decoded rows of this share of a full file give no small one."""
 _SORT_BUFFER_FILL = 0.8
 """A producer whose rows fit its sort buffer writes them once. The rest allows for whole row groups and estimates."""
 
@@ -73,6 +77,8 @@ class StagePlanner:
             cuts = sizing.pack_row_groups(row_group_sizes, self.settings.task_size_bytes)
         else:
             cuts = sizing.cut_by_sizes(profile, self._choose_sizes(task_set, profile))
+        if isinstance(fetch := scanned_input.declaration, FetchInput) and fetch.is_sparse:
+            cuts = np.concatenate((cuts, scanned_input.source_index.first_keys[::_MAX_SPARSE_FILE_COUNT]))
         return sizing.build_task_specs(profile, cuts)
 
     def _plan_run_tasks(self, profile: SizeProfile, file_count: int) -> list[TaskSpec]:
@@ -132,6 +138,9 @@ class StagePlanner:
         if is_reader:
             file_count = sum(len(item.exchange_index.files) for item in task_set.inputs)
             sizes = sizing.limit_reader_count(sizes, file_count, slot_count, max_bytes, self.config)
+        if stage.writes_output and isinstance(sink := self.plan.sink, TableSink) and sink.table.operation == "refresh":
+            task_bytes = sink.table.file_size_bytes * _TASK_BYTES_PER_FILE_BYTE
+            return sizing.reduce_task_count(sizes, max(math.ceil(profile.total_bytes / task_bytes), 1))
         return sizes if stage.writes_output else sizing.limit_producer_count(sizes, max_bytes, self.config)
 
     def _align_with_bucketed_files(
