@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from benchmarks.full_scale.results import ResultModel, build_output_files, count_rows, count_scanned_rows
 from benchmarks.full_scale.scenarios import Scenario
-from partita.execution.scan.snapshot import snapshot_files
+from partita.execution.scan.snapshot_task import snapshot_files
 from partita.model.assignment import Assignment
 from partita.model.histogram import encode_histogram
 from partita.model.plan import ALL_KEYS, KeyRange, PlannedJob, ScanInput
@@ -30,7 +30,7 @@ class RefreshModel(ResultModel):
 
     def build_result(self, assignment: Assignment) -> TaskResult:
         if isinstance(task := assignment.task, SnapshotTask) and task.files[0].table_file:  # It reads no file.
-            return TaskResult(TaskMetrics(), snapshots=snapshot_files(task, self._plan, None))
+            return TaskResult(TaskMetrics(), snapshots=snapshot_files(task, self._plan, None)[0])
         return super().build_result(assignment)
 
     def _build_query_result(self, task: QueryTask, attempt_id: str) -> TaskResult:

@@ -19,7 +19,8 @@ from partita.execution.direct_io import PAGE_BYTES
 from partita.execution.scan.decoder import Decoder
 from partita.execution.scan.parquet_input import ParquetInput
 from partita.execution.scan.scan_sql import build_scan_sql
-from partita.execution.scan.snapshot import snapshot_files, verify_unchanged
+from partita.execution.scan.snapshot import verify_unchanged
+from partita.execution.scan.snapshot_task import snapshot_files
 from partita.model import thresholds
 from partita.model.errors import PermanentTaskError, StorageUnavailableError
 from partita.model.plan import POSITION_COLUMN, InputFile

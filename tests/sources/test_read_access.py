@@ -2,6 +2,7 @@ import os
 import random
 import struct
 import tempfile
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
@@ -9,6 +10,7 @@ import pytest
 from partita.client import permissions
 from partita.client.request import JobRequest
 from partita.client.submission import submit_to_cluster
+from partita.model.errors import InputFileError
 from partita.model.plan import Credentials
 from partita.model.settings import JobSettings
 from partita.sources.read_access import ReadAccess
@@ -41,12 +43,13 @@ def test_verdict_equals_that_of_the_kernel():
     generator, verdicts = random.Random(0), set()
     with tempfile.TemporaryDirectory(dir="/tmp") as directory:
         path = Path(directory, "file")
-        with path.open("wb") as file:
-            for _ in range(100):
-                for item in (path.parent, path):
-                    set_random_permissions(item, generator)
-                verdicts.add(verdict := ReadAccess(USER).may_read(file.fileno()))
-                assert verdict == is_readable_by_kernel(path)
+        path.touch()
+        for _ in range(100):
+            for item in (path.parent, path):
+                set_random_permissions(item, generator)
+            verdicts.add(is_readable := is_readable_by_kernel(path))
+            with nullcontext() if is_readable else pytest.raises(InputFileError):
+                ReadAccess(USER).check_readable(str(path), path.stat())
     assert verdicts == {False, True}
 
 

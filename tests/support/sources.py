@@ -6,7 +6,7 @@ import pyarrow as pa
 
 from partita.duckdb_adapter.script import parse_script
 from partita.execution.context import TaskContext
-from partita.execution.scan.snapshot import snapshot_files
+from partita.execution.scan.snapshot_task import snapshot_files
 from partita.execution.scan.source_input import SourceRelation
 from partita.execution.session import open_session
 from partita.model.plan import ALL_KEYS, POSITION_COLUMN, ScanInput
@@ -25,7 +25,7 @@ class SnapshotSource:
         self.context = TaskContext(directory, "attempt", 1 << 30, directory)
         self.plan = job.plan
         self.splits = []
-        for file in snapshot_files(SnapshotTask(0, job.listings[0]), job.plan, self.context):
+        for file in snapshot_files(SnapshotTask(0, job.listings[0]), job.plan, self.context)[0]:
             first_key = sum(split.row_group_end for split in self.splits)
             self.splits.append(FileSplit(file, 0, len(file.row_group_row_counts), first_key))
 

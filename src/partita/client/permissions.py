@@ -4,7 +4,7 @@ import os
 from contextlib import suppress
 from functools import partial
 
-from partita.model.errors import PlanningError
+from partita.model.errors import InputFileError, PlanningError
 from partita.model.plan import Credentials, PlannedJob
 from partita.sources.read_access import ReadAccess
 from partita.storage import layout
@@ -13,7 +13,8 @@ from partita.storage.file_systems import is_on_network_mount
 from partita.storage.interface import translate_storage_errors
 from partita.storage.posix import PosixStorage
 
-_MAX_CHECKED_FILE_COUNT = 128
+_MAX_REMOTE_FILE_COUNT = 128
+_MAX_LOCAL_FILE_COUNT = 50_000
 _SAMPLE_FILE_COUNT = 8
 
 
@@ -37,7 +38,7 @@ def check_permissions(storage: PosixStorage, planned_job: PlannedJob) -> Credent
     listings = zip(planned_job.plan.sources, planned_job.listings, strict=True)
     paths = [file.path for source, listing in listings if source.format != "table" for file in listing]
     user = Credentials(os.geteuid(), (os.getegid(), *os.getgroups()))
-    if len(paths) > _MAX_CHECKED_FILE_COUNT and is_on_network_mount(paths[0]):
+    if paths and len(paths) > (_MAX_REMOTE_FILE_COUNT if is_on_network_mount(paths[0]) else _MAX_LOCAL_FILE_COUNT):
         if user.user_id == 0:  # Even if the file service restricts root, root can become the workers' user.
             return None
         access = ReadAccess(user)
@@ -49,8 +50,9 @@ def check_permissions(storage: PosixStorage, planned_job: PlannedJob) -> Credent
 
 
 def _is_readable_by_mode(access: ReadAccess, path: str) -> bool:
-    with suppress(PermissionError, FileNotFoundError), open(path, "rb", buffering=0) as file:
-        return access.may_read(file.fileno())
+    with suppress(InputFileError, PermissionError, FileNotFoundError), open(path, "rb", buffering=0) as file:
+        access.check_readable(os.path.realpath(path), os.fstat(file.fileno()))
+        return True
     return False
 
 

@@ -8,6 +8,7 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
+from partita.client.listing_time import convert_listing_times
 from partita.client.permissions import check_permissions, read_output_umask
 from partita.client.request import JobRequest
 from partita.duckdb_adapter.script import Script
@@ -16,6 +17,7 @@ from partita.model.job import JobSpec, Preconditions
 from partita.model.plan import InputFile, PlannedJob, Source, TableSink
 from partita.model.version import __version__
 from partita.planner.planner import plan_job
+from partita.sources.input_files import add_versions
 from partita.sources.resolve import resolve_source
 from partita.storage.commit_directory import read_commit_directory
 from partita.storage.committer import get_committer
@@ -68,6 +70,7 @@ def _plan_sources(storage: PosixStorage, request: JobRequest, script: Script) ->
 
     is_shared = read_commit_directory(storage) is None  # A local run removes its storage directory.
     job = plan_job(script, request.settings, resolve_and_record, has_state_directory=is_shared)
+    job = convert_listing_times(storage, job)
     sink = replace(job.plan.sink, umask=read_output_umask(storage, script.output_path))
     job = replace(job, plan=replace(job.plan, sink=sink, submitter=check_permissions(storage, job)))
     prefix = f"{os.path.realpath(script.output_path)}/"
@@ -77,7 +80,8 @@ def _plan_sources(storage: PosixStorage, request: JobRequest, script: Script) ->
 def _hash_inputs(job: PlannedJob, own_directories: set[str]) -> str:
     listings = ([f for f in listing if os.path.dirname(f.path) not in own_directories] for listing in job.listings)
     inputs = [files for source, files in zip(job.plan.sources, listings, strict=True) if source.format != "table"]
-    files = sorted({msgspec.msgpack.encode(file) for listing in inputs for file in listing})  # In any join order.
+    # The order of the sources depends on the join order.
+    files = sorted({msgspec.msgpack.encode(file) for listing in inputs for file in add_versions(listing)})
     return xxhash.xxh3_128_hexdigest(b"".join(files))
 
 

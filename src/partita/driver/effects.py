@@ -31,6 +31,7 @@ from partita.storage.lost_files import find_lost_files, probe_job_directory
 from partita.storage.output_path import check_parent_writable
 from partita.storage.reports import write_status
 from partita.storage.staged_files import LostOutputFilesError
+from partita.storage.state.file_catalog import save_catalog
 from partita.storage.state.removal import purge_runs
 from partita.storage.state.selection import commit_selection
 
@@ -85,6 +86,9 @@ def _run_command(store: JobStore, command: commands.StorageCommand) -> events.St
             return events.FilesChecked(command, ())
         case commands.DeleteFiles():
             remove_intermediate_files(store, command.paths)
+        case commands.SaveCatalog():
+            with suppress(OSError):
+                save_catalog(store.storage, command.job_id, command.key, command.blocks)
         case commands.CreateStaging():
             with suppress(StorageUnavailableError):  # The commit then creates its own.
                 return events.StagingCreated(command, create_staging_directory(store, command.epoch, command.overwrite))

@@ -16,7 +16,8 @@ from partita.execution.failures import classify_error
 from partita.execution.fetch_reuse import find_written_positions
 from partita.execution.outputs import write_stage_output
 from partita.execution.pipeline import Pipeline
-from partita.execution.scan.snapshot import snapshot_files, verify_unchanged
+from partita.execution.scan.snapshot import verify_unchanged
+from partita.execution.scan.snapshot_task import snapshot_files
 from partita.execution.scan.sparse_fetch import remove_unread_files
 from partita.execution.session import open_session
 from partita.execution.sink.compaction import compact_files
@@ -24,7 +25,7 @@ from partita.execution.stage_query import StageQuery
 from partita.execution.table.file_updates import update_table_files
 from partita.model.errors import PermanentTaskError
 from partita.model.memory import divide_memory
-from partita.model.plan import FileVersion, Plan, ScanInput, SinkOutput, TableUpdate
+from partita.model.plan import Plan, ScanInput, SinkOutput, TableUpdate
 from partita.model.task import (
     CompactionTask,
     FileSplit,
@@ -51,7 +52,7 @@ def execute_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
         expected_error = classify_error(error, context)
         runs_sql = isinstance(task, QueryTask) and plan.stages[task.stage_index].sql
         if runs_sql and (expected_error is not error or isinstance(error, PermanentTaskError)):
-            verify_unchanged(_list_input_versions(task, plan), context)  # A changed input explains any such error.
+            _verify_input_files(task, plan, context)  # A changed input explains any such error.
         if runs_sql and isinstance(task, QueryTask) and isinstance(expected_error, PermanentTaskError):
             expected_error = diagnose_failure(expected_error, task, plan, context)
         if expected_error is None or expected_error is error:
@@ -75,7 +76,8 @@ def execute_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
 def _run_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
     match task:
         case SnapshotTask():
-            return TaskResult(snapshots=snapshot_files(task, plan, context))
+            snapshots, catalog_block = snapshot_files(task, plan, context)
+            return TaskResult(snapshots=snapshots, catalog_block=catalog_block)
         case QueryTask() if plan.stages[task.stage_index].strategy == TableUpdate():
             with open_session(plan, context) as session, ExitStack() as stack:
                 return update_table_files(Pipeline(task, plan, session, context, stack))
@@ -101,7 +103,7 @@ def _run_query_task(task: QueryTask, plan: Plan, context: TaskContext) -> TaskRe
                 kept_files = task.superseded.output_files
                 query.omit_positions(positions)
         result = write_stage_output(query.read_batches(), pipeline.stage.output, pipeline)
-    verify_unchanged(_list_input_versions(task, plan), context)
+    _verify_input_files(task, plan, context)
     return msgspec.structs.replace(
         result, input_row_counts=dict(query.input_row_counts), output_files=kept_files + result.output_files
     )
@@ -123,14 +125,16 @@ def _build_exchange_result(written: WrittenExchange) -> TaskResult:
     return TaskResult(exchange_file=written.file, histogram=written.histogram)
 
 
-def _list_input_versions(task: Task, plan: Plan) -> list[tuple[str, FileVersion]]:
+def _verify_input_files(task: Task, plan: Plan, context: TaskContext) -> None:
     """A scan of CSV or JSON also reads the files that determine the schema."""
     stage_inputs = plan.stages[task.stage_index].inputs if isinstance(task, QueryTask) else ()
     sources = [plan.sources[each.source_index] for each in stage_inputs if isinstance(each, ScanInput)]
     if any(source.format == "table" for source in sources):  # Its files never change.
-        return []
+        return
     split_versions = [(split.file.path, split.file.version) for split in _list_splits(task)]
-    return split_versions + [entry for source in sources for entry in source.schema_versions.items()]
+    schema_versions = [entry for source in sources for entry in source.schema_versions.items()]
+    entry_count = max((source.max_directory_entry_count for source in plan.sources), default=0)
+    verify_unchanged(split_versions + schema_versions, context, entry_count)
 
 
 def _list_splits(task: Task) -> list[FileSplit]:

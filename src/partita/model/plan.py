@@ -6,7 +6,7 @@ all row groups of the source, in listing order.
 """
 
 import posixpath
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Literal, cast
 
 from partita.model.functions import PythonFunction
@@ -53,6 +53,19 @@ class FileVersion(Record, frozen=True, array_like=True):
     modified_ns: int
 
 
+class FileStatus(Record, frozen=True, array_like=True):
+    """Every write, replacement or change of permissions gives a path another status, once the clock has advanced."""
+
+    size_bytes: int
+    modified_ns: int
+    changed_ns: int
+    inode: int
+
+    @property
+    def version(self) -> FileVersion:
+        return FileVersion(self.size_bytes, self.modified_ns)
+
+
 class InputFile(Record, frozen=True, omit_defaults=True):
     """One entry of a source's listing. The size, hash and key range come from the manifest of a Partita output."""
 
@@ -65,6 +78,14 @@ class InputFile(Record, frozen=True, omit_defaults=True):
     table_file: TableFile | None = None
     occurrence: int = 0
     """The number of earlier entries of the listing that have this path."""
+    directory_inode: int = 0
+    """Of the file's directory. In a large listing, this and Source.listed_ns replace most planned versions."""
+
+
+def estimate_listing_bytes(files: Sequence[InputFile]) -> int:
+    """Exact if every file has a planned version."""
+    sizes = [file.planned_version.size_bytes for file in files if file.planned_version]
+    return sum(sizes) * len(files) // max(len(sizes), 1)
 
 
 class FieldUsage(Record, frozen=True):
@@ -149,6 +170,10 @@ class Source(Record, frozen=True):
     """An estimate."""
     row_group_sample: RowGroupSample | None = None
     file_sample: FileSample | None = None
+    listed_ns: int = 0
+    """A file without a planned version must have no later change time. 0 if every file has a planned version."""
+    max_directory_entry_count: int = 0
+    """The size of the largest directory that holds one of the files, as far as it is known."""
 
     def estimate_row_width(self, column_names: Iterable[str]) -> float:
         """Returns decoded bytes. column_names may include POSITION_COLUMN."""

@@ -73,6 +73,16 @@ class FileSnapshot(Record, frozen=True, array_like=True):
         return FileVersion(self.size_bytes, self.modified_ns)
 
 
+class CatalogBlock(Record, frozen=True, array_like=True):
+    """The encoded catalog entries of one snapshot task."""
+
+    min_path: str
+    max_path: str
+    content: bytes
+    has_new_entries: bool
+    """No catalog had some of them, which may be due to damage."""
+
+
 class FileSplit(Record, frozen=True, array_like=True):
     """The row groups of one file from row_group_start up to, but excluding, row_group_end."""
 
@@ -235,3 +245,4 @@ class TaskResult(Record, frozen=True, omit_defaults=True):
     """In a retained stage: the rows of exchange_file from each source file, by the file's first routing key."""
     output_files: tuple[OutputFile, ...] = ()
     """A task without rows writes one zero-row file if its key range starts at 0, and no file otherwise."""
+    catalog_block: CatalogBlock | None = None

@@ -4,6 +4,8 @@ Read them as thresholds.NAME at the point of use. The scheduler's limits and tim
 """
 
 # Planning
+MAX_VERSIONED_FILE_COUNT = 5000
+"""The client reads the versions of only a sample of a larger listing (sources/input_files.py)."""
 WIDE_VALUE_BYTES = 256
 """From this width, a value is kept out of exchanges and sorts, and is not decoded twice without an estimate."""
 BYPASSED_ROW_BYTES = 1024
@@ -25,6 +27,10 @@ MIN_REDUCED_JOIN_INPUT_BYTES = 64 << 20
 """The reduction adds a stage and makes the large side wait for the small one."""
 MAX_JOIN_FILTER_ROW_COUNT = 100_000
 MAX_LOOKUP_BYTES = 4 << 20
+
+# Records
+MAX_PLAIN_RECORD_BYTES = 4 << 20
+"""A larger record, such as the listing of 50,000 files, is compressed."""
 
 # Task sizes
 SMALL_PRODUCER_BYTES = 96 << 20

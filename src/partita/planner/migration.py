@@ -18,6 +18,7 @@ from partita.model.plan import InputFile, Source
 from partita.model.plan_summary import ListedFile, SinkSummary, SourceSummary
 from partita.planner.planner import plan_job
 from partita.sources.changes import find_changed_paths
+from partita.sources.input_files import add_versions
 from partita.sources.listing import match_glob
 from partita.sources.resolve import resolve_source
 from partita.storage.interface import translate_storage_errors
@@ -55,6 +56,7 @@ def migrate_job(store: JobStore) -> None:
     script = replace(script, setup_statements=setup_statements, functions=summary.functions)
     script = replace(script, output_path=spec.output_path, members=members)
     job = plan_job(script, spec.settings, resolve_submitted_source)
+    job = replace(job, listings=tuple(map(add_versions, job.listings)))
 
     if msgspec.convert(job.plan.sink, SinkSummary, from_attributes=True).table != summary.sink.table:
         raise PlanningError(f"the table {spec.output_path} has changed since. Run the script as a new job.")

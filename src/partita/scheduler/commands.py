@@ -7,11 +7,12 @@ from partita.model.job import JobHistory, JobSpec, StageLedger, TaskManifest, Ta
 from partita.model.plan import Plan, Sink
 from partita.model.record import Record
 from partita.model.status import JobStatus
-from partita.model.task import FileSnapshot, FileSplit, OutputFile
+from partita.model.task import CatalogBlock, FileSnapshot, FileSplit, OutputFile
 from partita.scheduler.graph.layout import StageLayout
 from partita.scheduler.graph.results import SetResult
 from partita.scheduler.graph.retained import RetainedScan
 from partita.storage.staging import PartialOutput
+from partita.storage.state.file_catalog import CatalogKey
 from partita.storage.state.selection import RunSelection, SelectionRequest
 
 
@@ -146,6 +147,13 @@ class ProbeStorage(StorageCommand, frozen=True):
 
 class DeleteFiles(StorageCommand, frozen=True):
     paths: tuple[str, ...]
+
+
+class SaveCatalog(StorageCommand, frozen=True):
+    """Keep what the snapshot of a source has read, for later jobs. A failure is ignored."""
+
+    key: CatalogKey
+    blocks: Sequence[CatalogBlock]
 
 
 class CreateStaging(StorageCommand, frozen=True):

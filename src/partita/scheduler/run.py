@@ -7,7 +7,7 @@ from typing import Literal
 from partita.model.assignment import AttemptFailure, BlockedAttempt, BlockedRead
 from partita.model.job import MAX_PRIORITY, JobSpec, TaskManifest, TaskRecord
 from partita.model.status import JobError
-from partita.scheduler.commands import DeleteFiles, StopAttempt, WriteCheckpoint
+from partita.scheduler.commands import DeleteFiles, SaveCatalog, StopAttempt, WriteCheckpoint
 from partita.scheduler.context import SchedulerContext
 from partita.scheduler.dispatch.prefetching import Prefetcher
 from partita.scheduler.dispatch.speculation import Straggler, is_on_slow_worker
@@ -16,7 +16,7 @@ from partita.scheduler.events import FilesChecked
 from partita.scheduler.graph.graph import JobGraph
 from partita.scheduler.graph.results import list_file_sizes
 from partita.scheduler.graph.task_builder import find_readers
-from partita.scheduler.graph.task_set import RunningAttempt, TaskState
+from partita.scheduler.graph.task_set import RunningAttempt, TaskSet, TaskState
 from partita.scheduler.planning import TaskPlanner
 from partita.scheduler.recovery import retry_policy
 from partita.scheduler.recovery.bad_files import BadFileCollector
@@ -28,6 +28,7 @@ from partita.scheduler.reporting.timeline import Outcome, Timeline
 from partita.scheduler.resizing import TaskResizer
 from partita.scheduler.retention import RetentionManager
 from partita.scheduler.sizing.splitting import isolate_files
+from partita.storage.state.file_catalog import compute_catalog_key
 
 
 class JobRun:
@@ -280,9 +281,17 @@ class JobRun:
             is_last = task_set.kind == "compaction" or task_set in graph.compaction_set.sink_sets
             if not is_last and (paths := graph.release_unneeded_files(task_set)):
                 self._requests.issue(DeleteFiles(self.spec.job_id, tuple(paths)), self._context.now)
+            if task_set.kind == "snapshot":
+                self._save_catalog(task_set)
         if graph.needs_refresh:
             graph.refresh()
         self.planner.plan_resolved_sets()
+
+    def _save_catalog(self, task_set: TaskSet) -> None:
+        manifests = sorted(task_set.manifests.items(), key=lambda item: item[0].spec.key_range.start)
+        if blocks := [block for _, manifest in manifests if (block := manifest.result.catalog_block)]:
+            key = compute_catalog_key(self.graph.plan, task_set.plan_index)
+            self._requests.issue(SaveCatalog(self.spec.job_id, key, blocks), self._context.now)
 
     def _handle_new_tasks(self) -> None:
         self.progressed_at = self._context.now

@@ -6,8 +6,9 @@ from partita.duckdb_adapter.databases import borrow_database
 from partita.model.errors import PlanningError
 from partita.model.plan import FileVersion, PlannedJob, Source
 from partita.model.plan_summary import ListedFile
+from partita.sources.input_files import add_versions
 from partita.sources.resolve import resolve_source
-from partita.sources.versions import read_file_versions
+from partita.sources.versions import find_changes, read_file_statuses
 from partita.storage.interface import translate_storage_errors
 
 
@@ -25,8 +26,9 @@ def find_replaced_files(job: PlannedJob) -> dict[str, FileVersion]:
     for source, listing in zip(job.plan.sources, job.listings, strict=True):
         if source.call is None or source.format == "table":  # The files of a table never change.
             continue
-        versions = zip(listing, read_file_versions([file.path for file in listing]), strict=True)
-        changes = {file.path: version for file, version in versions if version and version != file.planned_version}
+        statuses = read_file_statuses([file.path for file in listing], source.max_directory_entry_count)
+        paths = find_changes(listing, statuses, source.listed_ns)
+        changes = {file.path: s.version for file, s in zip(listing, statuses, strict=True) if s and file.path in paths}
         if changes:
             _check_source_unchanged(source, list(changes))
         replaced_files |= changes
@@ -39,7 +41,7 @@ def find_changed_paths(job: PlannedJob, submitted_files: Mapping[str, ListedFile
         file.path
         for source, listing in zip(job.plan.sources, job.listings, strict=True)
         if source.format != "table"
-        for file in listing
+        for file in add_versions(listing)
         if file.path not in submitted_files
         or not submitted_files[file.path].is_unchanged(file.planned_version, submitted_at)
     }

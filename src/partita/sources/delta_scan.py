@@ -46,8 +46,8 @@ def resolve_delta_scan(
         raise translate_os_error(paths[0], error) from error
     columns = tuple(Column(f["name"], str(connection.sqltype(str(parse_type(f["type"]))))) for f in snapshot.fields)
     partition_names = tuple(snapshot.metadata["partitionColumns"]) if listing else ()
-    sizes = [file.size_bytes for file in snapshot.files]
-    estimate = estimate_source(connection, "parquet", [file.path for file in listing], sizes, columns)
+    sizes = {file.path: entry.size_bytes for file, entry in zip(listing, snapshot.files, strict=True)}
+    estimate = estimate_source(connection, "parquet", sizes, sum(sizes.values()), columns)
     source = Source(
         format="parquet",
         description=f"{paths[0]} at version {snapshot.version}",
@@ -64,6 +64,7 @@ def resolve_delta_scan(
         has_detected_types=False,
         row_groups_per_file=estimate.row_groups_per_file,
         table_path=snapshot.path,
+        max_directory_entry_count=len(listing),
     )
     return source, listing
 

@@ -1,7 +1,7 @@
 """Estimates a source's size and column statistics from a few footers, without reading rows."""
 
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -98,19 +98,19 @@ class _LeafStatistics:
 def estimate_source(
     connection: duckdb.DuckDBPyConnection,
     file_format: str,
-    paths: Sequence[str],
-    file_sizes: Sequence[int],
+    sizes: Mapping[str, int],
+    size_bytes: int,
     columns: Sequence[Column],
 ) -> SourceEstimate:
-    sizes, size_bytes = dict(zip(paths, file_sizes, strict=True)), sum(file_sizes)
+    """sizes has some or all of the files by path, in listing order. size_bytes is the total of all files."""
     widths = {column.name: _get_default_width(column) for column in columns}
-    if not paths:
+    if not sizes:
         return SourceEstimate(0, 0, widths, {}, {}, ())
     # The largest file shows typical rows even if the others are empty. The first and last show a sorted key's range.
     candidates = dict.fromkeys([max(sizes, key=sizes.__getitem__), *_sample_evenly(list(sizes), _FOOTER_SAMPLE_SIZE)])
     footer_paths, leaves = _read_footers(connection, tuple(candidates) if file_format == "parquet" else ())
     if not footer_paths:
-        ratio = _TEXT_COMPRESSION_RATIO if paths[0].lower().endswith(_COMPRESSED_EXTENSIONS) else 1
+        ratio = _TEXT_COMPRESSION_RATIO if next(iter(sizes)).lower().endswith(_COMPRESSED_EXTENSIONS) else 1
         return SourceEstimate(size_bytes, int(size_bytes * ratio / sum(widths.values())) + 1, widths, {}, {}, ())
 
     sampled_row_count = sum(leaf.row_count for leaf in leaves)

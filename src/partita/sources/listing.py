@@ -28,10 +28,14 @@ _RECURSIVE_COMPONENT = "**"
 class Expansion:
     paths: list[str]
     """Spelled as DuckDB's filename column spells them, so relative if the pattern is."""
+    names_by_directory: dict[str, list[str]]
+    """The same files, in any order. A directory is empty or ends in a slash."""
     glob: str | None = None
     """The normalized pattern, or None for the name of one file."""
     marked_directories: tuple[str, ...] = ()
     """The directories that were listed and hold the marker file."""
+    max_entry_count: int = 0
+    """The number of files in the largest directory that was listed."""
 
 
 @dataclass(frozen=True)
@@ -61,13 +65,14 @@ def expand_path(pattern: str, extension: str, marker_name: str) -> Expansion:
             mode = os.stat(pattern).st_mode
         except FileNotFoundError:
             _refuse_dangling_symlinks(filter(os.path.islink, [pattern]))
-            return Expansion([])
+            return Expansion([], {})
         if stat.S_ISDIR(mode):
             return _expand_glob(os.path.join(pattern, _RECURSIVE_COMPONENT, f"*.{extension}"), marker_name)
     except OSError as error:
         # Skipping a directory after any other error would silently shorten the listing.
         raise translate_os_error(pattern, error) from error
-    return Expansion([pattern])
+    directory, separator, name = pattern.rpartition("/")
+    return Expansion([pattern], {directory + separator: [name]})
 
 
 def make_absolute(pattern: str) -> str:
@@ -106,19 +111,21 @@ def _expand_glob(pattern: str, marker_name: str) -> Expansion:
         for component in directory_components:
             directories = walker.find_directories(directories, component)
         directories.sort(key=lambda directory: directory[:-1])
-        path_groups = [
-            [directory + name for name in names]
+        names_by_directory = {
+            directory: sorted(names)
             for directory, entries in zip(directories, walker.list_directories(directories), strict=True)
             if (names := _filter_file_names(directory, entries, file_component))
-        ]
+        }
     for directory, entries in walker.entries.items():
         _refuse_absent_outputs(glob, directory, entries)
+    path_groups = [[directory + name for name in names] for directory, names in names_by_directory.items()]
     if path_groups and len(path_groups[0]) == 1:
         # DuckDB lists directories until it has two files, and sorts all that it has by then.
-        path_groups[:2] = [list(itertools.chain(*path_groups[:2]))]
-    paths = [path for group in path_groups for path in sorted(group)]
+        path_groups[:2] = [sorted(itertools.chain(*path_groups[:2]))]
+    paths = list(itertools.chain.from_iterable(path_groups))
     marked = tuple(directory for directory, entries in walker.entries.items() if marker_name in entries.file_names)
-    return Expansion(paths, glob, marked)
+    max_entry_count = max((len(entries.file_names) for entries in walker.entries.values()), default=0)
+    return Expansion(paths, names_by_directory, glob, marked, max_entry_count)
 
 
 def _refuse_absent_outputs(glob: str, directory: str, entries: _DirectoryEntries) -> None:

@@ -28,10 +28,11 @@ def find_committed_files(expansion: Expansion) -> dict[str, CommittedFile]:
     """
     if expansion.glob is None:
         return {}
-    listed_paths = set(expansion.paths)
+    directories = {*expansion.marked_directories, *_iterate_partition_parents(expansion.glob)}
+    listed_paths = set(expansion.paths if directories else ())
     committed_files = {}
     output_directories = set()
-    for directory in {*expansion.marked_directories, *_iterate_partition_parents(expansion.glob)}:
+    for directory in directories:
         manifest = read_output_manifest(PosixStorage("."), os.path.abspath(directory))
         if manifest is None:
             continue

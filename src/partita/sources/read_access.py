@@ -1,10 +1,11 @@
 """Decides from modes and POSIX ACLs whether another user may read a file."""
 
 import errno
+import functools
 import os
 import struct
-from pathlib import PurePath
 
+from partita.model.errors import InputFileError
 from partita.model.plan import Credentials
 
 _READ, _SEARCH = 4, 1
@@ -16,21 +17,25 @@ class ReadAccess:
 
     def __init__(self, user: Credentials) -> None:
         self._user = user
-        self._searchable_directories: set[PurePath] = set()
+        self._may_search = functools.cache(self._is_searchable)
+        self._resolve_directory = functools.cache(os.path.realpath)
 
-    def may_read(self, descriptor: int) -> bool:
-        for directory in PurePath(os.readlink(f"/proc/self/fd/{descriptor}")).parents:
-            if directory not in self._searchable_directories and not self._is_granted(str(directory), _SEARCH):
-                return False
-            self._searchable_directories.add(directory)
-        return self._is_granted(descriptor, _READ)
+    def check_readable(self, path: str, status: os.stat_result) -> None:
+        """Raises InputFileError. path is absolute, and its last component is no symbolic link."""
+        directory = self._resolve_directory(os.path.dirname(path))
+        if not (self._may_search(directory) and self._is_granted(path, status, _READ)):
+            raise InputFileError(f"cannot read input file {path}: Permission denied for the job's user")
 
-    def _is_granted(self, file: str | int, permission: int) -> bool:
+    def _is_searchable(self, directory: str) -> bool:
+        may_reach = directory == "/" or self._may_search(os.path.dirname(directory))
+        return may_reach and self._is_granted(directory, os.stat(directory), _SEARCH)
+
+    def _is_granted(self, path: str, status: os.stat_result, permission: int) -> bool:
         """The algorithm of acl(5). With an ACL, the group bits of the mode are its mask."""
-        user, status = self._user, os.stat(file)
+        user = self._user
         if status.st_uid == user.user_id:
             return bool(status.st_mode >> 6 & permission)
-        entries = _read_acl(file) or [(_ACL_OWNING_GROUP, permission, 0)]
+        entries = _read_acl(path) or [(_ACL_OWNING_GROUP, permission, 0)]
         matches = [bits for tag, bits, user_id in entries if (tag, user_id) == (_ACL_USER, user.user_id)] or [
             bits
             for tag, bits, group_id in entries
@@ -41,10 +46,10 @@ class ReadAccess:
         return bool(status.st_mode & permission)
 
 
-def _read_acl(file: str | int) -> list[tuple[int, int, int]]:
+def _read_acl(path: str) -> list[tuple[int, int, int]]:
     """Returns the tag, permission bits and id of each entry."""
     try:
-        return list(struct.iter_unpack("<HHI", os.getxattr(file, "system.posix_acl_access")[4:]))
+        return list(struct.iter_unpack("<HHI", os.getxattr(path, "system.posix_acl_access")[4:]))
     except OSError as error:
         if error.errno not in (errno.ENODATA, errno.ENOTSUP):
             raise

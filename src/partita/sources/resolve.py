@@ -8,11 +8,11 @@ import xxhash
 
 from partita.duckdb_adapter.reader_options import READER_FORMATS, evaluate_option, normalize_options
 from partita.model.errors import PlanningError
-from partita.model.plan import InputFile, Source, SourceCall
+from partita.model.plan import FileVersion, InputFile, Source, SourceCall, estimate_listing_bytes
 from partita.sources.delta_scan import resolve_delta_scan
 from partita.sources.errors import translate_duckdb_error
 from partita.sources.estimates import estimate_source
-from partita.sources.input_files import list_input_files
+from partita.sources.input_files import add_versions, list_input_files
 from partita.sources.listing import make_absolute
 from partita.sources.manifests import find_common_bucketing
 from partita.sources.schema import resolve_schema
@@ -32,11 +32,14 @@ def resolve_source(
         listing = list_input_files(file_format, paths, evaluate_option(connection, options, "allow_empty", "BOOLEAN"))
         schema = resolve_schema(connection, file_format, listing.spelled_paths, options)
         absolute_paths = [file.path for file in listing.files]
-        sizes = [version.size_bytes for version in listing.versions]
-        estimate = estimate_source(connection, file_format, absolute_paths, sizes, schema.columns)
+        sizes = {file.path: file.planned_version.size_bytes for file in listing.files if file.planned_version}
+        estimate = estimate_source(
+            connection, file_format, sizes, estimate_listing_bytes(listing.files), schema.columns
+        )
+        schema_files = add_versions([listing.files[index] for index in schema.resampled_file_indexes])
     except duckdb.Error as error:
         raise translate_duckdb_error(", ".join(paths[:3]), error) from error
-    schema_versions = {absolute_paths[index]: listing.versions[index] for index in schema.resampled_file_indexes}
+    schema_versions = {file.path: file.planned_version or FileVersion(0, 0) for file in schema_files}
     path_digest = xxhash.xxh3_128_hexdigest("\0".join(sorted(map(os.path.normpath, absolute_paths))).encode())
     source = Source(
         format=file_format,
@@ -58,5 +61,7 @@ def resolve_source(
         has_detected_types="columns" not in options,
         call=SourceCall(function_name, tuple(map(make_absolute, paths)), options, path_digest),
         row_groups_per_file=estimate.row_groups_per_file,
+        listed_ns=listing.listed_ns,
+        max_directory_entry_count=listing.max_directory_entry_count,
     )
     return source, listing.files

@@ -1,53 +1,126 @@
-"""Identifies the content of an input file without reading it."""
+"""Identifies the content of input files without opening them (journal/file-catalog.md)."""
 
 import itertools
 import os
-from collections.abc import Sequence
+import stat
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 
-from partita.model.plan import FileVersion
+from partita.model.plan import FileStatus, FileVersion, InputFile
 from partita.storage.file_systems import is_on_network_mount
+from partita.storage.revalidation import revalidate_entry, revalidate_path
 
 _THREAD_COUNT = 32
 _MIN_LISTED_FILE_COUNT = 3
+_ENTRIES_PER_LOOKUP = 64
+"""A metadata server lists about this many entries in the time of one lookup."""
 
 
-def read_file_version(path_or_descriptor: str | int, directory_descriptor: int | None = None) -> FileVersion:
-    status = os.stat(path_or_descriptor, dir_fd=directory_descriptor)
+def read_file_version(path_or_descriptor: str | int) -> FileVersion:
+    status = os.stat(path_or_descriptor)
     return FileVersion(status.st_size, status.st_mtime_ns)
 
 
-def read_file_versions(paths: Sequence[str]) -> list[FileVersion | None]:
-    """paths are absolute. A missing file has no version."""
-    groups = [list(group) for _, group in itertools.groupby(paths, lambda path: path[: path.rfind("/")])]
-    if not paths or not is_on_network_mount(paths[0]):  # Threads would only contend for the GIL.
-        return [version for group in groups for version in _read_directory_versions(group, should_list=False)]
+def read_file_statuses(
+    paths: Sequence[str], max_entry_count: int = 0, check_file: Callable[[str, os.stat_result], None] | None = None
+) -> list[FileStatus | None]:
+    """Returns what the file service holds now, whatever the mount has cached, and None for a missing file.
+
+    paths are absolute, and their directories have up to max_entry_count entries. check_file gets each file's status and
+    a path that does not end in a symbolic link.
+    """
+    groups = [(key, list(group)) for key, group in itertools.groupby(paths, get_directory_prefix)]
+    if not paths or not (is_on_network_mount(paths[0]) or is_on_network_mount(paths[-1])):
+        return [status for key, group in groups for status in _read_directory(key, group, False, check_file)]
+    batches = []
+    for directory, group in groups:
+        size = len(group) if len(group) * _ENTRIES_PER_LOOKUP >= max_entry_count else _MIN_LISTED_FILE_COUNT - 1
+        batches += [(directory, group[start : start + size]) for start in range(0, len(group), size)]
     with ThreadPoolExecutor(_THREAD_COUNT) as pool:
-        results = pool.map(lambda group: _read_directory_versions(group, len(group) >= _MIN_LISTED_FILE_COUNT), groups)
+        for directories in _group_ancestors_by_depth(directory for directory, _ in groups):
+            list(pool.map(revalidate_entry, directories))
+        results = pool.map(lambda batch: _read_directory(batch[0], batch[1], True, check_file), batches)
         return list(itertools.chain.from_iterable(results))
 
 
-def _read_directory_versions(paths: Sequence[str], should_list: bool) -> list[FileVersion | None]:
+def read_directory_inodes(paths: Iterable[str]) -> dict[str, int]:
+    """Returns the inode number of each result of get_directory_prefix, or 0 if that directory is missing."""
+    directories = dict.fromkeys(map(get_directory_prefix, paths))
+    statuses = read_file_statuses([f"{directory}." for directory in directories])
+    return {directory: status.inode if status else 0 for directory, status in zip(directories, statuses, strict=True)}
+
+
+def get_directory_prefix(path: str) -> str:
+    return path[: path.rfind("/") + 1]
+
+
+def describe_version_change(expected: FileVersion, actual: FileVersion) -> str:
+    """Returns "" for equal versions."""
+    if actual == expected:
+        return ""
+    return f"its {'size' if actual.size_bytes != expected.size_bytes else 'modification time'} differs"
+
+
+def find_changes(files: Sequence[InputFile], statuses: Sequence[FileStatus | None], listed_ns: int) -> dict[str, str]:
+    """Describes, by path, each existing file that is no longer as it was listed at Source.listed_ns."""
+    inodes = read_directory_inodes(file.path for file in files if file.directory_inode)
+    changes = {}
+    for file, status in zip(files, statuses, strict=True):
+        if status is None:
+            pass
+        elif file.planned_version:
+            if change := describe_version_change(file.planned_version, status.version):
+                changes[file.path] = change
+        elif not file.directory_inode:
+            pass
+        elif file.directory_inode != inodes[get_directory_prefix(file.path)]:
+            changes[file.path] = "its directory has another inode number"
+        elif status.changed_ns > listed_ns:
+            # The cleanup of the job that wrote an output removes hard links, which sets only the change time.
+            is_committed = file.footer_hash is not None or file.table_file is not None
+            if status.modified_ns > listed_ns or not is_committed:
+                changes[file.path] = "its change time is later than the listing"
+    return changes
+
+
+def _group_ancestors_by_depth(directories: Iterable[str]) -> list[set[str]]:
+    """A cached entry can lead to a directory that has since been renamed."""
+    chains = (itertools.accumulate(directory[:-1].split("/"), "{}/{}".format) for directory in set(directories))
+    return [set(filter(None, level)) for level in itertools.zip_longest(*chains)]
+
+
+def _read_directory(
+    directory: str, paths: Sequence[str], is_remote: bool, check_file: Callable[[str, os.stat_result], None] | None
+) -> list[FileStatus | None]:
     """A listing fetches all attributes in one round trip, whereas FUSE serializes the lookups in a directory.
 
     MooseFS serves them only to the thread that listed, and only while the directory is open.
     """
-    directory = paths[0][: paths[0].rfind("/") + 1]
-    versions: list[FileVersion | None] = [None] * len(paths)
+    statuses: list[FileStatus | None] = [None] * len(paths)
     with ExitStack() as stack, suppress(FileNotFoundError):
         descriptor = os.open(directory, os.O_PATH | os.O_DIRECTORY)
         stack.callback(os.close, descriptor)
-        if should_list:
+        if is_remote and len(paths) >= _MIN_LISTED_FILE_COUNT:
             with suppress(PermissionError):
                 listed_descriptor = os.open(".", os.O_RDONLY, dir_fd=descriptor)
                 stack.callback(os.close, listed_descriptor)
                 os.listdir(listed_descriptor)
         for index, path in enumerate(paths):
+            name = path[len(directory) :]
             try:
-                versions[index] = read_file_version(path[len(directory) :], descriptor)
+                if is_remote:
+                    revalidate_entry(name, descriptor)
+                status = link_status = os.lstat(name, dir_fd=descriptor)
+                if stat.S_ISLNK(status.st_mode):
+                    revalidate_path(target := os.path.realpath(path))
+                    status = os.stat(target)
+                if check_file:
+                    check_file(path if status is link_status else target, status)
             except FileNotFoundError:
-                pass
+                continue
             except OSError as error:
                 raise OSError(error.errno, error.strerror, path) from error
-    return versions
+            changed_ns = max(status.st_ctime_ns, link_status.st_ctime_ns)
+            statuses[index] = FileStatus(status.st_size, status.st_mtime_ns, changed_ns, status.st_ino)
+    return statuses

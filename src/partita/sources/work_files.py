@@ -11,18 +11,20 @@ from partita.storage.layout import GLOB_GUARD_NAME, UNPUBLISHED_DIRECTORY_PATTER
 _HIDDEN_PREFIXES = ("_", ".")
 """Spark, Hive, Flink and PyArrow ignore such names, and keep unfinished attempts and metadata under them."""
 _UPLOAD_SUFFIXES = (".tmp", ".temp", ".part", ".partial", ".incomplete", ".inprogress", ".crdownload", "._COPYING_")
-_SUSPECT_NAME = re.compile(rf"/[_.]|(?:{'|'.join(map(re.escape, _UPLOAD_SUFFIXES))})/")
+_SUSPECT_NAME = re.compile("/(?:[_.]|" + "|".join(f"(?<={re.escape(suffix)}/)" for suffix in _UPLOAD_SUFFIXES) + ")")
 
 
 def refuse_work_files(expansion: Expansion) -> None:
     """A name counts only if a wildcard matches its prefix or suffix, so a glob can still ask for such files."""
-    _refuse_unpublished_files(expansion.paths)
+    _refuse_unpublished_files(expansion)
     if expansion.glob is None:
         return
     literal_length = re.split(r"[*?\[]", expansion.glob)[0].rfind("/") + 1
-    for path in expansion.paths:
-        if _SUSPECT_NAME.search(f"/{path[literal_length:]}/"):
-            for name in _iterate_work_names(expansion.glob, path):
+    for directory, names in expansion.names_by_directory.items():
+        is_suspect = _SUSPECT_NAME.search(f"/{directory[literal_length:]}{'/'.join(names)}/")
+        for path in sorted(directory + name for name in names) if is_suspect else ():
+            is_suspect = _SUSPECT_NAME.search(f"/{path[literal_length:]}/")
+            for name in _iterate_work_names(expansion.glob, path) if is_suspect else ():
                 raise PlanningError(
                     f"{expansion.glob} matches {path}, but a name like {name} marks unfinished or auxiliary files of "
                     "a writer. Remove it, or narrow the glob: '[!_.]*.parquet' skips such names. "
@@ -38,11 +40,11 @@ def _iterate_work_names(glob: str, path: str) -> Iterator[str]:
             yield name
 
 
-def _refuse_unpublished_files(paths: list[str]) -> None:
+def _refuse_unpublished_files(expansion: Expansion) -> None:
     """A ** glob descends into the storage directory of any cluster, where it would read uncommitted output."""
-    directories = filter(UNPUBLISHED_DIRECTORY_PATTERN.search, {path.rpartition("/")[0] for path in paths})
-    for directory in (*directories, *(os.path.dirname(path) for path in paths if path.endswith(GLOB_GUARD_NAME))):
-        raise PlanningError(
-            f"input directory {directory} holds working files of another job. "
-            "Narrow the glob, so that it does not enter the storage directory."
-        )
+    for directory, names in expansion.names_by_directory.items():
+        if UNPUBLISHED_DIRECTORY_PATTERN.search(directory) or GLOB_GUARD_NAME in names:
+            raise PlanningError(
+                f"input directory {directory[:-1]} holds working files of another job. "
+                "Narrow the glob, so that it does not enter the storage directory."
+            )

@@ -31,6 +31,14 @@ def is_network_mounted(directory: str) -> bool:
     return find_file_system(Path(directory).resolve(), read_mount_table()) not in _LOCAL_FILE_SYSTEMS
 
 
+def is_on_same_mount(path: str, other_path: str) -> bool:
+    """Compares the parent directories. A missing one is on no mount."""
+    try:
+        return os.stat(os.path.dirname(path)).st_dev == os.stat(os.path.dirname(other_path)).st_dev
+    except FileNotFoundError:
+        return False
+
+
 def read_mount_table() -> bytes:
     return Path("/proc/self/mounts").read_bytes()
 

@@ -4,6 +4,7 @@ import errno
 import math
 import posixpath
 import time
+import zlib
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, TypeVar
@@ -11,6 +12,7 @@ from typing import Any, TypeVar
 import msgspec
 import xxhash
 
+from partita.model import thresholds
 from partita.model.errors import CorruptRecordError, FormatVersionError
 from partita.model.job import FORMAT_VERSION
 from partita.storage.crash_points import CrashPoint, reach_crash_point
@@ -19,6 +21,7 @@ from partita.storage.layout import TEMPORARY_SUFFIX
 
 Value = TypeVar("Value")
 _MAGIC = b"partita"
+_ZLIB_HEADER = b"\x78\x01"
 _EARLIER_HEADERS = tuple(b"%s %d " % (_MAGIC, version) for version in range(1, FORMAT_VERSION))
 _LOSS_ERRNOS = (errno.EIO, errno.ENXIO, errno.ESTALE, errno.EBADF, errno.EBADMSG, errno.EUCLEAN)
 _UNREADABLE_AFTER_READ_COUNT = 3
@@ -53,13 +56,16 @@ def has_earlier_format(data: bytes) -> bool:
 
 
 def encode_record(record: object) -> bytes:
-    return frame_payload(msgspec.json.encode(record))
+    payload = msgspec.json.encode(record)
+    return frame_payload(zlib.compress(payload, 1) if len(payload) > thresholds.MAX_PLAIN_RECORD_BYTES else payload)
 
 
 def decode_record(path: str, data: bytes, record_type: type[Value] | Any) -> Value:
     """record_type is a class or a union of tagged classes."""
+    if (payload := unframe_payload(path, data)).startswith(_ZLIB_HEADER):
+        payload = zlib.decompress(payload)
     try:
-        record: Value = msgspec.json.decode(unframe_payload(path, data), type=record_type)
+        record: Value = msgspec.json.decode(payload, type=record_type)
     except msgspec.DecodeError as error:
         raise CorruptRecordError(path, str(error)) from error
     return record

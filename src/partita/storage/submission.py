@@ -7,6 +7,7 @@ import time
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from functools import partial
+from operator import attrgetter
 
 import msgspec
 import xxhash
@@ -23,6 +24,9 @@ from partita.storage.function_files import store_function_files
 from partita.storage.interface import Storage, list_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.records import encode_record
+
+_get_file_identity = attrgetter("path", "size_bytes", "footer_hash", "key_range", "table_file")
+"""Without the version, because a resumed job accepts a restored file."""
 
 
 def generate_job_id() -> str:
@@ -47,10 +51,7 @@ def build_job_spec(
     layout.validate_job_id(job_id)
     plan = planned_job.plan
     identity = (FORMAT_VERSION, plan.engine_version, script, settings, plan.sink.path, overwrite, input_identity)
-    listings = [
-        [msgspec.structs.replace(file, planned_version=None) if file.planned_version else file for file in listing]
-        for listing in planned_job.listings
-    ]  # Without the versions, because a resumed job accepts a restored file.
+    listings = [list(map(_get_file_identity, listing)) for listing in planned_job.listings]
     return JobSpec(
         job_id=job_id,
         script=script,

@@ -51,7 +51,7 @@ class ParquetFooter:
 
 
 def read_footer(descriptor: int, size_bytes: int, chunk_bytes: int = 0) -> ParquetFooter:
-    """Raises ValueError if the file does not end in a Parquet footer. chunk_bytes are known not to belong to it."""
+    """Raises ValueError if the file does not end in a Parquet footer. chunk_bytes are expected not to belong to it."""
     byte_count = min(size_bytes, thresholds.FOOTER_READ_BYTES, max(size_bytes - chunk_bytes, TRAILER_BYTES))
     tail = _read_tail(descriptor, size_bytes, byte_count)
     footer_bytes = int.from_bytes(tail[-TRAILER_BYTES : -len(MAGIC)], "little") + TRAILER_BYTES

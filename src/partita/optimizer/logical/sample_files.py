@@ -9,7 +9,7 @@ from partita.ir.context import PlanContext
 from partita.ir.operators import Operator, Scan, transform_bottom_up, walk_operators
 from partita.ir.sampling import select_files
 from partita.ir.sharing import list_shared_ids
-from partita.model.plan import FileSample, InputFile
+from partita.model.plan import FileSample, estimate_listing_bytes
 
 
 def sample_files(root: Operator, context: PlanContext) -> Operator:
@@ -19,11 +19,13 @@ def sample_files(root: Operator, context: PlanContext) -> Operator:
     indexes = {node.source_index for tree in roots for node in walk_operators(tree) if isinstance(node, Scan)}
     if share is None or not indexes:
         return root
-    largest_index = max(sorted(indexes), key=lambda index: _sum_sizes(context.listings[index]))
+    largest_index = max(sorted(indexes), key=lambda index: estimate_listing_bytes(context.listings[index]))
     listing, description = context.listings[largest_index], context.sources[largest_index].description
     file_count = math.ceil(round(share * len(listing), 9)) or 1
     files = tuple(listing[(2 * index + 1) * len(listing) // (2 * file_count)] for index in range(file_count))
-    sample = FileSample(description, file_count, len(listing), _sum_sizes(files), _sum_sizes(listing))
+    total_bytes = estimate_listing_bytes(listing)
+    size_bytes = estimate_listing_bytes(files) or total_bytes * file_count // len(listing)
+    sample = FileSample(description, file_count, len(listing), size_bytes, total_bytes)
     context.notes.append(f"The sample has {file_count:,} of the {len(listing):,} files of {description}")
     omitted_paths = {file.path for file in listing} - {file.path for file in files}
     for index in indexes:
@@ -37,7 +39,3 @@ def sample_files(root: Operator, context: PlanContext) -> Operator:
 
     context.shared.update((key, transform_bottom_up(context.shared[key], update_source)) for key in shared_ids)
     return transform_bottom_up(root, update_source)
-
-
-def _sum_sizes(files: tuple[InputFile, ...]) -> int:
-    return sum(file.planned_version.size_bytes for file in files if file.planned_version)

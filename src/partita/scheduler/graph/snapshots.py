@@ -9,7 +9,9 @@ from partita.scheduler.graph.layout import StageLayout, TaskSpec
 from partita.scheduler.graph.results import ResolvedSet
 
 _MIN_TASK_FILE_COUNT = 8
-_MAX_TASK_FILE_COUNT = 500
+_MAX_TASK_FILE_COUNT = 16_384
+_MAX_DIRECTORY_TASK_COUNT = 48
+"""Each of these tasks lists the directory, because FUSE serializes the lookups in it."""
 _MAX_TASK_COUNT = 20_000
 _TEXT_TASK_BYTES = 64 << 20
 _FIRST_ROUND_FILE_COUNT = 32
@@ -28,10 +30,13 @@ def plan_snapshot_tasks(plan: Plan, source_index: int, start: int = 0) -> list[T
     if has_limited_scan(plan, source_index):
         first_count = _FIRST_ROUND_TEXT_FILE_COUNT if is_text else _FIRST_ROUND_FILE_COUNT
         end = min(end, start * _FILE_GROWTH_FACTOR or first_count)
-    step = min(max(math.isqrt(4 * end), _MIN_TASK_FILE_COUNT), _MAX_TASK_FILE_COUNT)
+    step = max(math.isqrt(4 * end), _MIN_TASK_FILE_COUNT)
     if is_text:  # These files are read completely.
         step = min(step // 4, _TEXT_TASK_BYTES * source.file_count // max(source.estimated_bytes, 1))
         step = max(step, end // _MAX_TASK_COUNT, 1)
+    else:
+        directory_step = min(source.max_directory_entry_count, end) // _MAX_DIRECTORY_TASK_COUNT
+        step = min(max(step, directory_step), _MAX_TASK_FILE_COUNT)
     ranges = [(index, min(index + step, end)) for index in range(start, max(end, 1), step)]
     return [
         TaskSpec(KeyRange(first, last if last < source.file_count else ROUTING_KEY_COUNT), last - first)

@@ -1,0 +1,194 @@
+import os
+import shutil
+import time
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from partita.client.request import JobRequest
+from partita.execution.scan import snapshot_task
+from partita.execution.scan.content_check import ContentChecker
+from partita.model import thresholds
+from partita.model.errors import PermanentTaskError
+from partita.model.settings import JobSettings
+from tests.support.in_process_cluster import InProcessCluster
+
+FILE_COUNT = 20
+CLOCK_TICK_SECONDS = 0.03
+
+
+class Workspace:
+    """File i holds the value i. opened_names has the files that the snapshot of the last job opened."""
+
+    def __init__(self, directory, monkeypatch):
+        self.directory, self.input_directory = directory, directory / "input"
+        self.cluster = InProcessCluster(directory / "storage")
+        self.opened_names, self._job_count = [], 0
+        open_version = snapshot_task.open_version
+
+        def record_open(path, *arguments):
+            self.opened_names.append(Path(path).stem)
+            return open_version(path, *arguments)
+
+        monkeypatch.setattr(snapshot_task, "open_version", record_open)
+        for index in range(FILE_COUNT):
+            self.write_file(f"{index:02}", index)
+
+    def write_file(self, name, value):
+        self.input_directory.mkdir(exist_ok=True)
+        pq.write_table(pa.table({"x": [value], "y": [0]}), path := self.get_path(name), compression="none")
+        return path
+
+    def get_path(self, name):
+        return self.input_directory / f"{name}.parquet"
+
+    def submit_query(self, pattern="*.parquet", column="x", **options):
+        time.sleep(CLOCK_TICK_SECONDS)
+        self.opened_names.clear()
+        self._job_count += 1
+        query = f"SELECT {column} AS x FROM '{self.input_directory}/{pattern}'"
+        script = f"COPY ({query}) TO '{self.directory}/output{self._job_count}' (FORMAT parquet)"
+        job = self.cluster.submit_request(JobRequest(script, JobSettings(), **options))
+        time.sleep(CLOCK_TICK_SECONDS)
+        return job
+
+    def run_job(self, job):
+        self.cluster.run_job(job)
+        return sorted(pq.read_table(job.spec.output_path)["x"].to_pylist())
+
+    def run_query(self, *arguments, **options):
+        return self.run_job(self.submit_query(*arguments, **options))
+
+    def list_catalogs(self):
+        return list(self.directory.glob("storage/state/catalog*"))
+
+
+@pytest.fixture
+def workspace(tmp_path, monkeypatch):
+    return Workspace(tmp_path, monkeypatch)
+
+
+@pytest.fixture
+def large_workspace(workspace, monkeypatch):
+    """Only the files 00, 09 and 19 get a planned version."""
+    monkeypatch.setattr(thresholds, "MAX_VERSIONED_FILE_COUNT", 2)
+    return workspace
+
+
+def rewrite_with_same_version(workspace, name, value):
+    status = workspace.get_path(name).stat()
+    path = workspace.write_file(name, value)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    assert path.stat().st_size == status.st_size
+
+
+def test_only_new_and_changed_files_are_opened(workspace):
+    assert workspace.run_query() == list(range(20)) and len(workspace.opened_names) == 20
+    assert workspace.run_query() == list(range(20)) and workspace.opened_names == []
+    workspace.write_file("05a", 20)
+    workspace.get_path("00").unlink()
+    workspace.get_path("03").chmod(0o640)
+    rewrite_with_same_version(workspace, "01", 21)
+    assert workspace.run_query() == list(range(2, 22)) and sorted(workspace.opened_names) == ["01", "03", "05a"]
+    assert workspace.run_query() == list(range(2, 22)) and workspace.opened_names == []
+    assert len(workspace.list_catalogs()) == 1
+
+
+def test_another_glob_uses_the_catalog_and_keeps_it(workspace):
+    workspace.run_query()
+    assert workspace.run_query("?7.parquet") == [7, 17] and workspace.opened_names == []
+    assert workspace.run_query() == list(range(20)) and workspace.opened_names == []
+
+
+@pytest.mark.parametrize("name", ["index", "blocks"])
+@pytest.mark.parametrize("damage", ["remove", "truncate", "flip"])
+def test_damaged_catalog_is_replaced(workspace, name, damage):
+    workspace.run_query()
+    path = workspace.list_catalogs()[0] / name
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.unlink() if damage == "remove" else path.write_bytes(content if damage == "flip" else content[:30])
+    assert workspace.run_query() == list(range(20)) and workspace.opened_names
+    assert workspace.run_query() == list(range(20)) and workspace.opened_names == []
+
+
+def test_content_check_of_another_column_is_repeated(workspace):
+    workspace.write_file("07", 7.5)
+    assert workspace.run_query(column="y") == [0] * 20
+    with pytest.raises(PermanentTaskError, match=r"07\.parquet"):
+        workspace.run_query(column="x")
+
+
+def test_skipped_file_is_not_recorded_as_checked(workspace):
+    workspace.write_file("07", 7.5)
+    assert len(workspace.run_query(max_bad_files=1)) == 19
+    with pytest.raises(PermanentTaskError, match=r"07\.parquet"):
+        workspace.run_query()
+
+
+def test_unchanged_text_file_is_checked_once(workspace, monkeypatch):
+    (workspace.input_directory / "a.csv").write_text("x\n1\n2\n")
+    assert workspace.run_query("a.csv") == [1, 2]
+    monkeypatch.delattr(ContentChecker, "check_text_file")
+    assert workspace.run_query("a.csv") == [1, 2]
+
+
+def test_racily_clean_file_is_opened_again(workspace, monkeypatch):
+    time.sleep(CLOCK_TICK_SECONDS)
+    changed_ns = workspace.write_file("07", 7).stat().st_ctime_ns
+    monkeypatch.setattr(snapshot_task, "_read_earlier_time", lambda *arguments: changed_ns)
+    workspace.run_query()
+    workspace.run_query()
+    assert workspace.opened_names == ["07"]
+
+
+def replace_directory(workspace):
+    workspace.input_directory.rename(workspace.directory / "old")
+    (workspace.directory / "copy").rename(workspace.input_directory)
+
+
+def retarget_symlink(workspace):
+    workspace.get_path("07").unlink()
+    workspace.get_path("07").symlink_to(workspace.directory / "copy/08.parquet")
+
+
+@pytest.mark.parametrize("clock_skew_seconds", [-3600, 3600])
+@pytest.mark.parametrize(
+    "change_input",
+    [
+        lambda workspace: workspace.write_file("07", 70),
+        lambda workspace: rewrite_with_same_version(workspace, "07", 70),
+        lambda workspace: (workspace.directory / "copy/08.parquet").rename(workspace.get_path("07")),
+        replace_directory,
+        retarget_symlink,
+    ],
+)
+def test_change_after_a_large_listing_fails_the_job(large_workspace, change_input, clock_skew_seconds, monkeypatch):
+    shutil.copytree(large_workspace.input_directory, large_workspace.directory / "copy")
+    time_ns = time.time_ns
+    monkeypatch.setattr(time, "time_ns", lambda: time_ns() + clock_skew_seconds * 10**9)
+    assert large_workspace.run_query() == list(range(20))
+    job = large_workspace.submit_query()
+    assert job.store.read_listings()[0][7].planned_version is None
+    change_input(large_workspace)
+    with pytest.raises(PermanentTaskError, match="changed after the job started"):
+        large_workspace.run_job(job)
+
+
+def test_large_listing_ignores_later_files_and_skips_a_removed_one(large_workspace):
+    job = large_workspace.submit_query(max_bad_files=1)
+    large_workspace.write_file("05a", 20)
+    large_workspace.get_path("13").unlink()
+    assert large_workspace.run_job(job) == [*range(13), *range(14, 20)]
+
+
+def test_job_with_a_large_listing_resumes_after_a_file_is_restored(large_workspace):
+    large_workspace.get_path("07").write_bytes(b"truncated")
+    job = large_workspace.submit_query()
+    with pytest.raises(PermanentTaskError, match=r"07\.parquet"):
+        large_workspace.run_job(job)
+    large_workspace.write_file("07", 7)
+    job.resume()
+    assert large_workspace.run_job(job) == list(range(20))
