@@ -9,6 +9,7 @@ from partita.model.assignment import Assignment, Attempt
 from partita.model.job import CorruptTaskRecord, JobHistory, TaskCommit, TaskManifest, TaskRecord
 from partita.model.status import JobStatus
 from partita.scheduler.graph.task_builder import list_intermediate_files
+from tests.simulation.client_cache import ClientCache
 from tests.simulation.faulty_storage import STORAGE_DIRECTORY
 from tests.simulation.file_system import Directory, File
 from tests.simulation.kernel import Violation
@@ -59,6 +60,9 @@ class Checker:
     def get_last_decision(self, job_id: str) -> dict:
         return (self.read_decisions(job_id) or [{"type": "resume"}])[-1]
 
+    def get_commit_id(self, output_path: str) -> str | None:
+        return self._occupants.get(output_path, (None, None))[1]
+
     def record_dispatch(self, assignment: Assignment, driver_started_at: float) -> None:
         attempt = assignment.attempt
         if attempt.attempt_id in self._dispatches:
@@ -76,12 +80,14 @@ class Checker:
             if file.path.startswith("../"):
                 self._world.counters["run compacted" if "-run" in attempt.task_id else "run read"] += 1
 
-    def check_execution(self, assignment: Assignment) -> None:
+    def check_execution(self, assignment: Assignment, cache: ClientCache | None) -> None:
         """A driver cannot know what a concurrent driver's attempts commit, but must find what was there before it."""
         path = self._get_record_path(assignment.attempt.job_id, assignment.attempt)
         driver_started_at, dispatched_at = self._dispatches[assignment.attempt.attempt_id]
         known_at = driver_started_at if self.allows_recomputation else dispatched_at
         is_reachable = not self._world.counters["unmounted"] and self._find(path) is not None
+        if is_reachable and cache and cache.hides_name(self._file_system.resolve(f"{STORAGE_DIRECTORY}/{path}")):
+            known_at = driver_started_at  # No call of this worker can show it the record.
         if self._confirmed_at.get(path, known_at) < known_at and is_reachable and path not in self.damaged_paths:
             raise Violation(f"P3: {assignment.attempt} runs although its task was committed")
 
@@ -195,10 +201,19 @@ class Checker:
                 self._check_removal(path, changed_paths)
                 directory = self._output_directories[path]
                 self._cached_outputs.append((directory, set(directory.entries), self._world.kernel.now + 60))
+            if current is not None and changed_paths[-1:] == (path,):
+                self._check_update(*current)
             if current is not None:
                 self._occupants[path], self._output_directories[path] = current, self._file_system.find(path)
                 self._visible_commit_ids.add(current[1])
                 self._check_job(current[0], current[1])
+
+    def _check_update(self, job_id: str, commit_id: str) -> None:
+        if (expected := self._world.jobs[job_id].spec.preconditions.commit_id) is not None:
+            self._world.counters["in-place update"] += 1
+            files = [item.entries.get("_manifest.json") for owner, _, item in self._backups if owner == commit_id]
+            if (actual := [json.loads(file.data)["commit_id"] for file in files if file]) != [expected]:
+                raise Violation(f"P2: {job_id} read commit {expected}, but replaced {actual}")
 
     def _read_output(self, path: str) -> tuple[str, str] | None:
         directory = self._file_system.find(path)

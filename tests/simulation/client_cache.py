@@ -38,6 +38,10 @@ class ClientCache:
             self._count_stale_hit(f"stale {cached[2]}")
         return cached[0]
 
+    def hides_name(self, entry: Entry) -> bool:
+        _, expires_at, kind = self._values.get(entry, (None, 0.0, ""))
+        return kind == "negative entry" and expires_at > self._kernel.now and not self.can_revalidate
+
     def invalidate(self, entry: Entry) -> None:
         """For this mount's own successful change. One that returned an error leaves the cache as it was."""
         self._values.pop(entry, None)

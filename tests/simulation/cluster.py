@@ -2,6 +2,9 @@
 
 import re
 
+from msgspec.structs import replace
+
+from partita.model.job import Preconditions
 from partita.model.settings import JobSettings
 from partita.storage.layout import STATE_DIRECTORY, TOP_LEVEL_DIRECTORIES
 from partita.storage.submission import build_job_spec
@@ -16,7 +19,7 @@ from tests.simulation.world import OUTPUT_DIRECTORY, SimulatedJob, World
 
 _RESTART_SECONDS = 1.0
 _SETTLE_TIMEOUT_SECONDS = 1500.0
-_TAKEN_PATH = re.compile("already exists|is inside the Partita output|Permission denied")
+_TAKEN_PATH = re.compile("already exists|is inside the Partita output|Permission denied|that this job read")
 _MAX_LATE_DECISION_COUNT = 6
 """Three failures and resumes. Under a short stall timeout, each unreadable file may cost one."""
 
@@ -63,6 +66,14 @@ class Cluster:
         self.world.jobs[job_id] = SimulatedJob(spec, workload)
         self.world.counters[f"{workload.shape} plan"] += 1
         return job_id
+
+    def add_update(self, output_name: str) -> None:
+        """Submit a job that has read the output that is visible now, and replaces it."""
+        if commit_id := self.checker.get_commit_id(f"{OUTPUT_DIRECTORY}/{output_name}"):
+            job = self.world.jobs[job_id := self.add_job(output_name, overwrite=True)]
+            spec = replace(job.spec, preconditions=Preconditions(commit_id))
+            self.world.jobs[job_id] = SimulatedJob(spec, job.workload)
+            self.clients.submit_job(job_id)
 
     def find_driver(self) -> Driver | None:
         """The driver that the latest epoch record names, if it is alive."""

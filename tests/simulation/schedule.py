@@ -4,6 +4,7 @@ import traceback
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from typing import NamedTuple
 from unittest import mock
 
@@ -59,6 +60,8 @@ def _run_jobs_under_faults(world: World) -> None:
         kernel.call_later(random.random() * 2, None, lambda job_id=job_id: cluster.clients.submit_job(job_id))
     duration_seconds = random.choice([5.0, 15.0, 40.0])
     FaultInjector(cluster).start_faults(profile, duration_seconds)
+    for _ in range(2 * (output_names == "a a")):
+        kernel.call_later(4.9, None, partial(cluster.add_update, "a"))
     kernel.run_until(kernel.now + duration_seconds)
     cluster.wait_until_settled()
     # Paused nodes and delayed operations now act on the finished jobs.
