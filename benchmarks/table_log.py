@@ -1,7 +1,7 @@
 """Times the log of a large Delta table over many nights. No data file exists.
 
-Each night gives some files a new deletion vector and replaces others. The entries are dated as one a day until today, so
-the last checkpoint holds a full retention period of tombstones.
+Each night gives some files a new deletion vector and replaces others. The entries are dated as one a day until today,
+so the last checkpoint holds a full retention period of tombstones.
 """
 
 import argparse
@@ -104,7 +104,12 @@ def main() -> None:
             steps = ["checkpoint", "replay", "job id"]
             if version == arguments.nights:
                 steps = ["replay", *steps, "vacuum"]
-            print(*results, *(pool.submit(time_step, step, path, version).result() for step in steps), sep="; ", flush=True)
+            print(
+                *results,
+                *(pool.submit(time_step, step, path, version).result() for step in steps),
+                sep="; ",
+                flush=True,
+            )
             for expired_path in Path(path, log.LOG_DIRECTORY).glob(f"{version - 10:020}.*"):  # To save disk space.
                 expired_path.unlink()
 

@@ -168,3 +168,10 @@ def test_timestamp_with_another_utc_flag_is_not_shifted(path, table_zone, file_z
     assert copy_table(path, "SET TimeZone = 'UTC';") == build_rows(table_zone).to_pylist()
     with pytest.raises(PartitaError, match="SET TimeZone = 'UTC'"):
         copy_table(path, TOKYO)
+
+
+def test_max_deleted_rows_counts_files_without_statistics(path):
+    write_deltalake(path, pa.table({"id": range(10)}))
+    edit_first_entry(path, '"stats":', '"unused":')
+    with pytest.raises(PlanningError, match="delete 9 of the 10 rows"):
+        TableJob("SELECT 1 AS id", path, max_deleted_percent=50).commit()

@@ -18,6 +18,7 @@ from partita.storage.delta import publish
 from partita.storage.garbage_collection import collect_garbage
 from partita.storage.job_store import JobStore
 from tests.support.cluster import Cluster, wait_until
+from tests.support.command import run_command
 from tests.support.delta import SimulatedCrash, TableJob, read_with_deltalake
 
 EXPIRING_LOG = {"delta.logRetentionDuration": "interval 0 days"}
@@ -247,3 +248,34 @@ def test_driver_writes_a_checkpoint_after_the_tenth_version(session, path):
     for version in range(10):
         (path / f"_delta_log/{version:020}.json").unlink()
     assert read_ids(path) == list(range(11))
+
+
+def test_job_that_lost_to_a_local_run_with_its_id_is_not_run_again(session, path, monkeypatch):
+    def append_row(target):
+        target.sql("SELECT 1 AS id").write_delta(path, append=True, job_id="tuesday")
+
+    def submit_job(*arguments):
+        monkeypatch.undo()
+        with partita.connect(slots=1) as local_session:
+            append_row(local_session)
+        return partita.client.submission.submit_job(*arguments)
+
+    monkeypatch.setattr("partita.client.submission.submit_job", submit_job)
+    with pytest.raises(partita.JobFailedError, match="another writer committed it first"):
+        append_row(session)
+    append_row(session)
+    assert read_ids(path) == [1]
+
+
+def test_command_limits_deleted_rows_and_finds_a_local_job_id(cluster, path):
+    def write_table(row_count, *options, exit_code=0):
+        script_path = path.with_name("job.sql")
+        script_path.write_text(f"COPY (FROM range({row_count}) AS t(id)) TO '{path}' (FORMAT parquet)")
+        return run_command("run", script_path, "--output-format=delta", "--overwrite", *options, exit_code=exit_code)
+
+    storage_option = f"--storage={cluster.storage.directory}"
+    write_table(4, "--slots=1", "--job-id=first")
+    assert "was committed earlier" in write_table(4, storage_option, "--job-id=first").stderr
+    assert "delete 4 of the 4 rows" in write_table(0, storage_option, "--max-deleted-rows=99.5%", exit_code=1).stderr
+    assert "from 0 to 100" in write_table(0, storage_option, "--max-deleted-rows=nan", exit_code=2).stderr
+    assert read_ids(path) == [0, 1, 2, 3]

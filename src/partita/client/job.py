@@ -160,7 +160,7 @@ class JobClient:
         return find_replaced_files(PlannedJob(self.store.read_plan(), self.store.read_listings()))
 
     def mark_unreported(self) -> None:
-        if self.spec.input_digest:
+        if self.spec.input_digest and self.spec.user == get_user_name():
             add_unreported_job(self.storage, self.spec)
 
     def mark_reported(self, is_committed: bool = False) -> None:

@@ -86,9 +86,13 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
 def _find_named_job(storage: PosixStorage, request: JobRequest, script: Script) -> Submission | JobStatus | None:
     if request.job_id is None:
         return None
-    if job := _find_job(storage, request.job_id):
-        return _repeat_named_job(job, request, script)
-    return find_applied_request(storage, request, script.output_path, request.job_id)
+    job = _find_job(storage, request.job_id)
+    # A job fails if a run with its id in another storage directory commits first.
+    if (job is None or job.store.read_history().job_state == "failed") and (
+        status := find_applied_request(storage, request, script.output_path, request.job_id)
+    ):
+        return status
+    return _repeat_named_job(job, request, script) if job else None
 
 
 def _find_repeated_job(

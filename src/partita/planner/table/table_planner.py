@@ -27,7 +27,7 @@ from partita.optimizer.incremental.rewrite import build_table_plan, divide_query
 from partita.planner.table.stored_rows import describe_table_files, find_table_state, select_comparable_files
 from partita.storage.delta import features
 from partita.storage.delta.schema import build_fields, check_partition_type
-from partita.storage.delta.snapshot import read_latest_snapshot
+from partita.storage.delta.snapshot import add_missing_row_counts, read_latest_snapshot
 from partita.storage.posix import PosixStorage
 
 _FILE_SIZES = (32 << 20, 1 << 30)
@@ -56,6 +56,8 @@ class TablePlanner:
         self._operation: TableOperation = "create"
         if self._snapshot is not None:
             features.check_writable(self._snapshot, self._options.append)
+            if self._options.max_deleted_percent is not None:
+                self._snapshot = add_missing_row_counts(self._storage, self._snapshot)
             if not features.allows_deletion_vectors(self._snapshot):
                 self._options = replace(self._options, purge_deleted=True)
             self._operation = "append" if self._options.append else "rewrite"

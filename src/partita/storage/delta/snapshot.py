@@ -1,10 +1,12 @@
 """The state of a table at one version: the last checkpoint and the later entries, reconciled."""
 
+import dataclasses
 import json
 import posixpath
 from collections.abc import Iterator
-from dataclasses import dataclass
 from urllib.parse import unquote
+
+from msgspec.structs import replace
 
 from partita.model.errors import PlanningError
 from partita.model.table import DeletionVector, TableFile
@@ -13,7 +15,7 @@ from partita.storage.delta.actions import Json, LogFileContent, decode_checkpoin
 from partita.storage.interface import Storage, translate_storage_errors
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class TableSnapshot:
     path: str
     version: int
@@ -55,6 +57,23 @@ def read_snapshot(storage: Storage, table_path: str, version: int, *, includes_f
             return _replay_log(table, absolute_path, version, includes_files)
         except (ValueError, KeyError) as error:
             raise PlanningError(f"cannot read version {version} of the Delta table {absolute_path}: {error}") from error
+
+
+@translate_storage_errors()
+def add_missing_row_counts(storage: Storage, snapshot: TableSnapshot) -> TableSnapshot:
+    """Reads the footers of the files that another program has logged without statistics."""
+
+    def count_rows(file: TableFile) -> TableFile:
+        import pyarrow.parquet as pq
+
+        path = log.resolve_log_path(snapshot.path, file.log_path)
+        try:
+            return replace(file, row_count=pq.read_metadata(path).num_rows)
+        except (FileNotFoundError, ValueError) as error:
+            raise PlanningError(f"cannot count the rows of {path}: {error}") from error
+
+    counted = iter(storage.run_parallel(count_rows, [file for file in snapshot.files if not file.row_count]))
+    return dataclasses.replace(snapshot, files=tuple(f if f.row_count else next(counted) for f in snapshot.files))
 
 
 def _replay_log(table: Storage, table_path: str, version: int, includes_files: bool) -> TableSnapshot:

@@ -63,6 +63,8 @@ def remove_unneeded_files(table: Storage, cutoff_time: float) -> VacuumReport:
     # Listed first, so that none belongs to a table that later took this path.
     directory_names = list_if_present(table, log.DATA_DIRECTORY)
     versions = log.list_versions(table, "")
+    # An entry before a gap was linked again after it had expired.
+    versions = [item for index, item in enumerate(versions) if versions[-1] - item == len(versions) - 1 - index]
     latest = read_snapshot(table, "", versions[-1])
     check_writable(latest, is_append=True)
     table.sync_directory(log.LOG_DIRECTORY)  # The writer of the latest entry may not have made it durable yet.
