@@ -1,0 +1,41 @@
+"""A job that must not replace a Parquet output after all keeps it, and says where."""
+
+import errno
+import re
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from partita.model.errors import StorageUnavailableError
+from partita.model.job import Preconditions
+from partita.storage.committer import publish_output
+from partita.storage.job_store import JobStore
+from partita.storage.reserve import write_reserved_decisions
+from tests.support.intercepted_storage import fail_before, intercept_once, run_before
+from tests.support.jobs import commit_intent, commit_job, create_job, read_values
+
+
+def read_backup(history):
+    return read_values(Path(re.search(r"is kept in (.*)\.$", history.failure_message)[1]))
+
+
+def test_update_fails_if_another_job_commits_between_its_check_and_its_rename(storage, store, output_path):
+    preconditions = Preconditions(commit_job(store, [1]).published_commit_id)
+    update, other = (create_job(storage, name, output_path, overwrite=True) for name in ("update", "other"))
+    client = intercept_once(storage, "rename", "replaced-", run_before(lambda: commit_job(other, [2])))
+    spec = replace(update.read_spec(), preconditions=preconditions)
+    assert read_backup(publish_output(JobStore(client, "update"), spec, commit_intent(update, [3]))) == [2]
+
+
+@pytest.mark.parametrize("name", [".reason", "decision-1"])
+def test_failure_on_a_full_file_system_names_the_backup(storage, store, output_path, name):
+    commit_job(store, [1])
+    write_reserved_decisions(storage)
+    job = create_job(storage, "new", output_path, overwrite=True)
+    spec, history = job.read_spec(), commit_intent(job, [2])
+    for fault in (("rename", "../", errno.EIO), ("write_file", name, errno.ENOSPC)):
+        with pytest.raises(StorageUnavailableError):
+            publish_output(JobStore(intercept_once(storage, *fault[:2], fail_before(fault[2])), "new"), spec, history)
+        (output_path / "other").mkdir(parents=True, exist_ok=True)
+    assert read_backup(publish_output(job, spec, history)) == [1]
