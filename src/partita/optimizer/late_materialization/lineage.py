@@ -19,6 +19,7 @@ from partita.ir.sharing import calls_python, copy_operator, share_operator
 from partita.ir.types import INTEGER, ScalarType, contains_type
 from partita.ir.widths import estimate_input_width
 from partita.model import thresholds
+from partita.model.plan import ROW_GROUP_ID_COLUMN
 from partita.optimizer.estimates import estimate_width
 from partita.optimizer.late_materialization.row_flow import list_row_inputs, read_shared_attribute, replace_row_input
 
@@ -93,7 +94,8 @@ class _Tracer:
         match operator:
             case Scan() if operator.source.format == "parquet":
                 scan, position = add_scan_position(operator, self.context)
-                return _start_lineage(scan, position, tuple(a for a in scan.outputs if a != position))
+                stored = tuple(a for a in scan.outputs if a != position and a.name != ROW_GROUP_ID_COLUMN)
+                return _start_lineage(scan, position, stored)
             case Fetch():
                 return _start_lineage(operator, operator.position, operator.fetched)
             case Project():

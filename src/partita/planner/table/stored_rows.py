@@ -1,12 +1,14 @@
 """Finds the files of a table whose rows a refresh can compare with the query's."""
 
+import itertools
 from collections.abc import Sequence
 
+from partita.model import thresholds
 from partita.model.plan import InputFile, Source
 from partita.model.table import REWRITTEN_COLUMN, TableFile, TableState
 from partita.storage.delta import log
 from partita.storage.delta.snapshot import TableSnapshot
-from partita.storage.interface import translate_storage_errors
+from partita.storage.interface import list_if_present, translate_storage_errors
 from partita.storage.posix import PosixStorage
 
 
@@ -25,7 +27,7 @@ def find_table_state(storage: PosixStorage, snapshot: TableSnapshot) -> TableSta
 
 @translate_storage_errors()
 def select_comparable_files(storage: PosixStorage, files: Sequence[TableFile], file_tag: str) -> list[TableFile]:
-    """Returns the files that have file_tag and their logged size. A refresh replaces the rows of all others."""
+    """Returns the files that have file_tag and are intact. A refresh replaces the rows of all others."""
 
     def is_intact(file: TableFile) -> bool:
         try:
@@ -33,12 +35,13 @@ def select_comparable_files(storage: PosixStorage, files: Sequence[TableFile], f
         except FileNotFoundError:
             return False
 
-    tagged_files = [file for file in files if file.log_path.endswith(f"-{file_tag}{log.DATA_SUFFIX}")]
-    return [
-        file
-        for file, is_kept in zip(tagged_files, storage.run_parallel(is_intact, tagged_files), strict=True)
-        if is_kept
-    ]
+    files = [file for file in files if file.log_path.endswith(f"-{file_tag}{log.DATA_SUFFIX}")]
+    if len(files) <= thresholds.MAX_CHECKED_TABLE_FILE_COUNT:
+        return list(itertools.compress(files, storage.run_parallel(is_intact, files)))
+    directories = list({file.log_path.rpartition("/")[0] for file in files})
+    listings = storage.run_parallel(lambda directory: list_if_present(storage, directory), directories)
+    paths = {f"{directory}/{name}" for directory, names in zip(directories, listings, strict=True) for name in names}
+    return [file for file in files if file.log_path in paths]
 
 
 def describe_table_files(
