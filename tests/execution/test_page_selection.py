@@ -149,6 +149,7 @@ def test_selected_pages_have_the_values_that_duckdb_reads(tmp_path, monkeypatch,
     generator = random.Random(seed)
     monkeypatch.setattr(file_systems, "_is_network_directory", lambda _: seed % 2 == 0)
     monkeypatch.setattr(thresholds, "DECODED_BATCH_BYTES", generator.choice([20_000, 3 << 20]))
+    monkeypatch.setattr(thresholds, "MIN_TEXT_CHUNK_BYTES", 0 if seed % 3 else 1 << 30)
     write_file = [write_with_pyarrow, write_with_polars, write_with_duckdb][max(seed % 5 - 2, 0)]
     row_count = 2200 if write_file is write_with_duckdb else 400
     table = generate_table(generator, 2 * row_count)

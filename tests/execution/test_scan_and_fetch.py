@@ -146,6 +146,23 @@ def test_batches_of_a_wide_row_group_among_narrow_ones_stay_small(tmp_path, comp
         assert relation.is_streamed and sum(sizes) > 60e6 and max(sizes) < 30e6
 
 
+@pytest.mark.parametrize("is_list", [False, True])
+def test_batches_of_a_large_dictionary_stay_small(tmp_path, is_list):
+    dictionary = pa.array([f"notice {index:03} " * 200 for index in range(200)])
+    values = pa.DictionaryArray.from_arrays(np.random.default_rng(0).integers(0, 200, 50_000, np.int32), dictionary)
+    column = pa.ListArray.from_arrays(range(0, 50_001, 10), values) if is_list else values
+    pq.write_table(pa.table({"x": column}), tmp_path / "a.parquet", store_schema=False, write_statistics=False)
+    with SnapshotSource(tmp_path).open_relation(["x"]) as (_, relation):
+        sizes = [batch.nbytes for batch in relation.read_batches()]
+    assert sum(sizes) > 100e6 and max(sizes) < 10e6
+
+
+def test_truncated_bounds_do_not_hide_the_width_of_dictionary_entries(tmp_path):
+    rows = "SELECT repeat(md5((id % 3)::VARCHAR), 300) AS x FROM range(3000) AS ids(id)"
+    duckdb.execute(f"COPY ({rows}) TO '{tmp_path}/a.parquet'")
+    assert SnapshotSource(tmp_path).source.estimated_column_widths["x"] == pytest.approx(9600, rel=0.1)
+
+
 def test_a_retry_finds_adjacent_large_rows_by_their_pages(tmp_path):
     chunks = [pa.array([["small"]] * 20_000), *[pa.array([["large" * 400_000]])] * 30, pa.array([["small"]] * 20_000)]
     write_row_groups(tmp_path / "a.parquet", "x", [pa.chunked_array(chunks)], use_dictionary=False)
@@ -157,9 +174,9 @@ def test_a_retry_finds_adjacent_large_rows_by_their_pages(tmp_path):
 
 
 def test_decoders_read_pages_on_the_task_s_thread(tmp_path, monkeypatch):
-    def record_read(self, start, end):
+    def record_read(self, start, end, **options):
         reads.append((threading.current_thread(), end - start))
-        return read_range(self, start, end)
+        return read_range(self, start, end, **options)
 
     reads, read_range = [], ParquetInput.read_range
     monkeypatch.setattr(ParquetInput, "read_range", record_read)

@@ -33,7 +33,7 @@ def decode_file(content):
     row_count, end = metadata.num_rows, 4 + chunk.total_compressed_size
     arrays = text_reader.decode_text_chunk(
         lambda start, end: pa.py_buffer(content)[start:end],
-        ColumnChunk("text", 0, 4, end, chunk.compression, row_count, row_count, 0, 0, True, end),
+        ColumnChunk("text", 0, 4, 4, end, chunk.compression, row_count, row_count, 0, 0, False, True),
         metadata.schema.column(0).max_definition_level > 0,
     )
     column = pa.chunked_array(list(map(validate_string_views, arrays)))

@@ -63,9 +63,10 @@ MIN_COMPRESSED_PAGE_BYTES = 16 << 10
 """Reading the headers of smaller pages one by one costs more than reading the whole chunk."""
 MIN_TEXT_VALUE_BYTES = 512
 """For values with fewer bytes on average, the work per value costs more than the copies that it saves."""
+MIN_TEXT_CHUNK_BYTES = 256 << 10
 MAX_WHOLE_PAGE_BYTES = 16 << 20
 PAGE_PIECE_BYTES = 4 << 20
-"""A larger page is decompressed in pieces, unless its codec is Snappy. PyArrow may put 1,024 documents into one."""
+"""A larger page is decompressed in pieces, unless its codec is Snappy or LZ4."""
 
 # Exchanges
 MAX_EXCHANGE_BLOCK_BYTES = 256 << 10

@@ -24,10 +24,11 @@ _LEAF_STATISTICS_SQL = """
 SELECT path_in_schema, min(type), sum(if(column_id = 0, row_group_num_rows, 0)), sum(num_values),
     sum(total_uncompressed_size), sum(num_values - coalesce(stats_null_count, 0)),
     bool_and(contains(encodings, 'DICTIONARY')), bool_or(contains(encodings, 'DELTA_BYTE_ARRAY')),
-    avg(
+    avg(greatest(
         coalesce(strlen(stats_min_value), strlen(stats_min), omitted_length)
-        + coalesce(strlen(stats_max_value), strlen(stats_max), omitted_length)
-    ) / 2,
+            + coalesce(strlen(stats_max_value), strlen(stats_max), omitted_length),
+        CASE WHEN NOT (min_is_exact AND max_is_exact) THEN 2 * entry_length END
+    )) / 2,
     1 + coalesce(
         max(TRY_CAST(stats_max_value AS HUGEINT)) FILTER (is_integer)
             - min(TRY_CAST(stats_min_value AS HUGEINT)) FILTER (is_integer),
@@ -39,7 +40,11 @@ FROM (
         -- The bounds are text, and a DECIMAL has the physical type of an integer.
         type IN ('INT32', 'INT64') AND NOT contains(stats_max_value, '.') AS is_integer,
         -- PyArrow omits a longer bound from statistics that it otherwise writes.
-        CASE WHEN stats_null_count < num_values THEN least(4096, total_uncompressed_size) END AS omitted_length
+        CASE WHEN stats_null_count < num_values THEN least(4096, total_uncompressed_size) END AS omitted_length,
+        -- Other writers truncate it. Without a distinct count, n bits per value suggest 2**n dictionary entries.
+        total_compressed_size - (data_page_offset - nullif(dictionary_page_offset, 0)) AS index_bytes,
+        (total_uncompressed_size - index_bytes)
+            / coalesce(nullif(stats_distinct_count, 0), 2 ** least(8 * index_bytes / num_values, 32)) AS entry_length
     FROM parquet_metadata({path_list})
 )
 GROUP BY path_in_schema ORDER BY path_in_schema ASC

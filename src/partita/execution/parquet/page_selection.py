@@ -126,7 +126,7 @@ def _get_row_count(chunk: ColumnChunk, header: PageHeader) -> int | None:
         return 0
     if not chunk.is_repeated:
         return header.value_count
-    return header.get_detail(pages.V2_ROW_COUNT) if header.type == pages.DATA_PAGE_V2 else None
+    return header.details[pages.V2_ROW_COUNT] if header.type == pages.DATA_PAGE_V2 else None
 
 
 def _exceeds_header_limit(header_count: int, byte_count: int) -> bool:

@@ -3,7 +3,9 @@
 import re
 import zlib
 from dataclasses import dataclass
+from typing import NamedTuple
 
+import cramjam
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
@@ -29,28 +31,31 @@ V2_ROW_COUNT, _V2_ENCODING, V2_DEFINITION_BYTES, V2_REPETITION_BYTES, V2_IS_COMP
 LENGTH_BYTES = 4
 _TYPE, _UNCOMPRESSED_SIZE, _COMPRESSED_SIZE, _CRC = range(1, 5)
 _DETAILS = {DATA_PAGE: 5, DICTIONARY_PAGE: 7, DATA_PAGE_V2: 8}
-_HEADER_WITHOUT_CRC = re.compile(rb"(?:\x15[\x80-\xff]*[\0-\x7f]){3}[\x2c\x5c]")
+_INTEGER_FIELD = rb"\x15[\x80-\xff]*[\0-\x7f]"
+_HEADER_WITHOUT_CRC = re.compile(rb"(?:%s){3}[\x2c\x5c]" % _INTEGER_FIELD)
 """Three integer fields, and then the details of a data page."""
+_DICTIONARY_HEADER_WITHOUT_CRC = re.compile(rb"(?:%s){2}(%s)\x4c(?:%s){2}[\x11\x12]?\0\0" % ((_INTEGER_FIELD,) * 3))
 _READ_SIZES = (64, 4 << 10, 12 << 10, 256 << 10, 16 << 20)
 """A header does not state its length, and may hold statistics with whole values."""
 _CRC_READ_BYTES = 4 << 20
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class ColumnChunk:
     column_name: str
     leaf_index: int
     start: int
+    data_start: int
+    """After the dictionary page, if the footer locates it."""
     end: int
     codec: str
     row_count: int
     value_count: int
     max_repetition_level: int
     decoded_bytes: float
+    has_offset_index: bool
     is_text: bool
     """Whether it has long values that text_reader can decode."""
-    verified_offset: int
-    """The checksums of the pages before it are verified."""
 
     @property
     def is_repeated(self) -> bool:
@@ -58,34 +63,30 @@ class ColumnChunk:
         return self.value_count != self.row_count
 
 
-@dataclass(frozen=True, slots=True)
-class PageHeader:
+class PageHeader(NamedTuple):
     type: int
     offset: int
     body: range
     """The file offsets of the compressed bytes."""
     uncompressed_bytes: int
     crc: int | None
-    details: thrift.Fields
+    details: dict[int, int]
     """The header of the page's type."""
 
     @property
     def value_count(self) -> int:
-        return self.get_detail(_VALUE_COUNT)
+        return self.details[_VALUE_COUNT]
 
     @property
     def encoding(self) -> int:
-        return self.get_detail(_V2_ENCODING if self.type == DATA_PAGE_V2 else _ENCODING)
+        return self.details[_V2_ENCODING if self.type == DATA_PAGE_V2 else _ENCODING]
 
     @property
     def level_bytes(self) -> int:
         """Of the definition and repetition levels that precede the compressed bytes."""
         if self.type != DATA_PAGE_V2:
             return 0
-        return self.get_detail(V2_DEFINITION_BYTES) + self.get_detail(V2_REPETITION_BYTES)
-
-    def get_detail(self, field_id: int) -> int:
-        return thrift.decode_integer(self.details[field_id])
+        return self.details[V2_DEFINITION_BYTES] + self.details[V2_REPETITION_BYTES]
 
 
 def read_page_header(read_range: RangeReader, offset: int, chunk_end: int) -> PageHeader:
@@ -95,26 +96,24 @@ def read_page_header(read_range: RangeReader, offset: int, chunk_end: int) -> Pa
         end = offset + byte_count + -(offset + byte_count) % PAGE_BYTES
         content += read_range(min(offset + len(content), chunk_end), min(end, chunk_end)).to_pybytes()
         try:
-            fields, header_bytes = thrift.read_struct(content, 0)
-            page_type, start = thrift.decode_integer(fields[_TYPE]), offset + header_bytes
-            return PageHeader(
-                page_type,
-                offset,
-                range(start, start + max(thrift.decode_integer(fields[_COMPRESSED_SIZE]), 0)),
-                thrift.decode_integer(fields[_UNCOMPRESSED_SIZE]),
-                thrift.decode_integer(fields[_CRC]) & 0xFFFFFFFF if _CRC in fields else None,
-                thrift.decode_struct(fields[_DETAILS[page_type]].content) if page_type in _DETAILS else {},
-            )
+            fields, structs, header_bytes = thrift.read_integers(content, 0)
+            body = range(offset + header_bytes, offset + header_bytes + max(fields[_COMPRESSED_SIZE], 0))
+            crc = fields[_CRC] & 0xFFFFFFFF if _CRC in fields else None
+            details = structs[_DETAILS[fields[_TYPE]]] if fields[_TYPE] in _DETAILS else {}
+            return PageHeader(fields[_TYPE], offset, body, fields[_UNCOMPRESSED_SIZE], crc, details)
         except (LookupError, RecursionError):
             continue
     raise ValueError(f"the page header at offset {offset} is corrupt")
 
 
-def verify_next_page(read_range: RangeReader, chunk: ColumnChunk, data_end: int) -> int:
-    """Returns the next verified_offset, or raises ValueError. All data pages of a chunk have a CRC, or none."""
-    offset, is_gzip = chunk.verified_offset, chunk.codec == "GZIP"
-    if not is_gzip and _HEADER_WITHOUT_CRC.match(read_range(offset, min(offset + 32, chunk.end))):
+def verify_page(read_range: RangeReader, chunk: ColumnChunk, offset: int, data_end: int, checks_gzip: bool) -> int:
+    """Returns the offset of the next page to verify, or raises ValueError. All data pages have a CRC, or none."""
+    is_gzip = checks_gzip and chunk.codec == "GZIP"
+    prefix = b"" if is_gzip else read_range(offset, min(offset + 32, chunk.end)).to_pybytes()
+    if _HEADER_WITHOUT_CRC.match(prefix):  # The patterns are much faster than read_page_header.
         return chunk.end
+    if match := _DICTIONARY_HEADER_WITHOUT_CRC.match(prefix):
+        return offset + match.end() + thrift.read_varint(match[1], 1)[0] // 2
     try:
         header = read_page_header(read_range, offset, chunk.end)
     except ValueError:  # Old versions of parquet-mr omit the dictionary page's header from the size of a chunk.
@@ -132,6 +131,19 @@ def verify_next_page(read_range: RangeReader, chunk: ColumnChunk, data_end: int)
     return header.body.stop
 
 
+def decompress_page(content: pa.Buffer, size_bytes: int, codec: str) -> pa.Buffer:
+    if codec != "snappy":
+        return pa.decompress(content, size_bytes, codec)
+    if thrift.read_varint(content[:5].to_pybytes(), 0)[0] != size_bytes:
+        raise ValueError("a Snappy page differs from the size in its header")
+    page = pa.allocate_buffer(size_bytes)
+    try:
+        cramjam.snappy.decompress_raw_into(content, page)  # It is 1.5 times as fast as PyArrow.
+    except cramjam.DecompressionError as error:
+        raise ValueError(str(error)) from error
+    return page
+
+
 def starts_with_row(read_range: RangeReader, chunk: ColumnChunk, header: PageHeader) -> bool:
     """For a page of version 2. The format requires it, but older writers divided rows between pages."""
     content = read_range(header.body.start, header.body.start + 8).to_pybytes()
@@ -143,7 +155,7 @@ def read_repetition_levels(read_range: RangeReader, chunk: ColumnChunk, header: 
     """For a page of version 1, which compresses them with its values."""
     content = read_range(header.body.start, header.body.stop)
     if codec := CODECS[chunk.codec]:
-        content = pa.decompress(content, header.uncompressed_bytes, codec)
+        content = decompress_page(content, header.uncompressed_bytes, codec)
     runs = content[LENGTH_BYTES : LENGTH_BYTES + int.from_bytes(content[:LENGTH_BYTES], "little")]
     return decode_runs(runs.to_pybytes(), chunk.max_repetition_level.bit_length(), header.value_count)
 

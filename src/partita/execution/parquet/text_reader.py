@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from partita.duckdb_adapter.file_system import RangeReader, VirtualFile
 from partita.execution.arrow.string_views import build_views, get_unaligned_words, take_views
-from partita.execution.parquet import pages, thrift
+from partita.execution.parquet import pages
 from partita.execution.parquet.pages import LENGTH_BYTES, decode_runs
 from partita.model import thresholds
 
@@ -43,15 +43,13 @@ def decode_text_chunk(read_range: RangeReader, chunk: pages.ColumnChunk, is_opti
 def _decode_data_page(
     read_range: RangeReader, header: pages.PageHeader, codec: str | None, is_optional: bool, dictionary: pa.Array
 ) -> Iterator[pa.Array]:
-    if header.type == pages.DATA_PAGE and (
-        header.get_detail(pages.DEFINITION_ENCODING) == pages.RLE or not is_optional
-    ):
+    if header.type == pages.DATA_PAGE and (header.details[pages.DEFINITION_ENCODING] == pages.RLE or not is_optional):
         stream = _open_values(read_range, header.body, codec, header.uncompressed_bytes)
         levels = stream.read(int.from_bytes(stream.read(LENGTH_BYTES), "little")) if is_optional else b""
-    elif header.type == pages.DATA_PAGE_V2 and not header.get_detail(pages.V2_REPETITION_BYTES):
+    elif header.type == pages.DATA_PAGE_V2 and not header.details[pages.V2_REPETITION_BYTES]:
         level_bytes = header.level_bytes
         levels = read_range(header.body.start, header.body.start + level_bytes).to_pybytes()
-        page_codec = None if header.details.get(pages.V2_IS_COMPRESSED) == thrift.FALSE else codec
+        page_codec = codec if header.details.get(pages.V2_IS_COMPRESSED, True) else None
         stream = _open_values(
             read_range, header.body[level_bytes:], page_codec, header.uncompressed_bytes - level_bytes
         )
@@ -81,7 +79,7 @@ def _open_values(read_range: RangeReader, body: range, codec: str | None, size_b
     if codec is None or not body:
         return pa.BufferReader(bytearray(read_range(body.start, body.stop)))
     if size_bytes <= thresholds.MAX_WHOLE_PAGE_BYTES or codec in _BLOCK_CODECS:
-        return pa.BufferReader(pa.decompress(read_range(body.start, body.stop), size_bytes, codec))
+        return pa.BufferReader(pages.decompress_page(read_range(body.start, body.stop), size_bytes, codec))
     file = VirtualFile(read_range, body.stop)
     file.seek(body.start)
     return pa.CompressedInputStream(pa.PythonFile(file, "r"), codec)

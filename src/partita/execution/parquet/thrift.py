@@ -19,7 +19,6 @@ class Field(NamedTuple):
 
 Fields = dict[int, Field]
 """The fields of a struct, by field id."""
-FALSE = Field(_FALSE, b"")
 
 
 def decode_struct(content: bytes) -> Fields:
@@ -101,6 +100,26 @@ def read_struct(content: bytes, offset: int, last_field_id: int | None = None) -
         if field_id == last_field_id:
             return fields, offset
     return fields, offset + 1
+
+
+def read_integers(content: bytes, offset: int) -> tuple[dict[int, int], dict[int, dict[int, int]], int]:
+    """Like read_struct, but decodes the integers and booleans of a struct, and those of each struct in it."""
+    integers, structs, field_id = {}, {}, 0
+    while header := content[offset]:
+        type_id, field_id, offset = header & _MAX_NIBBLE, field_id + (header >> 4), offset + 1
+        if header == type_id:
+            zigzag_id, offset = read_varint(content, offset)
+            field_id = zigzag_id >> 1
+        if _I16 <= type_id <= _I64:
+            zigzag_value, offset = read_varint(content, offset)
+            integers[field_id] = zigzag_value >> 1 ^ -(zigzag_value & 1)
+        elif type_id == _STRUCT:
+            structs[field_id], _, offset = read_integers(content, offset)
+        elif type_id in (_TRUE, _FALSE):
+            integers[field_id] = type_id == _TRUE
+        else:
+            offset = _skip_value(content, offset, type_id)
+    return integers, structs, offset + 1
 
 
 def _skip_value(content: bytes, offset: int, type_id: int) -> int:

@@ -79,6 +79,7 @@ class Decoder:
             for name, field in transport.plain_fields.items()
             if self._has_honoured_options and name not in source.generated_column_names and "\0" not in name
         }
+        self._parse_metadata = functools.lru_cache(maxsize=2)(lambda file, names: file.footer.parse_metadata(names))
         self._pyarrow_names: dict[ParquetSchema, frozenset[str]] = {}
 
     def choose_pyarrow_columns(self, file: ParquetFile) -> frozenset[str]:
@@ -200,7 +201,7 @@ class Decoder:
             reader = pq.ParquetReader()
             reader.open(
                 pa.PythonFile(VirtualFile(file.read_range, file.split.file.size_bytes), "r"),
-                metadata=file.footer.parse_metadata(names),
+                metadata=self._parse_metadata(file, names),
                 buffer_size=64 << 10,
                 pre_buffer=False,  # It would read whole chunks, and on other threads.
                 binary_type=pa.large_binary(),

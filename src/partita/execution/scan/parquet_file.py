@@ -19,7 +19,7 @@ from partita.execution.parquet import text_reader
 from partita.execution.parquet.assembly import FooterEditor
 from partita.execution.parquet.footer import MAGIC, ParquetFooter
 from partita.execution.parquet.page_selection import PageSelection, can_skip_pages, select_pages, verify_row_count
-from partita.execution.parquet.pages import CODECS, DICTIONARY_PAGE, ColumnChunk, read_page_header, verify_next_page
+from partita.execution.parquet.pages import CODECS, DICTIONARY_PAGE, ColumnChunk, read_page_header, verify_page
 from partita.execution.parquet.schema import BYTE_ARRAY, OPTIONAL, PHYSICAL_TYPE, REPETITION
 from partita.execution.scan.read_ahead import join_buffers
 from partita.model import thresholds
@@ -30,6 +30,7 @@ from partita.sources.hive import get_hive_path
 _VALUE_BYTES = 8
 """The decoded size of a number, or of the offset of a string."""
 _MIN_MEASURED_ENTRY_BYTES = 4096
+_MAX_UNMEASURED_BYTES = 64 << 20
 
 
 class ParquetFile(ABC):
@@ -44,6 +45,7 @@ class ParquetFile(ABC):
         self.counts_progress = False
         """Set if a query reads the file itself, so that no decoder counts its rows."""
         self._context = context
+        self._verified_offsets: dict[bool, dict[ColumnChunk, int]] = {False: {}, True: {}}
         self._footer_offset = split.file.size_bytes - len(footer.content)
         metadata, row_counts = footer.parse_metadata(), split.file.row_group_row_counts
         levels = {i: metadata.schema.column(i).max_repetition_level for _, i in leaves}
@@ -57,7 +59,8 @@ class ParquetFile(ABC):
 
     def register_split(self, file_system: VirtualFileSystem) -> FileSplit:
         """Returns the split with a path that DuckDB can read."""
-        path = file_system.add_file(get_hive_path(self.split.file), self.read_range, self.split.file.size_bytes)
+        read_range = functools.partial(self.read_range, checks_gzip=True)
+        path = file_system.add_file(get_hive_path(self.split.file), read_range, self.split.file.size_bytes)
         return replace(self.split, file=replace(self.split.file, path=path))
 
     def estimate_decoded_bytes(self, row_group_index: int, column_names: Container[str] | None = None) -> float:
@@ -94,16 +97,19 @@ class ParquetFile(ABC):
         (node,) = (node for node in self.schema.root.children if node.name == column_name)
         return text_reader.decode_text_chunk(self.read_range, chunk, node.get_integer(REPETITION) == OPTIONAL)
 
-    def read_range(self, start: int, end: int) -> pa.Buffer:
-        """First verifies the CRC of each page that the range overlaps."""
+    def read_range(self, start: int, end: int, checks_gzip: bool = False) -> pa.Buffer:
+        """First verifies the CRC of each page that the range overlaps. Only DuckDB needs checks_gzip."""
+        offsets = self._verified_offsets[checks_gzip]
         if start >= self._footer_offset:
             return pa.py_buffer(self.footer.content)[start - self._footer_offset : end - self._footer_offset]
         self._context.last_read_path = self.split.file.path
         index = max(bisect.bisect_right(self._chunks, start, key=attrgetter("start")) - 1, 0)
         while index < len(self._chunks) and (chunk := self._chunks[index]).start < end:
-            while start < chunk.end and chunk.verified_offset < min(end, chunk.end):
+            while start < chunk.end and (offset := offsets.get(chunk, chunk.start)) < min(end, chunk.end):
                 try:
-                    chunk.verified_offset = verify_next_page(self._read_unverified_range, chunk, self._footer_offset)
+                    offsets[chunk] = verify_page(
+                        self._read_unverified_range, chunk, offset, self._footer_offset, checks_gzip
+                    )
                 except ValueError as error:
                     raise self._build_error(chunk, error) from error
             if self.counts_progress and (byte_count := min(end, chunk.end) - max(start, chunk.start)) > 0:
@@ -128,13 +134,15 @@ class ParquetFile(ABC):
         return [
             chunk
             for chunk in self._row_groups[row_group_index]
-            if chunk.end - chunk.start >= 2 * thresholds.MIN_COMPRESSED_PAGE_BYTES
+            if chunk.end - chunk.data_start >= 2 * thresholds.MIN_COMPRESSED_PAGE_BYTES
             and can_skip_pages(row_indexes, chunk.row_count, chunk.row_count * page_bytes / chunk.decoded_bytes)
         ]
 
     def select_pages(self, row_group_index: int, chunk: ColumnChunk, row_indexes: np.ndarray) -> PageSelection | None:
         """May be called on any thread."""
-        offset_index = self._editor.find_offset_index(row_group_index, chunk.leaf_index)
+        offset_index = range(0)
+        if chunk.has_offset_index:
+            offset_index = self._editor.find_offset_index(row_group_index, chunk.leaf_index)
         return select_pages(self._read_unscheduled_range, chunk, offset_index, row_indexes)
 
     def open_pages(self, row_group_index: int, selection: PageSelection) -> "SelectedPages":
@@ -184,12 +192,13 @@ class ParquetFile(ABC):
             # The footer omits the number of dictionary entries, but n bits per value suggest at least 2**n.
             min_entry_count = 2 ** min(8 * (end - data_offset) / value_count, 32)
             entry_bytes = decoded_bytes / min_entry_count
-            if entry_bytes >= _MIN_MEASURED_ENTRY_BYTES:
+            max_bytes = value_count * entry_bytes * 4 ** (1 + repetition_level)  # Some of those bits are levels.
+            if entry_bytes >= _MIN_MEASURED_ENTRY_BYTES or max_bytes >= decoded_bytes + _MAX_UNMEASURED_BYTES:
                 with suppress(ValueError, LookupError):  # Decoding reports it.
                     header = read_page_header(self._read_unverified_range, start, end)
                     entry_bytes = header.uncompressed_bytes / max(header.value_count, 1)
                     decoded_bytes = max(decoded_bytes, value_count * entry_bytes)
-        is_wide = decoded_bytes >= thresholds.MIN_TEXT_VALUE_BYTES * value_count
+        is_wide = decoded_bytes >= max(thresholds.MIN_TEXT_VALUE_BYTES * value_count, thresholds.MIN_TEXT_CHUNK_BYTES)
         codec = metadata.compression
         is_text = is_wide and codec in CODECS and {*metadata.encodings} <= text_reader.ENCODINGS
         decoded_bytes = max(decoded_bytes, _VALUE_BYTES * value_count)
@@ -197,14 +206,15 @@ class ParquetFile(ABC):
             column_name,
             leaf_index,
             start,
+            data_offset,
             end,
             codec,
             row_count,
             value_count,
             repetition_level,
             decoded_bytes,
+            metadata.has_offset_index,
             is_text,
-            start,
         )
 
 

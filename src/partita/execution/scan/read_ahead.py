@@ -76,6 +76,9 @@ class ReadAhead:
             bisect.insort(self._blocks_by_file[file], block, key=attrgetter("start"))
 
     def read_range(self, file: RandomAccessFile, start: int, end: int) -> pa.Buffer:
+        last = next(reversed(self._used_blocks), None)
+        if last and last.file is file and last.start <= start <= end <= last.end:
+            return self._used_blocks[last][start - last.start : end - last.start]
         blocks = self._blocks_by_file[file]
         pieces = []
         while start < end:
