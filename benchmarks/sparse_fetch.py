@@ -18,6 +18,7 @@ from pathlib import Path
 import duckdb
 import numpy as np
 import polars as pl
+import psutil
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -66,7 +67,8 @@ def count_disk_bytes(path: Path) -> int:
 
 
 def count_network_bytes(service: MooseFs, _: Path) -> int:
-    return int(service.run_tool("grep", "lo:", "/proc/net/dev").split()[1])
+    """Counts all that the MooseFS client receives, which includes its own read-ahead."""
+    return psutil.Process(int((service.state_directory / "mount0" / "pid").read_text())).io_counters().read_chars
 
 
 def run_query(path: Path, expected: pa.Table, count_bytes: Callable[[Path], int]) -> np.ndarray:

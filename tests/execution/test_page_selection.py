@@ -229,6 +229,27 @@ def test_wrong_value_count_of_a_skipped_page_prevents_the_selection(tmp_path, se
     assert not selections
 
 
+def test_file_without_a_descriptor_is_opened_once_for_all_headers(tmp_path, monkeypatch, selections):
+    monkeypatch.setattr(thresholds, "MAX_OPEN_FILE_COUNT", 0)
+    pq.write_table(pa.table({"x": range(5000)}), tmp_path / "a.parquet", max_rows_per_page=100, use_dictionary=False)
+    source = SnapshotSource(tmp_path)
+    source.context.counters.files_opened = 0
+    assert source.fetch(["x"], [555]) == [(555, 555)]
+    assert len(selections) == 1 and source.context.counters.files_opened == 3
+
+
+@pytest.mark.parametrize("data_type", [pa.int64(), pa.timestamp("ms")], ids=["PyArrow", "DuckDB"])
+def test_gzip_checksum_of_a_selected_page_is_verified(tmp_path, selections, data_type):
+    path, table = tmp_path / "a.parquet", pa.table({"x": pa.array(range(1000), data_type)})
+    pq.write_table(table, path, max_rows_per_page=100, compression="gzip", use_dictionary=False)
+    content = bytearray(path.read_bytes())
+    content[list_headers(path, 0)[2].body[-8]] ^= 1
+    path.write_bytes(content)
+    with pytest.raises(BadFileError, match="gzip"):
+        SnapshotSource(tmp_path).fetch(["x"], [222])
+    assert selections
+
+
 def test_crc_of_a_selected_page_is_verified(tmp_path, selections):
     path, table = tmp_path / "a.parquet", pa.table({"x": [f"value {row}" for row in range(1000)]})
     pq.write_table(

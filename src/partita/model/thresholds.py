@@ -61,7 +61,7 @@ MIN_DECODED_PAGE_BYTES = 128 << 10
 """A fetch looks for pages to skip only if the gaps between its rows are larger."""
 MIN_COMPRESSED_PAGE_BYTES = 16 << 10
 """Reading the headers of smaller pages one by one costs more than reading the whole chunk."""
-MIN_TEXT_VALUE_BYTES = 512
+MIN_TEXT_VALUE_BYTES = 320
 """For values with fewer bytes on average, the work per value costs more than the copies that it saves."""
 MIN_TEXT_CHUNK_BYTES = 256 << 10
 MAX_WHOLE_PAGE_BYTES = 16 << 20

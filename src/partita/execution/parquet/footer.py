@@ -1,5 +1,6 @@
 """Reads the footer of a Parquet file through an open descriptor."""
 
+import re
 from dataclasses import dataclass
 from typing import Self
 
@@ -22,7 +23,7 @@ class ParquetFooter:
 
     @classmethod
     def from_serialized_metadata(cls, metadata: bytes) -> Self:
-        return cls(metadata + len(metadata).to_bytes(TRAILER_BYTES - len(MAGIC), "little") + MAGIC)
+        return cls(metadata + _encode_trailer(len(metadata)))
 
     @property
     def serialized_metadata(self) -> bytes:
@@ -42,10 +43,15 @@ class ParquetFooter:
         Parquet types. So it sees no stored schema, and the type annotations of typed_names only.
         """
         schema = self.parse_schema()
-        remainder = self.serialized_metadata[len(schema.content) :].replace(b"\x0cARROW:schema", b"\x0cARROW:hidden")
-        footer = self.from_serialized_metadata(remove_annotations(schema, typed_names) + remainder)
+        parts: list[bytes | memoryview] = [
+            remove_annotations(schema, typed_names),
+            memoryview(self.content)[len(schema.content) : -TRAILER_BYTES],
+        ]
+        content = bytearray().join([MAGIC, *parts, _encode_trailer(sum(map(len, parts)))])  # It may have 100 MB.
+        for match in list(re.finditer(b"\x0cARROW:schema", content)):
+            content[match.start() : match.end()] = b"\x0cARROW:hidden"
         try:
-            return pq.read_metadata(pa.BufferReader(MAGIC + footer.content))
+            return pq.read_metadata(pa.BufferReader(content))
         except (OSError, pa.ArrowException) as error:  # PyArrow reports Thrift errors as OSError.
             raise ValueError(str(error).strip()) from error
 
@@ -60,6 +66,10 @@ def read_footer(descriptor: int, size_bytes: int, chunk_bytes: int = 0) -> Parqu
     if footer_bytes > len(tail):
         tail = _read_tail(descriptor, size_bytes, footer_bytes)
     return ParquetFooter(tail[-footer_bytes:])
+
+
+def _encode_trailer(metadata_bytes: int) -> bytes:
+    return metadata_bytes.to_bytes(TRAILER_BYTES - len(MAGIC), "little") + MAGIC
 
 
 def _read_tail(descriptor: int, size_bytes: int, byte_count: int) -> bytes:

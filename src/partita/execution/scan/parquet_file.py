@@ -98,18 +98,22 @@ class ParquetFile(ABC):
         return text_reader.decode_text_chunk(self.read_range, chunk, node.get_integer(REPETITION) == OPTIONAL)
 
     def read_range(self, start: int, end: int, checks_gzip: bool = False) -> pa.Buffer:
-        """First verifies the CRC of each page that the range overlaps. Only DuckDB needs checks_gzip."""
+        """Verifies the CRC of each page that the range overlaps. Only DuckDB needs checks_gzip."""
         offsets = self._verified_offsets[checks_gzip]
         if start >= self._footer_offset:
             return pa.py_buffer(self.footer.content)[start - self._footer_offset : end - self._footer_offset]
         self._context.last_read_path = self.split.file.path
+        content = self._read_unverified_range(start, end)
+
+        def read_part(first: int, stop: int) -> pa.Buffer:
+            is_inside = start <= first <= stop <= end
+            return content[first - start : stop - start] if is_inside else self._read_unverified_range(first, stop)
+
         index = max(bisect.bisect_right(self._chunks, start, key=attrgetter("start")) - 1, 0)
         while index < len(self._chunks) and (chunk := self._chunks[index]).start < end:
             while start < chunk.end and (offset := offsets.get(chunk, chunk.start)) < min(end, chunk.end):
                 try:
-                    offsets[chunk] = verify_page(
-                        self._read_unverified_range, chunk, offset, self._footer_offset, checks_gzip
-                    )
+                    offsets[chunk] = verify_page(read_part, chunk, offset, self._footer_offset, checks_gzip)
                 except ValueError as error:
                     raise self._build_error(chunk, error) from error
             if self.counts_progress and (byte_count := min(end, chunk.end) - max(start, chunk.start)) > 0:

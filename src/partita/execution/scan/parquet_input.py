@@ -1,13 +1,18 @@
 """An open Parquet input file, whose bytes come from the read-ahead, a local copy or storage."""
 
+import copy
+import os
 from collections.abc import Sequence
-from contextlib import AbstractContextManager, ExitStack
+from contextlib import ExitStack
 
+import numpy as np
 import pyarrow as pa
 
 from partita.execution.context import TaskContext
 from partita.execution.direct_io import allocate_pages, bypass_page_cache, is_in_page_cache, read_pages
 from partita.execution.parquet.footer import ParquetFooter
+from partita.execution.parquet.page_selection import PageSelection
+from partita.execution.parquet.pages import ColumnChunk
 from partita.execution.read_errors import repeat_failed_read
 from partita.execution.scan.parquet_file import ParquetFile
 from partita.execution.scan.prefetch import LocalCopy, take_local_copy
@@ -31,26 +36,26 @@ class ParquetInput(ParquetFile):
         self.split = split
         self._read_ahead = read_ahead
         self._context = context
-        self._descriptor: int | None = None
         self._local_copy: LocalCopy | None = None
-        with ExitStack() as own_stack:
-            descriptor, footer = repeat_failed_read(
-                split.file.path, lambda: (stack or own_stack).enter_context(self._open_file())
-            )
-        assert footer is not None
-        footer_bytes = len(footer.content)  # No call may separate the counter's load from its store: threads share it.
-        context.counters.input_bytes += footer_bytes
         self._is_remote = is_on_network_mount(split.file.path)
-        if stack:
-            self._descriptor = descriptor
-            if self._is_remote:
-                bypass_page_cache(descriptor)  # Through it, MooseFS reads up to 64 MiB beyond a request.
+        with ExitStack() as own_stack:
+            descriptor, footer = repeat_failed_read(split.file.path, lambda: self._open_file(stack or own_stack))
+        self._descriptor = descriptor if stack else None
         names = {name.lower(): name for name in column_names}
         nodes = [node for node in footer.parse_schema().root.children if node.name.lower() in names]
         leaves = [(names[node.name.lower()], index) for node in nodes for index in node.leaf_indexes]
         super().__init__(split, footer, leaves, context)
         read_bytes = sum(chunk.end - chunk.start for chunk in self._chunks)
         self._local_copy = take_local_copy(split, footer, read_bytes, context, stack) if stack else None
+
+    def select_pages(self, row_group_index: int, chunk: ColumnChunk, row_indexes: np.ndarray) -> PageSelection | None:
+        """A file without a descriptor is opened once for all page headers."""
+        if self._descriptor is not None:
+            return super().select_pages(row_group_index, chunk, row_indexes)
+        with ExitStack() as stack:
+            file = copy.copy(self)
+            file._descriptor, _ = repeat_failed_read(self.split.file.path, lambda: self._open_file(stack))
+            return file.select_pages(row_group_index, chunk, row_indexes)
 
     def _schedule_streams(self, streams: list[list[range]], tag: int | None = None) -> None:
         self._read_ahead.schedule_streams(self, streams, tag)
@@ -66,7 +71,7 @@ class ParquetInput(ParquetFile):
         return (
             descriptor is not None
             and not self._is_remote
-            and all(is_in_page_cache(descriptor, offset) for offset in (start, end - 1))
+            and all(is_in_page_cache(descriptor, offset) for offset in ((start + end) // 2, end - 1))
         )
 
     def read_pages(self, start: int, end: int, pages: pa.Buffer) -> pa.Buffer:
@@ -74,20 +79,28 @@ class ParquetInput(ParquetFile):
         content = content or repeat_failed_read(
             self.split.file.path, lambda: self._read_stored_pages(start, end, pages)
         )
-        byte_count = len(pages) if self._is_remote else len(content)  # Direct I/O transfers whole pages.
-        self._context.counters.input_bytes += byte_count
+        self._count_bytes(len(pages if self._is_remote else content))  # Direct I/O transfers whole pages.
         return content
 
     def _read_stored_pages(self, start: int, end: int, pages: pa.Buffer) -> pa.Buffer:
         try:
             if (descriptor := self._descriptor) is not None:
                 return read_pages(descriptor, start, end, pages)
-            with self._open_file() as (descriptor, _):
-                return read_pages(descriptor, start, end, pages)
+            with ExitStack() as stack:
+                return read_pages(self._open_file(stack)[0], start, end, pages)
         except OSError as error:
             self._descriptor = None  # A mount may fail all its later reads.
             raise StorageUnavailableError(f"input file {self.split.file.path} is unreadable: {error}") from error
 
-    def _open_file(self) -> AbstractContextManager[tuple[int, ParquetFooter | None]]:
+    def _open_file(self, stack: ExitStack) -> tuple[int, ParquetFooter]:
         self._context.counters.files_opened += 1
-        return open_unchanged(self.split.file, self._context)
+        descriptor, footer = stack.enter_context(open_unchanged(self.split.file, self._context))
+        assert footer is not None
+        self._count_bytes(len(footer.content))
+        if self._is_remote:
+            bypass_page_cache(descriptor)  # Through it, MooseFS reads up to 64 MiB beyond a request.
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)  # ReadAhead replaces the kernel's.
+        return descriptor, footer
+
+    def _count_bytes(self, byte_count: int) -> None:
+        self._context.counters.input_bytes += byte_count
