@@ -51,6 +51,8 @@ class ParquetInput(ParquetFile):
     def select_pages(self, row_group_index: int, chunk: ColumnChunk, row_indexes: np.ndarray) -> PageSelection | None:
         """A file without a descriptor is opened once for all page headers."""
         if self._descriptor is not None:
+            if self._is_remote and not chunk.has_offset_index:
+                self._read_unscheduled_range(chunk.end - 1, chunk.end)  # Only a long seek stops MooseFS's read-ahead.
             return super().select_pages(row_group_index, chunk, row_indexes)
         with ExitStack() as stack:
             file = copy.copy(self)
