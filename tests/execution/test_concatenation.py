@@ -8,10 +8,10 @@ import pytest
 from partita.execution.context import TaskContext
 from partita.execution.parquet import thrift
 from partita.execution.runner import execute_task
-from partita.model.errors import IntermediateFileError, UnreadableFileError
+from partita.model.errors import IntegrityError, IntermediateFileError, UnreadableFileError
 from partita.model.plan import KeyRange
 from partita.model.task import CompactionTask, OutputFile
-from partita.scheduler.graph.checks import IntegrityError, check_output_schema
+from partita.scheduler.graph.checks import check_output_schema
 from tests.support.tasks import build_plan, create_context, write_output_file
 
 NESTED_ROWS = "SELECT range AS id, 'label' || id // 700 AS label, [{{'x': id / 2}}] AS items FROM range({}, {})"

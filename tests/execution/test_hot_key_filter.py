@@ -3,9 +3,12 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from partita.duckdb_adapter.profile import PROFILING_STATEMENT
+from partita.duckdb_adapter.task_settings import TASK_SETTINGS
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.arrow.transport import TRANSPORT_SETTINGS
 from partita.execution.exchange.hot_key_filter import filter_hot_keys
+from partita.execution.ledger import Ledger
 from partita.model.plan import HOT_KEY_RELATION, ROW_INDEX_COLUMN, Column, Exchange, HotKeyFilter
 
 KEEP_LAST_SQL = (
@@ -22,8 +25,9 @@ def run_filter(keys: np.ndarray, batch_row_count: int, sql: str = KEEP_LAST_SQL)
     )
     columns = (Column("k", "BIGINT"), Column("n", "BIGINT"), Column("t", "VARCHAR"))
     exchange = Exchange("hash", columns, "k", 8, 0, HotKeyFilter(("k", "n"), sql, 1))
-    cursor = Cursor(duckdb.connect(config=TRANSPORT_SETTINGS), [])
-    batches = filter_hot_keys(table.to_batches(batch_row_count), exchange, cursor)
+    cursor = Cursor(duckdb.connect(config=TASK_SETTINGS | TRANSPORT_SETTINGS), [])
+    cursor.connection.execute(PROFILING_STATEMENT)
+    batches = filter_hot_keys(table.to_batches(batch_row_count), exchange, cursor, Ledger(()))
     return [number for batch in batches for number in batch["n"].to_pylist()]
 
 

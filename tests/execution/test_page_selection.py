@@ -13,6 +13,7 @@ import pytest
 
 from partita.execution.parquet import page_selection, thrift
 from partita.execution.parquet.pages import DICTIONARY_PAGE, read_page_header
+from partita.execution.pipeline import Pipeline
 from partita.execution.scan import parquet_file
 from partita.model import thresholds
 from partita.model.errors import BadFileError
@@ -187,6 +188,7 @@ def test_scattered_rows_read_little_more_than_their_pages(tmp_path, monkeypatch,
         page_bytes += sum(len(headers[index].body) for index in {row // 125 for row in rows})
     read_sizes, preadv = [], os.preadv
     monkeypatch.setattr(os, "preadv", count_read)
+    monkeypatch.setattr(Pipeline, "is_sampled", lambda *_: False)  # The value check reads whole row groups.
     monkeypatch.setattr(file_systems, "_is_network_directory", lambda _: is_remote)
     check_fetch(source, [rows])
     assert page_bytes < sum(read_sizes) < 1.3 * page_bytes

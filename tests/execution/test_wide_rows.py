@@ -10,7 +10,7 @@ import pytest
 from partita.execution import stage_query
 from partita.execution.external_sort import sort_batches
 from partita.execution.spill import ValueFile
-from partita.model.plan import ExchangeInput, KeptRows, RowSelection, WindowColumns
+from partita.model.plan import ColumnBypass, ExchangeInput
 from partita.model.settings import JobSettings
 from tests.fuzz.scaling import shrink_buffers
 from tests.support.inline import InlineJob, run_script
@@ -67,7 +67,7 @@ def list_exchange_inputs(job: InlineJob) -> list[ExchangeInput]:
 )
 def test_top_k_selects_rows_by_index(query: str, pages_path: Path, tmp_path: Path) -> None:
     assert any(
-        isinstance(item.narrow_query, KeptRows)
+        item.narrow_query and not item.narrow_query.columns
         for item in list_exchange_inputs(check_query(query, pages_path, tmp_path))
     )
 
@@ -85,7 +85,7 @@ def test_top_k_selects_rows_by_index(query: str, pages_path: Path, tmp_path: Pat
 )
 def test_window_results_are_attached_by_position(query: str, pages_path: Path, tmp_path: Path) -> None:
     assert any(
-        isinstance(item.narrow_query, WindowColumns)
+        item.narrow_query and item.narrow_query.columns
         for item in list_exchange_inputs(check_query(query, pages_path, tmp_path))
     )
 
@@ -172,7 +172,7 @@ def test_large_scan_of_partial_files_passes_each_row_around_a_lookup_once(pages_
     script = f"COPY ({query}) TO '{{output}}' (FORMAT parquet)"
     settings = JobSettings(task_size_bytes=pages_path.stat().st_size * 9 // 2, late_materialization="off")
     job = run_script(script, settings, {"output": str(tmp_path / "output")}, memory_limit_bytes=360 << 20)
-    assert any(isinstance(stage.strategy, RowSelection) and not stage.is_row_wise for stage in job.plan.stages)
+    assert any(isinstance(stage.strategy, ColumnBypass) and not stage.is_row_wise for stage in job.plan.stages)
     assert assert_matches_duckdb(script, tmp_path / "output") == 27_000
 
 
@@ -180,4 +180,4 @@ def test_references_to_values_pass_around_the_query(pages_path: Path, tmp_path: 
     run_in_duckdb(f"COPY (SELECT *, reverse(text) AS other FROM '{pages_path}') TO '{tmp_path}/pages.parquet'")
     with shrink_buffers(16), mock.patch.object(stage_query, "ValueFile", wraps=ValueFile) as value_file:
         job = check_query(f"SELECT *, lag(text) {BY_ID} FROM pages", tmp_path / "pages.parquet", tmp_path)
-    assert value_file.called and isinstance(job.plan.stages[-1].strategy, RowSelection)
+    assert value_file.called and isinstance(job.plan.stages[-1].strategy, ColumnBypass)

@@ -6,10 +6,11 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from partita.model.errors import IntegrityError
 from partita.model.plan import ALL_KEYS, ROUTING_KEY_COUNT, KeyRange
 from partita.model.thresholds import MAX_EXCHANGE_BLOCK_BYTES
 from partita.scheduler.config import MEBIBYTE, SchedulerConfig
-from partita.scheduler.graph.checks import IntegrityError, check_coverage
+from partita.scheduler.graph.checks import check_coverage
 from partita.scheduler.graph.indexes import RangeIndex
 from partita.scheduler.graph.layout import TaskSpec, divide_task
 from partita.scheduler.sizing.merging import Reader, plan_merge_levels

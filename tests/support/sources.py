@@ -6,12 +6,13 @@ import pyarrow as pa
 
 from partita.duckdb_adapter.script import parse_script
 from partita.execution.context import TaskContext
+from partita.execution.pipeline import Pipeline
 from partita.execution.scan.snapshot_task import snapshot_files
 from partita.execution.scan.source_input import SourceRelation
 from partita.execution.session import open_session
 from partita.model.plan import ALL_KEYS, POSITION_COLUMN, ScanInput
 from partita.model.settings import JobSettings
-from partita.model.task import FileSplit, SnapshotTask
+from partita.model.task import FileSplit, QueryTask, SnapshotTask
 from partita.planner.planner import plan_job
 
 
@@ -34,7 +35,8 @@ class SnapshotSource:
         with ExitStack() as stack:
             session = stack.enter_context(open_session(self.plan, self.context))
             scan = ScanInput("source", 0, tuple(column_names))
-            yield session, SourceRelation(scan, self.plan, splits or self.splits, None, session, self.context, stack)
+            pipeline = Pipeline(QueryTask(0, ALL_KEYS, {}, {}), self.plan, session, self.context, stack)
+            yield session, SourceRelation(scan, splits or self.splits, pipeline)
 
     def scan(self, column_names, splits=None):
         with self.open_relation(column_names, splits) as (session, relation):

@@ -6,6 +6,7 @@ _DISABLED_OPTIMIZERS = (
     # It has dropped rows and kept wrong ones when the ordering expression is NULL (duckdb#23677, #23678, #24363).
     "top_n_window_elimination",
     # parquet_can_have_nan makes NaN the upper bound of every float column, which it would return as max(x).
+    # It would also remove the limits that serve as the ledger's probes.
     "statistics_propagation",
     # It changes values. csv_casts.py has decided which casts a reader applies, from the plan of the user's query.
     "type_pushdown",

@@ -104,7 +104,7 @@ class _Diagnosis:
 
         def search_column(name: str, session: Session, stack: ExitStack) -> None:
             scan, cursor = ScanInput("probe", self.stage_input.source_index, (name,)), session.get_cursor("stage")
-            relation = SourceRelation(scan, self.plan, [split], None, session, self.context, stack)
+            relation = SourceRelation(scan, [split], Pipeline(self.task, self.plan, session, self.context, stack))
             relation.define_scan_view(cursor, ALL_KEYS)
             is_match = f"list_contains([{', '.join(map(quote_string, values))}], text)"
             texts = f"SELECT concat({quote_identifier(name)})::VARCHAR AS text FROM probe"

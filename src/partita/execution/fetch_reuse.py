@@ -7,15 +7,17 @@ from contextlib import ExitStack
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from partita.execution.context import TaskContext
 from partita.execution.exchange.sorting import merge_files
 from partita.execution.exchange_input import open_exchange
 from partita.execution.session import Session
 from partita.model.errors import IntermediateFileError, UnreadableFileError
+from partita.model.ledger import STEP_METRICS_TYPE
 from partita.model.memory import divide_memory
 from partita.model.plan import FetchInput, Plan
-from partita.model.task import ExchangeFile, QueryTask
+from partita.model.task import ExchangeFile, QueryTask, SupersededResult, TaskResult
 
 _COPY_COUNT = 4
 
@@ -45,3 +47,14 @@ def find_written_positions(task: QueryTask, plan: Plan, session: Session, contex
     positions: np.ndarray = old_rows[fetch.position_column].to_numpy()
     kept_rows = new_rows.take(np.flatnonzero(np.isin(new_rows[fetch.position_column].to_numpy(), positions)))
     return positions if kept_rows.serialize() == old_rows.serialize() else None
+
+
+def add_superseded_result(result: TaskResult, superseded: SupersededResult) -> TaskResult:
+    """The first step of the stage reads its one input."""
+    metrics = np.add(*(np.frombuffer(item.step_metrics, STEP_METRICS_TYPE) for item in (result, superseded)))
+    return replace(
+        result,
+        input_row_counts=dict.fromkeys(result.input_row_counts, int(metrics[0, 0])),
+        step_metrics=metrics.tobytes(),
+        output_files=superseded.output_files + result.output_files,
+    )

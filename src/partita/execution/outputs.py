@@ -8,11 +8,13 @@ from partita.execution.arrow.string_views import copy_views
 from partita.execution.exchange.hot_key_filter import filter_hot_keys
 from partita.execution.exchange.retained_rows import FileRowCounter
 from partita.execution.exchange.writer import write_exchange
+from partita.execution.ledger import check_equal
 from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.sink.fan_out import write_targets
 from partita.execution.sink.shards import write_shards
 from partita.execution.sink.sink import write_output
 from partita.execution.table.table_sink import write_table_rows
+from partita.model.ledger import Tally
 from partita.model.plan import (
     DirectorySink,
     Exchange,
@@ -24,6 +26,7 @@ from partita.model.plan import (
     StageOutput,
     TableSink,
 )
+from partita.model.table import CHANGES_DIRECTORY, REJECTED_DIRECTORY
 from partita.model.task import OutputFile, TaskResult
 
 
@@ -40,17 +43,43 @@ def write_stage_output(batches: Batches, output: StageOutput, pipeline: Pipeline
 def _write_exchange_output(batches: Batches, exchange: Exchange, pipeline: Pipeline) -> TaskResult:
     retention = pipeline.stage.retention
     files = FileRowCounter(retention, *pipeline.task.file_splits.values()) if retention else None
-    batches = filter_hot_keys(map(copy_views, batches), exchange, pipeline.session.get_cursor("exchange"), files)
+    batches = filter_hot_keys(
+        map(copy_views, batches), exchange, pipeline.session.get_cursor("exchange"), pipeline.ledger, files
+    )
     written = write_exchange(files.count_rows(batches) if files else batches, exchange, pipeline.context)
-    row_counts = files.get_row_counts() if files else {}
-    return TaskResult(exchange_file=written.file, histogram=written.histogram, file_row_counts=row_counts)
+    tallies = files.get_tallies() if files else {}
+    return TaskResult(exchange_file=written.file, histogram=written.histogram, file_tallies=tallies)
+
+
+def close_ledger(result: TaskResult, pipeline: Pipeline, write_seconds: float) -> TaskResult:
+    """Raises IntegrityError unless result has exactly the rows that the task had to write. Adds the step metrics."""
+    forwarded, file = pipeline.ledger.result - pipeline.ledger.settled, result.exchange_file
+    # The readers of an exchange file must find this fingerprint.
+    expected = Tally(file.row_count, forwarded.fingerprint) if file else Tally()
+    check_equal("the result, less the written and the dropped rows, is", forwarded, expected)
+    if pipeline.stage.retention:
+        check_equal("the retained rows of all files are", sum(result.file_tallies.values(), Tally()), forwarded)
+    destinations, written = pipeline.stage.destinations, []
+    microseconds = round(write_seconds * 1e6 / len(destinations))
+    for item in destinations:
+        if isinstance(item, ExchangeOutput):
+            written.append((forwarded.row_count, file.size_bytes if file else 0, microseconds, forwarded.fingerprint))
+        else:
+            files = [output for output in result.output_files if output.member_index == item.member_index]
+            row_counts = (
+                f.row_count
+                for f in files
+                if f.partition_directory not in (CHANGES_DIRECTORY, REJECTED_DIRECTORY)
+                or not isinstance(pipeline.plan.sink, TableSink)
+            )
+            written.append((sum(row_counts), sum(f.size_bytes for f in files), microseconds, 0))
+    return replace(result, step_metrics=pipeline.ledger.close_steps(written))
 
 
 def _write_sink(batches: Batches, member_index: int, pipeline: Pipeline) -> tuple[OutputFile, ...]:
-    key_range, cursor = pipeline.task.key_range, pipeline.session.get_cursor("sink")
     match sink := pipeline.plan.sink:
         case DirectorySink():
-            return write_output(batches, sink, key_range, cursor, pipeline.context)
+            return write_output(batches, sink, pipeline)
         case ShardedSink():
             return write_shards(batches, sink, pipeline)
         case TableSink():
@@ -63,5 +92,5 @@ def _write_sink(batches: Batches, member_index: int, pipeline: Pipeline) -> tupl
                     partition_directory=posixpath.join(member.name, file.partition_directory).rstrip("/"),
                     member_index=member_index,
                 )
-                for file in write_output(batches, member, key_range, cursor, pipeline.context)
+                for file in write_output(batches, member, pipeline)
             )

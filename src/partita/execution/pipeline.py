@@ -5,9 +5,12 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 
 import pyarrow as pa
+import xxhash
 
 from partita.execution.context import TaskContext
+from partita.execution.ledger import Ledger
 from partita.execution.session import Session
+from partita.model import thresholds
 from partita.model.plan import Plan, Stage
 from partita.model.task import QueryTask
 
@@ -15,7 +18,7 @@ Batches = Iterator[pa.RecordBatch]
 """Rows in transport encoding."""
 
 
-@dataclass(frozen=True)
+@dataclass
 class Pipeline:
     """What the source, steps and sink of one attempt share."""
 
@@ -26,6 +29,24 @@ class Pipeline:
     stack: ExitStack
     """Closes when the sink has returned."""
 
+    def __post_init__(self) -> None:
+        self.ledger = Ledger(self.stage.steps)
+
     @property
     def stage(self) -> Stage:
         return self.plan.stages[self.task.stage_index]
+
+    def compute_sample_share(self, size_bytes: int = 0) -> float:
+        """Returns the share of the rows whose values are checked. size_bytes is a lower bound on the job's size."""
+        size_bytes = max(size_bytes, 1, *(source.estimated_bytes for source in self.plan.sources))
+        return max((thresholds.VALUE_CHECK_BYTES / size_bytes) ** 2, 1 / thresholds.MAX_VALUE_CHECK_RATIO)
+
+    def is_sampled(self, index: int, size_bytes: int = 0) -> bool:
+        """Whether to check the values of the task's row group with this index. The stage's first is always checked."""
+        start, row_counts = self.task.key_range.start, self.task.exchange_row_counts
+        first_keys = [file.key_range.start for files in self.task.exchange_files.values() for file in files]
+        if not index and (
+            not start or (row_counts and not row_counts.preceding and start <= min(first_keys, default=0))
+        ):
+            return True
+        return xxhash.xxh32_intdigest(b"%d" % index, start) < self.compute_sample_share(size_bytes) * 2**32

@@ -13,8 +13,8 @@ from partita.execution.exchange.sorting import merge_files
 from partita.execution.exchange.writer import WrittenExchange, write_sorted_rows
 from partita.execution.exchange_input import open_exchange
 from partita.execution.failures import classify_error
-from partita.execution.fetch_reuse import find_written_positions
-from partita.execution.outputs import write_stage_output
+from partita.execution.fetch_reuse import add_superseded_result, find_written_positions
+from partita.execution.outputs import close_ledger, write_stage_output
 from partita.execution.pipeline import Pipeline
 from partita.execution.scan.snapshot import verify_unchanged
 from partita.execution.scan.snapshot_task import snapshot_files
@@ -23,14 +23,13 @@ from partita.execution.session import open_session
 from partita.execution.sink.compaction import compact_files
 from partita.execution.stage_query import StageQuery
 from partita.execution.table.file_updates import update_table_files
-from partita.model.errors import PermanentTaskError
+from partita.model.errors import IntegrityError, PermanentTaskError
 from partita.model.memory import divide_memory
-from partita.model.plan import Plan, ScanInput, SinkOutput, TableUpdate
+from partita.model.plan import Plan, ScanInput, TableUpdate
 from partita.model.task import (
     CompactionTask,
     FileSplit,
     MergeTask,
-    OutputFile,
     QueryTask,
     SnapshotTask,
     Task,
@@ -51,7 +50,7 @@ def execute_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
             return execute_task(task, plan, context)
         expected_error = classify_error(error, context)
         runs_sql = isinstance(task, QueryTask) and plan.stages[task.stage_index].sql
-        if runs_sql and (expected_error is not error or isinstance(error, PermanentTaskError)):
+        if runs_sql and (expected_error is not error or isinstance(error, PermanentTaskError | IntegrityError)):
             _verify_input_files(task, plan, context)  # A changed input explains any such error.
         if runs_sql and isinstance(task, QueryTask) and isinstance(expected_error, PermanentTaskError):
             expected_error = diagnose_failure(expected_error, task, plan, context)
@@ -96,17 +95,16 @@ def _run_query_task(task: QueryTask, plan: Plan, context: TaskContext) -> TaskRe
         session = stack.enter_context(open_session(plan, context))
         pipeline = Pipeline(task := remove_unread_files(task, plan, session, context), plan, session, context, stack)
         query = StageQuery(pipeline)
-        kept_files: tuple[OutputFile, ...] = ()
-        if task.superseded and pipeline.stage.output == SinkOutput():
-            positions = find_written_positions(task, plan, session, context)
-            if positions is not None:
-                kept_files = task.superseded.output_files
-                query.omit_positions(positions)
+        if (written_positions := find_written_positions(task, plan, session, context)) is not None:
+            query.omit_positions(written_positions)
+        started_at = time.monotonic()
         result = write_stage_output(query.read_batches(), pipeline.stage.output, pipeline)
+        result = close_ledger(result, pipeline, time.monotonic() - started_at - query.seconds)
     _verify_input_files(task, plan, context)
-    return msgspec.structs.replace(
-        result, input_row_counts=dict(query.input_row_counts), output_files=kept_files + result.output_files
-    )
+    result = msgspec.structs.replace(result, input_row_counts=query.count_input_rows())
+    if task.superseded and written_positions is not None:
+        return add_superseded_result(result, task.superseded)
+    return result
 
 
 def _run_merge_task(task: MergeTask, plan: Plan, context: TaskContext) -> TaskResult:

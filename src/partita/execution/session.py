@@ -11,6 +11,7 @@ import numpy.ma  # noqa: F401  PyArrow imports it on first use, which would be o
 
 from partita.duckdb_adapter.file_system import VirtualFileSystem
 from partita.duckdb_adapter.functions import register_functions
+from partita.duckdb_adapter.profile import PROFILING_STATEMENT
 from partita.duckdb_adapter.task_settings import CONNECTION_STATEMENTS, SINK_STATEMENTS, TASK_SETTINGS
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.arrow.transport import TRANSPORT_SETTINGS
@@ -20,7 +21,7 @@ from partita.ir.quoting import quote_string
 from partita.model.memory import divide_memory
 from partita.model.plan import Plan
 
-CursorRole = Literal["stage", "positions", "scan", "exchange", "sink"]
+CursorRole = Literal["stage", "narrow", "check", "positions", "scan", "exchange", "sink"]
 
 _DATABASE_SETTINGS = TASK_SETTINGS | TRANSPORT_SETTINGS
 _MAX_SESSION_COUNT = 8
@@ -54,6 +55,7 @@ class Session:
             connection = self._database.cursor()
             for statement in (
                 *CONNECTION_STATEMENTS,
+                *([PROFILING_STATEMENT] if role in ("stage", "narrow", "exchange") else []),
                 *(SINK_STATEMENTS if role == "sink" else self._setup_statements),
             ):
                 connection.execute(statement)

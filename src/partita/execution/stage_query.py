@@ -3,7 +3,8 @@
 The plan chooses the strategy. This module only fits it into memory, from the exact sizes of the task's inputs.
 """
 
-from collections import Counter
+import time
+from collections import deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -18,20 +19,23 @@ from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.exchange.sorting import divide_key_range
 from partita.execution.exchange_input import ExchangeSlice, open_exchange
 from partita.execution.external_sort import sort_batches
+from partita.execution.ledger import check_equal, tally_batches
+from partita.execution.narrow_query import IndexedRelation, NarrowResult
 from partita.execution.pipeline import Pipeline
-from partita.execution.row_wise import select_rows
 from partita.execution.scan.source_input import SourceRelation
 from partita.execution.spill import ValueFile, load_values
+from partita.execution.value_check import hash_batches, hash_query
 from partita.model import thresholds
+from partita.model.ledger import Tally
 from partita.model.memory import divide_memory
 from partita.model.plan import (
     ALL_KEYS,
     Column,
+    ColumnBypass,
     ExchangeInput,
     ExternalSort,
     FetchInput,
     KeyRange,
-    RowSelection,
 )
 
 _SORT_KEY = Column("__partita_sort_key", "BLOB")
@@ -49,6 +53,8 @@ class StageQuery:
             pipeline.context,
             pipeline.stack,
         )
+        self._pipeline = pipeline
+        self._ledger = pipeline.ledger
         self._task = task
         self._plan = plan
         self._stage = plan.stages[task.stage_index]
@@ -59,11 +65,12 @@ class StageQuery:
         self._budget = divide_memory(context.memory_limit_bytes)
         self._readers: dict[ExchangeInput, ExchangeReader] = {}
         self._sources: list[SourceRelation] = []
-        self.input_row_counts: Counter[str] = Counter()
-        """Complete once read_batches is exhausted."""
+        self.seconds = 0.0
+        """The time spent in read_batches."""
         self._output_columns, self._routing_key = plan.get_output_columns(self._stage.output), None
         if (index := self._stage.output_exchange_index) is not None:
             self._routing_key = f"CAST({plan.exchanges[index].routing_key} AS UINTEGER) AS {ROUTING_KEY_FIELD.name}"
+        self._names = [ROUTING_KEY_FIELD.name] * (index is not None) + [column.name for column in self._output_columns]
         for item in self._stage.inputs:
             if isinstance(item, ExchangeInput):
                 self._readers[item] = self._open_exchange(
@@ -72,7 +79,7 @@ class StageQuery:
             else:
                 positions = self._open_exchange(item, task.key_range, stack) if isinstance(item, FetchInput) else None
                 splits = task.file_splits[item.relation]
-                self._sources.append(SourceRelation(item, plan, splits, positions, session, context, stack))
+                self._sources.append(SourceRelation(item, splits, pipeline, positions))
         self._estimate_progress()
         row_bytes = self._estimate_row_bytes(item for item in self._readers if item.can_widen_output)
         self._batch_row_count = min(max(int(self._budget.batch_bytes / row_bytes), 1), thresholds.MAX_BATCH_ROW_COUNT)
@@ -84,22 +91,32 @@ class StageQuery:
 
     def read_batches(self) -> Iterator[pa.RecordBatch]:
         """Yields the result in transport encoding, after the routing key if the stage writes an exchange."""
-        key_ranges = self._divide_task()
+        key_ranges, resumed_at = self._divide_task(), time.monotonic()
         cache_limit_bytes = (
-            self._budget.prefetch_bytes if len(key_ranges) > 1 or isinstance(self._stage.strategy, RowSelection) else 0
+            self._budget.prefetch_bytes if len(key_ranges) > 1 or isinstance(self._stage.strategy, ColumnBypass) else 0
         )
         broadcast_slices = {
             item: self._open_slice(item, ALL_KEYS, cache_limit_bytes) for item in self._readers if item.is_broadcast
         }
         for key_range in key_ranges:
             slices = {item: self._open_slice(item, key_range, 0) for item in self._readers if not item.is_broadcast}
-            yield from self._run_range(key_range, slices, broadcast_slices)
+            for batch in self._run_range(key_range, slices, broadcast_slices):
+                self.seconds += time.monotonic() - resumed_at
+                yield batch
+                resumed_at = time.monotonic()
             self._finish_slices(slices)
+            for source in self._sources:
+                source.finish_query(
+                    self._cursor, key_range, source.is_streamed or isinstance(self._stage.strategy, ColumnBypass)
+                )
             release_freed_memory(self._context.memory_limit_bytes)
         self._finish_slices(broadcast_slices)
-        for source in self._sources:
-            if (row_count := source.count_rows()) is not None:
-                self.input_row_counts[source.name] = row_count
+        self.seconds += time.monotonic() - resumed_at
+
+    def count_input_rows(self) -> dict[str, int]:
+        """Returns TaskResult.input_row_counts."""
+        omitted = {source.name: source.count_omitted_rows() for source in self._sources}
+        return {name: tally.row_count + omitted.get(name, 0) for name, tally in self._ledger.inputs.items()}
 
     def _open_exchange(self, item: ExchangeInput | FetchInput, key_range: KeyRange, stack: ExitStack) -> ExchangeReader:
         exchange, files = self._plan.exchanges[item.exchange_index], self._task.exchange_files[item.relation]
@@ -118,15 +135,14 @@ class StageQuery:
         all_slices = slices | broadcast_slices
         for item, rows in all_slices.items():
             rows.define_view(self._cursor, item.relation, self._compute_row_weight(item))
-        if isinstance(self._stage.strategy, RowSelection):
-            assert key_range == self._task.key_range or not self._sources, "a source streams all rows of the task"
+        if isinstance(self._stage.strategy, ColumnBypass):
             first_input = self._stage.inputs[0]
             first_rows = all_slices[first_input] if isinstance(first_input, ExchangeInput) else self._sources[0]
-            batches = self._select_rows(self._stage.strategy, first_rows)
+            batches = self._bypass_columns(self._stage.strategy, first_rows)
         else:
             for source in self._sources:
                 source.define_view(self._cursor, key_range)
-            batches = self._run_query(self._stage.sql, self._output_columns)
+            batches = self._run_query(self._stage.sql)
         if sum(rows.size_bytes for rows in (slices or broadcast_slices).values()) <= self._budget.max_range_bytes:
             return batches
         value_files = {
@@ -135,23 +151,42 @@ class StageQuery:
             for output_index, name in item.opaque_columns
             if rows.value_files
         }
-        return load_values(self._run_oversized_range(batches), value_files, self._batch_row_count)
+        batches = self._run_oversized_range(batches)
+        if not value_files:
+            return batches
+        references = tally_batches(batches, lambda tally: self._ledger.add_result(Tally() - tally))
+        return tally_batches(load_values(references, value_files, self._batch_row_count), self._ledger.add_result)
 
-    def _select_rows(self, selection: RowSelection, rows: SourceRelation | ExchangeSlice) -> Iterator[pa.RecordBatch]:
-        return select_rows(
-            self._cursor,
-            selection,
-            self._stage.inputs[0].relation,
-            rows.read_batches(),
-            rows.columns,
-            self._output_columns,
-            self._routing_key,
-            self._budget.prefetch_bytes // 2,
+    def _bypass_columns(self, bypass: ColumnBypass, rows: SourceRelation | ExchangeSlice) -> Iterator[pa.RecordBatch]:
+        """One query, which costs about 2 ms, runs for each group of batches."""
+        relation, columns = self._stage.inputs[0].relation, self._output_columns
+        names = {columns[index].name: name for index, name in bypass.passthrough_columns.items()}
+        # A Python function may be slow, have side effects or return another value each time.
+        is_repeatable = not any(function.name.lower() in self._stage.sql.lower() for function in self._plan.functions)
+        for index, group in enumerate(group_batches(rows.read_batches(), self._budget.prefetch_bytes // 2)):
+            tables = [pa.Table.from_batches(group).select([column.name for column in rows.columns])]
+            indexed = IndexedRelation(relation, rows.columns, tables[0].schema, len(tables[0]), tables.copy, names)
+            result = NarrowResult(bypass.query, indexed, self._cursor, self._pipeline, self._routing_key)
+            self._ledger.add_result(result.tally)
+            # The group is emptied, so that the consumer's memory replaces that of its batches.
+            batches: Iterable[pa.RecordBatch] = result.join_rows(map(deque.popleft, [group] * len(group)))
+            if is_repeatable and self._pipeline.is_sampled(index):
+                self._cursor.define_stream_view(relation, rows.columns, group.copy, len(tables[0]), indexed.schema)
+                expected = hash_query(self._cursor, self._stage.sql, columns)
+                actual = hash_batches(self._cursor, batches := list(batches), columns)
+                check_equal("passing columns around DuckDB gave", actual, expected)
+                self._cursor.release_stream(relation)
+            tables.clear()
+            yield from (batch.select(self._names) for batch in batches)
+
+    def _run_query(self, sql: str, *leading_columns: Column) -> Iterator[pa.RecordBatch]:
+        transport = self._cursor.get_transport((*leading_columns, *self._output_columns))
+        batches = self._cursor.read_batches(transport.build_encode_query(sql, self._routing_key), self._batch_row_count)
+        names = [column.name for column in leading_columns] + self._names
+        yield from tally_batches(
+            (batch.rename_columns(names) for batch in batches), self._ledger.add_result, self._names
         )
-
-    def _run_query(self, sql: str, columns: tuple[Column, ...]) -> Iterator[pa.RecordBatch]:
-        query = self._cursor.get_transport(columns).build_encode_query(sql, self._routing_key)
-        return self._cursor.read_batches(query, self._batch_row_count)
+        self._ledger.add_profile(self._cursor)
 
     def _run_oversized_range(self, batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
         """For a key range that exceeds the memory budget and cannot be cut. batches is its result, not yet started."""
@@ -164,7 +199,7 @@ class StageQuery:
             with self._cursor.reduce_sort_memory():
                 yield from batches
         else:
-            rows = self._run_query(self._stage.strategy.unsorted_sql, (_SORT_KEY, *self._output_columns))
+            rows = self._run_query(self._stage.strategy.unsorted_sql, _SORT_KEY)
             for batch in sort_batches(rows, self._budget.sort_bytes, self._context.spill_directory):
                 self._context.counters.progress_bytes += batch.nbytes
                 yield batch.remove_column(0)
@@ -211,8 +246,7 @@ class StageQuery:
         cache_limit_bytes = self._budget.max_range_bytes if item.narrow_query else cache_limit_bytes
         rows = ExchangeSlice(self._readers[item], columns, key_range, cache_limit_bytes, value_files)
         if item.narrow_query:
-            cursor, directory = self._session.get_cursor("scan"), self._context.spill_directory
-            rows.apply_narrow_query(item.narrow_query, cursor, item.relation, self._batch_row_count, directory)
+            rows.apply_narrow_query(item.narrow_query, item.relation, self._pipeline, self._batch_row_count)
         return rows
 
     def _compute_row_weight(self, item: ExchangeInput) -> float:
@@ -222,8 +256,11 @@ class StageQuery:
 
     def _finish_slices(self, slices: dict[ExchangeInput, ExchangeSlice]) -> None:
         for item, rows in slices.items():
-            self.input_row_counts[item.relation] += rows.count_rows()
-            rows.release_cache()
+            self._ledger.inputs[item.relation] += rows.finish()
+            is_exhausted = rows.is_view_exhausted and not self._context.has_repeated_map_keys  # That copies the view.
+            self._ledger.are_exhausted[item.relation] = (
+                self._ledger.are_exhausted.get(item.relation, True) and is_exhausted
+            )
 
     def _estimate_row_bytes(self, exchange_inputs: Iterable[ExchangeInput]) -> float:
         row_bytes = sum(source.max_row_bytes for source in self._sources)

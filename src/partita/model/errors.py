@@ -50,6 +50,13 @@ class FunctionError(PartitaError):
         self.is_out_of_memory = is_out_of_memory
 
 
+class IntegrityError(PartitaError):
+    """Rows were lost, repeated or changed, so the job must fail rather than commit. A task is retried first."""
+
+    def __str__(self) -> str:
+        return f"integrity check failed: {super().__str__()}"
+
+
 class TaskMemoryError(PartitaError):
     """The task exceeded its memory limit and must be split or given more memory."""
 

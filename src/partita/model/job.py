@@ -5,6 +5,7 @@ from typing import Literal
 import xxhash
 from msgspec.structs import replace
 
+from partita.model.ledger import StepStatus
 from partita.model.plan import Bucketing, Column, FileSample, FileVersion, KeyRange
 from partita.model.record import Record
 from partita.model.settings import JobSettings
@@ -256,6 +257,7 @@ class StageLedger(Record, frozen=True):
     input_row_counts: dict[str, int]
     """By relation name."""
     output_row_count: int
+    steps: tuple[StepStatus, ...] = ()
 
 
 class ManifestFile(Record, frozen=True):

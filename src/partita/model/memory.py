@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 MIB = 1 << 20
-_DUCKDB_VECTOR_ROW_COUNT = 2048
+DUCKDB_VECTOR_ROW_COUNT = 2048
 _DUCKDB_SORT_ROW_COUNT = 122_880
 _INTERPRETER_BYTES = 160 * MIB
 """Resident memory of an idle executor with an open connection."""
@@ -31,9 +31,9 @@ class MemoryBudget:
         """Whether the rows that DuckDB's external sort merges at a time fit in memory, twice over and with slack."""
         return row_bytes * _DUCKDB_SORT_ROW_COUNT <= self.duckdb_bytes / 4
 
-    def can_hold_vector(self, row_bytes: float) -> bool:
+    def can_hold_vector(self, row_bytes: float, max_row_count: int = DUCKDB_VECTOR_ROW_COUNT) -> bool:
         """Whether DuckDB's unit of work, which has a fixed row count, fits in memory with rows of this size."""
-        return row_bytes * _DUCKDB_VECTOR_ROW_COUNT <= 2 * self.prefetch_bytes
+        return row_bytes * min(max_row_count, DUCKDB_VECTOR_ROW_COUNT) <= 2 * self.prefetch_bytes
 
 
 def divide_memory(memory_limit_bytes: int) -> MemoryBudget:

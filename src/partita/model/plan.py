@@ -10,6 +10,7 @@ from collections.abc import Iterable, Sequence
 from typing import Literal, cast
 
 from partita.model.functions import PythonFunction
+from partita.model.ledger import Step
 from partita.model.record import Record
 from partita.model.state import Retention, StatePolicy
 from partita.model.table import TableFile, TableOutput
@@ -196,7 +197,7 @@ class ScanInput(Record, frozen=True, tag="scan"):
     column_names: tuple[str, ...]
     """Source columns, POSITION_COLUMN and ROW_GROUP_ID_COLUMN. Never empty."""
     position_filter: PositionFilter | None = None
-    """Runs before the rows are decoded for a RowSelection."""
+    """Runs before the rows are decoded for a ColumnBypass."""
     null_tested_names: tuple[str, ...] = ()
     """The stage only tests whether these text columns are NULL, so they need no decoding if they have no NULLs."""
 
@@ -211,16 +212,12 @@ class BucketedInput(Record, frozen=True, tag="bucketed"):
     """UINTEGER SQL expression over the source's columns."""
 
 
-class KeptRows(Record, frozen=True, tag="kept_rows"):
-    sql: str
-    """Returns the indexes of the only rows that the stage's SQL sees."""
+class NarrowQuery(Record, frozen=True):
+    """Selects and extends the rows of a relation by index, so that DuckDB never copies or sorts its other columns."""
 
-
-class WindowColumns(Record, frozen=True, tag="window_columns"):
     sql: str
-    """Returns columns for every row, in index order."""
-    columns: tuple[Column, ...]
-    """The stage's SQL sees them after the exchange's columns."""
+    """Reads the relation with ROW_INDEX_COLUMN added. Returns that and columns for each kept row, in any order."""
+    columns: tuple[Column, ...] = ()
 
 
 class ExchangeInput(Record, frozen=True, tag="exchange"):
@@ -231,8 +228,8 @@ class ExchangeInput(Record, frozen=True, tag="exchange"):
     is_broadcast: bool = False
     is_divisible: bool = False
     """The stage's result is the union of its results over any division of these rows, with other inputs repeated."""
-    narrow_query: KeptRows | WindowColumns | None = None
-    """Runs first, over the relation with ROW_INDEX_COLUMN added, so that DuckDB never sorts the other columns."""
+    narrow_query: NarrowQuery | None = None
+    """Runs first. The stage's SQL sees the rows that it keeps, with its columns after those of the exchange."""
     can_widen_output: bool = True
     """False if no variable-width output of the stage derives from these rows."""
     opaque_columns: tuple[tuple[int, str], ...] = ()
@@ -290,11 +287,11 @@ class PlainSql(Record, frozen=True, tag="plain"):
     """Runs the stage's SQL as it is."""
 
 
-class RowSelection(Record, frozen=True, tag="selection"):
+class ColumnBypass(Record, frozen=True, tag="bypass"):
     """Runs a row-wise stage so that the columns that it only repeats are never copied through DuckDB."""
 
-    sql: str
-    """Over the input with ROW_INDEX_COLUMN added: returns that column, and then the other output columns."""
+    query: NarrowQuery
+    """Over the first input. Its columns are the other output columns."""
     passthrough_columns: dict[int, str]
     """Output column index to the input column from which the executor takes it by row index."""
 
@@ -316,7 +313,7 @@ class TableUpdate(Record, frozen=True, tag="table_update"):
     """The stage has no SQL. Its FetchInput names the stale rows of the sink's table, which it removes."""
 
 
-Strategy = PlainSql | RowSelection | ExternalSort | LimitedScan | TableUpdate
+Strategy = PlainSql | ColumnBypass | ExternalSort | LimitedScan | TableUpdate
 
 
 class ExchangeOutput(Record, frozen=True, tag="exchange"):
@@ -361,11 +358,14 @@ class Stage(Record, frozen=True):
     """sql only filters and projects its one input, so it may run on each batch separately."""
     strategy: Strategy = PlainSql()
     """How a task computes the result of sql."""
+    steps: tuple[Step, ...] = ()
+    """What the ledger counts. The last ones are parallel to destinations."""
     retention: Retention | None = None
 
     @property
     def destinations(self) -> list[ExchangeOutput | SinkOutput]:
-        return [target.output for target in self.output.targets] if isinstance(self.output, FanOut) else [self.output]
+        output = self.output
+        return list(dict.fromkeys(item.output for item in output.targets)) if isinstance(output, FanOut) else [output]
 
     @property
     def output_exchange_index(self) -> int | None:

@@ -5,6 +5,7 @@ Times named *_at are Unix times. Every collection is bounded, whatever the numbe
 
 from typing import Literal
 
+from partita.model.ledger import StepStatus
 from partita.model.plan import FileSample
 from partita.model.record import Record
 from partita.model.table import TableChange
@@ -65,6 +66,8 @@ class StageStatus(Record, frozen=True):
     """Run time minus CPU time, over committed tasks: waits for storage, or for a core on an overloaded machine."""
     slot_wait_seconds: float | None = None
     """Wall time, up to the latest start of a task, in which the inputs were complete but no task ran."""
+    steps: tuple[StepStatus, ...] = ()
+    """Set once a stage of the plan is complete."""
 
 
 class LedgerEntry(Record, frozen=True):

@@ -8,6 +8,7 @@ from typing import Literal
 import msgspec
 import xxhash
 
+from partita.model.ledger import Tally
 from partita.model.plan import FileVersion, InputFile, KeyRange
 from partita.model.record import Record
 from partita.model.state import MapReference
@@ -164,6 +165,7 @@ class SupersededResult(Record, frozen=True):
 
     exchange_files: tuple[ExchangeFile, ...]
     output_files: tuple[OutputFile, ...]
+    step_metrics: bytes
 
 
 class ExchangeRowCounts(Record, frozen=True):
@@ -185,7 +187,7 @@ class QueryTask(Record, frozen=True, tag="query"):
     memory_failure_count: int = 0
     """See TaskContext."""
     exchange_row_counts: ExchangeRowCounts | None = None
-    """Set if the stage has one input, an exchange."""
+    """Set if the stage has one input, an exchange or a fetch."""
 
 
 class MergeTask(Record, frozen=True, tag="merge"):
@@ -235,14 +237,16 @@ class TaskResult(Record, frozen=True, omit_defaults=True):
 
     metrics: TaskMetrics = TaskMetrics()
     input_row_counts: dict[str, int] = {}
-    """Rows read from each exchange input by relation name, and rows in each scan's splits."""
+    """By relation name: the delivered rows, and those of a scan that a deletion vector or sample omits."""
     output_row_count: int = 0
     snapshots: tuple[FileSnapshot, ...] = ()
     exchange_file: ExchangeFile | None = None
     """None if the task produced no rows."""
     histogram: KeyHistogram | None = None
-    file_row_counts: dict[int, int] = {}
+    file_tallies: dict[int, Tally] = {}
     """In a retained stage: the rows of exchange_file from each source file, by the file's first routing key."""
     output_files: tuple[OutputFile, ...] = ()
     """A task without rows writes one zero-row file if its key range starts at 0, and no file otherwise."""
     catalog_block: CatalogBlock | None = None
+    step_metrics: bytes = b""
+    """An array of STEP_METRICS_TYPE, parallel to Stage.steps."""

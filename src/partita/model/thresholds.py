@@ -89,6 +89,13 @@ NARROW_BLOCK_GROUP_BYTES = 512 << 10
 WIDE_BLOCK_GROUP_BYTES = 6 << 20
 MAX_MERGED_RUN_COUNT = 16
 
+# Checks
+TALLIED_GROUP_BYTES = 4 << 20
+VALUE_CHECK_BYTES = 128 << 20
+"""Up to this size of the largest input, all values are checked. Their share then falls with the square of the size."""
+MAX_VALUE_CHECK_RATIO = 256
+"""A large job checks one row group in this many."""
+
 # Outputs
 OUTPUT_FILE_BYTES = 1 << 30
 OUTPUT_ROW_GROUP_BYTES = 32 << 20

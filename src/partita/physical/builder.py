@@ -12,6 +12,7 @@ from partita.ir.expressions import TRUE, Attribute, SortKey, build_sort_key, fin
 from partita.ir.members import list_member_branches
 from partita.ir.operators import (
     Aggregate,
+    Constant,
     Difference,
     Fetch,
     Filter,
@@ -28,7 +29,6 @@ from partita.ir.operators import (
     TopK,
     UnionAll,
     Unnest,
-    Window,
     extend_operator,
     find_path,
 )
@@ -36,6 +36,7 @@ from partita.ir.quoting import quote_identifier
 from partita.ir.sharing import walk_plan
 from partita.ir.types import ScalarType, contains_type, get_fixed_width
 from partita.model.errors import UnsupportedQueryError
+from partita.model.ledger import Step
 from partita.model.plan import (
     BucketedInput,
     Column,
@@ -45,31 +46,32 @@ from partita.model.plan import (
     ExternalSort,
     FanOut,
     FetchInput,
-    KeptRows,
     LimitedScan,
+    NarrowQuery,
     ScanInput,
     SinkOutput,
     Stage,
     StageInput,
     StageOutput,
     TableUpdate,
-    WindowColumns,
 )
 from partita.model.table import REWRITTEN_COLUMN
 from partita.optimizer.distribution.distribution import ARBITRARY, derive_distribution, format_hash_routing_key
 from partita.optimizer.estimates import estimate_bytes
+from partita.physical.column_bypass import plan_column_bypass
 from partita.physical.fan_out import describe_targets, lift_tee
-from partita.physical.input_selection import format_input_selection, is_input_selection
+from partita.physical.narrow_queries import (
+    find_wide_window_input,
+    format_top_query,
+    format_window_query,
+    is_top_of_exchange,
+    list_window_results,
+)
 from partita.physical.null_tests import find_null_tested_columns
 from partita.physical.opaque_columns import find_opaque_columns
 from partita.physical.retention import describe_retention, find_retained_derivation
-from partita.physical.row_indexes import (
-    find_wide_window_input,
-    format_window_query,
-    list_window_results,
-)
-from partita.physical.row_selection import plan_row_selection
 from partita.physical.scan_limits import drop_limits_of_shared_sources, plan_scan_limit
+from partita.physical.steps import StepPlanner, add_write_steps, name_operator
 
 _BUCKET_COUNTS = (256, 8192)
 _ROW_GROUP_MARGIN = 4
@@ -102,7 +104,9 @@ class StageBuilder:
             ]
         if isinstance(output, Refresh):
             self._add_table_update(output)
-        self.stages = drop_limits_of_shared_sources(self.stages)
+        self.stages = [
+            add_write_steps(stage, self.exchanges, output) for stage in drop_limits_of_shared_sources(self.stages)
+        ]
 
     def describe_attributes(self, attributes: Sequence[Attribute], names: Sequence[str]) -> tuple[Column, ...]:
         """Describes the columns that a stage writes, with the types spelled as DuckDB does."""
@@ -123,8 +127,14 @@ class StageBuilder:
         rows = FetchInput(
             "stale_rows", source_index, (REWRITTEN_COLUMN,), exchange_index, refresh.stale_rows.keys[0].sql
         )
+        steps = (
+            Step(f"read exchange {exchange_index}, delete its rows", (), (0,), relation=rows.relation),
+            Step("read the live rows of the files to rewrite", (), (0,), relation=REWRITTEN_COLUMN),
+        )
         self.stages.append(
-            Stage("write deletion vectors, rewrite files", (rows,), "", SinkOutput(), strategy=TableUpdate())
+            Stage(
+                "write deletion vectors, rewrite files", (rows,), "", SinkOutput(), strategy=TableUpdate(), steps=steps
+            )
         )
 
     def _add_members(self, root: Output) -> None:
@@ -217,7 +227,12 @@ class StageBuilder:
         for operator, is_divisible in _find_inputs(root, is_divisible=not orders):
             inputs[operator] = self._build_input(operator, f"input_{len(inputs)}", is_divisible)
         output_keys = {*routing_keys, *(key.attribute for key in orders)}
+        planner = StepPlanner({operator: item for operator, (item, _) in inputs.items()})
+        probed_root = planner.add_probes(root)
         for operator, (item, select) in inputs.items():
+            if isinstance(operator, TopK):
+                query = NarrowQuery(format_top_query(operator, item.relation, planner.indexes[operator]))
+                item = msgspec.structs.replace(item, narrow_query=query)
             if isinstance(item, ExchangeInput):
                 item = msgspec.structs.replace(
                     item,
@@ -229,7 +244,7 @@ class StageBuilder:
                 item = msgspec.structs.replace(item, null_tested_names=names)
             inputs[operator] = item, select
         selects = {operator: select for operator, (_, select) in inputs.items()}
-        select = build_select(root, selects.get)
+        select = build_select(probed_root, selects.get)
         unsorted_sql = _format_unsorted_query(select, columns, orders)
         if orders:
             # A qualified name cannot mean one of the output's aliases.
@@ -242,24 +257,27 @@ class StageBuilder:
             tuple(item for item, _ in inputs.values()),
             select.format_query(columns),
             SinkOutput(),
+            steps=tuple(planner.steps),
         )
         if row_limit is not None:
             return msgspec.structs.replace(stage, strategy=LimitedScan(row_limit))
         if unsorted_sql:
             return msgspec.structs.replace(stage, strategy=ExternalSort(unsorted_sql))
-        return stage if orders else plan_row_selection(stage, root, columns, routing_keys, selects, self.context)
+        return (
+            stage
+            if orders
+            else plan_column_bypass(stage, root, probed_root, columns, routing_keys, selects, self.context)
+        )
 
     def _build_input(self, operator: Operator, relation: str, is_divisible: bool) -> tuple[StageInput, Select]:
         if isinstance(operator, TopK):
-            item, select = self._build_input(operator.child, relation, is_divisible=False)
-            kept_rows = KeptRows(format_input_selection(operator, relation))
-            return msgspec.structs.replace(item, narrow_query=kept_rows), select
+            return self._build_input(operator.child, relation, is_divisible=False)
         values = {attribute: attribute.sql for attribute in operator.attributes}
         if (leaf := find_wide_window_input(operator)) is not None:
             item, select = self._build_input(leaf, relation, is_divisible=False)
             results = list_window_results(operator, leaf)
             columns = self.describe_attributes(results, [attribute.sql for attribute in results])
-            windows = WindowColumns(format_window_query(operator, leaf, select), columns)
+            windows = NarrowQuery(format_window_query(operator, leaf, select), columns)
             item = msgspec.structs.replace(item, narrow_query=windows)
             return item, Select({a: select.values.get(a, name) for a, name in values.items()}, relation)
         if isinstance(operator, Scan | Fetch):
@@ -310,7 +328,7 @@ def _is_input(operator: Operator) -> bool:
 
 def _find_inputs(operator: Operator, is_divisible: bool) -> Iterator[tuple[Operator, bool]]:
     """Yields the stage's inputs, and whether every operator above each one treats its rows independently."""
-    if _is_input(operator) or is_input_selection(operator) or find_wide_window_input(operator) is not None:
+    if _is_input(operator) or is_top_of_exchange(operator) or find_wide_window_input(operator) is not None:
         yield operator, is_divisible
         return
     for index, child in enumerate(operator.children):
@@ -349,21 +367,7 @@ def _describe_stage(root: Operator, is_sorted: bool) -> str:
 
 
 def _list_steps(operator: Operator) -> Iterator[str]:
-    if isinstance(operator, Scan | Fetch):
-        yield f"{type(operator).__name__.lower()} {'/'.join(operator.source.description.split('/')[-2:])}"
-    if _is_input(operator):
-        return
-    for child in operator.children:
+    for child in () if _is_input(operator) else operator.children:
         yield from _list_steps(child)
-    match operator:
-        case Join():
-            yield f"{'asof ' if operator.asof_condition else ''}{operator.kind} join"
-        case Aggregate():
-            yield f"{'partial ' if operator.is_partial else ''}{'aggregate' if operator.calls else 'distinct'}"
-        case TopK():
-            step = f"top {operator.count} per key" if operator.keys else "limit"
-            yield f"partial {step}" if operator.is_partial else step
-        case Difference():
-            yield "compare with the table"
-        case Filter() | Unnest() | Window():
-            yield type(operator).__name__.lower()
+    if not isinstance(operator, Project | Shuffle | SharedScan | Constant | UnionAll):
+        yield name_operator(operator)

@@ -1,14 +1,16 @@
 """Formats a plan for people."""
 
+import re
+
+from partita.model.ledger import PROBE_LIMIT
 from partita.model.plan import (
     BucketedInput,
+    ColumnBypass,
     Exchange,
     ExchangeInput,
     ExchangeOutput,
     FetchInput,
-    KeptRows,
     Plan,
-    RowSelection,
     ScanInput,
     ShardedSink,
     SinkOutput,
@@ -17,6 +19,8 @@ from partita.model.plan import (
 )
 from partita.model.units import format_size
 
+_PROBE = re.compile(rf" LIMIT {PROBE_LIMIT // 10**6}\d{{6}}")
+
 
 def format_plan(plan: Plan) -> str:
     lines = []
@@ -24,7 +28,7 @@ def format_plan(plan: Plan) -> str:
         lines += [f"Stage {index}: {stage.description}"]
         lines += [f"  {item.relation}: {_describe_input(plan, item)}" for item in stage.inputs]
         lines += [f"  output: {text}" for text in _describe_output(plan, stage.output)]
-        if isinstance(stage.strategy, RowSelection):
+        if isinstance(stage.strategy, ColumnBypass):
             lines += [f"  not copied through DuckDB: {', '.join(stage.strategy.passthrough_columns.values())}"]
         if stage.retention:
             lines += [f"  retained on a shared cluster, under fingerprint {stage.retention.fingerprint}"]
@@ -32,7 +36,7 @@ def format_plan(plan: Plan) -> str:
     if plan.exchanges:
         lines += [f"The job exchanges about {format_size(sum(item.estimated_bytes for item in plan.exchanges))}"]
     lines += [f"Note: {note}" for note in plan.notes]
-    return "\n".join(lines).rstrip()
+    return _PROBE.sub("", "\n".join(lines).rstrip())
 
 
 def _describe_output(plan: Plan, output: StageOutput) -> list[str]:
@@ -53,7 +57,7 @@ def _describe_output(plan: Plan, output: StageOutput) -> list[str]:
 def _describe_input(plan: Plan, item: StageInput) -> str:
     if isinstance(item, ExchangeInput):
         text = f"exchange {item.exchange_index}{', all rows in every task' if item.is_broadcast else ''}"
-        label = "only the rows of" if isinstance(item.narrow_query, KeptRows) else "extended by"
+        label = "extended by" if item.narrow_query and item.narrow_query.columns else "only the rows of"
         return f"{text}, {label}: {item.narrow_query.sql}" if item.narrow_query else text
     source = plan.sources[item.source_index]
     text = f"{source.description} ({source.file_count:,} files, about {format_size(source.estimated_bytes)})"

@@ -264,5 +264,10 @@ class Job:
 def _build_stage_ledger(task_set: TaskSet) -> StageLedger:
     result = task_set.get_result()
     return StageLedger(
-        task_set.plan_index, task_set.description, len(task_set.tasks), result.input_row_counts, result.output_row_count
+        task_set.plan_index,
+        task_set.description,
+        len(task_set.tasks),
+        result.input_row_counts,
+        result.output_row_count,
+        result.steps,
     )

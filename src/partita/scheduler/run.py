@@ -266,7 +266,7 @@ class JobRun:
         """Start the next step of each set that has changed, and release the files that are no longer needed."""
         graph = self.graph
         if graph.integrity_error is not None:
-            self.fail(JobError(f"integrity check failed: {graph.integrity_error}"))
+            self.fail(JobError(str(graph.integrity_error)))
             return
         if (message := self._bad_files.advance()) is not None:
             self.fail(JobError(message))

@@ -39,6 +39,7 @@ _FAILURE_KINDS: tuple[tuple[type[Exception] | tuple[type[Exception], ...], Failu
     (errors.LocalDiskError, "disk"),
     (errors.StorageUnavailableError, "storage"),
     ((errors.InputFileError, errors.CorruptRecordError), "input"),
+    (errors.IntegrityError, "crash"),  # A faulty machine or mount can cause it too.
     (errors.PartitaError, "permanent"),
 )
 

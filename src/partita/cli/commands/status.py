@@ -94,4 +94,16 @@ def _format_job(status: JobStatus) -> str:
     ]
     if rows:
         lines += ["", format_table(("STAGE", "STATE", "TASKS", "ROWS IN", "ROWS OUT", "TIME", "DESCRIPTION"), rows)]
+    step_rows = [
+        (
+            stage.name,
+            " + ".join(f"{count:,}" for count in step.input_row_counts),
+            f"{step.output_row_count:,}",
+            step.name,
+        )
+        for stage in status.stages
+        for step in stage.steps
+    ]
+    if step_rows:
+        lines += ["", format_table(("STAGE", "ROWS IN", "ROWS OUT", "STEP"), step_rows)]
     return "\n".join(lines)

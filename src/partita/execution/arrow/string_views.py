@@ -14,7 +14,7 @@ from partita.execution.arrow.utf8 import validate_utf8
 
 VIEW_TYPES = {pa.large_string(): pa.string_view(), pa.large_binary(): pa.binary_view()}
 _COPY_TYPES = {view_type: copy_type for copy_type, view_type in VIEW_TYPES.items()}
-_MAX_INLINE_BYTES = 12
+MAX_INLINE_BYTES = 12
 _MIN_USED_FRACTION = 0.25
 """Below this, copying the selected text is cheap, and frees the buffers of the rest."""
 
@@ -34,7 +34,7 @@ def is_view_type(data_type: pa.DataType) -> bool:
 
 
 def get_view_lengths(array: pa.Array) -> np.ndarray:
-    return _get_views(array)[:, 0]
+    return get_views(array)[:, 0]
 
 
 def take_rows(arrays: list[pa.Array], indexes: np.ndarray) -> list[pa.Array]:
@@ -47,7 +47,7 @@ def take_rows(arrays: list[pa.Array], indexes: np.ndarray) -> list[pa.Array]:
 
 def take_views(array: pa.Array, indexes: np.ndarray, is_valid: np.ndarray | None = None) -> pa.Array:
     """is_valid, for an array without NULLs, tells which results keep their value."""
-    views = _get_views(array).take(indexes, axis=0)
+    views = get_views(array).take(indexes, axis=0)
     if array.null_count:
         is_valid = array.is_valid().to_numpy(zero_copy_only=False)[indexes]
     validity = None
@@ -67,8 +67,8 @@ def build_views(content: np.ndarray, starts: np.ndarray, lengths: np.ndarray) ->
     views = np.zeros((len(starts), 4), "<u4")
     words = get_unaligned_words(content)
     views[:, 0], views[:, 1], views[:, 3] = lengths, words[starts.clip(max=len(words) - 1)], starts
-    if len(short_indexes := np.flatnonzero(lengths <= _MAX_INLINE_BYTES)):
-        byte_indexes = np.arange(_MAX_INLINE_BYTES)
+    if len(short_indexes := np.flatnonzero(lengths <= MAX_INLINE_BYTES)):
+        byte_indexes = np.arange(MAX_INLINE_BYTES)
         inline_bytes = content.take(starts[short_indexes, np.newaxis] + byte_indexes, mode="clip")
         views.view(np.uint8)[short_indexes, 4:] = inline_bytes * (byte_indexes < lengths[short_indexes, np.newaxis])
     return pa.Array.from_buffers(pa.binary_view(), len(views), [None, pa.py_buffer(views), pa.py_buffer(content)])
@@ -78,7 +78,7 @@ def validate_string_views(array: pa.Array) -> pa.Array:
     """Returns binary views as string views, or raises pa.ArrowInvalid. In their buffers, ASCII separates the values."""
     if _has_unused_text(array):
         copy = array.cast(pa.large_binary())
-        if ((_get_views(array)[:, 1] & 0xC0) == 0x80).any():  # The previous value could complete a character with it.
+        if ((get_views(array)[:, 1] & 0xC0) == 0x80).any():  # The previous value could complete a character with it.
             raise pa.ArrowInvalid("a string starts with a UTF-8 continuation byte")
         array, buffers = copy.cast(array.type), [copy.buffers()[2][: copy.total_values_length]]
     else:
@@ -101,7 +101,7 @@ def copy_views(batch: pa.RecordBatch) -> pa.RecordBatch:
     return pa.record_batch(arrays, batch.schema.names)
 
 
-def _get_views(array: pa.Array) -> np.ndarray:
+def get_views(array: pa.Array) -> np.ndarray:
     return np.frombuffer(array.buffers()[1], "<i4", 4 * len(array), 16 * array.offset).reshape(-1, 4)
 
 

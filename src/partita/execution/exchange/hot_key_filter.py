@@ -9,26 +9,35 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from partita.duckdb_adapter.profile import read_probes
 from partita.execution.arrow.cursor import Cursor
+from partita.execution.arrow.fingerprint import digest_rows, tally_digests
 from partita.execution.arrow.row_sizes import compute_row_sizes
 from partita.execution.exchange.retained_rows import FileRowCounter
+from partita.execution.ledger import Ledger, check_equal
 from partita.model import thresholds
+from partita.model.ledger import format_probe
 from partita.model.plan import HOT_KEY_RELATION, ROW_INDEX_COLUMN, Column, Exchange, HotKeyFilter
 
 _MIN_DROPPED_ROW_COUNT = 8
+_RELATION = "__partita_segment"
 _INDEX_MASK = 0xFFFF_FFFF
 _MIN_HOT_SHARE = 1 / 2048
 
 
 def filter_hot_keys(
-    batches: Iterable[pa.RecordBatch], exchange: Exchange, cursor: Cursor, files: FileRowCounter | None = None
+    batches: Iterable[pa.RecordBatch],
+    exchange: Exchange,
+    cursor: Cursor,
+    ledger: Ledger,
+    files: FileRowCounter | None = None,
 ) -> Iterator[pa.RecordBatch]:
     """The first column of the batches is the routing key. Their boundaries do not affect the result.
 
     With files, a row competes only with those of its own file, because a later job may mask the others.
     """
     hot_key_filter = exchange.hot_key_filter
-    if hot_key_filter is None:
+    if hot_key_filter is None or hot_key_filter.row_count < 1:
         yield from batches
         return
     columns = tuple(column for column in exchange.columns if column.name in hot_key_filter.column_names)
@@ -42,7 +51,13 @@ def filter_hot_keys(
         row_indexes = np.flatnonzero(~is_kept)
         if files is not None:
             row_indexes |= np.concatenate(list(map(files.find_split_indexes, segment)))[row_indexes] << 32
-        is_kept[_select_rows(segment, row_indexes, columns, hot_key_filter, cursor)] = True
+        winners = _select_rows(segment, row_indexes, columns, hot_key_filter, cursor)
+        counts = [metrics[0] for _, metrics in sorted(read_probes(cursor.connection, 2).items())]
+        check_equal("the rows into and out of a hot key filter are", [len(row_indexes), len(winners)], counts)
+        check_equal("the hot keys without a row are", np.setdiff1d(hot_keys, keys[winners]).tolist(), [])
+        digests = digest_rows(pa.Table.from_batches(segment))
+        ledger.settle_rows(tally_digests(digests[row_indexes & _INDEX_MASK]) - tally_digests(digests[winners]))
+        is_kept[winners] = True
         batch_ends = np.cumsum([batch.num_rows for batch in segment])
         for batch, batch_mask in zip(segment, np.split(is_kept, batch_ends[:-1]), strict=True):
             yield from _keep_rows(batch, batch_mask)
@@ -84,8 +99,9 @@ def _select_rows(
     )
     hot_rows = hot_rows.append_column(ROW_INDEX_COLUMN, pa.array(row_indexes, pa.int64()))
     indexed_columns = (*columns, Column(ROW_INDEX_COLUMN, "BIGINT"))
-    cursor.define_stream_view(HOT_KEY_RELATION, indexed_columns, hot_rows.to_batches, hot_rows.num_rows)
-    return np.asarray(cursor.read_table(hot_key_filter.sql).column(0), np.int64) & _INDEX_MASK
+    cursor.define_stream_view(_RELATION, indexed_columns, hot_rows.to_batches, hot_rows.num_rows)
+    sql = f"WITH {HOT_KEY_RELATION} AS ({format_probe(_RELATION, 0)}) {format_probe(f'({hot_key_filter.sql})', 1)}"
+    return np.asarray(cursor.read_table(sql).column(0), np.int64) & _INDEX_MASK
 
 
 def _keep_rows(batch: pa.RecordBatch, is_kept: NDArray[np.bool_]) -> Iterator[pa.RecordBatch]:

@@ -8,9 +8,11 @@ import pyarrow as pa
 import xxhash
 from numpy.typing import NDArray
 
+from partita.execution.arrow.fingerprint import digest_rows, hash_digests
 from partita.execution.context import TaskCounters
 from partita.execution.exchange.format import CorruptDataError
 from partita.execution.read_errors import track_read, translate_read_errors
+from partita.model.ledger import Tally
 from partita.model.position_map import PositionMap, decode_map
 from partita.model.state import MapReference, Retention
 from partita.model.task import FileSplit
@@ -24,7 +26,7 @@ class FileRowCounter:
     def __init__(self, retention: Retention, splits: Sequence[FileSplit]) -> None:
         self._column_index = retention.position_column_index + 1
         self._first_keys = np.array([split.first_routing_key for split in splits], np.uint64)
-        self._row_counts = np.zeros(len(splits), np.int64)
+        self._row_counts, self._fingerprints = np.zeros((2, len(splits)), np.int64)
 
     def find_split_indexes(self, batch: pa.RecordBatch) -> NDArray[np.intp]:
         keys: NDArray[np.uint64] = batch.column(self._column_index).to_numpy() >> np.uint64(32)
@@ -32,12 +34,15 @@ class FileRowCounter:
 
     def count_rows(self, batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
         for batch in batches:
-            self._row_counts += np.bincount(self.find_split_indexes(batch), minlength=len(self._row_counts))
+            indexes = self.find_split_indexes(batch)
+            self._row_counts += np.bincount(indexes, minlength=len(self._row_counts))
+            np.add.at(self._fingerprints, indexes, hash_digests(digest_rows(batch)).view(np.int64))
             yield batch
 
-    def get_row_counts(self) -> dict[int, int]:
-        """Returns TaskResult.file_row_counts."""
-        return dict(zip(self._first_keys.tolist(), self._row_counts.tolist(), strict=True))
+    def get_tallies(self) -> dict[int, Tally]:
+        """Returns TaskResult.file_tallies."""
+        tallies = map(Tally, self._row_counts.tolist(), self._fingerprints.tolist())
+        return dict(zip(self._first_keys.tolist(), tallies, strict=True))
 
 
 class MapCache:

@@ -1,11 +1,14 @@
 """Lists the rows of a scan, without those in the deletion vectors of a Delta table."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import numpy as np
+import pyarrow as pa
 
 from partita.execution.scan.scan_sql import ROW_INDEX_BITS
 from partita.model.errors import InputFileError
+from partita.model.ledger import Tally
+from partita.model.plan import KeyRange, Source
 from partita.model.task import FileSnapshot, FileSplit
 from partita.storage.delta.deletion_vectors import read_deleted_rows
 from partita.storage.interface import translate_storage_errors
@@ -22,6 +25,28 @@ def list_live_positions(split: FileSplit, table_path: str) -> Iterator[np.ndarra
         first, last = deleted_rows.searchsorted([start, start + len(positions)])
         yield np.delete(positions, deleted_rows[first:last] - start) if first < last else positions
         start += len(positions)
+
+
+def tally_positions(positions: pa.Table) -> Tally:
+    """The fingerprint of a scan is the sum of both halves of each position."""
+    return Tally(len(positions), int(positions[0].to_numpy().view(np.uint32).sum(dtype=np.uint64)))
+
+
+def predict_tally(splits: Sequence[FileSplit], source: Source, key_range: KeyRange) -> Tally:
+    """Returns tally_positions of a scan of key_range, from the snapshot, the deletion vectors and the sample alone."""
+    tally, sample = Tally(), source.row_group_sample
+    for split in splits:
+        row_counts, deleted_rows = split.file.row_group_row_counts, np.empty(0, np.int64)
+        if source.format != "table":  # A refresh also reads the deleted rows.
+            deleted_rows = _read_deleted_rows(split.file, source.table_path)
+        starts = np.cumsum([0, *row_counts])
+        for index in range(split.row_group_start, split.row_group_end):
+            key, count = split.first_routing_key + index, row_counts[index]
+            if key_range.start <= key < key_range.end and (sample is None or sample.includes(key)):
+                deleted = deleted_rows[slice(*deleted_rows.searchsorted(starts[index : index + 2]))] - starts[index]
+                tally += Tally(count, count * key + count * (count - 1) // 2)
+                tally -= Tally(len(deleted), len(deleted) * key + int(deleted.sum()))
+    return tally
 
 
 @translate_storage_errors()

@@ -84,6 +84,10 @@ class ParquetInput(ParquetFile):
         self._count_bytes(len(pages if self._is_remote else content))  # Direct I/O transfers whole pages.
         return content
 
+    def read_stored_range(self, start: int, end: int) -> pa.Buffer:
+        pages = allocate_pages(start, end)
+        return repeat_failed_read(self.split.file.path, lambda: self._read_stored_pages(start, end, pages))
+
     def _read_stored_pages(self, start: int, end: int, pages: pa.Buffer) -> pa.Buffer:
         try:
             if (descriptor := self._descriptor) is not None:

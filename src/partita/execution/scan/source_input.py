@@ -8,22 +8,26 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from partita.duckdb_adapter.reader_sql import format_reader_call
 from partita.execution.arrow.cursor import Cursor
+from partita.execution.arrow.fingerprint import tally_rows
 from partita.execution.arrow.string_views import apply_view_types
-from partita.execution.context import TaskContext
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.exchange.sorting import merge_files
+from partita.execution.ledger import check_equal, tally_batches
+from partita.execution.pipeline import Pipeline
 from partita.execution.scan.decoder import Decoder
-from partita.execution.scan.deleted_rows import list_live_positions
+from partita.execution.scan.decoding_check import check_decoded_rows
+from partita.execution.scan.deleted_rows import list_live_positions, predict_tally, tally_positions
 from partita.execution.scan.fetch import fetch_rows
 from partita.execution.scan.parquet_input import ParquetInput
 from partita.execution.scan.read_ahead import ReadAhead
 from partita.execution.scan.row_request import RowGroup
 from partita.execution.scan.scan_sql import ROW_INDEX_BITS, build_scan_sql, list_partial_file_boundaries
 from partita.execution.scan.snapshot import map_concurrently, verify_unchanged
-from partita.execution.session import Session
 from partita.execution.table.file_reader import TableFileReader
 from partita.model import thresholds
+from partita.model.ledger import Tally
 from partita.model.memory import divide_memory
 from partita.model.plan import (
     ALL_KEYS,
@@ -31,10 +35,9 @@ from partita.model.plan import (
     ROW_GROUP_ID_COLUMN,
     BucketedInput,
     Column,
+    ColumnBypass,
     FetchInput,
     KeyRange,
-    Plan,
-    RowSelection,
     ScanInput,
     Stage,
 )
@@ -49,19 +52,20 @@ class SourceRelation:
     def __init__(
         self,
         stage_input: ScanInput | BucketedInput | FetchInput,
-        plan: Plan,
         splits: Sequence[FileSplit],
-        positions: ExchangeReader | None,
-        session: Session,
-        context: TaskContext,
-        stack: ExitStack,
+        pipeline: Pipeline,
+        positions: ExchangeReader | None = None,
     ) -> None:
-        """Checks that the files are unchanged, and opens them in stack. positions is the exchange of a FetchInput."""
+        """Checks that the files are unchanged, and opens them. positions is the exchange of a FetchInput."""
+        plan, session, context, stack = pipeline.plan, pipeline.session, pipeline.context, pipeline.stack
         self.name = stage_input.relation
+        self._pipeline = pipeline
         self._input = stage_input
         self._source = plan.sources[stage_input.source_index]
         self._positions = positions
-        self._position_count: int | None = None
+        self._scan_tallies: list[Tally] = []
+        """Of each complete read_batches of the current query."""
+        self._filter_tallies: list[Tally] = []
         self._session = session
         self._context = context
         self._budget = divide_memory(context.memory_limit_bytes)
@@ -85,14 +89,12 @@ class SourceRelation:
         self._filter: tuple[SourceRelation, str] | None = None
         if isinstance(stage_input, ScanInput) and stage_input.position_filter:
             scan = ScanInput(self.name, stage_input.source_index, stage_input.position_filter.column_names)
-            relation = SourceRelation(scan, plan, splits, None, session, context, stack)
+            relation = SourceRelation(scan, splits, pipeline)
             self._filter = None if relation.is_streamed else (relation, stage_input.position_filter.sql)
         self._version_ids = {split.first_routing_key: split.file.version_id for split in splits}
         self._read_ahead = ReadAhead(context)
         self._row_groups: list[RowGroup] = []
-        self._listed_row_count = sum(
-            sum(split.file.row_group_row_counts[split.row_group_start : split.row_group_end]) for split in splits
-        )
+        self._listed_splits = splits
         self.written_positions: np.ndarray | None = None
         """The positions that a fetch omits."""
         if (sample := self._source.row_group_sample) is not None:
@@ -107,7 +109,7 @@ class SourceRelation:
             self._open_text(splits)
         self.split_row_count = sum(row_group.row_count for row_group in self._row_groups)
         if self._source.format == "table":
-            self.split_row_count = self._listed_row_count
+            self.split_row_count = sum(split.file.row_groups.row_count for split in splits)
         self.row_bytes = self._source.estimate_row_width(stage_input.column_names)
         self.max_row_bytes = max(
             [self.row_bytes, *(item.estimate_row_sizes(context).max() for item in self._row_groups)]
@@ -136,7 +138,7 @@ class SourceRelation:
         if (
             not isinstance(self._input, ScanInput)
             or stage.is_row_wise
-            or isinstance(stage.strategy, RowSelection)  # It reads read_batches, which returns all rows of the task.
+            or isinstance(stage.strategy, ColumnBypass)  # It reads read_batches, which returns all rows of the task.
             or self.is_streamed
             or size_bytes + _GROUP_BYTES * self.split_row_count <= self._budget.query_input_bytes
             or size_bytes < thresholds.MIN_SCAN_TO_BROADCAST_RATIO * broadcast_bytes
@@ -164,26 +166,68 @@ class SourceRelation:
     def read_batches(self) -> Iterator[pa.RecordBatch]:
         """Yields rows in transport encoding and source order. Wide text columns are string views."""
         if isinstance(self._input, FetchInput):
-            return self.fetch_rows(self._read_positions(), self._input.position_column)
+            assert self._positions is not None
+            batches = self.fetch_rows(self._read_positions(), self._input.position_column)
+            return tally_batches(batches, self._scan_tallies.append, self._positions.schema.names)
         if self._source.format == "table":
-            reader = TableFileReader(self._source.description, self._context)
-            return reader.scan_files(self._splits, self._session.get_cursor("stage").get_transport(self.columns).schema)
-        return self.fetch_rows(map(self._add_row_group_ids, self._list_positions()), POSITION_COLUMN)
+            schema = self._session.get_cursor("stage").get_transport(self.columns).schema
+            batches = TableFileReader(self._source.description, self._context).scan_files(self._splits, schema)
+        else:
+            batches = self.fetch_rows(map(self._add_row_group_ids, self._list_positions()), POSITION_COLUMN)
+        return tally_batches(batches, self._scan_tallies.append, [POSITION_COLUMN], tally_positions)
 
     def fetch_rows(self, positions: Iterator[pa.RecordBatch], position_column: str) -> Iterator[pa.RecordBatch]:
         if not self._stored_columns:
             return positions
         decoder = Decoder(self._session, self._source, self._stored_columns, self._view_names, self._context)
         row_groups = {row_group.routing_key: row_group for row_group in self._row_groups}
-        return fetch_rows(positions, position_column, row_groups, decoder, self._read_ahead)
+        batches = fetch_rows(positions, position_column, row_groups, decoder, self._read_ahead)
+        columns = (Column(position_column, "UBIGINT"), *self._stored_columns)
+        return check_decoded_rows(batches, columns, self._source, row_groups, self._pipeline)
 
-    def count_rows(self) -> int | None:
-        """Returns the input's entry in the row ledger, which a bucketed input does not have."""
-        if self._positions is None:
-            return self._listed_row_count if isinstance(self._input, ScanInput) else None
-        if self._position_count is None:  # DuckDB stopped the scan early.
-            return self._positions.count_rows(self._positions.key_range)
-        return self._position_count
+    def finish_query(self, cursor: Cursor, key_range: KeyRange, was_streamed: bool) -> None:
+        """Enters the rows that the query over key_range has read in the ledger."""
+        ledger, tallies = self._pipeline.ledger, self._scan_tallies
+        if self._positions is not None:  # Without a tally, DuckDB has stopped early.
+            ledger.inputs[self.name] += tallies[0] if tallies else sum(map(tally_rows, self._read_positions()), Tally())
+        elif was_streamed:
+            ledger.inputs[self.name] += (expected := predict_tally(self._listed_splits, self._source, key_range))
+            if self._filter_tallies:
+                ledger.prefiltered_row_counts[self.name] += (expected - self._filter_tallies[-1]).row_count
+                expected = self._filter_tallies[-1]
+            tallies.insert(0, expected)
+        elif self._source.format == "parquet":
+            ledger.inputs[self.name] += self.count_view(cursor, key_range)
+        elif self._can_recount_text() and self._pipeline.is_sampled(1):
+            paths = [split.file.path for split in self._pipeline.task.file_splits[self.name]]
+            row_counts = cursor.read_table(f"SELECT count(*) FROM {format_reader_call(self._source, paths)}")
+            ledger.inputs[self.name] = Tally(row_counts[0][0].as_py())
+        for tally in tallies:
+            check_equal(f"reading {self._source.description} gave", tally, tallies[0])
+        tallies.clear()
+
+    def count_view(self, cursor: Cursor, key_range: KeyRange) -> Tally:
+        """Counts the rows of define_scan_view. Only a bucketed input has to read a column for that."""
+        has_positions = POSITION_COLUMN in self._input.column_names
+        total = f"sum(({POSITION_COLUMN} >> 32) + ({POSITION_COLUMN} & {2**32 - 1}))::BIGINT" if has_positions else "0"
+        result = cursor.read_table(f"SELECT count(*), coalesce({total}, 0) FROM {self.name}")
+        actual = Tally(result[0][0].as_py(), result[1][0].as_py())
+        if isinstance(self._input, ScanInput):
+            expected = predict_tally(self._listed_splits, self._source, key_range)
+            expected = Tally(expected.row_count, expected.fingerprint * has_positions)
+            check_equal(f"scanning {self._source.description} gave", actual, expected)
+        return actual
+
+    def count_omitted_rows(self) -> int:
+        """Returns the rows of a scan that deletion vectors and the sample of row groups exclude."""
+        splits = self._listed_splits if isinstance(self._input, ScanInput) else ()
+        row_counts = (split.file.row_group_row_counts[split.row_group_start : split.row_group_end] for split in splits)
+        return sum(map(sum, row_counts)) - predict_tally(splits, self._source, ALL_KEYS).row_count
+
+    def _can_recount_text(self) -> bool:
+        """With ignore_errors, the number of rows depends on the columns that a query reads."""
+        may_stop_early = any(step.may_stop_early for step in self._pipeline.stage.steps if step.relation == self.name)
+        return bool(self._splits) and not may_stop_early and "ignore_errors" not in self._source.options
 
     def _add_row_group_ids(self, positions: pa.RecordBatch) -> pa.RecordBatch:
         if ROW_GROUP_ID_COLUMN not in self._input.column_names:
@@ -224,21 +268,20 @@ class SourceRelation:
 
     def _read_positions(self) -> Iterator[pa.RecordBatch]:
         assert self._positions is not None and isinstance(self._input, FetchInput)
-        row_count = 0
         for rows in merge_files(self._positions, self._budget.sort_bytes // 4):
-            row_count += len(rows)
-            batch = rows.gather_rows(0, len(rows)).remove_column(0)
+            batch = rows.gather_rows(0, len(rows))
             if self.written_positions is not None:
                 positions = batch[self._input.position_column].to_numpy()
                 batch = batch.filter(np.isin(positions, self.written_positions, invert=True))
             yield batch
-        self._position_count = row_count
 
     def _list_positions(self) -> Iterator[pa.RecordBatch]:
         if self._filter:
             (relation, sql), cursor = self._filter, self._session.get_cursor("positions")
             relation.define_scan_view(cursor, ALL_KEYS)
-            yield from cursor.read_batches(sql, thresholds.POSITION_BATCH_ROW_COUNT)
+            batches = cursor.read_batches(sql, thresholds.POSITION_BATCH_ROW_COUNT)
+            yield from tally_batches(batches, self._filter_tallies.append, measure=tally_positions)
+            relation.count_view(cursor, ALL_KEYS)
             return
         for split in self._splits:
             for positions in list_live_positions(split, self._source.table_path):

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from partita.execution.context import TaskContext
 from partita.execution.exchange.format import CorruptDataError
+from partita.execution.ledger import check_equal
 from partita.execution.parquet.assembly import FileAssembler
 from partita.execution.parquet.footer import MAGIC, ParquetFooter, read_footer
 from partita.execution.read_errors import translate_read_errors
@@ -27,6 +28,7 @@ class _OpenFile(NamedTuple):
     file: OutputFile
     stream: BinaryIO
     footer: ParquetFooter
+    copied_checksums: list[str]
 
 
 def compact_files(files: Sequence[OutputFile], context: TaskContext) -> tuple[OutputFile, ...]:
@@ -35,7 +37,7 @@ def compact_files(files: Sequence[OutputFile], context: TaskContext) -> tuple[Ou
     context.counters.files_opened += len(files)
     requests = []
     with ExitStack() as stack, ThreadPoolExecutor(_OPEN_THREAD_COUNT) as pool:
-        open_files = pool.map(partial(_open_file, context=context, stack=stack), files)
+        open_files = list(pool.map(partial(_open_file, context=context, stack=stack), files))
         for (directory, _), items in itertools.groupby(
             open_files, lambda item: (item.file.partition_directory, item.file.schema_hash)
         ):
@@ -44,6 +46,8 @@ def compact_files(files: Sequence[OutputFile], context: TaskContext) -> tuple[Ou
             key_range = KeyRange(min(key_ranges).start, max(key_range.end for key_range in key_ranges))
             requests.append(FileRequest(partial(_concatenate_files, group, context), key_range, directory))
         results = create_output_files(requests, context)
+    copied = [checksum for item in open_files for checksum in item.copied_checksums]
+    check_equal("the checksums of the concatenated files are", copied, [file.checksum for file in files])
     origins = {file.partition_directory: file for file in files}
     return tuple(
         replace(
@@ -65,7 +69,7 @@ def _open_file(file: OutputFile, context: TaskContext, stack: ExitStack) -> _Ope
             raise CorruptDataError(str(error)) from error
         if footer.compute_hash() != file.footer_hash:
             raise CorruptDataError("the hash of its footer does not match")
-    return _OpenFile(file, stream, footer)
+    return _OpenFile(file, stream, footer, [])
 
 
 def _concatenate_files(sources: Sequence[_OpenFile], context: TaskContext, assembler: FileAssembler) -> None:
@@ -87,3 +91,4 @@ def _read_pages(source: _OpenFile, context: TaskContext) -> Iterator[bytes]:
         checksum.update(source.footer.content)
         if checksum.hexdigest() != source.file.checksum:
             raise CorruptDataError("its checksum does not match")
+    source.copied_checksums.append(checksum.hexdigest())

@@ -1,7 +1,6 @@
 """Writes one stream of rows to the targets of a FanOut."""
 
 import copy
-import dataclasses
 import threading
 from collections.abc import Callable
 from concurrent.futures import CancelledError, ThreadPoolExecutor
@@ -13,9 +12,12 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from partita.execution.arrow.fingerprint import digest_rows, tally_digests, tally_rows
 from partita.execution.arrow.string_views import take_rows
 from partita.execution.exchange.format import ROUTING_KEY_FIELD
+from partita.execution.ledger import tally_batches
 from partita.execution.pipeline import Batches, Pipeline
+from partita.model.ledger import Tally
 from partita.model.plan import ExchangeOutput, FanOut
 from partita.model.task import TaskResult
 
@@ -24,19 +26,32 @@ def write_targets(
     batches: Batches, fan_out: FanOut, pipeline: Pipeline, write_rows: Callable[..., TaskResult]
 ) -> TaskResult:
     """write_rows is write_stage_output."""
-    pipeline = dataclasses.replace(pipeline, context=copy.copy(pipeline.context))
+    pipeline = copy.copy(pipeline)
+    pipeline.context = copy.copy(pipeline.context)
     pipeline.context.memory_limit_bytes //= len(fan_out.targets)
+    routes = []
+    for target in fan_out.targets:
+        keys = [ROUTING_KEY_FIELD.name] * isinstance(target.output, ExchangeOutput)
+        new_names = [column.name for column in pipeline.plan.get_output_columns(target.output)]
+        routes.append(([*keys, *target.column_names], keys + new_names, target.condition_name))
+
+    def tally_difference(rows: pa.Table) -> Tally:
+        """In the ledger, what the targets must receive replaces rows."""
+        tally = tally_rows(rows)
+        for names, new_names, condition_name in routes:
+            digests = digest_rows(rows.select(names), new_names)
+            tally -= tally_digests(digests[rows[condition_name].to_numpy() != 0] if condition_name else digests)
+        return tally
+
     with ExitStack() as stack:
         writers = [_Writer(partial(write_rows, output=t.output, pipeline=pipeline), stack) for t in fan_out.targets]
-        for batch in batches:
-            for writer, target in zip(writers, fan_out.targets, strict=True):
-                keys = [ROUTING_KEY_FIELD.name] * isinstance(target.output, ExchangeOutput)
-                arrays = [batch[name] for name in (*keys, *target.column_names)]
-                if target.condition_name:
-                    arrays = take_rows(arrays, np.flatnonzero(batch[target.condition_name].to_numpy(False)))
+        for batch in tally_batches(batches, pipeline.ledger.settle_rows, measure=tally_difference):
+            for writer, (names, new_names, condition_name) in zip(writers, routes, strict=True):
+                arrays = [batch[name] for name in names]
+                if condition_name:
+                    arrays = take_rows(arrays, np.flatnonzero(batch[condition_name].to_numpy(False)))
                 if len(arrays[0]):
-                    names = [column.name for column in pipeline.plan.get_output_columns(target.output)]
-                    writer.send_batch(pa.record_batch(arrays, keys + names))
+                    writer.send_batch(pa.record_batch(arrays, new_names))
         for writer in writers:
             writer.send_batch(None)
     results = [writer.future.result() for writer in writers]

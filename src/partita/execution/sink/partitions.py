@@ -11,6 +11,7 @@ from partita.execution.arrow.batches import group_batches, zip_batches
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.context import TaskContext
 from partita.execution.external_sort import sort_batches
+from partita.execution.ledger import check_equal
 from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.errors import PermanentTaskError
 from partita.model.memory import divide_memory
@@ -34,10 +35,21 @@ def divide_rows(
         yield directory, map(itemgetter(1), runs)
 
 
+def check_directory(batches: list[pa.RecordBatch], columns: tuple[Column, ...], directory: str, cursor: Cursor) -> None:
+    if columns:
+        cursor.define_stream_view(_RELATION, columns, batches.copy)
+        directories = cursor.read_table(f"SELECT DISTINCT {_format_directory(columns)} FROM {_RELATION}")
+        check_equal("the PARTITION_BY values of a file's rows are", directories[0].to_pylist(), [directory])
+
+
+def _format_directory(columns: tuple[Column, ...]) -> str:
+    return " || '/' || ".join(map(_format_directory_name, columns))
+
+
 def _add_directories(
     batches: Iterator[pa.RecordBatch], columns: tuple[Column, ...], cursor: Cursor, group_bytes: int
 ) -> Iterator[pa.RecordBatch]:
-    directory = " || '/' || ".join(map(_format_directory_name, columns))
+    directory = _format_directory(columns)
     for group in group_batches(batches, group_bytes):
         cursor.define_stream_view(_RELATION, columns, group.copy)
         directories = cursor.read_table(f"SELECT {directory} AS __partita_directory FROM {_RELATION}")

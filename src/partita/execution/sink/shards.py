@@ -28,14 +28,14 @@ def write_shards(batches: Batches, sink: ShardedSink, pipeline: Pipeline) -> tup
             files = [file for file in task.exchange_files[item.relation] if file.key_range.end > keys.end]
             reader = open_exchange(plan.exchanges[item.exchange_index], files, keys, session, context, stack)
             first_row_index += reader.count_rows(keys)
-    layout, cursor = ShardLayout(task.exchange_row_counts.total, sink.shard_count), session.get_cursor("sink")
+    layout = ShardLayout(task.exchange_row_counts.total, sink.shard_count)
     requests = (
         request
         for index, pieces in itertools.groupby(_cut_at_shards(batches, first_row_index, layout), itemgetter(0))
-        for request in divide_into_files(map(itemgetter(1), pieces), sink, KeyRange(index, index + 1), cursor, context)
+        for request in divide_into_files(map(itemgetter(1), pieces), sink, KeyRange(index, index + 1), pipeline)
     )
     empty_indexes = () if task.key_range.start else range(layout.row_count, layout.shard_count)
-    empty_requests = (request_empty_file(sink, KeyRange(i, i + 1), cursor, context) for i in empty_indexes)
+    empty_requests = (request_empty_file(sink, KeyRange(i, i + 1), pipeline) for i in empty_indexes)
     output_files = create_output_files(itertools.chain(requests, empty_requests), context)
     return tuple(replace(file, is_shard=True) for file in output_files)
 

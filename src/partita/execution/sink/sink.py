@@ -10,12 +10,13 @@ from typing import NamedTuple
 
 import pyarrow as pa
 
-from partita.execution.arrow.cursor import Cursor
 from partita.execution.context import TaskContext
 from partita.execution.file_writer import DurableFileWriter
 from partita.execution.parquet.assembly import FileAssembler
+from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.sink.encoder import Encoder
-from partita.execution.sink.partitions import divide_rows
+from partita.execution.sink.file_check import WrittenRows, check_footer
+from partita.execution.sink.partitions import check_directory, divide_rows
 from partita.execution.write_verifier import WriteVerifier
 from partita.model import thresholds
 from partita.model.plan import KeyRange, Sink
@@ -28,26 +29,27 @@ class FileRequest(NamedTuple):
     write_row_groups: Callable[[FileAssembler], None]
     key_range: KeyRange
     partition_directory: str
+    rows: WrittenRows | None = None
 
 
-def write_output(
-    batches: Iterator[pa.RecordBatch], sink: Sink, key_range: KeyRange, cursor: Cursor, context: TaskContext
-) -> tuple[OutputFile, ...]:
-    """Writes batches, which are in transport encoding."""
-    files = create_output_files(divide_into_files(filter(len, batches), sink, key_range, cursor, context), context)
+def write_output(batches: Batches, sink: Sink, pipeline: Pipeline) -> tuple[OutputFile, ...]:
+    key_range, context = pipeline.task.key_range, pipeline.context
+    files = create_output_files(divide_into_files(filter(len, batches), sink, key_range, pipeline), context)
     if files or key_range.start > 0:
         return files
-    return create_output_files([request_empty_file(sink, key_range, cursor, context)], context)
+    return create_output_files([request_empty_file(sink, key_range, pipeline)], context)
 
 
-def request_empty_file(sink: Sink, key_range: KeyRange, cursor: Cursor, context: TaskContext) -> FileRequest:
+def request_empty_file(sink: Sink, key_range: KeyRange, pipeline: Pipeline) -> FileRequest:
     """No row means no partition directory, so the file keeps the partition columns."""
-    return FileRequest(Encoder(cursor, sink.columns, sink.options, context).write_schema, key_range, "")
+    encoder = Encoder(pipeline.session.get_cursor("sink"), sink.columns, sink.options, pipeline.context)
+    return FileRequest(encoder.write_schema, key_range, "")
 
 
 def create_output_files(requests: Iterable[FileRequest], context: TaskContext) -> tuple[OutputFile, ...]:
     """Threads fsync and verify a file while the next ones are written."""
     files: list[OutputFile] = []
+    written_rows = []
     unfinished: deque[Future[OutputFile]] = deque()
     with ThreadPoolExecutor(_MAX_UNFINISHED_FILE_COUNT) as pool:
         for request in requests:
@@ -57,35 +59,44 @@ def create_output_files(requests: Iterable[FileRequest], context: TaskContext) -
                 file = stack.enter_context(DurableFileWriter(context.job_directory / path, verifier.observe_buffer))
                 request.write_row_groups(assembler := FileAssembler(file))
                 unfinished.append(pool.submit(_finish_file, path, request, assembler, verifier, stack.pop_all()))
+            written_rows.append(request.rows)
             if len(unfinished) == _MAX_UNFINISHED_FILE_COUNT:
                 files.append(unfinished.popleft().result())
         files += [future.result() for future in unfinished]
+    for output_file, rows in zip(files, written_rows, strict=True):
+        if rows is not None:
+            rows.check_file(output_file)
     context.counters.output_bytes += sum(file.size_bytes for file in files)
     return tuple(files)
 
 
-def divide_into_files(
-    batches: Iterator[pa.RecordBatch], sink: Sink, key_range: KeyRange, cursor: Cursor, context: TaskContext
-) -> Iterator[FileRequest]:
+def divide_into_files(batches: Batches, sink: Sink, key_range: KeyRange, pipeline: Pipeline) -> Iterator[FileRequest]:
     """Each request must be carried out before the next is taken."""
-    options = sink.options
+    options, cursor, context = sink.options, pipeline.session.get_cursor("sink"), pipeline.context
     columns_by_name = {column.name.lower(): column for column in sink.columns}
     keys = tuple(columns_by_name[name.lower()] for name in options.partition_by)
     indexes = [i for i, column in enumerate(sink.columns) if options.write_partition_columns or column not in keys]
-    encoder = Encoder(cursor, tuple(sink.columns[index] for index in indexes), options, context)
+    encoder = Encoder(cursor, columns := tuple(sink.columns[index] for index in indexes), options, context)
+    row_group_indexes = itertools.count()
 
-    def write_until_full(row_groups: Iterator[list[pa.RecordBatch]], assembler: FileAssembler) -> None:
+    def write_until_full(
+        row_groups: Iterator[list[pa.RecordBatch]], directory: str, written: WrittenRows, assembler: FileAssembler
+    ) -> None:
         encoder.write_schema(assembler)
         for row_group in row_groups:
+            check_directory(row_group, keys, directory, cursor)
+            written.add_row_group(row_group, pipeline.is_sampled(next(row_group_indexes), assembler.file.size_bytes))
+            row_group[:] = [batch.select(indexes) for batch in row_group]
             encoder.write_row_group(row_group, assembler)
             if assembler.file.size_bytes >= (options.file_size_bytes or thresholds.OUTPUT_FILE_BYTES):
                 break
 
     for directory, rows in divide_rows(batches, keys, cursor, context) if keys else [("", batches)]:
-        row_groups = encoder.cut_row_groups(batch.select(indexes) for batch in rows)
+        row_groups = encoder.cut_row_groups(rows)
         for first_row_group in row_groups:  # Resumes at the first row group that the previous file left.
             remaining = itertools.chain([first_row_group], row_groups)
-            yield FileRequest(partial(write_until_full, remaining), key_range, directory)
+            written = WrittenRows(columns, pipeline)
+            yield FileRequest(partial(write_until_full, remaining, directory, written), key_range, directory, written)
 
 
 def _finish_file(
@@ -100,7 +111,7 @@ def _finish_file(
         assembler.file.size_bytes,
         checksum,
         footer.compute_hash(),
-        assembler.row_count,
+        check_footer(footer),
         request.key_range,
         request.partition_directory,
         len(footer.content),

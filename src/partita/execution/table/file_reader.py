@@ -35,25 +35,19 @@ class TableFileReader:
         for split in splits:
             assert split.file.table_file is not None
             start = split.first_routing_key << ROW_INDEX_BITS
-            for batch in self.read_rows(split.file.table_file, BitMap64(), schema.names[1:]):
+            for batch in self.read_rows(split.file.table_file, schema.names[1:]):
                 positions = pa.array(np.arange(start, start + len(batch), dtype=np.uint64))
                 yield batch.append_column(POSITION_COLUMN, positions).select(schema.names).cast(schema)
                 start += len(batch)
 
-    def read_rows(
-        self, file: TableFile, deleted_rows: BitMap64, column_names: Sequence[str] | None = None
-    ) -> Iterator[pa.RecordBatch]:
-        """Omits deleted_rows."""
+    def read_rows(self, file: TableFile, column_names: Sequence[str] | None = None) -> Iterator[pa.RecordBatch]:
         counters = self._context.counters
-        is_live = np.ones(file.row_count, bool)
-        is_live[np.frombuffer(deleted_rows.to_array(), np.uint64)] = False
         path = resolve_log_path(self._storage.directory, file.log_path)
         with self._translate_errors(file), pa.OSFile(path) as stream:
             reader = pq.ParquetFile(stream, pre_buffer=False, buffer_size=1 << 20, page_checksum_verification=True)
             if (stream.size(), reader.metadata.num_rows) != (file.size_bytes, file.row_count):
                 raise ValueError("its size or row count differs from the log")
             counters.files_opened += 1
-            start = 0
             for index in range(reader.num_row_groups):
                 row_group = reader.metadata.row_group(index)
                 chunks = list(map(row_group.column, range(row_group.num_columns)))
@@ -62,10 +56,8 @@ class TableFileReader:
                 row_count = _BATCH_BYTES * row_group.num_rows // sum(chunk.total_uncompressed_size for chunk in chunks)
                 row_count = min(max(row_count, 1), row_group.num_rows)
                 for batch in reader.iter_batches(row_count, [index], column_names, use_threads=False):
-                    mask = is_live[start : start + len(batch)]
                     counters.progress_bytes += batch.nbytes
-                    yield batch if mask.all() else batch.filter(mask)
-                    start += len(batch)
+                    yield batch
 
     @contextmanager
     def _translate_errors(self, file: TableFile) -> Iterator[None]:

@@ -3,26 +3,33 @@
 The stale rows include those that earlier versions deleted. Any other row of a deletion vector is restored.
 """
 
+import time
 from array import array
 from collections import defaultdict
 from collections.abc import Mapping
 
 import numpy as np
+import pyarrow as pa
 import xxhash
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
+from partita.execution.arrow.fingerprint import digest_rows, tally_digests, tally_rows
 from partita.execution.context import TaskContext
 from partita.execution.exchange_input import open_exchange
 from partita.execution.file_writer import DurableFileWriter
-from partita.execution.pipeline import Pipeline
+from partita.execution.ledger import check_equal
+from partita.execution.outputs import close_ledger
+from partita.execution.pipeline import Batches, Pipeline
+from partita.execution.scan.deleted_rows import tally_positions
 from partita.execution.scan.scan_sql import ROW_INDEX_BITS
 from partita.execution.scan.snapshot import map_concurrently
 from partita.execution.table.file_reader import TableFileReader
 from partita.execution.table.table_sink import select_stored_columns, write_directory
 from partita.execution.write_verifier import WriteVerifier
+from partita.model.ledger import Tally
 from partita.model.plan import FetchInput, KeyRange, TableSink
-from partita.model.table import CHANGES_DIRECTORY, REJECTED_DIRECTORY, FileChange, TableFile
+from partita.model.table import CHANGES_DIRECTORY, REJECTED_DIRECTORY, REWRITTEN_COLUMN, FileChange, TableFile
 from partita.model.task import OutputFile, TaskResult
 from partita.storage.delta import deletion_vectors
 from partita.storage.delta.schema import format_partition_directory
@@ -39,13 +46,13 @@ def update_table_files(pipeline: Pipeline) -> TaskResult:
     sink, task, context = pipeline.plan.sink, pipeline.task, pipeline.context
     (positions,) = pipeline.stage.inputs
     assert isinstance(sink, TableSink) and isinstance(positions, FetchInput)
-    reader, stale_rows = TableFileReader(sink.path, context), _read_stale_rows(positions, pipeline)
+    reader, started_at = TableFileReader(sink.path, context), time.monotonic()
+    stale_rows, stale_tally = _read_stale_rows(positions, pipeline)
     files = {
         item.first_routing_key: item.file.table_file
         for item in task.file_splits[positions.relation]
         if item.file.table_file
     }
-    row_count = sum(len(stale_rows[index]) for index in files)
     old_vectors = map_concurrently(reader.read_deleted_rows, list(files.values()), lambda _: sink.path)
     merged_indexes = _choose_merged_files(files, sink.table.file_size_bytes * _SMALL_FILE_SHARE)
     changes: list[FileChange] = []
@@ -67,26 +74,58 @@ def update_table_files(pipeline: Pipeline) -> TaskResult:
         schema = (
             pipeline.session.get_cursor("sink").get_transport(select_stored_columns(sink, directory).columns).schema
         )
-        batches = (batch for index in indexes for batch in reader.read_rows(files[index], stale_rows[index]))
-        batches = (batch.rename_columns(schema.names).cast(schema) for batch in batches)
+        batches = (
+            batch for i in indexes for batch in _read_live_rows(reader, files[i], stale_rows[i], schema, pipeline)
+        )
         output_files += write_directory(batches, sink, directory, pipeline)
     if changes:
         output_files.append(_write_vector_file(bytes(vectors), changes, task.key_range, context))
-    return TaskResult(output_files=tuple(output_files), input_row_counts={positions.relation: row_count})
+    deleted_rows = dict(zip(files, old_vectors, strict=True))
+    for change in changes:
+        deleted_rows[change.file_index] = stale_rows[change.file_index]
+        if change.vector_offset is not None:
+            content = vectors[change.vector_offset + 4 : change.vector_offset + 4 + change.vector_size_bytes]
+            deleted_rows[change.file_index] = deletion_vectors.deserialize_bitmap(bytes(content))
+    tallies = (
+        Tally(len(rows), index * len(rows) + int(np.sum(rows.to_array()))) for index, rows in deleted_rows.items()
+    )
+    check_equal("the rows that the new version deletes are", sum(tallies, Tally()), stale_tally)
+    result = TaskResult(output_files=tuple(output_files), input_row_counts={positions.relation: stale_tally.row_count})
+    return close_ledger(result, pipeline, time.monotonic() - started_at)
 
 
-def _read_stale_rows(positions: FetchInput, pipeline: Pipeline) -> defaultdict[int, BitMap64]:
-    """Returns the row indexes by file index."""
+def _read_live_rows(
+    reader: TableFileReader, file: TableFile, stale_rows: BitMap64, schema: pa.Schema, pipeline: Pipeline
+) -> Batches:
+    stale_indexes, is_live, digests = np.frombuffer(stale_rows.to_array(), np.int64), np.ones(file.row_count, bool), []
+    is_live[stale_indexes] = False
+    for batch in reader.read_rows(file):
+        batch, mask, is_live = (
+            batch.rename_columns(schema.names).cast(schema),
+            is_live[: len(batch)],
+            is_live[len(batch) :],
+        )
+        digests.append(digest_rows(batch))
+        yield batch if mask.all() else batch.filter(mask)
+    pipeline.ledger.add_result(tally := tally_digests(np.delete(np.concatenate(digests), stale_indexes)))
+    pipeline.ledger.inputs[REWRITTEN_COLUMN] += Tally(file.row_count - len(stale_rows), tally.fingerprint)
+
+
+def _read_stale_rows(positions: FetchInput, pipeline: Pipeline) -> tuple[defaultdict[int, BitMap64], Tally]:
+    """Returns the row indexes by file index, and their tally_positions."""
     exchange, task = pipeline.plan.exchanges[positions.exchange_index], pipeline.task
     files = task.exchange_files[positions.relation]
     reader = open_exchange(exchange, files, task.key_range, pipeline.session, pipeline.context, pipeline.stack)
     stale_rows: defaultdict[int, BitMap64] = defaultdict(BitMap64)
+    tally = Tally()
     for batch in reader.read_batches(task.key_range):
+        pipeline.ledger.inputs[positions.relation] += tally_rows(batch)
+        tally += tally_positions(batch.select([positions.position_column]))
         file_indexes, row_indexes = np.divmod(np.sort(batch[positions.position_column].to_numpy()), 1 << ROW_INDEX_BITS)
         indexes, starts = np.unique(file_indexes, return_index=True)
         for index, rows in zip(indexes.tolist(), np.split(row_indexes, starts)[1:], strict=True):
             stale_rows[index].update(array("Q", rows.tobytes()))
-    return stale_rows
+    return stale_rows, tally
 
 
 def _choose_merged_files(files: Mapping[int, TableFile], max_bytes: float) -> set[int]:

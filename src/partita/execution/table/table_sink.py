@@ -1,15 +1,20 @@
 """Writes the data files of a table version, and the identities of the rows that a filter of the projection rejected."""
 
+import itertools
 import re
 
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from partita.execution.arrow.string_views import take_rows
+from partita.execution.arrow.batches import distribute_indexes
+from partita.execution.arrow.fingerprint import tally_rows
+from partita.execution.arrow.string_views import gather_rows, take_rows
+from partita.execution.ledger import Ledger, tally_batches
 from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.sink.sink import write_output
 from partita.model.errors import PermanentTaskError
+from partita.model.ledger import Tally
 from partita.model.plan import TableSink
 from partita.model.table import HIDDEN_COLUMN_PREFIX, REJECTED_BY_COLUMN, REJECTED_DIRECTORY
 from partita.model.task import OutputFile
@@ -21,7 +26,7 @@ _DELTA_TIME = re.compile(r"\d{4}-\d\d-\d\d( [\d:.]+)?")
 def write_table_rows(batches: Batches, sink: TableSink, pipeline: Pipeline) -> tuple[OutputFile, ...]:
     rejected_batches: list[pa.RecordBatch] = []
     if sink.columns[-1].name == REJECTED_BY_COLUMN:
-        batches = _remove_rejected_rows(batches, sink, rejected_batches)
+        batches = _remove_rejected_rows(batches, sink, rejected_batches, pipeline.ledger)
     files = _write_files(batches, sink, pipeline)
     for directory in {file.partition_directory for file in files}:
         _check_partition_values(directory, sink)
@@ -45,14 +50,25 @@ def write_directory(batches: Batches, sink: TableSink, directory: str, pipeline:
 
 def _write_files(batches: Batches, sink: TableSink, pipeline: Pipeline) -> tuple[OutputFile, ...]:
     sink = replace(sink, options=replace(sink.options, file_size_bytes=sink.table.file_size_bytes))
-    files = write_output(batches, sink, pipeline.task.key_range, pipeline.session.get_cursor("sink"), pipeline.context)
+    files = write_output(batches, sink, pipeline)
     return tuple(replace(file, tag=layout.file_tag) for file in files) if (layout := sink.table.row_layout) else files
 
 
-def _remove_rejected_rows(batches: Batches, sink: TableSink, rejected_batches: list[pa.RecordBatch]) -> Batches:
+def _remove_rejected_rows(
+    batches: Batches, sink: TableSink, rejected_batches: list[pa.RecordBatch], ledger: Ledger
+) -> Batches:
     """Appends their hidden columns to rejected_batches."""
     names = [column.name for column in select_stored_columns(sink, REJECTED_DIRECTORY).columns]
-    for batch in batches:
+
+    def tally_difference(rows: pa.Table) -> Tally:
+        """In the ledger, the hidden columns replace a rejected row."""
+        if not len(indexes := np.flatnonzero(rows[REJECTED_BY_COLUMN].to_numpy())):
+            return Tally()
+        pieces = itertools.starmap(gather_rows, distribute_indexes(rows.to_batches(), indexes))
+        rejected_rows = pa.Table.from_batches(list(pieces))
+        return tally_rows(rejected_rows) - tally_rows(rejected_rows.select(names))
+
+    for batch in tally_batches(batches, ledger.settle_rows, measure=tally_difference):
         is_rejected = batch[REJECTED_BY_COLUMN].to_numpy() > 0
         if is_rejected.any():
             rejected_batches.append(batch.select(names).filter(is_rejected))

@@ -23,6 +23,7 @@ from partita.ir.expressions import (
 )
 from partita.ir.sharing import copy_operator, isolate_shared_subplans, replace_expressions, walk_plan
 from partita.model import thresholds
+from partita.model.table import REJECTED_BY_COLUMN
 from partita.optimizer.fingerprints import compute_fingerprint, fingerprint_expression
 from partita.optimizer.incremental.late_filters import LateFilter, build_cost_test, extract_late_filters
 from partita.optimizer.incremental.origins import Branch, Origin
@@ -191,7 +192,7 @@ class _BranchBuilder:
             ]
             cases += [(_build_rejection_test(predicate), build_integer(number)) for predicate in predicates]
             value = build_case(cases, build_integer(0))
-            self._operator, attribute = self._context.define_attribute(self._operator, "rejected_by", value)
+            self._operator, attribute = self._context.define_attribute(self._operator, REJECTED_BY_COLUMN, value)
             self._is_kept, rejected_by = build_infix("=", [attribute, build_integer(0)]), [attribute]
         columns = list(map(self._compute_value, self._projection.columns))
         return self._operator, (*columns, *identity, *measures.values(), *rejected_by)

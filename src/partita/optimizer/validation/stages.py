@@ -12,19 +12,18 @@ from partita.model.plan import (
     ROW_INDEX_COLUMN,
     BucketedInput,
     Column,
+    ColumnBypass,
     Exchange,
     ExchangeInput,
     ExternalSort,
     FanOut,
     FetchInput,
     Plan,
-    RowSelection,
     ScanInput,
     SinkOutput,
     Stage,
     StageInput,
     TableUpdate,
-    WindowColumns,
 )
 from partita.optimizer.validation.structure import InvalidPlanError, require_condition
 
@@ -69,10 +68,11 @@ def _list_stage_queries(plan: Plan, stage: Stage) -> Iterator[_Query]:
             inputs,
             [Column("", "BLOB"), *(Column("", column.type) for column in outputs)],
         )
-    if isinstance(stage.strategy, RowSelection):
+    if isinstance(stage.strategy, ColumnBypass):
         relation, columns = next(iter(inputs.items()))
         computed = [column for index, column in enumerate(outputs) if index not in stage.strategy.passthrough_columns]
-        yield stage.strategy.sql, inputs | {relation: [*columns, _ROW_INDEX]}, [_ROW_INDEX, *computed]
+        require_condition(tuple(computed) == stage.strategy.query.columns, "a narrow query has other columns")
+        yield stage.strategy.query.sql, inputs | {relation: [*columns, _ROW_INDEX]}, [_ROW_INDEX, *computed]
         for index, name in stage.strategy.passthrough_columns.items():
             require_condition(Column(name, outputs[index].type) in columns, f"the input has no column {name} to repeat")
     for item in stage.inputs:
@@ -83,7 +83,7 @@ def _list_stage_queries(plan: Plan, stage: Stage) -> Iterator[_Query]:
             yield item.position_filter.sql, {item.relation: _list_input_columns(plan, scan)}, [_POSITION]
         if isinstance(item, ExchangeInput) and (query := item.narrow_query):
             indexed = {item.relation: [*plan.exchanges[item.exchange_index].columns, _ROW_INDEX]}
-            yield query.sql, indexed, query.columns if isinstance(query, WindowColumns) else [Column("", "BIGINT")]
+            yield query.sql, indexed, [_ROW_INDEX, *query.columns]
 
 
 def _list_exchange_queries(exchange: Exchange) -> Iterator[_Query]:
@@ -110,7 +110,7 @@ def _check_query(owner: str, query: _Query, engine: Engine) -> None:
 def _list_input_columns(plan: Plan, item: StageInput) -> list[Column]:
     columns = list(plan.exchanges[item.exchange_index].columns) if isinstance(item, ExchangeInput | FetchInput) else []
     if isinstance(item, ExchangeInput):
-        columns += item.narrow_query.columns if isinstance(item.narrow_query, WindowColumns) else ()
+        columns += item.narrow_query.columns if item.narrow_query else ()
     else:
         available = {
             c.name: c

@@ -7,7 +7,7 @@ from fractions import Fraction
 
 import numpy as np
 
-from partita.model.errors import PartitaError
+from partita.model.errors import IntegrityError
 from partita.model.plan import ROUTING_KEY_COUNT, BucketedInput, KeyRange, Plan, ScanInput
 from partita.model.status import LedgerEntry
 from partita.model.table import CHANGES_DIRECTORY, REJECTED_DIRECTORY
@@ -16,10 +16,6 @@ from partita.scheduler.graph.layout import TaskSpec
 from partita.scheduler.graph.results import CommittedTask, ResolvedSet
 from partita.scheduler.graph.snapshots import has_limited_scan
 from partita.scheduler.sizing.input_sizes import list_divisible_inputs, requires_single_task
-
-
-class IntegrityError(PartitaError):
-    """The saved results do not add up to the job's answer, so the job must fail rather than commit."""
 
 
 def verify_task_set(task_set: ResolvedSet, tasks: Sequence[CommittedTask], plan: Plan) -> tuple[LedgerEntry, ...]:
@@ -135,8 +131,6 @@ def _reconcile_input(
     elif isinstance(declaration, ScanInput | BucketedInput):
         file_count = plan.sources[declaration.source_index].file_count
         _check_equal(f"files that {task_set.name} read", len(set_input.source_index.files), file_count)
-    if isinstance(declaration, BucketedInput):
-        return None
     if isinstance(declaration, ScanInput) and plan.sources[declaration.source_index].format in ("csv", "json"):
         return None
 

@@ -13,10 +13,10 @@ from typing import Any
 
 import msgspec
 
+from partita.model.errors import IntegrityError
 from partita.model.job import Resumption, TaskManifest, TaskRecord, TaskSplit
 from partita.model.plan import ROUTING_KEY_COUNT, FetchInput, InputFile, Plan, TableSink
 from partita.scheduler.graph import topology, transitions
-from partita.scheduler.graph.checks import IntegrityError
 from partita.scheduler.graph.layout import decode_children, decode_layout, parse_set_name
 from partita.scheduler.graph.results import (
     CommittedTask,

@@ -10,6 +10,7 @@ import xxhash
 from msgspec.structs import replace
 
 from partita.model.job import TaskManifest
+from partita.model.ledger import StepStatus, Tally
 from partita.model.plan import ALL_KEYS, BucketedInput, ExchangeInput, InputFile, KeyRange, StageInput
 from partita.model.status import LedgerEntry
 from partita.model.task import ExchangeFile, OutputFile, SnapshotTask
@@ -43,8 +44,10 @@ class SetResult:
     """The decoded bytes in exchange_files."""
     exchange_row_count: int
     """In exchange_files, without the masked rows of retained runs."""
-    file_row_counts: Mapping[int, int] = field(default_factory=dict)
-    """The sum of TaskResult.file_row_counts."""
+    exchange_fingerprint: int | None
+    steps: tuple[StepStatus, ...] = ()
+    file_tallies: Mapping[int, Tally] = field(default_factory=dict)
+    """The sum of TaskResult.file_tallies."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -57,6 +60,8 @@ class ResolvedInput:
     exchange_profile: SizeProfile | None
     producer_name: str
     row_count: int
+    fingerprint: int | None = None
+    """Of the rows that the exchange's producers computed."""
 
     @property
     def is_broadcast(self) -> bool:

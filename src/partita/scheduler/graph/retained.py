@@ -59,11 +59,11 @@ class RetainedScan(NamedTuple):
         if compute_listing_digest(self.list_files(), selection.runs) != selection.listing_digest:
             return None
         retention, index = self.retention, self.source_index
-        files, profiles, row_count = [], [], 0
+        files, profiles, row_count, fingerprint = [], [], 0, 0
         for run_index, run in enumerate(selection.runs):
             if run.is_compacted != is_compacted:
                 continue
-            file_indexes, row_counts = run.unpack_files()
+            file_indexes, row_counts, fingerprints = run.unpack_files()
             is_read = index.is_read[file_indexes]
             ranges = tuple((int(index.first_keys[i]), int(index.first_keys[i + 1])) for i in file_indexes[~is_read])
             reference = None
@@ -74,8 +74,19 @@ class RetainedScan(NamedTuple):
                 files += [replace(file, position_map=reference) for file in run.exchange_files]
             profiles.append(_build_profile(run, live_row_count))
             row_count += live_row_count
+            fingerprint += int(fingerprints[is_read].sum())
         return SetResult(
-            name, compute_digest(files), (), {}, row_count, index, files, (), add_profiles(profiles), row_count
+            name,
+            compute_digest(files),
+            (),
+            {},
+            row_count,
+            index,
+            files,
+            (),
+            add_profiles(profiles),
+            row_count,
+            fingerprint,
         )
 
     def build_run(
@@ -84,17 +95,18 @@ class RetainedScan(NamedTuple):
         """final is scanned, or its merge with the compacted runs. Also return the files that the run covers."""
         listed, exchange_index = self.list_files(), self.plan.stages[self.stage_index].output_exchange_index
         assert final.profile is not None and exchange_index is not None
-        is_covered, row_counts = listed.row_group_counts > 0, np.zeros(len(listed.files), np.int64)
-        scanned_indexes = listed.first_keys.searchsorted(list(scanned.file_row_counts), "right") - 1
-        row_counts[scanned_indexes] = list(scanned.file_row_counts.values())
+        is_covered, tallies = listed.row_group_counts > 0, np.zeros((2, len(listed.files)), np.int64)
+        scanned_indexes = listed.first_keys.searchsorted(list(scanned.file_tallies), "right") - 1
+        tallies[0, scanned_indexes] = [tally.row_count for tally in scanned.file_tallies.values()]
+        tallies[1, scanned_indexes] = [tally.fingerprint for tally in scanned.file_tallies.values()]
         for run in selection.runs:
-            file_indexes, run_row_counts = run.unpack_files()
+            file_indexes, *run_tallies = run.unpack_files()
             is_covered[file_indexes] &= run.is_compacted and final is not scanned
-            row_counts[file_indexes] = run_row_counts
+            tallies[:, file_indexes] = run_tallies
         indexes = np.flatnonzero(is_covered)
         files = np.empty(len(indexes), COVERED_FILE)
-        files["file_id"], files["row_count"] = listed.file_ids[indexes], row_counts[indexes]
-        files["first_key"] = listed.first_keys[indexes]
+        files["file_id"], files["first_key"] = listed.file_ids[indexes], listed.first_keys[indexes]
+        files["row_count"], files["fingerprint"] = tallies[:, indexes]
         bucket_count = self.plan.exchanges[exchange_index].bucket_count
         manifest = RunManifest(
             files[files["file_id"].argsort()].tobytes(),

@@ -49,7 +49,7 @@ def build_task(task: TaskState) -> Task:
             exchange_files[declaration.relation] = select_exchange_files(task, input_index)
     superseded, suspect_path = _describe_superseded_result(task), min(task.suspect_paths, default=None)
     row_counts = None
-    if len(task_set.inputs) == 1 and not file_splits:
+    if len(task_set.inputs) == 1 and exchange_files:
         (item,) = task_set.inputs
         row_counts = ExchangeRowCounts(item.exchange_index.count_rows_below(key_range.start), item.row_count)
     return QueryTask(
@@ -83,7 +83,9 @@ def _describe_superseded_result(task: TaskState) -> SupersededResult | None:
     files = task.task_set.position_files.get(exchange_lineage)
     if files is None or source_lineage != task.task_set.get_resolved().get_lineage(task.spec).partition("-")[2]:
         return None
-    return SupersededResult(files.select_files(task.spec.key_range), manifest.result.output_files)
+    return SupersededResult(
+        files.select_files(task.spec.key_range), manifest.result.output_files, manifest.result.step_metrics
+    )
 
 
 def list_intermediate_files(task: Task) -> Sequence[ExchangeFile | OutputFile]:

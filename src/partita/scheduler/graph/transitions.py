@@ -8,6 +8,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from partita.model.ledger import Tally
 from partita.model.plan import Plan, ShardedSink, StageInput
 from partita.model.task import OutputFile, merge_geometry_columns
 from partita.scheduler.graph.checks import check_output_schema, check_shards, verify_task_set
@@ -20,6 +21,7 @@ from partita.scheduler.graph.results import (
     SetResult,
     compute_digest,
 )
+from partita.scheduler.graph.step_totals import sum_steps
 from partita.scheduler.sizing.compaction import list_output_files
 from partita.scheduler.sizing.input_sizes import build_input_profile
 from partita.scheduler.sizing.profile import BucketHistogram, add_profiles
@@ -54,11 +56,12 @@ def build_set_result(
     """Raises IntegrityError."""
     tasks = _sort_by_key(tasks)
     ledger = verify_task_set(resolved, tasks, plan)
+    steps, exchange_fingerprint = sum_steps(resolved, tasks, plan)
     results = [task.manifest.result for task in tasks]
     input_row_counts: Counter[str] = Counter()
-    file_row_counts: Counter[int] = Counter()
+    file_tallies: dict[int, Tally] = {}
     for result in results:
-        file_row_counts.update(result.file_row_counts)
+        file_tallies |= {key: tally + file_tallies.get(key, Tally()) for key, tally in result.file_tallies.items()}
         input_row_counts.update(result.input_row_counts)
     if resolved.kind == "compaction":
         output_files = list_output_files(resolved.sink_files, tasks)
@@ -73,6 +76,8 @@ def build_set_result(
         name=resolved.name,
         content_digest=compute_content_digest(tasks),
         ledger=ledger,
+        steps=steps,
+        exchange_fingerprint=exchange_fingerprint,
         input_row_counts={**input_row_counts, **{entry.relation: entry.read_row_count for entry in ledger}},
         output_row_count=sum(result.output_row_count for result in results),
         source_index=SourceIndex([file for result in results for file in result.snapshots]),
@@ -80,7 +85,7 @@ def build_set_result(
         output_files=output_files,
         profile=histogram.build_profile() if histogram else profile,
         exchange_row_count=sum(file.row_count for file in exchange_files),
-        file_row_counts=file_row_counts,
+        file_tallies=file_tallies,
     )
 
 
@@ -111,6 +116,7 @@ def _resolve_input(results: InputResults) -> ResolvedInput:
     exchange_index = ExchangeIndex([file for producer in producers for file in producer.exchange_files])
     if snapshot is not None and not producers:
         return ResolvedInput(declaration, source_index, exchange_index, None, snapshot.name, source_index.row_count)
+    fingerprints = [item.exchange_fingerprint for item in producers if item.exchange_fingerprint is not None]
     return ResolvedInput(
         declaration,
         source_index,
@@ -118,6 +124,7 @@ def _resolve_input(results: InputResults) -> ResolvedInput:
         add_profiles([producer.profile for producer in producers if producer.profile is not None]),
         "+".join(producer.name for producer in producers),
         sum(producer.exchange_row_count for producer in producers),
+        sum(fingerprints) if fingerprints else None,
     )
 
 

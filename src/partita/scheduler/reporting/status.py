@@ -94,4 +94,5 @@ def _build_stage_status(task_set: TaskSet, now: float) -> StageStatus:
         buckets=task_set.buckets,
         off_cpu_seconds=max(0.0, statistics.metrics.wall_seconds - statistics.metrics.cpu_seconds),
         slot_wait_seconds=statistics.slot_wait_seconds,
+        steps=task_set.result.steps if task_set.result else (),
     )

@@ -25,6 +25,12 @@ def serialize_bitmap(bitmap: BitMap64) -> bytes:
     return _BITMAP_MAGIC + bitmap.serialize()
 
 
+def deserialize_bitmap(data: bytes) -> BitMap64:
+    if not data.startswith(_BITMAP_MAGIC):
+        raise ValueError("its deletion vector is not a bitmap")
+    return BitMap64.deserialize(data[len(_BITMAP_MAGIC) :])
+
+
 def frame_bitmap(data: bytes) -> bytes:
     """Return a serialized bitmap as it is stored in a file."""
     return struct.pack(">I", len(data)) + data + struct.pack(">I", zlib.crc32(data))
@@ -58,8 +64,7 @@ def read_deleted_rows(storage: Storage, table_path: str, vector: DeletionVector 
         frame = storage.read_file(path, vector.offset or len(FILE_HEADER), vector.size_in_bytes + 8)
         if frame != frame_bitmap(data := frame[4:-4]):
             raise ValueError(f"the checksum of its deletion vector in {path} does not match")
-    bitmap = BitMap64.deserialize(data[len(_BITMAP_MAGIC) :]) if data.startswith(_BITMAP_MAGIC) else None
-    if bitmap is None or len(bitmap) != vector.cardinality:
+    if len(bitmap := deserialize_bitmap(data)) != vector.cardinality:
         raise ValueError(f"its deletion vector is not a bitmap of {vector.cardinality} rows")
     return bitmap
 

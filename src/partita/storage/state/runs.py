@@ -19,11 +19,11 @@ from partita.storage.state.store import StateEntry, StateStore
 
 RUN_KEY_PREFIX = "run"
 _RUN_FORMAT_VERSION = 1
-"""Raise it when RunManifest, the exchange file format or the transport encoding of a type changes."""
+"""Raise it when RunManifest, the exchange file format, the fingerprint or the transport encoding of a type changes."""
 _MANIFEST_NAME = "manifest"
 _INPUTS_NAME = "inputs"
-COVERED_FILE = np.dtype([("file_id", "<u8"), ("row_count", "<i8"), ("first_key", "<u4")])
-"""first_key is the file's first row group in the run's positions. The scan tasks counted row_count."""
+COVERED_FILE = np.dtype([("file_id", "<u8"), ("row_count", "<i8"), ("fingerprint", "<i8"), ("first_key", "<u4")])
+"""first_key is the file's first row group in the run's positions. The scan tasks tallied its rows."""
 
 
 class RunManifest(Record, frozen=True):

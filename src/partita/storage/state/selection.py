@@ -37,8 +37,8 @@ class SelectedRun(Record, frozen=True):
     """The job merges it into the run that it adds."""
 
     def unpack_files(self) -> Integers:
-        """Return two rows: the indexes of the covered files in the listing, and the run's row count for each."""
-        return np.frombuffer(zlib.decompress(self.packed_files), "<i8").reshape(2, -1)
+        """Return three rows: each covered file's index in the listing, and its row count and fingerprint."""
+        return np.frombuffer(zlib.decompress(self.packed_files), "<i8").reshape(3, -1)
 
 
 class RunSelection(Record, frozen=True):
@@ -128,7 +128,8 @@ def _claim_runs(store: JobStore, request: SelectionRequest, listed: ListedFiles)
 
 def _describe_run(match: RunMatch, segments: Integers, is_compacted: bool) -> SelectedRun:
     entry, manifest = match.run
-    files = np.stack((match.file_indexes, match.covered_files["row_count"]))[:, match.file_indexes.argsort()]
+    tallies = match.covered_files["row_count"], match.covered_files["fingerprint"]
+    files = np.stack((match.file_indexes, *tallies))[:, match.file_indexes.argsort()]
     return SelectedRun(
         entry.name,
         len(match.file_indexes),

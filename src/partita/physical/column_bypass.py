@@ -14,15 +14,25 @@ from partita.ir.quoting import unquote_identifier
 from partita.ir.sharing import calls_python
 from partita.ir.types import BLOB, VARCHAR, ScalarType, contains_type
 from partita.model import thresholds
-from partita.model.plan import POSITION_COLUMN, ROW_INDEX_COLUMN, PositionFilter, RowSelection, Stage
+from partita.model.ledger import format_probe
+from partita.model.plan import (
+    POSITION_COLUMN,
+    ROW_INDEX_COLUMN,
+    Column,
+    ColumnBypass,
+    NarrowQuery,
+    PositionFilter,
+    Stage,
+)
 from partita.optimizer.distribution.distribution import derive_distribution
 from partita.optimizer.estimates import bound_row_count, estimate_bytes, estimate_unfiltered_bytes, estimate_width
-from partita.physical.row_indexes import ROW_INDEX, build_indexed_select
+from partita.physical.narrow_queries import ROW_INDEX, build_indexed_select
 
 
-def plan_row_selection(
+def plan_column_bypass(
     stage: Stage,
     root: Operator,
+    probed_root: Operator,
     columns: Sequence[tuple[Attribute, str]],
     routing_keys: Sequence[Attribute],
     inputs: Mapping[Operator, Select],
@@ -55,10 +65,15 @@ def plan_row_selection(
             stage = replace(
                 stage, inputs=(replace(stage.inputs[0], position_filter=position_filter), *stage.inputs[1:])
             )
+        inputs = {**inputs, leaf: dataclasses.replace(leaf_select, source=f"({format_probe(leaf_select.source, 0)})")}
     computed = [column for index, column in enumerate(columns) if index not in origins]
-    select = build_indexed_select(root, inputs, ROW_INDEX_COLUMN)
+    select = build_indexed_select(probed_root, inputs, ROW_INDEX_COLUMN)
     names = {index: unquote_identifier(leaf_select.values[origin]) for index, origin in origins.items()}
-    return replace(stage, strategy=RowSelection(select.format_query([(ROW_INDEX, ROW_INDEX_COLUMN), *computed]), names))
+    query = NarrowQuery(
+        select.format_query([(ROW_INDEX, ROW_INDEX_COLUMN), *computed]),
+        tuple(Column(unquote_identifier(name), context.engine.format_type(value.type)) for value, name in computed),
+    )
+    return replace(stage, strategy=ColumnBypass(query, names))
 
 
 def _is_small_lookup(operator: Operator, inputs: Mapping[Operator, Select], context: PlanContext) -> bool:

@@ -3,11 +3,13 @@
 from collections.abc import Mapping
 from dataclasses import replace
 
+from partita.duckdb_adapter.function_properties import has_exact_sort_key
 from partita.duckdb_adapter.printer import Select, build_select
-from partita.ir.expressions import Attribute, find_attributes, format_list
-from partita.ir.operators import Operator, Project, Shuffle, Window
+from partita.ir.expressions import AggregateCall, Attribute, WindowCall, build_sort_key, find_attributes, format_list
+from partita.ir.operators import Operator, Project, Shuffle, TopK, Window
 from partita.ir.types import BIGINT, ScalarType, contains_type
 from partita.model import thresholds
+from partita.model.ledger import format_probe
 from partita.model.plan import ROW_INDEX_COLUMN
 
 ROW_INDEX = Attribute(0, ROW_INDEX_COLUMN, BIGINT, 8)
@@ -39,13 +41,35 @@ def list_window_results(window: Operator, leaf: Operator) -> list[Attribute]:
 
 
 def format_window_query(window: Operator, leaf: Shuffle, leaf_select: Select) -> str:
-    """Computes the windows from the columns that they read. The executor attaches the results to the exchange's rows.
+    """DuckDB's external sort holds a fixed number of rows in memory, so it cannot spill a large key of wide rows."""
+    results = [(attribute, attribute.sql) for attribute in list_window_results(window, leaf)]
+    select = build_indexed_select(window, {leaf: leaf_select}, ROW_INDEX_COLUMN)
+    return select.format_query([(ROW_INDEX, ROW_INDEX_COLUMN), *results])
 
-    DuckDB's external sort holds a fixed number of rows in memory, so it cannot spill a large key of wide rows.
-    """
-    indexed = build_indexed_select(window, {leaf: leaf_select}, ROW_INDEX_COLUMN)
-    results = format_list(list_window_results(window, leaf))
-    return f"SELECT {results} FROM {indexed.format_source()} ORDER BY {ROW_INDEX.sql} ASC"
+
+def is_top_of_exchange(operator: Operator) -> bool:
+    """As a narrow query, such a TopK spills only its keys, and no predicate of the stage can see a dropped row."""
+    return (
+        isinstance(operator, TopK)
+        and bool(operator.keys)
+        and not operator.is_partial
+        and isinstance(operator.child, Shuffle)
+        and operator.child.kind in ("hash", "range")
+    )
+
+
+def format_top_query(top: TopK, relation: str, step_index: int) -> str:
+    orders, rows = (
+        tuple(key for key in top.orders if key.attribute not in top.keys),
+        format_probe(relation, step_index - 1),
+    )
+    rank = WindowCall(AggregateCall("row_number", (), BIGINT), orders).format_over(top.keys)
+    sql = f"SELECT {ROW_INDEX_COLUMN} FROM ({rows}) QUALIFY {rank} <= {top.count}"
+    if top.count == 1 and orders and all(has_exact_sort_key(key.attribute.type) for key in orders):
+        # Hashing costs half as much as the window's sort, and needs no memory for the rows of a hot key.
+        first_index = f"arg_min({ROW_INDEX_COLUMN}, {build_sort_key(orders).sql}) AS {ROW_INDEX_COLUMN}"
+        sql = f"SELECT {first_index} FROM ({rows}) GROUP BY {format_list(top.keys)}"
+    return format_probe(f"({sql})", step_index)
 
 
 def _carry_row_index(operator: Operator, leaf: Operator) -> Operator:

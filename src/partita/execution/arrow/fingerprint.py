@@ -1,0 +1,121 @@
+"""Fingerprints rows for the ledger, in constant time per value.
+
+The *digest* of a row is the sum of one hash for each column, so the digests of disjoint columns add up. A hash covers
+the column's name and a fixed-width value; the length and the first and last four bytes of a string; each field of a
+struct; the length and first element of a list. It does not depend on how Arrow lays the value out.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+import pyarrow as pa
+import xxhash
+from numpy.typing import NDArray
+
+from partita.execution.arrow.string_views import MAX_INLINE_BYTES, get_unaligned_words, get_views, is_view_type
+from partita.model.ledger import Tally
+
+DIGEST_BITS = 24
+DIGEST_MASK = (1 << DIGEST_BITS) - 1
+Digests = NDArray[np.uint64]
+_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+_HEAD_MASKS = np.array([0, 0xFF, 0xFFFF, 0xFFFFFF, 0xFFFFFFFF], np.uint32)
+_MAX_COPIED_CHUNK_BYTES = 256 << 10
+
+
+def tally_rows(rows: pa.Table | pa.RecordBatch) -> Tally:
+    return tally_digests(digest_rows(rows))
+
+
+def tally_digests(digests: Digests) -> Tally:
+    return Tally(len(digests), int(hash_digests(digests).sum()))
+
+
+def hash_digests(digests: Digests) -> Digests:
+    """The hash is not linear, so a value that moves to another row changes the sum."""
+    hashes = (digests & np.uint64(DIGEST_MASK)) * _MULTIPLIER
+    hashes ^= hashes >> 29
+    hashes *= _MULTIPLIER
+    hashes >>= 64 - DIGEST_BITS
+    return hashes
+
+
+def digest_rows(rows: pa.Table | pa.RecordBatch, names: Sequence[str] | None = None) -> Digests:
+    """rows are in transport encoding, and may have string views. names replace those of the columns."""
+    digests = np.zeros(len(rows), np.uint64)
+    for name, column in zip(names or rows.schema.names, rows.columns, strict=True) if len(rows) else ():
+        chunks = column.chunks if isinstance(column, pa.ChunkedArray) else [column]
+        if len(chunks) > 1 and (is_view_type(column.type) or column.nbytes <= _MAX_COPIED_CHUNK_BYTES * len(chunks)):
+            chunks = [pa.concat_arrays(chunks)]
+        values = np.concatenate([_summarize_values(chunk) for chunk in chunks if len(chunk)])
+        values *= np.uint64(xxhash.xxh3_64_intdigest(name.encode()) | 1)
+        values >>= 64 - DIGEST_BITS
+        digests += values
+    return digests
+
+
+def _summarize_values(array: pa.Array) -> Digests:
+    data_type = array.type
+    if isinstance(array, pa.ExtensionArray):
+        return _summarize_values(array.storage)
+    if array.null_count == len(array):
+        return np.full(len(array), _MULTIPLIER)
+    if is_view_type(data_type):
+        values = _summarize_views(array)
+    elif isinstance(array, pa.LargeStringArray | pa.LargeBinaryArray):
+        values = _summarize_strings(array)
+    elif pa.types.is_struct(data_type):
+        values = np.zeros(len(array), np.uint64)
+        for index in range(data_type.num_fields):
+            values = values * _MULTIPLIER + _summarize_values(array.field(index))
+    elif pa.types.is_nested(data_type):
+        if pa.types.is_fixed_size_list(data_type):
+            offsets = np.arange(array.offset, array.offset + len(array) + 1) * data_type.list_size
+        else:
+            offsets = array.offsets.to_numpy()
+        lengths = np.diff(offsets).astype(np.uint64)
+        values = _summarize_values(array.values.take(pa.array(offsets[:-1], mask=lengths == 0))) * _MULTIPLIER + lengths
+    else:
+        words = np.frombuffer(array.buffers()[1], f"V{data_type.byte_width}", array.offset + len(array))[array.offset :]
+        values = words.view(f"<u{min(words.itemsize, 8)}").astype(np.uint64, copy=False)
+        if words.itemsize > 8:
+            values = values[::2] * _MULTIPLIER + values[1::2]
+        elif pa.types.is_uint64(data_type):  # The reader of a retained run replaces the upper half of a position.
+            values = values & np.uint64(0xFFFFFFFF)
+    return np.where(array.is_valid().to_numpy(False), values, _MULTIPLIER) if array.null_count else values
+
+
+def _summarize_strings(array: pa.Array) -> Digests:
+    _, offset_buffer, content = array.buffers()
+    offsets = np.frombuffer(offset_buffer, np.int64, len(array) + 1, 8 * array.offset)
+    content = content if content and len(content) >= 4 else bytes(content or b"").ljust(4)
+    words = get_unaligned_words(np.frombuffer(content, np.uint8))
+    heads = words[np.minimum(offsets[:-1], len(words) - 1)]
+    last = slice(offsets.searchsorted(len(words)), len(array))  # These values start within the last word.
+    heads[last] >>= (8 * (offsets[last] - len(words) + 1)).astype(np.uint32)
+    return _combine_ends(np.diff(offsets), heads, words[np.maximum(offsets[1:] - 4, 0)])
+
+
+def _summarize_views(array: pa.Array) -> Digests:
+    views = get_views(array)
+    if array.null_count:
+        views = views * array.is_valid().to_numpy(False)[:, np.newaxis]
+    lengths, heads, buffer_indexes, starts = views.T
+    inline_ends = 16 * np.arange(len(views)) + np.minimum(lengths, MAX_INLINE_BYTES)
+    tails = get_unaligned_words(views.view(np.uint8).reshape(-1))[inline_ends]
+    indexes, buffers = np.flatnonzero(lengths > MAX_INLINE_BYTES), array.buffers()[2:]
+    indexes = indexes[buffer_indexes[indexes].argsort(kind="stable")]
+    tail_starts = starts + lengths - 4
+    for group in np.split(indexes, np.flatnonzero(np.diff(buffer_indexes[indexes])) + 1) if len(indexes) else ():
+        content = np.frombuffer(buffers[buffer_indexes[group[0]]], np.uint8)
+        tails[group] = get_unaligned_words(content)[tail_starts[group]]
+    return _combine_ends(lengths, heads.view(np.uint32), tails)
+
+
+def _combine_ends(lengths: np.ndarray, heads: np.ndarray, tails: np.ndarray) -> Digests:
+    if lengths.min() < 4:
+        heads, tails = heads & _HEAD_MASKS[np.minimum(lengths, 4)], tails * (lengths >= 4)
+    words = np.empty((len(lengths), 2), np.uint32)
+    words[:, 0], words[:, 1] = heads, tails
+    values: Digests = words.view(np.uint64).reshape(-1) * _MULTIPLIER + lengths.astype(np.uint64)
+    return values

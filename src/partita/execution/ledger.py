@@ -1,0 +1,93 @@
+"""The accounts of one attempt. Every check compares two measurements that separate code has made."""
+
+import operator
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
+
+import numpy as np
+import pyarrow as pa
+
+from partita.duckdb_adapter.profile import read_probes
+from partita.execution.arrow.cursor import Cursor
+from partita.execution.arrow.fingerprint import tally_rows
+from partita.model import thresholds
+from partita.model.errors import IntegrityError
+from partita.model.ledger import STEP_METRICS_TYPE, Step, Tally
+
+_COMPARISONS = {"equal": operator.eq, "at_most": operator.le, "at_least": operator.ge}
+
+
+def check_equal(subject: str, actual: object, expected: object) -> None:
+    if actual != expected:
+        raise IntegrityError(f"{subject} {actual}, expected {expected}")
+
+
+def tally_batches(
+    batches: Iterable[pa.RecordBatch],
+    report: Callable[[Tally], object],
+    names: Sequence[str] | None = None,
+    measure: Callable[[pa.Table], Tally] = tally_rows,
+) -> Iterator[pa.RecordBatch]:
+    """Yields batches. If the caller takes all of them, reports the tally of the columns in names, or of all."""
+    tally, pending, pending_bytes = Tally(), [], 0
+    for batch in batches:
+        pending.append(batch if names is None else batch.select(names))
+        if (pending_bytes := pending_bytes + pending[-1].get_total_buffer_size()) >= thresholds.TALLIED_GROUP_BYTES:
+            tally, pending, pending_bytes = tally + measure(pa.Table.from_batches(pending)), [], 0
+        yield batch
+    report(tally + measure(pa.Table.from_batches(pending)) if pending else tally)
+
+
+class Ledger:
+    def __init__(self, steps: Sequence[Step]) -> None:
+        self._steps = steps
+        self._metrics = np.zeros(len(steps), STEP_METRICS_TYPE)
+        self._probed_indexes: set[int] = set()
+        self.inputs: defaultdict[str, Tally] = defaultdict(Tally)
+        """What each relation delivered. The driver compares that with the snapshot, or with the producers."""
+        self.prefiltered_row_counts: Counter[str] = Counter()
+        """The rows among those that a position filter dropped before the stage's query."""
+        self.are_exhausted: dict[str, bool] = {}
+        """By relation, where it is known: whether DuckDB asked for more rows until there were none."""
+        self.result = Tally()
+        """The rows that the task has to write."""
+        self.settled = Tally()
+        """Those that an output file holds, or that a named step has dropped."""
+
+    def add_result(self, tally: Tally) -> None:
+        self.result += tally
+
+    def settle_rows(self, tally: Tally) -> None:
+        self.settled += tally
+
+    def add_profile(self, cursor: Cursor) -> None:
+        """Adds what DuckDB counted in the query that cursor has just finished."""
+        for index, metrics in read_probes(cursor.connection, len(self._steps)).items():
+            self._probed_indexes.add(index)
+            combine = np.add if self._steps[index].divided_inputs else np.maximum
+            self._metrics[index, :2] = combine(self._metrics[index, :2], metrics[:2])
+            self._metrics[index, 2] += metrics[2]
+
+    def close_steps(self, written: Sequence[tuple[int, int, int, int]]) -> bytes:
+        """Checks the row counts of the steps, and returns TaskResult.step_metrics. written is by destination."""
+        if not self._steps:
+            return b""
+        self._metrics[-len(written) :] = written
+        row_counts = self._metrics[:, 0]
+        for index, step in enumerate(self._steps):
+            is_complete = index in self._probed_indexes and (
+                self.are_exhausted.get(step.relation) or not step.may_stop_early
+            )
+            if tally := self.inputs.get(step.relation):
+                if is_complete:
+                    expected = tally.row_count - self.prefiltered_row_counts[step.relation]
+                    check_equal(f'the rows that DuckDB got from "{step.name}" are', row_counts[index], expected)
+                self._metrics[index, [0, 3]] = tally.row_count, tally.fingerprint
+            elif step.relation:  # Outside the sample, only DuckDB counts the rows of CSV and JSON files.
+                self.inputs[step.relation] = Tally(int(row_counts[index]))
+            elif step.bound == "at_most" or (is_complete and step.bound != "none"):
+                input_count, output_count = row_counts[[step.children[0], index]]
+                if not _COMPARISONS[step.bound](output_count, input_count):
+                    raise IntegrityError(f'"{step.name}" cannot turn {input_count:,} rows into {output_count:,}')
+        check_equal("the rows that came from DuckDB are", self.result.row_count, row_counts[-len(written) - 1])
+        return self._metrics.tobytes()

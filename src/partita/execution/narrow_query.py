@@ -1,0 +1,94 @@
+"""Runs a NarrowQuery over Arrow batches, and joins its result to them by row index."""
+
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from partita.duckdb_adapter.private_interfaces import BatchOpener
+from partita.execution.arrow.cursor import Cursor
+from partita.execution.arrow.fingerprint import DIGEST_BITS, DIGEST_MASK, digest_rows, tally_digests
+from partita.execution.arrow.string_views import take_rows
+from partita.execution.exchange.format import ROUTING_KEY_FIELD
+from partita.execution.ledger import tally_batches
+from partita.execution.pipeline import Batches, Pipeline
+from partita.execution.spill import SpillFile
+from partita.model.ledger import Tally
+from partita.model.plan import ROW_INDEX_COLUMN, Column, NarrowQuery
+
+_ROW_INDEX = Column(ROW_INDEX_COLUMN, "BIGINT")
+
+
+class IndexedRelation(NamedTuple):
+    name: str
+    columns: tuple[Column, ...]
+    schema: pa.Schema
+    """Of columns, with string views."""
+    estimated_row_count: int
+    open_rows: Callable[[], Iterable[pa.Table | pa.RecordBatch]]
+    passthrough_names: Mapping[str, str]
+    """From the name of each column that the join takes from these rows to its name here."""
+
+    def read_indexed_batches(self) -> Batches:
+        """Each index carries its row's digest through DuckDB, so the result alone tells what the join must return."""
+        start = 0
+        for rows in self.open_rows():
+            table = rows if isinstance(rows, pa.Table) else pa.Table.from_batches([rows])
+            digests = digest_rows(table.select(list(self.passthrough_names.values())), list(self.passthrough_names))
+            indexes = np.arange(start, start := start + len(table)) << DIGEST_BITS | digests.view("i8") & DIGEST_MASK
+            yield from table.append_column(ROW_INDEX_COLUMN, pa.array(indexes)).to_batches()
+
+
+class NarrowResult:
+    def __init__(
+        self,
+        query: NarrowQuery,
+        rows: IndexedRelation,
+        cursor: Cursor,
+        pipeline: Pipeline,
+        routing_key: str | None = None,
+        spilled_batch_row_count: int | None = None,
+    ) -> None:
+        """routing_key projects the query's columns. With spilled_batch_row_count, the result stays on local disk."""
+        self._passthrough_names = rows.passthrough_names
+        self._names = [ROUTING_KEY_FIELD.name] * (routing_key is not None) + [column.name for column in query.columns]
+        columns, schema = (*rows.columns, _ROW_INDEX), rows.schema.append(pa.field(ROW_INDEX_COLUMN, pa.int64()))
+        cursor.define_stream_view(rows.name, columns, rows.read_indexed_batches, rows.estimated_row_count, schema)
+        sql = cursor.get_transport((_ROW_INDEX, *query.columns)).build_encode_query(query.sql, routing_key)
+        self._open_result: BatchOpener
+        self.tally: Tally
+        """Of the joined rows."""
+        if spilled_batch_row_count:
+            batches = cursor.read_batches(f"{sql} ORDER BY {ROW_INDEX_COLUMN} ASC", spilled_batch_row_count)
+            tallied = tally_batches(batches, partial(setattr, self, "tally"), measure=self._tally_result)
+            self._open_result = SpillFile(tallied, pipeline.context.spill_directory).read_batches
+        else:
+            result = cursor.read_table(sql)
+            if (np.diff(result[ROW_INDEX_COLUMN].to_numpy()) < 0).any():  # Sorting copies the computed columns.
+                result = result.sort_by(ROW_INDEX_COLUMN)
+            result = result.combine_chunks()
+            self.tally, self._open_result = self._tally_result(result), result.to_batches
+        pipeline.ledger.add_profile(cursor)
+        cursor.release_stream(rows.name)
+
+    def join_rows(self, batches: Iterable[pa.RecordBatch]) -> Batches:
+        """batches are the relation's rows in their order. Yields the passthrough columns, then the computed ones."""
+        results: Iterator[pa.RecordBatch] = filter(len, self._open_result())
+        result, start = None, 0
+        for batch in batches:
+            arrays = [batch[name] for name in self._passthrough_names.values()]
+            while result := result or next(results, None):
+                indexes = result[ROW_INDEX_COLUMN].to_numpy()
+                if not (count := int(indexes.searchsorted(start + len(batch) << DIGEST_BITS))):
+                    break
+                passed = take_rows(arrays, (indexes[:count] >> DIGEST_BITS) - start)
+                computed = result[:count].drop_columns(ROW_INDEX_COLUMN).columns
+                yield pa.record_batch(passed + computed, [*self._passthrough_names, *self._names])
+                result = result[count:]
+            start += len(batch)
+
+    def _tally_result(self, result: pa.Table) -> Tally:
+        indexes, computed = result[ROW_INDEX_COLUMN].to_numpy().view(np.uint64), result.drop_columns(ROW_INDEX_COLUMN)
+        return tally_digests(indexes + digest_rows(computed, self._names) if self._names else indexes)

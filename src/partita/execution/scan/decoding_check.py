@@ -1,0 +1,73 @@
+"""Compares the decoded rows of sampled row groups with what DuckDB's own reader returns for their positions."""
+
+import itertools
+from collections.abc import Mapping
+
+import numpy as np
+from msgspec.structs import replace
+
+from partita.execution.arrow.batches import measure_batch
+from partita.execution.arrow.string_views import gather_rows
+from partita.execution.ledger import check_equal
+from partita.execution.pipeline import Batches, Pipeline
+from partita.execution.scan.row_request import RowGroup
+from partita.execution.scan.scan_sql import ROW_INDEX_BITS, build_scan_sql
+from partita.execution.value_check import hash_batches, hash_query
+from partita.model import thresholds
+from partita.model.ledger import Tally
+from partita.model.memory import divide_memory
+from partita.model.plan import POSITION_COLUMN, Column, Source
+from partita.model.task import FileSplit
+from partita.sources.hive import get_hive_path
+
+_RELATION = "__partita_checked_positions"
+_MAX_SEPARATE_ROW_GROUP_COUNT = 8
+
+
+def check_decoded_rows(
+    batches: Batches,
+    columns: tuple[Column, ...],
+    source: Source,
+    row_groups: Mapping[int, RowGroup],
+    pipeline: Pipeline,
+) -> Batches:
+    """Yields batches. columns are their position column, and then the decoded ones."""
+    cursor, budget = pipeline.session.get_cursor("check"), divide_memory(pipeline.context.memory_limit_bytes)
+    checks_all = pipeline.compute_sample_share() >= 1
+    seen_keys, sampled_keys = set[int](), list[int]()
+    actual, positions, pending, pending_bytes = Tally(), [], [], 0
+    for batch in batches:
+        keys = batch[columns[0].name].to_numpy() >> ROW_INDEX_BITS
+        for key in sorted({*np.unique(keys).tolist()} - seen_keys):
+            is_affordable = checks_all or len(sampled_keys) < _MAX_SEPARATE_ROW_GROUP_COUNT
+            if is_affordable and pipeline.is_sampled(len(seen_keys)):
+                row_bytes = row_groups[key].estimate_row_sizes(pipeline.context).max()
+                sampled_keys += [key] * bool(budget.can_hold_vector(row_bytes, row_groups[key].row_count))
+            seen_keys.add(key)
+        if sampled_keys and len(indexes := np.flatnonzero(np.isin(keys, sampled_keys))):
+            pending.append(gather_rows(batch, indexes))
+            positions.append(pending[-1].select([columns[0].name]))
+            if (pending_bytes := pending_bytes + measure_batch(batch)) >= thresholds.TALLIED_GROUP_BYTES:
+                actual, pending, pending_bytes = actual + hash_batches(cursor, pending, columns), [], 0
+        yield batch
+    if positions:
+        actual += hash_batches(cursor, pending, columns)
+        splits = _register_splits([row_groups[key] for key in sampled_keys], checks_all, pipeline)
+        rows = build_scan_sql(source, [POSITION_COLUMN, *(column.name for column in columns[1:])], splits)
+        cursor.define_stream_view(_RELATION, columns[:1], positions.copy)
+        query = f"SELECT s.* FROM ({rows}) s JOIN {_RELATION} p ON s.{POSITION_COLUMN} = p.{columns[0].name}"
+        check_equal(f"decoding a sample of {source.description} gave", actual, hash_query(cursor, query, columns))
+
+
+def _register_splits(row_groups: list[RowGroup], keeps_whole_splits: bool, pipeline: Pipeline) -> list[FileSplit]:
+    """Their bytes bypass the read-ahead, and do not count as input."""
+    splits = []
+    for file, items in itertools.groupby(row_groups, lambda item: item.file):
+        snapshot = file.split.file
+        path = pipeline.session.file_system.add_file(
+            get_hive_path(snapshot), file.read_stored_range, snapshot.size_bytes
+        )
+        split = replace(file.split, file=replace(snapshot, path=path))
+        parts = (replace(split, row_group_start=item.index, row_group_end=item.index + 1) for item in items)
+        splits += [split] if keeps_whole_splits else list(parts)
+    return splits

@@ -1,0 +1,89 @@
+"""Compares a finished output file with the rows that it was given."""
+
+import os
+from functools import partial
+
+import numpy as np
+import pyarrow as pa
+
+from partita.execution.arrow.fingerprint import tally_rows
+from partita.execution.arrow.row_sizes import compute_row_sizes
+from partita.execution.failures import classify_error
+from partita.execution.ledger import check_equal
+from partita.execution.parquet.footer import ParquetFooter
+from partita.execution.parquet.types import can_pyarrow_write
+from partita.execution.pipeline import Pipeline
+from partita.execution.value_check import hash_batches, hash_query
+from partita.model.errors import IntegrityError, PermanentTaskError
+from partita.model.ledger import Tally
+from partita.model.memory import DUCKDB_VECTOR_ROW_COUNT, divide_memory
+from partita.model.plan import Column
+from partita.model.task import OutputFile
+
+
+def check_footer(footer: ParquetFooter) -> int:
+    """Returns the file's row count, as PyArrow reads it. Each chunk must have its own bytes, and one value per row."""
+    metadata, end = footer.parse_metadata(), 0
+    are_flat = [not column.max_repetition_level for column in metadata.schema]
+    row_groups = list(map(metadata.row_group, range(metadata.num_row_groups)))
+    for row_group in row_groups:
+        for index, is_flat in enumerate(are_flat):
+            chunk = row_group.column(index)
+            if is_flat:
+                check_equal("the values of a written column are", chunk.num_values, row_group.num_rows)
+            if (start := chunk.dictionary_page_offset or chunk.data_page_offset) < end:
+                raise IntegrityError(f"two written column chunks share the offset {start}")
+            end = start + chunk.total_compressed_size
+    check_equal("the rows in the written row groups are", sum(item.num_rows for item in row_groups), metadata.num_rows)
+    return int(metadata.num_rows)
+
+
+class WrittenRows:
+    """The row groups of one file, which stores columns."""
+
+    def __init__(self, columns: tuple[Column, ...], pipeline: Pipeline) -> None:
+        self._pipeline = pipeline
+        self._cursor = pipeline.session.get_cursor("sink")
+        fields = self._cursor.get_transport(columns).plain_fields
+        self._columns = {
+            i: c for i, c in enumerate(columns, 1) if c.name in fields and can_pyarrow_write(fields[c.name])
+        }
+        """By number, those whose values Parquet keeps exactly."""
+        self._row_count = 0
+        self._samples: list[tuple[int, Tally]] = []
+        """The first row of each run of sampled rows, and their hash."""
+
+    def add_row_group(self, batches: list[pa.RecordBatch], is_sampled: bool) -> None:
+        self._pipeline.ledger.settle_rows(tally := tally_rows(pa.Table.from_batches(batches)))
+        if is_sampled and self._columns and self._can_read_vector(batches):
+            start, sample = self._row_count, hash_batches(self._cursor, batches, tuple(self._columns.values()))
+            if self._samples and self._samples[-1][0] + self._samples[-1][1].row_count == start:
+                start, sample = self._samples[-1][0], self._samples.pop()[1] + sample
+            self._samples.append((start, sample))
+        self._row_count += tally.row_count
+
+    def check_file(self, file: OutputFile) -> None:
+        check_equal(f"the rows in the footer of {file.path} are", file.row_count, self._row_count)
+        for start, expected in self._samples:
+            with open(self._pipeline.context.job_directory / file.path, "rb") as stream:
+                actual = self._hash_stored_rows(file, stream.fileno(), start, expected.row_count)
+            check_equal(f"reading a sample of {file.path} gave", actual, expected)
+
+    def _can_read_vector(self, batches: list[pa.RecordBatch]) -> bool:
+        sizes = np.sort(np.concatenate(list(map(compute_row_sizes, batches))))[-DUCKDB_VECTOR_ROW_COUNT:]
+        return divide_memory(self._pipeline.context.memory_limit_bytes).can_hold_vector(sizes.mean(), len(sizes))
+
+    def _hash_stored_rows(self, file: OutputFile, descriptor: int, start: int, row_count: int) -> Tally:
+        path = self._pipeline.session.file_system.add_file("/", partial(_read_range, descriptor), file.size_bytes)
+        values = ", ".join(f"#{number}" for number in self._columns)
+        query = f"SELECT {values} FROM read_parquet([{{'filename': '{path}'}}]) LIMIT {row_count} OFFSET {start}"
+        try:
+            return hash_query(self._cursor, query, tuple(self._columns.values()))
+        except Exception as error:
+            if isinstance(classify_error(error, self._pipeline.context), PermanentTaskError):  # No input is to blame.
+                raise IntegrityError(f"DuckDB cannot read the written file {file.path}: {error}") from error
+            raise
+
+
+def _read_range(descriptor: int, start: int, end: int) -> pa.Buffer:
+    return pa.py_buffer(os.pread(descriptor, end - start, start))

@@ -1,0 +1,32 @@
+"""Hashes every byte of some rows in DuckDB, to compare those that passed around it with those that it reads itself."""
+
+from collections.abc import Sequence
+
+import pyarrow as pa
+
+from partita.execution.arrow.cursor import Cursor
+from partita.ir.quoting import quote_identifier
+from partita.model.ledger import Tally
+from partita.model.plan import Column
+
+_RELATION = "__partita_checked_rows"
+
+
+def hash_query(cursor: Cursor, query: str, columns: tuple[Column, ...]) -> Tally:
+    """query returns columns, in order."""
+    values = ", ".join(quote_identifier(column.name) for column in columns)
+    rows = cursor.get_transport(columns).build_typed_query(query)
+    total = f"CAST(system.main.sum(system.main.hash(system.main.hash({values})) >> 32) AS BIGINT)"
+    row_count, fingerprint = cursor.read_table(f"SELECT system.main.count_star(), {total} FROM ({rows})").columns
+    return Tally(row_count[0].as_py(), fingerprint[0].as_py() or 0)
+
+
+def hash_batches(cursor: Cursor, batches: Sequence[pa.RecordBatch], columns: tuple[Column, ...]) -> Tally:
+    """batches have at least columns, in transport encoding."""
+    if not batches:
+        return Tally()
+    schema = pa.schema(batches[0].field(column.name) for column in columns)
+    cursor.define_stream_view(_RELATION, columns, lambda: batches, view_schema=schema)
+    tally = hash_query(cursor, f"FROM {_RELATION}", columns)
+    cursor.release_stream(_RELATION)
+    return tally

@@ -1,0 +1,43 @@
+"""Adds up the step metrics of a stage's tasks, and compares the fingerprint of each exchange with its producers'."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from partita.model.errors import IntegrityError
+from partita.model.ledger import STEP_METRICS_TYPE, StepStatus
+from partita.model.plan import ExchangeOutput, Plan
+from partita.scheduler.graph.results import CommittedTask, ResolvedSet
+
+
+def sum_steps(
+    task_set: ResolvedSet, tasks: Sequence[CommittedTask], plan: Plan
+) -> tuple[tuple[StepStatus, ...], int | None]:
+    """Also return the fingerprint that the readers of the set's exchange files must find. A merge passes it on."""
+    if task_set.kind != "query" or not (stage := plan.stages[task_set.plan_index]).steps:
+        return (), task_set.inputs[0].fingerprint if task_set.kind == "merge" else None
+    metrics = np.frombuffer(b"".join(task.manifest.result.step_metrics for task in tasks), STEP_METRICS_TYPE)
+    # The parts of a divided task repeat the other inputs, so only the first part counts for those.
+    own_inputs = np.array([spec.divided_input_index if spec.part_index else -1 for spec, _ in tasks], int)
+    inputs = {item.declaration.relation: item for item in task_set.inputs}
+    statuses: list[StepStatus] = []
+    fingerprints = []
+    for index, step in enumerate(stage.steps):
+        rows = metrics[index :: len(stage.steps)]
+        counted = rows[np.isin(own_inputs, (-1, *step.divided_inputs))]
+        # Without a divided input, each task has all rows.
+        totals = counted.sum(axis=0, keepdims=True) if step.divided_inputs else rows
+        if (
+            (item := inputs.get(step.relation))
+            and item.fingerprint is not None
+            and any(totals[:, 3] != item.fingerprint)
+        ):
+            raise IntegrityError(
+                f"the rows that {task_set.name} read differ from those that {item.producer_name} wrote"
+            )
+        row_count, size_bytes, _, fingerprint = totals.max(axis=0, initial=0).tolist()
+        input_counts = tuple(statuses[child].output_row_count for child in step.children)
+        statuses.append(StepStatus(step.name, input_counts, row_count, size_bytes, int(rows[:, 2].sum()) / 1e6))
+        fingerprints.append(fingerprint)
+    written = zip(stage.destinations, fingerprints[-len(stage.destinations) :], strict=True)
+    return tuple(statuses), next((value for output, value in written if isinstance(output, ExchangeOutput)), None)

@@ -1,0 +1,274 @@
+"""Plants faults that lose, repeat or misalign rows in one batch, and checks that no such job commits."""
+
+import inspect
+import pkgutil
+import random
+import textwrap
+from collections.abc import Iterator
+
+import duckdb
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from partita.client.request import JobRequest
+from partita.execution.arrow.string_views import gather_rows
+from partita.execution.pipeline import Pipeline
+from partita.model import thresholds
+from partita.model.errors import PermanentTaskError
+from partita.model.settings import JobSettings
+from partita.model.table import TableOptions
+from partita.scheduler.config import SchedulerConfig
+from tests.support.in_process_cluster import InProcessCluster, draw_scaled_config
+from tests.support.oracle import assert_matches_duckdb
+
+PAGES = "'{directory}/pages-*.parquet'"
+NEWEST = f"FROM {PAGES} QUALIFY row_number() OVER (PARTITION BY url ORDER BY id DESC) = 1"
+CLEAN = f"SELECT * FROM ({NEWEST}) ANTI JOIN '{{directory}}/blocklist.csv' USING (url) WHERE text NOT LIKE '%7'"
+FILTER = f"FROM {PAGES} WHERE part = 1 OR id > 70"
+WINDOW = f"SELECT *, count(*) OVER (PARTITION BY url) AS size FROM {PAGES}"
+LATE, EARLY = {"late_materialization": "on"}, {"late_materialization": "off"}
+TABLE = LATE | {"table": TableOptions()}
+
+
+class Jobs:
+    def __init__(self, directory):
+        self.directory = directory
+        self.output_path = directory / "output"
+        self.cluster = InProcessCluster(directory / "storage", config=SchedulerConfig(max_uncompacted_file_count=1))
+        for index in range(3):
+            self.write_pages(index)
+        duckdb.sql(f"COPY (SELECT 'page' || i * 9 AS url, i FROM range(20) t(i)) TO '{directory}/blocklist.csv'")
+
+    def write_pages(self, index, row_count=200):
+        """A tenth of the rows have one URL. The texts have one length and one prefix."""
+        rows = duckdb.sql(
+            "SELECT id, if(id % 10 = 0, 'hot', 'page' || id % 450) AS url, id % 2 AS part, "
+            f"repeat('x', 1200) || md5(id::VARCHAR) AS text FROM range({200 * index}, {200 * index + row_count}) t(id)"
+        )
+        path = self.directory / f"pages-{index}.parquet"
+        pq.write_table(rows.to_arrow_table(), path, row_group_size=50, use_dictionary=False, compression="none")
+
+    def format_script(self, query, options=""):
+        script = query if query.startswith("CREATE") else f"COPY ({query}) TO '{{output}}' (FORMAT parquet{options})"
+        return script.format(directory=self.directory, output=self.output_path)
+
+    def run_query(self, query, options="", **settings):
+        request = JobRequest(self.format_script(query, options), JobSettings(**settings), overwrite=True)
+        return self.cluster.run_request(request)
+
+    def expect_failure(self, query, **arguments):
+        published = sorted(self.output_path.rglob("*.json"))
+        with pytest.raises((AssertionError, PermanentTaskError), match="integrity check failed"):
+            self.run_query(query, **arguments)
+        assert sorted(self.output_path.rglob("*.json")) == published
+
+
+@pytest.fixture
+def jobs(tmp_path):
+    return Jobs(tmp_path)
+
+
+@pytest.fixture
+def no_value_check(monkeypatch):
+    monkeypatch.setattr(Pipeline, "is_sampled", lambda *_: False)
+
+
+def drop_row(batch):
+    return batch[1:]
+
+
+def repeat_row(batch):
+    return gather_rows(batch, np.array([0, *range(len(batch))]))
+
+
+def replace_row(batch):
+    return gather_rows(batch, np.array([1, *range(1, len(batch))]))
+
+
+def swap_values(batch):
+    """Exchanges the first and last value of one column: the text, or else the last column."""
+    index = next((i for i, name in enumerate(batch.schema.names) if name.startswith("text")), batch.num_columns - 1)
+    swapped = gather_rows(batch, np.array([len(batch) - 1, *range(1, len(batch) - 1), 0]))
+    return batch.set_column(index, batch.field(index), swapped.column(index))
+
+
+def plant_fault(monkeypatch, target, change_batch, argument_index=None):
+    """Changes one batch that the function returns, or one that it receives as the argument with argument_index."""
+    function, pending_faults = pkgutil.resolve_name(target := f"partita.execution.{target}"), [change_batch]
+
+    def change_value(value):
+        if isinstance(value, pa.RecordBatch):
+            return pending_faults.pop()(value) if pending_faults and len(value) > 2 else value
+        return map(change_value, value) if isinstance(value, Iterator) else type(value)(map(change_value, value))
+
+    def call_function(*arguments):
+        if argument_index is None:
+            return change_value(function(*arguments))
+        return function(*(change_value(value) if i == argument_index else value for i, value in enumerate(arguments)))
+
+    monkeypatch.setattr(target, call_function)
+
+
+def edit_source(monkeypatch, target, old_text, new_text):
+    function = pkgutil.resolve_name(f"partita.{target}")
+    source, definitions = textwrap.dedent(inspect.getsource(function)), {}
+    assert old_text in source
+    exec(source.replace(old_text, new_text), function.__globals__, definitions)
+    monkeypatch.setattr(function, "__code__", definitions[function.__name__].__code__)
+
+
+GROUP = (
+    f"CREATE VIEW newest AS {NEWEST}; COPY (FROM newest WHERE part = 0) TO '{{output}}/even' (FORMAT parquet);"
+    "COPY (FROM newest WHERE part = 1) TO '{output}/odd' (FORMAT parquet)"
+)
+
+
+@pytest.mark.parametrize(
+    ("target", "argument_index", "change_batch", "query", "arguments"),
+    [
+        ("scan.fetch._read_selection", None, drop_row, CLEAN, LATE),
+        ("scan.fetch._read_selection", None, replace_row, CLEAN, LATE),
+        ("scan.fetch._read_selection", None, replace_row, FILTER, {}),
+        ("stage_query.group_batches", None, drop_row, FILTER, {}),
+        ("narrow_query.NarrowResult.join_rows", None, swap_values, FILTER, {}),
+        ("narrow_query.NarrowResult.join_rows", None, swap_values, NEWEST, EARLY),
+        ("narrow_query.NarrowResult.join_rows", None, replace_row, WINDOW, EARLY),
+        ("arrow.cursor.StreamSource._read_batches", None, drop_row, CLEAN, LATE),
+        ("arrow.cursor.Cursor.read_batches", None, repeat_row, CLEAN, LATE),
+        ("exchange.hot_key_filter._keep_rows", None, drop_row, CLEAN, LATE),
+        ("exchange.sorting.SortedRows.gather_rows", None, swap_values, NEWEST, EARLY),
+        ("exchange.file_reader._trim_batch", None, replace_row, CLEAN, LATE),
+        ("sink.encoder.Encoder.cut_row_groups", None, swap_values, FILTER, {}),
+        ("sink.encoder.Encoder.write_row_group", 1, drop_row, FILTER, {}),
+        ("sink.partitions.sort_batches", None, swap_values, FILTER, {"options": ", PARTITION_BY (part)"}),
+        ("sink.shards._cut_at_shards", 0, replace_row, FILTER, {"shard_count": 3}),
+        ("outputs._write_sink", 0, swap_values, GROUP, {}),
+        ("table.table_sink._remove_rejected_rows", None, drop_row, CLEAN, TABLE),
+    ],
+    ids=lambda value: getattr(value, "__name__", value if isinstance(value, str) and " " not in value else ""),
+)
+def test_ledger_finds_a_fault_in_one_batch(
+    jobs, monkeypatch, no_value_check, target, argument_index, change_batch, query, arguments
+):
+    plant_fault(monkeypatch, target, change_batch, argument_index)
+    jobs.expect_failure(query, **arguments)
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+@pytest.mark.parametrize(
+    ("target", "argument_index"),
+    [("scan.decoder.Decoder._decode_text", None), ("sink.encoder.Encoder.write_row_group", 1)],
+)
+def test_value_check_finds_text_in_another_row(jobs, monkeypatch, target, argument_index, is_large):
+    """The sample of a large job has the first row group with a selected row."""
+    if is_large:
+        monkeypatch.setattr(Pipeline, "compute_sample_share", lambda *_: 0)
+    plant_fault(monkeypatch, target, swap_values, argument_index)
+    jobs.expect_failure(f"FROM ({NEWEST}) WHERE id > 420", task_size_bytes=1, **LATE)
+
+
+@pytest.mark.parametrize(
+    ("target", "old_text", "new_text", "query", "arguments"),
+    [
+        (
+            "execution.scan.scan_sql._build_group_sql",
+            "< {end}",
+            "< {end - 1}",
+            f"SELECT id FROM {PAGES} WHERE part = 1",
+            {},
+        ),
+        (
+            "execution.scan.scan_sql._build_group_sql",
+            "return sql",
+            "return sql + ' OFFSET 1'",
+            "FROM '{directory}/blocklist.csv' WHERE i > 5",
+            {},
+        ),
+        (
+            "execution.sink.compaction._concatenate_files",
+            "in sources:",
+            "in sources[1:]:",
+            f"FROM {PAGES}",
+            {},
+        ),
+        (
+            "execution.parquet.assembly.FileAssembler.append_file",
+            "self.file.size_bytes - len(MAGIC)",
+            "0",
+            f"FROM {PAGES}",
+            {},
+        ),
+        (
+            "execution.sink.partitions._cut_at_directories",
+            "runs.values.to_pylist()",
+            "runs.values.to_pylist()[::-1]",
+            FILTER,
+            {"options": ", PARTITION_BY (part)", "bucket_count": 1},
+        ),
+        (
+            "duckdb_adapter.printer._build_join",
+            "SELECT DISTINCT",
+            "SELECT",
+            f"SELECT id, EXISTS (FROM {PAGES} b WHERE a.url = b.url AND b.id > 99) AS x FROM {PAGES} a",
+            {},
+        ),
+    ],
+    ids=["partial file", "CSV", "compaction", "chunk offsets", "partition directory", "join that multiplies rows"],
+)
+def test_ledger_finds_wrong_code(jobs, monkeypatch, target, old_text, new_text, query, arguments):
+    edit_source(monkeypatch, target, old_text, new_text)
+    jobs.expect_failure(query, task_size_bytes=1, **arguments)
+
+
+def test_ledger_finds_a_divided_scan_that_streams_all_rows_for_each_part(jobs, monkeypatch, no_value_check):
+    edit_source(
+        monkeypatch,
+        "execution.scan.source_input.SourceRelation.divide_scan",
+        "isinstance(stage.strategy, ColumnBypass)",
+        "False",
+    )
+    monkeypatch.setattr("partita.execution.scan.source_input._GROUP_BYTES", 1 << 40)
+    monkeypatch.setattr(thresholds, "MIN_SCAN_TO_BROADCAST_RATIO", 0)
+    jobs.expect_failure(f"FROM {PAGES} ANTI JOIN '{{directory}}/blocklist.csv' USING (url)", task_size_bytes=500_000)
+
+
+@pytest.mark.parametrize(
+    ("target", "old_text", "new_text", "purge_deleted"),
+    [
+        ("execution.table.file_updates._read_live_rows", "filter(mask)", "filter(np.roll(mask, 1))", True),
+        ("execution.table.file_updates._read_stale_rows", "rows.tobytes()", "(rows ^ 1).tobytes()", False),
+        ("execution.table.file_reader.TableFileReader.scan_files", "dtype=np.uint64)", "dtype=np.uint64) + 1", False),
+        ("execution.exchange.retained_rows.translate_rows", "np.packbits(is_kept", "np.packbits(is_kept[::-1]", False),
+    ],
+    ids=["rewritten file", "deletion vector", "stored rows", "retained run"],
+)
+def test_ledger_finds_wrong_code_in_a_refresh(
+    jobs, monkeypatch, no_value_check, target, old_text, new_text, purge_deleted
+):
+    jobs.write_pages(3, 20)
+    jobs.run_query(CLEAN, **TABLE)
+    (jobs.directory / "pages-3.parquet").unlink()
+    jobs.write_pages(4, 20)
+    edit_source(monkeypatch, target, old_text, new_text)
+    jobs.expect_failure(CLEAN, **LATE, table=TableOptions(purge_deleted=purge_deleted))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_steps_have_exact_row_counts_under_retries_and_splits(jobs, seed):
+    jobs.cluster = InProcessCluster(jobs.directory / "storage", seed, draw_scaled_config(random.Random(seed)), 4)
+    status = jobs.run_query(CLEAN, **(LATE if seed % 2 else EARLY), broadcast_limit_bytes=(seed // 2) << 20)
+    steps = {step.name: step for stage in status.stages for step in stage.steps}
+    assert steps[f"scan {jobs.directory.name}/pages-*.parquet"].output_row_count == 600
+    assert steps[f"scan {jobs.directory.name}/blocklist.csv"].output_row_count == 20
+    assert steps["top 1 per key: url"].output_row_count == 406
+    assert steps["anti join: url = url"].input_row_counts[1] == 20
+    assert steps["write output"].output_row_count == assert_matches_duckdb(jobs.format_script(CLEAN), jobs.output_path)
+    dropped_counts = [
+        step.input_row_counts[0] - step.output_row_count for step in steps.values() if step.input_row_counts
+    ]
+    assert 600 - sum(dropped_counts) == status.output_row_count
+    manifest = msgspec.json.decode(next(jobs.output_path.glob("*manifest*")).read_bytes())
+    assert [step["name"] for stage in manifest["row_ledger"] for step in stage["steps"]] == list(steps)
