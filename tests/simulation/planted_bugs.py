@@ -200,7 +200,7 @@ def forget_unreported_job() -> Patch:
 
 
 def keep_reported_job() -> Patch:
-    return _wrap(unreported_jobs, "_remove_entry", lambda *arguments: None)
+    return _wrap(unreported_jobs, "_remove_directory", lambda *arguments: None)
 
 
 def ignore_commit_during_planning() -> Patch:

@@ -50,7 +50,11 @@ def remove_unreported_job(storage: Storage, output_path: str, job_id: str, *, is
         digests = {(job.request_digest, job.input_digest) for job in jobs if job.job_id == job_id and is_committed}
         for job in sorted(jobs, key=lambda job: job.job_id == job_id):
             if job.job_id == job_id or (job.request_digest, job.input_digest) in digests:
-                _remove_entry(root, job.path)
+                _remove_directory(root, job.path)
+        for path in _list_directory_paths(root, relative_path):  # An earlier call may have failed before its fsync.
+            with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
+                root.sync_directory(path)
+                _remove_directory(root, path)
 
 
 def _list_entries(root: Storage, output_path: str) -> list[UnreportedJob]:
@@ -62,11 +66,9 @@ def _list_entries(root: Storage, output_path: str) -> list[UnreportedJob]:
     return sorted(jobs)
 
 
-def _remove_entry(storage: Storage, path: str) -> None:
+def _remove_directory(storage: Storage, path: str) -> None:
     try:
-        for directory in (path, os.path.dirname(path)):
-            storage.remove_directory(directory)
-            storage.sync_directory(os.path.dirname(directory))
+        storage.remove_directory(path)
     except OSError as error:
         if error.errno not in (errno.ENOENT, errno.ENOTEMPTY):
             raise
