@@ -3,9 +3,9 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from partita.duckdb_adapter.arrow_transport import TRANSPORT_SETTINGS, Transport
 from partita.execution.arrow.fingerprint import digest_rows, tally_rows
 from partita.execution.arrow.string_views import take_views
-from partita.execution.arrow.transport import TRANSPORT_SETTINGS, Transport
 from partita.model.plan import Column
 
 

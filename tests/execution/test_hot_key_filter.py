@@ -3,10 +3,10 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from partita.duckdb_adapter.arrow_transport import TRANSPORT_SETTINGS
 from partita.duckdb_adapter.profile import PROFILING_STATEMENT
 from partita.duckdb_adapter.task_settings import TASK_SETTINGS
 from partita.execution.arrow.cursor import Cursor
-from partita.execution.arrow.transport import TRANSPORT_SETTINGS
 from partita.execution.exchange.hot_key_filter import filter_hot_keys
 from partita.execution.ledger import Ledger
 from partita.model.plan import HOT_KEY_RELATION, ROW_INDEX_COLUMN, Column, Exchange, HotKeyFilter

@@ -174,14 +174,14 @@ def test_value_check_finds_text_in_another_row(jobs, monkeypatch, target, argume
     ("target", "old_text", "new_text", "query", "arguments"),
     [
         (
-            "execution.scan.scan_sql._build_group_sql",
+            "duckdb_adapter.scan_sql._build_group_sql",
             "< {end}",
             "< {end - 1}",
             f"SELECT id FROM {PAGES} WHERE part = 1",
             {},
         ),
         (
-            "execution.scan.scan_sql._build_group_sql",
+            "duckdb_adapter.scan_sql._build_group_sql",
             "return sql",
             "return sql + ' OFFSET 1'",
             "FROM '{directory}/blocklist.csv' WHERE i > 5",

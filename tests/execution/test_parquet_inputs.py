@@ -7,7 +7,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from partita.execution.arrow.transport import TRANSPORT_SETTINGS
+from partita.duckdb_adapter.arrow_transport import TRANSPORT_SETTINGS
 from partita.execution.parquet import schema, thrift, types
 from partita.execution.parquet.footer import ParquetFooter, read_footer
 from partita.execution.scan.decoder import Decoder

@@ -6,8 +6,8 @@ import duckdb
 import pyarrow.parquet as pq
 import pytest
 
+from partita.duckdb_adapter.arrow_transport import TRANSPORT_SETTINGS
 from partita.execution.arrow.cursor import Cursor
-from partita.execution.arrow.transport import TRANSPORT_SETTINGS
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import PermanentTaskError
 from partita.model.plan import Column

@@ -9,12 +9,12 @@ from typing import Literal
 import duckdb
 import numpy.ma  # noqa: F401  PyArrow imports it on first use, which would be once per executor after the fork.
 
+from partita.duckdb_adapter.arrow_transport import TRANSPORT_SETTINGS
 from partita.duckdb_adapter.file_system import VirtualFileSystem
 from partita.duckdb_adapter.functions import register_functions
 from partita.duckdb_adapter.profile import PROFILING_STATEMENT
 from partita.duckdb_adapter.task_settings import CONNECTION_STATEMENTS, SINK_STATEMENTS, TASK_SETTINGS
 from partita.execution.arrow.cursor import Cursor
-from partita.execution.arrow.transport import TRANSPORT_SETTINGS
 from partita.execution.context import TaskContext
 from partita.execution.exchange.reader import TailCache
 from partita.ir.quoting import quote_string

@@ -11,6 +11,7 @@ import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from partita.duckdb_adapter.arrow_transport import Transport
 from partita.duckdb_adapter.private_interfaces import (
     BatchOpener,
     StreamSource,
@@ -20,7 +21,6 @@ from partita.duckdb_adapter.private_interfaces import (
 )
 from partita.duckdb_adapter.task_settings import SMALL_SORT_STATEMENTS, VECTOR_FILLING_STATEMENTS
 from partita.execution.arrow.string_views import copy_views
-from partita.execution.arrow.transport import Transport
 from partita.execution.parquet.types import get_parquet_type
 from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.plan import Column

@@ -18,6 +18,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from partita.duckdb_adapter.file_system import VirtualFile
+from partita.duckdb_adapter.scan_sql import build_scan_sql
 from partita.execution.arrow.batches import distribute_indexes, measure_batch, zip_batches
 from partita.execution.arrow.row_sizes import cut_by_size
 from partita.execution.arrow.string_views import (
@@ -33,7 +34,6 @@ from partita.execution.parquet.schema import ParquetSchema
 from partita.execution.parquet.types import can_pyarrow_read, convert_array, get_parquet_type, merge_leaves
 from partita.execution.scan.parquet_file import ParquetFile
 from partita.execution.scan.row_request import RowGroup, RowRequest
-from partita.execution.scan.scan_sql import build_scan_sql
 from partita.execution.session import Session
 from partita.model import thresholds
 from partita.model.memory import divide_memory

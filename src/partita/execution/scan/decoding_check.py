@@ -6,12 +6,12 @@ from collections.abc import Mapping
 import numpy as np
 from msgspec.structs import replace
 
+from partita.duckdb_adapter.scan_sql import ROW_INDEX_BITS, build_scan_sql
 from partita.execution.arrow.batches import measure_batch
 from partita.execution.arrow.string_views import gather_rows
 from partita.execution.ledger import check_equal
 from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.scan.row_request import RowGroup
-from partita.execution.scan.scan_sql import ROW_INDEX_BITS, build_scan_sql
 from partita.execution.value_check import hash_batches, hash_query
 from partita.model import thresholds
 from partita.model.ledger import Tally

@@ -9,6 +9,7 @@ import numpy as np
 import pyarrow as pa
 
 from partita.duckdb_adapter.reader_sql import format_reader_call
+from partita.duckdb_adapter.scan_sql import ROW_INDEX_BITS, build_scan_sql, list_partial_file_boundaries
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.arrow.fingerprint import tally_rows
 from partita.execution.arrow.string_views import apply_view_types
@@ -23,7 +24,6 @@ from partita.execution.scan.fetch import fetch_rows
 from partita.execution.scan.parquet_input import ParquetInput
 from partita.execution.scan.read_ahead import ReadAhead
 from partita.execution.scan.row_request import RowGroup
-from partita.execution.scan.scan_sql import ROW_INDEX_BITS, build_scan_sql, list_partial_file_boundaries
 from partita.execution.scan.snapshot import map_concurrently, verify_unchanged
 from partita.execution.table.file_reader import TableFileReader
 from partita.model import thresholds

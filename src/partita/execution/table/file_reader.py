@@ -8,8 +8,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from pyroaring import BitMap64
 
+from partita.duckdb_adapter.scan_sql import ROW_INDEX_BITS
 from partita.execution.context import TaskContext
-from partita.execution.scan.scan_sql import ROW_INDEX_BITS
 from partita.model.errors import PermanentTaskError, StorageUnavailableError
 from partita.model.plan import POSITION_COLUMN
 from partita.model.table import TableFile

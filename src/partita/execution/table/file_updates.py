@@ -14,6 +14,7 @@ import xxhash
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
+from partita.duckdb_adapter.scan_sql import ROW_INDEX_BITS
 from partita.execution.arrow.fingerprint import digest_rows, tally_digests, tally_rows
 from partita.execution.context import TaskContext
 from partita.execution.exchange_input import open_exchange
@@ -22,7 +23,6 @@ from partita.execution.ledger import check_equal
 from partita.execution.outputs import close_ledger
 from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.scan.deleted_rows import tally_positions
-from partita.execution.scan.scan_sql import ROW_INDEX_BITS
 from partita.execution.scan.snapshot import map_concurrently
 from partita.execution.table.file_reader import TableFileReader
 from partita.execution.table.table_sink import select_stored_columns, write_directory
