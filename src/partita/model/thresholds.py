@@ -46,7 +46,8 @@ MIN_PRODUCER_LIMIT_BYTES = 64 << 20
 
 # Scans
 MIN_VIEW_VALUE_BYTES = 256
-MAX_OPEN_FILE_COUNT = 256
+MAX_OPEN_FILE_COUNT = 8192
+"""A task opens each further input file again for every read."""
 POSITION_BATCH_ROW_COUNT = 16_384
 MIN_SCAN_TO_BROADCAST_RATIO = 32
 """Each query reads the broadcast inputs again."""

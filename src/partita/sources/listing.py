@@ -11,9 +11,9 @@ from dataclasses import dataclass, field
 
 from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.sources.errors import ReplacedInputError, UnstableListingError, translate_os_error
+from partita.sources.versions import revalidate_entries
 from partita.storage.file_systems import is_on_network_mount
 from partita.storage.layout import HIDDEN_SUFFIX, LOCAL_STORAGE_PREFIX, REPLACEMENT_MARKER_PREFIX, TOMBSTONE_NAME
-from partita.storage.revalidation import revalidate_entry
 
 _FILE_URL_PREFIX = re.compile(r"\Afile:(//(localhost)?)?(?=/[^/])")
 _FILE_EXTENSION = re.compile(r"\.[A-Za-z]\w*\Z")
@@ -35,7 +35,7 @@ class Expansion:
     marked_directories: tuple[str, ...] = ()
     """The directories that were listed and hold the marker file."""
     max_entry_count: int = 0
-    """The number of files in the largest directory that was listed."""
+    """The number of entries of the largest directory that was listed."""
 
 
 @dataclass(frozen=True)
@@ -124,8 +124,7 @@ def _expand_glob(pattern: str, marker_name: str) -> Expansion:
         path_groups[:2] = [sorted(itertools.chain(*path_groups[:2]))]
     paths = list(itertools.chain.from_iterable(path_groups))
     marked = tuple(directory for directory, entries in walker.entries.items() if marker_name in entries.file_names)
-    max_entry_count = max((len(entries.file_names) for entries in walker.entries.values()), default=0)
-    return Expansion(paths, names_by_directory, glob, marked, max_entry_count)
+    return Expansion(paths, names_by_directory, glob, marked, walker.max_entry_count)
 
 
 def _refuse_absent_outputs(glob: str, directory: str, entries: _DirectoryEntries) -> None:
@@ -162,6 +161,10 @@ class _Walker:
         self._file_component = file_component
         self.entries: dict[str, _DirectoryEntries] = {}
 
+    @property
+    def max_entry_count(self) -> int:
+        return max((len(item.file_names) + len(item.directory_names) for item in self.entries.values()), default=0)
+
     def list_directories(self, directories: Sequence[str]) -> list[_DirectoryEntries]:
         unlisted = [directory for directory in directories if directory not in self.entries]
         for start in range(0, len(unlisted), _MAX_OPEN_DIRECTORY_COUNT):
@@ -188,9 +191,8 @@ class _Walker:
         return self._revalidate_directories(directories)
 
     def _revalidate_directories(self, directories: list[str]) -> list[str]:
-        """A cached entry can lead to a directory that has since been replaced."""
         if directories and is_on_network_mount(os.path.abspath(directories[0])):
-            list(self._pool.map(lambda directory: revalidate_entry(directory[:-1]), directories))
+            revalidate_entries((directory[:-1] for directory in directories), self.max_entry_count, self._pool)
         return directories
 
     def _confirm_absence(self, directory: str) -> None:

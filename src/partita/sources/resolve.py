@@ -40,7 +40,6 @@ def resolve_source(
     except duckdb.Error as error:
         raise translate_duckdb_error(", ".join(paths[:3]), error) from error
     schema_versions = {file.path: file.planned_version or FileVersion(0, 0) for file in schema_files}
-    path_digest = xxhash.xxh3_128_hexdigest("\0".join(sorted(map(os.path.normpath, absolute_paths))).encode())
     source = Source(
         format=file_format,
         description=", ".join(paths) if len(paths) <= 3 else f"{paths[0]} and {len(paths) - 1} more",
@@ -59,9 +58,14 @@ def resolve_source(
         schema_paths=tuple(absolute_paths[index] for index in schema.resampled_file_indexes),
         schema_versions=schema_versions,
         has_detected_types="columns" not in options,
-        call=SourceCall(function_name, tuple(map(make_absolute, paths)), options, path_digest),
+        call=SourceCall(function_name, tuple(map(make_absolute, paths)), options, _hash_paths(absolute_paths)),
         row_groups_per_file=estimate.row_groups_per_file,
         listed_ns=listing.listed_ns,
         max_directory_entry_count=listing.max_directory_entry_count,
     )
     return source, listing.files
+
+
+def _hash_paths(paths: Sequence[str]) -> str:
+    normalized_paths = (os.path.normpath(path) if "/." in path or "//" in path else path for path in paths)
+    return xxhash.xxh3_128_hexdigest("\0".join(sorted(normalized_paths)).encode())

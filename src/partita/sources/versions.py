@@ -3,9 +3,9 @@
 import itertools
 import os
 import stat
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 
 from partita.model.plan import FileStatus, FileVersion, InputFile
 from partita.storage.file_systems import is_on_network_mount
@@ -30,18 +30,24 @@ def read_file_statuses(
     paths are absolute, and their directories have up to max_entry_count entries. check_file gets each file's status and
     a path that does not end in a symbolic link.
     """
-    groups = [(key, list(group)) for key, group in itertools.groupby(paths, get_directory_prefix)]
     if not paths or not (is_on_network_mount(paths[0]) or is_on_network_mount(paths[-1])):
-        return [status for key, group in groups for status in _read_directory(key, group, False, check_file)]
-    batches = []
-    for directory, group in groups:
-        size = len(group) if len(group) * _ENTRIES_PER_LOOKUP >= max_entry_count else _MIN_LISTED_FILE_COUNT - 1
-        batches += [(directory, group[start : start + size]) for start in range(0, len(group), size)]
+        return [status for batch in _build_batches(paths, 0) for status in _read_batch(batch, False, check_file)]
     with ThreadPoolExecutor(_THREAD_COUNT) as pool:
-        for directories in _group_ancestors_by_depth(directory for directory, _ in groups):
-            list(pool.map(revalidate_entry, directories))
-        results = pool.map(lambda batch: _read_directory(batch[0], batch[1], True, check_file), batches)
-        return list(itertools.chain.from_iterable(results))
+        batches = _build_batches(paths, max_entry_count)
+        for directories in _group_ancestors_by_depth(batch[0] for batch in batches):
+            revalidate_entries(directories, max_entry_count, pool)
+        return list(itertools.chain.from_iterable(pool.map(lambda item: _read_batch(item, True, check_file), batches)))
+
+
+def revalidate_entries(paths: Iterable[str], max_entry_count: int, pool: ThreadPoolExecutor) -> None:
+    """Like revalidate_entry for each path. A cached entry can lead to a directory that has since been renamed."""
+
+    def revalidate_batch(batch: Sequence[str]) -> None:
+        with suppress(FileNotFoundError, NotADirectoryError, PermissionError), _open_parent(batch, True) as descriptor:
+            for path in batch:
+                revalidate_entry(os.path.basename(path), descriptor)
+
+    list(pool.map(revalidate_batch, _build_batches(sorted(paths), max_entry_count)))
 
 
 def read_directory_inodes(paths: Iterable[str]) -> dict[str, int]:
@@ -84,33 +90,47 @@ def find_changes(files: Sequence[InputFile], statuses: Sequence[FileStatus | Non
     return changes
 
 
-def _group_ancestors_by_depth(directories: Iterable[str]) -> list[set[str]]:
-    """A cached entry can lead to a directory that has since been renamed."""
-    chains = (itertools.accumulate(directory[:-1].split("/"), "{}/{}".format) for directory in set(directories))
+def _group_ancestors_by_depth(paths: Iterable[str]) -> list[set[str]]:
+    chains = (itertools.accumulate(path.split("/")[:-1], "{}/{}".format) for path in paths)
     return [set(filter(None, level)) for level in itertools.zip_longest(*chains)]
 
 
-def _read_directory(
-    directory: str, paths: Sequence[str], is_remote: bool, check_file: Callable[[str, os.stat_result], None] | None
-) -> list[FileStatus | None]:
+def _build_batches(paths: Sequence[str], max_entry_count: int) -> list[list[str]]:
+    """Each lies in one directory. Paths that do not justify a listing are divided, so that their lookups overlap."""
+    batches = []
+    for group in (list(group) for _, group in itertools.groupby(paths, get_directory_prefix)):
+        size = len(group) if len(group) * _ENTRIES_PER_LOOKUP >= max_entry_count else _MIN_LISTED_FILE_COUNT - 1
+        batches += [group[start : start + size] for start in range(0, len(group), size)]
+    return batches
+
+
+@contextmanager
+def _open_parent(batch: Sequence[str], is_remote: bool) -> Iterator[int]:
     """A listing fetches all attributes in one round trip, whereas FUSE serializes the lookups in a directory.
 
     MooseFS serves them only to the thread that listed, and only while the directory is open.
     """
-    statuses: list[FileStatus | None] = [None] * len(paths)
-    with ExitStack() as stack, suppress(FileNotFoundError):
-        descriptor = os.open(directory, os.O_PATH | os.O_DIRECTORY)
+    with ExitStack() as stack:
+        descriptor = os.open(get_directory_prefix(batch[0]) or ".", os.O_PATH | os.O_DIRECTORY)
         stack.callback(os.close, descriptor)
-        if is_remote and len(paths) >= _MIN_LISTED_FILE_COUNT:
+        if is_remote and len(batch) >= _MIN_LISTED_FILE_COUNT:
             with suppress(PermissionError):
                 listed_descriptor = os.open(".", os.O_RDONLY, dir_fd=descriptor)
                 stack.callback(os.close, listed_descriptor)
                 os.listdir(listed_descriptor)
-        for index, path in enumerate(paths):
+        yield descriptor
+
+
+def _read_batch(
+    batch: Sequence[str], is_remote: bool, check_file: Callable[[str, os.stat_result], None] | None
+) -> list[FileStatus | None]:
+    statuses: list[FileStatus | None] = [None] * len(batch)
+    directory = get_directory_prefix(batch[0])
+    with suppress(FileNotFoundError), _open_parent(batch, is_remote) as descriptor:
+        for index, path in enumerate(batch):
             name = path[len(directory) :]
             try:
-                if is_remote:
-                    revalidate_entry(name, descriptor)
+                revalidate_entry(name, descriptor)
                 status = link_status = os.lstat(name, dir_fd=descriptor)
                 if stat.S_ISLNK(status.st_mode):
                     revalidate_path(target := os.path.realpath(path))

@@ -1,6 +1,7 @@
 """A source as the input relation of a stage: scanned by DuckDB, or read as a stream of Arrow batches."""
 
 import itertools
+import resource
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, closing
 
@@ -252,9 +253,11 @@ class SourceRelation:
     def _open_parquet(self, splits: Sequence[FileSplit], stack: ExitStack) -> Sequence[FileSplit]:
         """Returns the splits with the paths that DuckDB reads."""
         names = [column.name for column in self._stored_columns]
+        # Exchange readers may use the other three quarters.
+        max_open_count = min(thresholds.MAX_OPEN_FILE_COUNT, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4)
 
         def open_file(index: int) -> ParquetInput:
-            file_stack = stack if index < thresholds.MAX_OPEN_FILE_COUNT else None
+            file_stack = stack if index < max_open_count else None
             return ParquetInput(splits[index], names, self._read_ahead, self._context, file_stack)
 
         files = map_concurrently(open_file, range(len(splits)), lambda index: splits[index].file.path)
