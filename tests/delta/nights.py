@@ -73,7 +73,7 @@ class NightSequence:
         query = expected = self.form.build_query(source, blocklist)
         if self.form.choose("input format", ("parquet",) * 6 + ("delta",)) == "delta":
             rows = f"(FROM {source} WHERE id % 10 <> {self.form.choose_threshold('input', range(10))})"
-            TableJob(f"FROM {rows}", self.directory / "input").commit()
+            self._is_unchanged &= not TableJob(f"FROM {rows}", self.directory / "input").commit().rewritten_row_count
             query, expected = (
                 self.form.build_query(s, blocklist) for s in (f"delta_scan('{self.directory}/input')", rows)
             )

@@ -4,7 +4,7 @@ import random
 import re
 import shutil
 import traceback
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Literal
 
@@ -16,6 +16,7 @@ from partita.client.submission import submit_to_cluster
 from partita.model.errors import PermanentTaskError, UnsupportedQueryError
 from partita.model.plan import BucketedInput, ExchangeInput, FetchInput, Plan, ShardedSink
 from partita.model.settings import JobSettings
+from partita.model.table import TableOptions
 from tests.fuzz.arbitration import (
     ORACLE_SETTINGS,
     WITHOUT_OPTIMIZER,
@@ -115,7 +116,10 @@ class DifferentialCheck:
         self._script_path.write_text(reproduction)
         try:
             with scale_estimates(size_factor, generator), shrink_buffers(buffer_divisor), emulate_mount(is_remote):
-                features = self._run_job(script, settings, seed, is_scheduled)
+                if seed % 10 == 0 and self._run_table_jobs(query, settings, seed):
+                    query, features = replace(query, is_ordered=False), {"table refresh"}
+                else:
+                    features = self._run_job(script, settings, seed, is_scheduled)
         except UnsupportedQueryError as error:
             return Outcome(seed, "refused" if size_factor < 10**9 else "refused_if_large", str(error), reproduction)
         except Exception as error:
@@ -152,6 +156,28 @@ class DifferentialCheck:
         summaries = [stage.buckets for stage in status.stages if stage.buckets]
         skew_actions = {f"skew: {item.action}" for summary in summaries for item in summary.skew_actions}
         return _find_features(job.store.read_plan()) | skew_actions | (cluster.observations.keys() & _OBSERVED_FEATURES)
+
+    def _run_table_jobs(self, query: Query, settings: JobSettings, seed: int) -> bool:
+        """Writes a Delta table, loses a file, refreshes and exports it. Returns False if no table can hold the rows."""
+        if query.other_outputs or query.copy_options or settings.bucket_output_by or settings.shard_count:
+            return False
+        table_directory = self._output_directory.with_name("table")
+        for path in (self._own_storage_directory, table_directory):
+            shutil.rmtree(path, ignore_errors=True)
+        cluster = InProcessCluster(self._own_storage_directory, seed)
+        script = f"{query.setup}\n{query.format_copy(table_directory)}"
+        request = JobRequest(script, msgspec.structs.replace(settings, table=TableOptions()), overwrite=True)
+        try:
+            cluster.run_request(request)
+        except UnsupportedQueryError as error:
+            if "Delta" in str(error):
+                return False
+            raise
+        for path in sorted(table_directory.glob("0/_data/*/*.data"))[1:2]:
+            path.unlink()
+        cluster.run_request(request)
+        run_script(Query("", f"FROM delta_scan('{table_directory}/0')").format_copy(self._output_directory))
+        return True
 
     def _describe_difference(self, query: Query, expected_directory: Path) -> str | None:
         differences = (
