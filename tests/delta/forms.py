@@ -107,6 +107,7 @@ PARTS = {
         *["FROM result"] * 8,
         "FROM result ORDER BY id",
         "SELECT id % 40 AS id, language, count(*) AS page_count, max(strlen(text)) AS length FROM result GROUP BY ALL",
+        "SELECT min(id) AS id, min(language) AS language, text, count(*) AS page_count FROM result GROUP BY text",
         "SELECT id % 3 AS id, language FROM result GROUP BY result.id, language",
     ),
 }

@@ -92,6 +92,7 @@ class RowLayout(Record, frozen=True):
     """For messages: the fingerprint of each thing whose change prevents reuse, by its description."""
     key_fingerprint: str = ""
     """Of the keys whose hash is KEY_HASH_COLUMN. If it is empty, the comparison ignores that column."""
+    digested_key_names: tuple[str, ...] = ()
 
 
 class TableOutput(Record, frozen=True):

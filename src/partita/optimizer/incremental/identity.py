@@ -71,7 +71,7 @@ def add_identity(
         conditions = (build_infix("AND", branch.build_conditions()) for branch in origin.branches[:-1])
         fingerprint = build_case(list(zip(conditions, constants, strict=True)), last) if constants else last
         values[ORIGIN_ROW_COLUMN] = build_formula(
-            f"xor({{0}} & {2**32 - 1}::UBIGINT, {{1}})", [origin.position, fingerprint], UBIGINT
+            f"xor(coalesce({{0}}, 0) & {2**32 - 1}::UBIGINT, {{1}})", [origin.position, fingerprint], UBIGINT
         )
     identity = {
         name: value if isinstance(value, Attribute) else context.create_attribute(name, value)

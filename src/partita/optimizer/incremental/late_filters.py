@@ -16,7 +16,7 @@ from partita.ir.expressions import Attribute, Call, Expression, find_attributes,
 from partita.ir.types import BOOLEAN, DATE, DOUBLE, FLOAT, HUGEINT, INTEGER_TYPES, UHUGEINT, ScalarType
 from partita.optimizer.fingerprints import compute_fingerprint, fingerprint_expression, is_repeatable
 from partita.optimizer.incremental.origins import Origin
-from partita.optimizer.late_materialization.row_flow import replace_row_input
+from partita.optimizer.late_materialization.row_flow import list_row_inputs, replace_row_input
 
 _MIN_COSTLY_WIDTH = 128
 _MEASURE_TYPES = INTEGER_TYPES - {HUGEINT, UHUGEINT} | {BOOLEAN, FLOAT, DOUBLE, DATE, ScalarType.TIMESTAMP}
@@ -47,7 +47,9 @@ def extract_late_filters(
     is_costly = build_cost_test(origin, _MIN_COSTLY_WIDTH if stored_fingerprints is None else float("inf"))
     path = [core]
     while isinstance(path[0], op.Filter | op.Project | op.Unnest | op.Join):
-        path.insert(0, next(child for child in path[0].children if origin.position in child.attributes))
+        if not (children := [child for child in list_row_inputs(path[0]) if origin.position in child.attributes]):
+            break
+        path.insert(0, children[0])
     moved = _choose_predicates(
         path[1:], origin, lambda p: is_costly(p) or fingerprint_predicate(p) in (stored_fingerprints or ()), context
     )

@@ -5,9 +5,20 @@ from dataclasses import dataclass, field, replace
 
 from partita.ir import operators as op
 from partita.ir.context import PlanContext
-from partita.ir.expressions import Attribute, Call, Expression, build_infix, build_integer, find_attributes
+from partita.ir.expressions import (
+    NULL,
+    Attribute,
+    Call,
+    Expression,
+    build_cast,
+    build_coalesce,
+    build_infix,
+    build_integer,
+    build_null_test,
+    find_attributes,
+)
 from partita.ir.positions import add_scan_position, add_virtual_column
-from partita.ir.types import ScalarType, contains_type, get_fixed_width
+from partita.ir.types import UBIGINT, ScalarType, contains_type, get_fixed_width
 from partita.ir.uniqueness import is_lookup_join, is_unique
 from partita.model.plan import ROW_GROUP_ID_COLUMN
 from partita.optimizer.estimates import estimate_width
@@ -23,11 +34,16 @@ class Branch:
     fingerprints: Fingerprints
     """Of the scan's stored columns, and of the definitions."""
     definitions: Mapping[Attribute, Expression] = field(default_factory=dict)
-    union_indexes: Mapping[Attribute, int] = field(default_factory=dict)
-    """For each union above the scan: an attribute, and its value in the rows of this branch."""
+    selectors: Mapping[Attribute, int | bool] = field(default_factory=dict)
+    """Attributes that tell this branch from others: their value, or whether they have one."""
 
     def build_conditions(self) -> list[Expression]:
-        return [build_infix("=", [name, build_integer(index)]) for name, index in self.union_indexes.items()]
+        return [
+            build_null_test(name, is_null=not index)
+            if isinstance(index, bool)
+            else build_infix("=", [name, build_integer(index)])
+            for name, index in self.selectors.items()
+        ]
 
     def add_definitions(self, definitions: Mapping[Attribute, Expression], context: PlanContext) -> "Branch":
         added = {attribute: value for attribute, value in definitions.items() if attribute != value}
@@ -54,12 +70,16 @@ class Origin:
     """No two rows have one branch and position."""
 
     @property
-    def union_attributes(self) -> tuple[Attribute, ...]:
-        return tuple(dict.fromkeys(attribute for branch in self.branches for attribute in branch.union_indexes))
+    def selectors(self) -> tuple[Attribute, ...]:
+        return tuple(dict.fromkeys(attribute for branch in self.branches for attribute in branch.selectors))
+
+    @property
+    def has_null_positions(self) -> bool:
+        return any(value is False for branch in self.branches for value in branch.selectors.values())
 
     @property
     def attributes(self) -> tuple[Attribute, ...]:
-        return (self.position, self.row_group_id, *self.union_attributes)
+        return (self.position, self.row_group_id, *self.selectors)
 
 
 _Traced = tuple[op.Operator, list[Origin]]
@@ -89,6 +109,12 @@ class _Tracer:
             result = replace_row_input(result, child, traced_child)
             is_repeated = _may_repeat_rows(operator, child)
             origins += [replace(origin, is_unique=False) if is_repeated else origin for origin in child_origins]
+        if isinstance(result, op.Join) and result.kind == "left":
+            right, candidates = self.trace_operator(result.right)
+            result = replace(result, right=right)
+            for origin in (item for item in candidates if not item.has_null_positions):
+                result, origin = self._add_unmatched_branch(result, origin)
+                origins.append(origin)
         if isinstance(operator, op.Project):
             origins = [self._add_definitions(origin, operator.definitions) for origin in origins]
         return result, origins
@@ -115,6 +141,18 @@ class _Tracer:
             mixed={**origin.mixed, **mixed},
         )
 
+    def _add_unmatched_branch(self, join: op.Operator, origin: Origin) -> tuple[op.Operator, Origin]:
+        """origin belongs to the right side of a left join."""
+        value = build_coalesce([origin.row_group_id, build_integer(0, UBIGINT)])
+        join, row_group_id = self.context.define_attribute(join, "row_group_id", value)
+        nulls = {attribute: build_cast(NULL, attribute.type) for attribute in origin.derived}
+        unmatched = Branch(replace(origin.branches[0].scan, outputs=()), {}, {}, {origin.position: False})
+        branches = [
+            replace(branch, selectors={**branch.selectors, origin.position: True}) for branch in origin.branches
+        ]
+        branches.append(unmatched.add_definitions(nulls, self.context))
+        return join, Origin(origin.position, row_group_id, tuple(branches), origin.derived, {}, is_unique=False)
+
     def _trace_shared_scan(self, scan: op.SharedScan) -> _Traced:
         shared_id, shared = scan.shared_id, self.context.shared
         if shared_id not in self.shared_origins:
@@ -131,22 +169,22 @@ class _Tracer:
         children, origins = [], []
         for child, columns in zip(union.branches, union.origins, strict=True):
             child, candidates = self.trace_operator(child)
-            if not candidates:
+            if not (candidates := [origin for origin in candidates if not origin.has_null_positions]):
                 return union, []
             children.append(child)
             origins.append(max(candidates, key=lambda origin: estimate_width(origin.derived.intersection(columns))))
         position, row_group_id = map(self.context.copy_attribute, origins[0].attributes[:2])
         union_index = self.context.create_attribute("branch", build_integer(0))
-        inner_indexes = {a: self.context.copy_attribute(a) for origin in origins for a in origin.union_attributes}
+        inner_indexes = {a: self.context.copy_attribute(a) for origin in origins for a in origin.selectors}
         rows, branches = [], []
         for index, (origin, columns) in enumerate(zip(origins, union.origins, strict=True)):
             child, constant = self.context.define_attribute(children[index], "branch", build_integer(index))
-            inner_values = (a if a in origin.union_attributes else constant for a in inner_indexes)
+            inner_values = (a if a in origin.selectors else constant for a in inner_indexes)
             rows.append((*columns, origin.position, origin.row_group_id, constant, *inner_values))
             names = {origin.position: position, origin.row_group_id: row_group_id, **inner_indexes}
             children[index], origins[index] = child, self._rename_origin(origin, names, union.outputs, columns)
             branches += [
-                replace(branch, union_indexes={**branch.union_indexes, union_index: index})
+                replace(branch, selectors={**branch.selectors, union_index: index})
                 for branch in origins[index].branches
             ]
         outputs = (*union.outputs, position, row_group_id, union_index, *inner_indexes.values())
@@ -166,7 +204,7 @@ class _Tracer:
         branches = tuple(
             replace(
                 branch.add_definitions(aliases, self.context),
-                union_indexes={names[attribute]: index for attribute, index in branch.union_indexes.items()},
+                selectors={names[attribute]: index for attribute, index in branch.selectors.items()},
             )
             for branch in origin.branches
         )

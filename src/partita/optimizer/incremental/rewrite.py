@@ -17,6 +17,7 @@ from partita.ir.expressions import (
     build_cast,
     build_coalesce,
     build_null_test,
+    find_attributes,
 )
 from partita.ir.members import split_row_steps
 from partita.ir.positions import add_scan_position
@@ -45,6 +46,7 @@ from partita.optimizer.incremental.projection import (
     extract_projection,
 )
 from partita.optimizer.incremental.summaries import move_summaries_to_scans
+from partita.optimizer.incremental.wide_keys import digest_wide_keys
 from partita.optimizer.late_materialization.materialize_late import materialize_late
 from partita.optimizer.pruning import prune_plan
 
@@ -73,7 +75,20 @@ def divide_query(
     """
     if context.settings.late_materialization == "off":
         return "late materialization is off"
-    rows, origins = trace_origins(output.child, context)
+    if context.settings.late_materialization == "auto" and _has_unordered_limit(output):
+        return "a LIMIT without ORDER BY reads only the first files"
+    original_subplans = dict(context.shared)
+    rows, digested_names = digest_wide_keys(output.child, stored.digested_key_names if stored else None, context)
+    rows, origins = trace_origins(rows, context)
+
+    def choose_projection(projection: Projection, key_fingerprint: str) -> DividedQuery:
+        keys = list_comparison_keys(projection, context).get(key_fingerprint, ())
+        layout = msgspec.structs.replace(
+            describe_layout(projection, output.names, options, context),
+            key_fingerprint=key_fingerprint if keys else "",
+            digested_key_names=digested_names,
+        )
+        return DividedQuery(output, projection, keys, layout)
 
     def iterate_projections(filter_fingerprints: tuple[str, ...] | None) -> Iterator[Projection]:
         for origin in origins:
@@ -83,16 +98,13 @@ def divide_query(
         yield Projection(rows, output.columns, tuple(dict.fromkeys(output.columns)))
 
     for projection in iterate_projections(stored.filter_fingerprints) if stored else ():
-        if stored and is_compatible(stored, layout := describe_layout(projection, output.names, options, context)):
-            keys = list_comparison_keys(projection, context).get(stored.key_fingerprint, ())
-            layout = msgspec.structs.replace(layout, key_fingerprint=stored.key_fingerprint if keys else "")
-            return DividedQuery(output, projection, keys, layout)
+        if stored and is_compatible(stored, (query := choose_projection(projection, stored.key_fingerprint)).layout):
+            return query
     projection = min(iterate_projections(None), key=lambda item: sum(value.width for value in item.carried))
     if context.settings.late_materialization == "auto" and (reason := _find_objection(output, projection, context)):
+        context.shared = original_subplans
         return reason
-    key_fingerprint, keys = _choose_keys(projection, context)
-    layout = describe_layout(projection, output.names, options, context)
-    return DividedQuery(output, projection, keys, msgspec.structs.replace(layout, key_fingerprint=key_fingerprint))
+    return choose_projection(projection, _choose_keys(projection, context))
 
 
 def build_table_plan(query: DividedQuery, table_source_index: int | None, context: PlanContext) -> op.Output:
@@ -138,11 +150,15 @@ def _build_root(query: DividedQuery, table_source_index: int | None, context: Pl
     return op.Refresh(*project_rows(added), names, stale_rows=stale_rows, table_source_index=table_source_index)
 
 
+def _has_unordered_limit(output: op.Output) -> bool:
+    """Whether the result has only the leading rows of a scan."""
+    limit = split_row_steps(output.child)[0]
+    is_limit = isinstance(limit, op.TopK) and not limit.keys
+    return is_limit and all(key.name == POSITION_COLUMN for key in find_attributes(*limit.operands[:1]))
+
+
 def _find_objection(output: op.Output, projection: Projection, context: PlanContext) -> str:
     operators = list(walk_plan(output, context))
-    limits = (node for node in operators if isinstance(node, op.TopK) and not node.keys)
-    if any(all(key.attribute.name == POSITION_COLUMN for key in limit.orders[:1]) for limit in limits):
-        return "a LIMIT without ORDER BY reads only the first files"
     sources = [node.source for node in operators if isinstance(node, op.Scan)]
     input_bytes = sum(
         item.estimated_row_count * item.estimate_row_width(item.estimated_column_widths) for item in sources
@@ -164,16 +180,16 @@ def _build_core(projection: Projection, keys: Keys, context: PlanContext) -> op.
     return prune_plan(move_summaries_to_scans(root, context), context)
 
 
-def _choose_keys(projection: Projection, context: PlanContext) -> tuple[str, Keys]:
-    """Prefers the keys of the core's last stage, which then needs no exchange before the comparison."""
+def _choose_keys(projection: Projection, context: PlanContext) -> str:
+    """Returns the fingerprint of the keys of the core's last stage, so that the comparison needs no exchange."""
     for fingerprint, keys in list_comparison_keys(projection, context).items():
         with isolate_shared_subplans(context):
             core = insert_all_exchanges(_build_core(projection, keys, context), context)
             if estimate_width(keys) < thresholds.WIDE_VALUE_BYTES and derive_distribution(core, context).is_hashed_on(
                 keys
             ):
-                return fingerprint, keys
-    return "", ()
+                return fingerprint
+    return ""
 
 
 def _plan_core(projection: Projection, keys: Keys, context: PlanContext) -> op.Operator:

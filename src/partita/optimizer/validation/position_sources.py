@@ -39,7 +39,7 @@ def find_position_sources(
             return find_position_sources(operator.child, position, shared, {**constants, **_find_constants(operator)})
         case op.Join(kind="inner") if position in operator.right.attributes:
             return find_position_sources(operator.right, position, shared, constants)
-        case op.Difference(right=right) if position in right.attributes:
+        case op.Difference(right=right) | op.Join(kind="left", right=right) if position in right.attributes:
             return (
                 find_position_sources(right, position, shared, {}) if constants.get(position) == _NOT_NULL else {None}
             )
