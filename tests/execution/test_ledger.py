@@ -138,6 +138,7 @@ GROUP = (
         ("narrow_query.NarrowResult.join_rows", None, replace_row, WINDOW, EARLY),
         ("arrow.cursor.StreamSource._read_batches", None, drop_row, CLEAN, LATE),
         ("arrow.cursor.Cursor.read_batches", None, repeat_row, CLEAN, LATE),
+        ("arrow.cursor.Cursor.read_batches", None, drop_row, FILTER, {}),
         ("exchange.hot_key_filter._keep_rows", None, drop_row, CLEAN, LATE),
         ("exchange.sorting.SortedRows.gather_rows", None, swap_values, NEWEST, EARLY),
         ("exchange.file_reader._trim_batch", None, replace_row, CLEAN, LATE),
@@ -160,7 +161,7 @@ def test_ledger_finds_a_fault_in_one_batch(
 @pytest.mark.parametrize("is_large", [False, True])
 @pytest.mark.parametrize(
     ("target", "argument_index"),
-    [("scan.decoder.Decoder._decode_text", None), ("sink.encoder.Encoder.write_row_group", 1)],
+    [("scan.decoder.Decoder.decode_rows", None), ("sink.encoder.Encoder.write_row_group", 1)],
 )
 def test_value_check_finds_text_in_another_row(jobs, monkeypatch, target, argument_index, is_large):
     """The sample of a large job has the first row group with a selected row."""
@@ -215,12 +216,29 @@ def test_value_check_finds_text_in_another_row(jobs, monkeypatch, target, argume
             f"SELECT id, EXISTS (FROM {PAGES} b WHERE a.url = b.url AND b.id > 99) AS x FROM {PAGES} a",
             {},
         ),
+        (
+            "execution.exchange.hot_key_filter._select_rows",
+            "column(0)",
+            "column(0)[1:]",
+            NEWEST,
+            {"task_size_bytes": None},
+        ),
+        ("storage.staging.select_output_files", "for f in files if", "for f in files[1:] if", FILTER, {}),
     ],
-    ids=["partial file", "CSV", "compaction", "chunk offsets", "partition directory", "join that multiplies rows"],
+    ids=[
+        "partial file",
+        "CSV",
+        "compaction",
+        "chunk offsets",
+        "partition directory",
+        "join that multiplies rows",
+        "hot key",
+        "omitted file",
+    ],
 )
 def test_ledger_finds_wrong_code(jobs, monkeypatch, target, old_text, new_text, query, arguments):
     edit_source(monkeypatch, target, old_text, new_text)
-    jobs.expect_failure(query, task_size_bytes=1, **arguments)
+    jobs.expect_failure(query, **{"task_size_bytes": 1} | arguments)
 
 
 def test_ledger_finds_a_divided_scan_that_streams_all_rows_for_each_part(jobs, monkeypatch, no_value_check):
@@ -242,8 +260,14 @@ def test_ledger_finds_a_divided_scan_that_streams_all_rows_for_each_part(jobs, m
         ("execution.table.file_updates._read_stale_rows", "rows.tobytes()", "(rows ^ 1).tobytes()", False),
         ("execution.table.file_reader.TableFileReader.scan_files", "dtype=np.uint64)", "dtype=np.uint64) + 1", False),
         ("execution.exchange.retained_rows.translate_rows", "np.packbits(is_kept", "np.packbits(is_kept[::-1]", False),
+        (
+            "execution.exchange.retained_rows.translate_rows",
+            "py_buffer(positions)",
+            "py_buffer(positions ^ 1 << 32)",
+            False,
+        ),
     ],
-    ids=["rewritten file", "deletion vector", "stored rows", "retained run"],
+    ids=["rewritten file", "deletion vector", "stored rows", "retained mask", "retained positions"],
 )
 def test_ledger_finds_wrong_code_in_a_refresh(
     jobs, monkeypatch, no_value_check, target, old_text, new_text, purge_deleted

@@ -9,6 +9,7 @@ from partita.driver.state_commands import try_publish_run, try_trim_state
 from partita.model.errors import (
     CorruptRecordError,
     FormatVersionError,
+    IntegrityError,
     JobNotFoundError,
     MigrationError,
     PlanningError,
@@ -42,7 +43,7 @@ def run_storage_command(storage: Storage, command: commands.StorageCommand) -> e
         return _run_command(JobStore(storage, command.job_id, command.submission_id), command)
     except StorageUnavailableError as error:
         return events.StorageCommandFailed(command, str(error), "unavailable")
-    except (CorruptRecordError, MigrationError, PlanningError) as error:
+    except (CorruptRecordError, IntegrityError, MigrationError, PlanningError) as error:
         return events.StorageCommandFailed(command, str(error), "corrupt")
     except (JobNotFoundError, FormatVersionError) as error:
         return events.StorageCommandFailed(command, str(error), "unknown_job")

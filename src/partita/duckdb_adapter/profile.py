@@ -7,7 +7,7 @@ import msgspec
 
 from partita.model.ledger import PROBE_LIMIT
 
-PROFILING_STATEMENT = "SET enable_profiling = 'no_output'"
+PROFILING_STATEMENT = "SET enable_profiling = 'no_output'; SET tracked_metrics = ['operator.*']"
 
 
 class _Operator(msgspec.Struct):

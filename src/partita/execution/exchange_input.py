@@ -1,7 +1,7 @@
 """An exchange as the input relation of a stage."""
 
 from collections import deque
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack
 from functools import partial
 
@@ -9,6 +9,13 @@ import pyarrow as pa
 
 from partita.execution.arrow.batches import concatenate_batches, group_batches
 from partita.execution.arrow.cursor import Cursor
+from partita.execution.arrow.fingerprint import (
+    Digests,
+    digest_rows,
+    tally_digests,
+    tally_exchange_rows,
+    tally_row_groups,
+)
 from partita.execution.arrow.string_views import VIEW_TYPES, is_text_field
 from partita.execution.context import TaskContext
 from partita.execution.exchange.format import ROUTING_KEY_FIELD
@@ -21,7 +28,7 @@ from partita.execution.spill import ValueFile
 from partita.model import thresholds
 from partita.model.ledger import Tally
 from partita.model.memory import divide_memory
-from partita.model.plan import Column, Exchange, KeyRange, NarrowQuery
+from partita.model.plan import ALL_KEYS, Column, Exchange, ExchangeInput, FetchInput, KeyRange, NarrowQuery
 from partita.model.task import ExchangeFile
 
 
@@ -48,6 +55,13 @@ def open_exchange(
             reader_count,
         )
     )
+
+
+def open_input(item: ExchangeInput | FetchInput, pipeline: Pipeline) -> ExchangeReader:
+    exchange, files = pipeline.plan.exchanges[item.exchange_index], pipeline.task.exchange_files[item.relation]
+    key_range = ALL_KEYS if isinstance(item, ExchangeInput) and item.is_broadcast else pipeline.task.key_range
+    reader_count = len(pipeline.stage.inputs)
+    return open_exchange(exchange, files, key_range, pipeline.session, pipeline.context, pipeline.stack, reader_count)
 
 
 class ExchangeSlice:
@@ -97,9 +111,9 @@ class ExchangeSlice:
 
     def apply_narrow_query(self, query: NarrowQuery, relation: str, pipeline: Pipeline, batch_row_count: int) -> None:
         """Restricts or extends the rows of read_batches. Its columns are spilled, because they can be of any size."""
-        cursor, names = pipeline.session.get_cursor("narrow"), {column.name: column.name for column in self.columns}
+        cursor, names = pipeline.session.get_cursor("narrow"), {name: name for name in self._reader.schema.names}
         schema = self._build_schema(cursor, self.columns)
-        rows = IndexedRelation(relation, self.columns, schema, self.estimated_row_count, self._read_all_batches, names)
+        rows = IndexedRelation(relation, self.columns, schema, self.estimated_row_count, self._digest_batches, names)
         self._narrow_result = NarrowResult(query, rows, cursor, pipeline, None, batch_row_count * bool(query.columns))
         self.estimated_row_count = self._narrow_result.tally.row_count
         self.columns += query.columns
@@ -127,13 +141,24 @@ class ExchangeSlice:
         self._tally = self._tally or tally
         check_equal("reading an exchange again gave", tally, self._tally)
 
-    def _read_all_batches(self) -> Batches:
+    def _digest_batches(self) -> Iterator[tuple[pa.Table, Digests]]:
+        """Without value files, these digests also give the tally of the stored rows."""
+        tally = Tally()
+        for batch in self._read_all_batches(should_tally=bool(self.value_files)):
+            tally += tally_digests(digests := digest_rows(batch)) + tally_row_groups(batch)
+            yield pa.Table.from_batches([batch]), digests
+        if not self.value_files:
+            self._record_scan(tally)
+
+    def _read_all_batches(self, should_tally: bool = True) -> Batches:
         """Yields the same rows in the same order every time."""
         if self._cached_batches is not None:
             yield from self._cached_batches
             return
         groups = group_batches(self._reader.read_batches(self._key_range), self._group_bytes)
-        batches = tally_batches(map(self._combine_batches, groups), self._record_scan)
+        batches: Batches = map(self._combine_batches, groups)
+        if should_tally:
+            batches = tally_batches(batches, self._record_scan, measure=tally_exchange_rows)
         for column_name, file in self.value_files.items():
             batches = file.store_values(batches, column_name)
         cached_batches = []
@@ -151,7 +176,5 @@ class ExchangeSlice:
     def _combine_batches(self, batches: Iterable[pa.RecordBatch]) -> pa.RecordBatch:
         table = pa.Table.from_batches(batches)
         for index, field in self._view_fields.items():
-            table = table.set_column(
-                index + 1, field, table.column(index + 1).cast(field.type)
-            )  # After the routing key.
+            table = table.set_column(index + 1, field, table[index + 1].cast(field.type))  # After the routing key.
         return concatenate_batches(table.to_batches())

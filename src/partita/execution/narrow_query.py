@@ -9,7 +9,7 @@ import pyarrow as pa
 
 from partita.duckdb_adapter.private_interfaces import BatchOpener
 from partita.execution.arrow.cursor import Cursor
-from partita.execution.arrow.fingerprint import DIGEST_BITS, DIGEST_MASK, digest_rows, tally_digests
+from partita.execution.arrow.fingerprint import DIGEST_BITS, DIGEST_MASK, Digests, digest_rows, tally_digests
 from partita.execution.arrow.string_views import take_rows
 from partita.execution.exchange.format import ROUTING_KEY_FIELD
 from partita.execution.ledger import tally_batches
@@ -27,16 +27,15 @@ class IndexedRelation(NamedTuple):
     schema: pa.Schema
     """Of columns, with string views."""
     estimated_row_count: int
-    open_rows: Callable[[], Iterable[pa.Table | pa.RecordBatch]]
+    open_rows: Callable[[], Iterable[tuple[pa.Table, Digests]]]
+    """The digests are those of the passthrough columns under their new names."""
     passthrough_names: Mapping[str, str]
     """From the name of each column that the join takes from these rows to its name here."""
 
     def read_indexed_batches(self) -> Batches:
         """Each index carries its row's digest through DuckDB, so the result alone tells what the join must return."""
         start = 0
-        for rows in self.open_rows():
-            table = rows if isinstance(rows, pa.Table) else pa.Table.from_batches([rows])
-            digests = digest_rows(table.select(list(self.passthrough_names.values())), list(self.passthrough_names))
+        for table, digests in self.open_rows():
             indexes = np.arange(start, start := start + len(table)) << DIGEST_BITS | digests.view("i8") & DIGEST_MASK
             yield from table.append_column(ROW_INDEX_COLUMN, pa.array(indexes)).to_batches()
 
@@ -66,8 +65,8 @@ class NarrowResult:
             self._open_result = SpillFile(tallied, pipeline.context.spill_directory).read_batches
         else:
             result = cursor.read_table(sql)
-            if (np.diff(result[ROW_INDEX_COLUMN].to_numpy()) < 0).any():  # Sorting copies the computed columns.
-                result = result.sort_by(ROW_INDEX_COLUMN)
+            if (np.diff(indexes := result[ROW_INDEX_COLUMN].to_numpy()) < 0).any():
+                result = result.take(indexes.argsort()) if self._names else pa.table([np.sort(indexes)], result.schema)
             result = result.combine_chunks()
             self.tally, self._open_result = self._tally_result(result), result.to_batches
         pipeline.ledger.add_profile(cursor)

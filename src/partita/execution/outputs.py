@@ -4,11 +4,12 @@ import posixpath
 
 from msgspec.structs import replace
 
+from partita.execution.arrow.fingerprint import tally_row_groups
 from partita.execution.arrow.string_views import copy_views
 from partita.execution.exchange.hot_key_filter import filter_hot_keys
 from partita.execution.exchange.retained_rows import FileRowCounter
 from partita.execution.exchange.writer import write_exchange
-from partita.execution.ledger import check_equal
+from partita.execution.ledger import check_equal, tally_batches
 from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.sink.fan_out import write_targets
 from partita.execution.sink.shards import write_shards
@@ -26,8 +27,7 @@ from partita.model.plan import (
     StageOutput,
     TableSink,
 )
-from partita.model.table import CHANGES_DIRECTORY, REJECTED_DIRECTORY
-from partita.model.task import OutputFile, TaskResult
+from partita.model.task import OutputFile, TaskResult, count_result_rows
 
 
 def write_stage_output(batches: Batches, output: StageOutput, pipeline: Pipeline) -> TaskResult:
@@ -46,6 +46,7 @@ def _write_exchange_output(batches: Batches, exchange: Exchange, pipeline: Pipel
     batches = filter_hot_keys(
         map(copy_views, batches), exchange, pipeline.session.get_cursor("exchange"), pipeline.ledger, files
     )
+    batches = tally_batches(batches, pipeline.ledger.add_result, measure=tally_row_groups)
     written = write_exchange(files.count_rows(batches) if files else batches, exchange, pipeline.context)
     tallies = files.get_tallies() if files else {}
     return TaskResult(exchange_file=written.file, histogram=written.histogram, file_tallies=tallies)
@@ -66,13 +67,8 @@ def close_ledger(result: TaskResult, pipeline: Pipeline, write_seconds: float) -
             written.append((forwarded.row_count, file.size_bytes if file else 0, microseconds, forwarded.fingerprint))
         else:
             files = [output for output in result.output_files if output.member_index == item.member_index]
-            row_counts = (
-                f.row_count
-                for f in files
-                if f.partition_directory not in (CHANGES_DIRECTORY, REJECTED_DIRECTORY)
-                or not isinstance(pipeline.plan.sink, TableSink)
-            )
-            written.append((sum(row_counts), sum(f.size_bytes for f in files), microseconds, 0))
+            row_count = count_result_rows(files, pipeline.plan.sink)
+            written.append((row_count, sum(output.size_bytes for output in files), microseconds, 0))
     return replace(result, step_metrics=pipeline.ledger.close_steps(written))
 
 

@@ -10,7 +10,7 @@ from partita.execution.arrow.allocator import release_freed_memory
 from partita.execution.context import TaskContext
 from partita.execution.diagnosis import check_suspect_file, diagnose_failure
 from partita.execution.exchange.sorting import merge_files
-from partita.execution.exchange.writer import WrittenExchange, write_sorted_rows
+from partita.execution.exchange.writer import write_sorted_rows
 from partita.execution.exchange_input import open_exchange
 from partita.execution.failures import classify_error
 from partita.execution.fetch_reuse import add_superseded_result, find_written_positions
@@ -117,10 +117,6 @@ def _run_merge_task(task: MergeTask, plan: Plan, context: TaskContext) -> TaskRe
         sorted_rows = merge_files(reader, divide_memory(context.memory_limit_bytes).sort_bytes)
         written = write_sorted_rows(sorted_rows, total_bytes, exchange, context)
     return TaskResult(exchange_file=written.file)
-
-
-def _build_exchange_result(written: WrittenExchange) -> TaskResult:
-    return TaskResult(exchange_file=written.file, histogram=written.histogram)
 
 
 def _verify_input_files(task: Task, plan: Plan, context: TaskContext) -> None:

@@ -55,7 +55,7 @@ class Session:
             connection = self._database.cursor()
             for statement in (
                 *CONNECTION_STATEMENTS,
-                *([PROFILING_STATEMENT] if role in ("stage", "narrow", "exchange") else []),
+                *([PROFILING_STATEMENT] if role not in ("check", "scan", "sink") else []),
                 *(SINK_STATEMENTS if role == "sink" else self._setup_statements),
             ):
                 connection.execute(statement)

@@ -7,17 +7,17 @@ import time
 from collections import deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
 
 import numpy as np
 import pyarrow as pa
 
 from partita.execution.arrow.allocator import release_freed_memory
 from partita.execution.arrow.batches import group_batches
+from partita.execution.arrow.fingerprint import digest_rows
 from partita.execution.exchange.format import ROUTING_KEY_FIELD
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.exchange.sorting import divide_key_range
-from partita.execution.exchange_input import ExchangeSlice, open_exchange
+from partita.execution.exchange_input import ExchangeSlice, open_input
 from partita.execution.external_sort import sort_batches
 from partita.execution.ledger import check_equal, tally_batches
 from partita.execution.narrow_query import IndexedRelation, NarrowResult
@@ -46,22 +46,15 @@ class StageQuery:
     """Opens a task's inputs, which the stack closes."""
 
     def __init__(self, pipeline: Pipeline) -> None:
-        task, plan, session, context, stack = (
-            pipeline.task,
-            pipeline.plan,
-            pipeline.session,
-            pipeline.context,
-            pipeline.stack,
-        )
+        task, plan, context = pipeline.task, pipeline.plan, pipeline.context
         self._pipeline = pipeline
         self._ledger = pipeline.ledger
         self._task = task
         self._plan = plan
-        self._stage = plan.stages[task.stage_index]
-        self._session = session
-        self._cursor = session.get_cursor("stage")
+        self._stage = pipeline.stage
+        self._is_bypass = isinstance(self._stage.strategy, ColumnBypass)
+        self._cursor = pipeline.session.get_cursor("stage")
         self._context = context
-        self._stack = stack
         self._budget = divide_memory(context.memory_limit_bytes)
         self._readers: dict[ExchangeInput, ExchangeReader] = {}
         self._sources: list[SourceRelation] = []
@@ -73,11 +66,9 @@ class StageQuery:
         self._names = [ROUTING_KEY_FIELD.name] * (index is not None) + [column.name for column in self._output_columns]
         for item in self._stage.inputs:
             if isinstance(item, ExchangeInput):
-                self._readers[item] = self._open_exchange(
-                    item, ALL_KEYS if item.is_broadcast else task.key_range, stack
-                )
+                self._readers[item] = open_input(item, pipeline)
             else:
-                positions = self._open_exchange(item, task.key_range, stack) if isinstance(item, FetchInput) else None
+                positions = open_input(item, pipeline) if isinstance(item, FetchInput) else None
                 splits = task.file_splits[item.relation]
                 self._sources.append(SourceRelation(item, splits, pipeline, positions))
         self._estimate_progress()
@@ -92,9 +83,7 @@ class StageQuery:
     def read_batches(self) -> Iterator[pa.RecordBatch]:
         """Yields the result in transport encoding, after the routing key if the stage writes an exchange."""
         key_ranges, resumed_at = self._divide_task(), time.monotonic()
-        cache_limit_bytes = (
-            self._budget.prefetch_bytes if len(key_ranges) > 1 or isinstance(self._stage.strategy, ColumnBypass) else 0
-        )
+        cache_limit_bytes = self._budget.prefetch_bytes if len(key_ranges) > 1 or self._is_bypass else 0
         broadcast_slices = {
             item: self._open_slice(item, ALL_KEYS, cache_limit_bytes) for item in self._readers if item.is_broadcast
         }
@@ -106,9 +95,7 @@ class StageQuery:
                 resumed_at = time.monotonic()
             self._finish_slices(slices)
             for source in self._sources:
-                source.finish_query(
-                    self._cursor, key_range, source.is_streamed or isinstance(self._stage.strategy, ColumnBypass)
-                )
+                source.finish_query(self._cursor, key_range, source.is_streamed or self._is_bypass)
             release_freed_memory(self._context.memory_limit_bytes)
         self._finish_slices(broadcast_slices)
         self.seconds += time.monotonic() - resumed_at
@@ -117,10 +104,6 @@ class StageQuery:
         """Returns TaskResult.input_row_counts."""
         omitted = {source.name: source.count_omitted_rows() for source in self._sources}
         return {name: tally.row_count + omitted.get(name, 0) for name, tally in self._ledger.inputs.items()}
-
-    def _open_exchange(self, item: ExchangeInput | FetchInput, key_range: KeyRange, stack: ExitStack) -> ExchangeReader:
-        exchange, files = self._plan.exchanges[item.exchange_index], self._task.exchange_files[item.relation]
-        return open_exchange(exchange, files, key_range, self._session, self._context, stack, len(self._stage.inputs))
 
     def _estimate_progress(self) -> None:
         input_bytes = sum(int(reader.blocks["decoded_bytes"].sum()) for reader in self._readers.values())
@@ -164,19 +147,20 @@ class StageQuery:
         # A Python function may be slow, have side effects or return another value each time.
         is_repeatable = not any(function.name.lower() in self._stage.sql.lower() for function in self._plan.functions)
         for index, group in enumerate(group_batches(rows.read_batches(), self._budget.prefetch_bytes // 2)):
-            tables = [pa.Table.from_batches(group).select([column.name for column in rows.columns])]
-            indexed = IndexedRelation(relation, rows.columns, tables[0].schema, len(tables[0]), tables.copy, names)
+            table = pa.Table.from_batches(group).select([column.name for column in rows.columns])
+            parts = [(table, digest_rows(table.select(list(names.values())), list(names)))]
+            indexed = IndexedRelation(relation, rows.columns, table.schema, len(table), parts.copy, names)
             result = NarrowResult(bypass.query, indexed, self._cursor, self._pipeline, self._routing_key)
             self._ledger.add_result(result.tally)
             # The group is emptied, so that the consumer's memory replaces that of its batches.
             batches: Iterable[pa.RecordBatch] = result.join_rows(map(deque.popleft, [group] * len(group)))
             if is_repeatable and self._pipeline.is_sampled(index):
-                self._cursor.define_stream_view(relation, rows.columns, group.copy, len(tables[0]), indexed.schema)
+                self._cursor.define_stream_view(relation, rows.columns, group.copy, len(table), indexed.schema)
                 expected = hash_query(self._cursor, self._stage.sql, columns)
                 actual = hash_batches(self._cursor, batches := list(batches), columns)
                 check_equal("passing columns around DuckDB gave", actual, expected)
                 self._cursor.release_stream(relation)
-            tables.clear()
+            del table, parts, indexed
             yield from (batch.select(self._names) for batch in batches)
 
     def _run_query(self, sql: str, *leading_columns: Column) -> Iterator[pa.RecordBatch]:
@@ -215,7 +199,7 @@ class StageQuery:
     def _read_ahead(self, batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
         """Overlaps the query with the writing of its result. A hot key outlasts the other tasks, so cores are idle."""
         groups = group_batches(batches, 2 * self._budget.prefetch_bytes)
-        thread = self._stack.enter_context(ThreadPoolExecutor(1))  # It ends before the inputs are closed.
+        thread = self._pipeline.stack.enter_context(ThreadPoolExecutor(1))  # It ends before the inputs are closed.
         next_group = thread.submit(next, groups, None)
         while group := next_group.result():
             next_group = thread.submit(next, groups, None)

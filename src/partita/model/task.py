@@ -9,10 +9,10 @@ import msgspec
 import xxhash
 
 from partita.model.ledger import Tally
-from partita.model.plan import FileVersion, InputFile, KeyRange
+from partita.model.plan import FileVersion, InputFile, KeyRange, Sink, TableSink
 from partita.model.record import Record
 from partita.model.state import MapReference
-from partita.model.table import FileChange, TableFile
+from partita.model.table import CHANGES_DIRECTORY, REJECTED_DIRECTORY, FileChange, TableFile
 
 
 class RowGroups(Record, frozen=True, array_like=True):
@@ -138,6 +138,11 @@ class OutputFile(Record, frozen=True, omit_defaults=True):
     member_index: int = 0
     is_shard: bool = False
     """The file is a shard, or a piece of one, whose index is key_range.start. It is published even without rows."""
+
+
+def count_result_rows(files: Iterable[OutputFile], sink: Sink) -> int:
+    excluded = (CHANGES_DIRECTORY, REJECTED_DIRECTORY) if isinstance(sink, TableSink) else ()
+    return sum(file.row_count for file in files if file.partition_directory not in excluded)
 
 
 def merge_geometry_columns(parts: Iterable[Mapping[str, str]]) -> dict[str, str]:

@@ -110,7 +110,8 @@ def _build_position_filter(scan: Scan, predicates: tuple[Expression, ...], scan_
     )
     select = build_indexed_select(Filter(rows, predicates), {rows: rows_select}, POSITION_COLUMN)
     names = dict.fromkeys([POSITION_COLUMN, *(operand.name for operand in operands)])
-    return PositionFilter(tuple(names), f"{select.format_query([(ROW_INDEX, POSITION_COLUMN)])} ORDER BY 1 ASC")
+    positions = format_probe(f"({select.format_query([(ROW_INDEX, POSITION_COLUMN)])})", 0)
+    return PositionFilter(tuple(names), f"SELECT * FROM ({positions}) ORDER BY 1 ASC")
 
 
 def _trace_attribute(operator: Operator, attribute: Attribute, leaf: Operator) -> Attribute | None:

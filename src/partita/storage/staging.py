@@ -12,6 +12,7 @@ import msgspec
 import xxhash
 
 from partita.model.assignment import StagingDirectory
+from partita.model.errors import IntegrityError
 from partita.model.job import (
     FORMAT_VERSION,
     CommitIntent,
@@ -23,9 +24,9 @@ from partita.model.job import (
     StageLedger,
     TaskManifest,
 )
-from partita.model.plan import ALL_KEYS, Plan, Sink, SinkGroup
+from partita.model.plan import ALL_KEYS, Plan, Sink, SinkGroup, SinkOutput
 from partita.model.table import TableIntent, TableState
-from partita.model.task import FileSnapshot, OutputFile
+from partita.model.task import FileSnapshot, OutputFile, count_result_rows
 from partita.storage import layout
 from partita.storage.cleanup import remove_entries
 from partita.storage.crash_points import CrashPoint, reach_crash_point
@@ -106,6 +107,7 @@ def stage_directory(
 ) -> CommitIntent:
     """Complete the directory, and write _manifest.json. Raises LostOutputFilesError or OSError."""
     spec, plan, _, row_ledger, snapshots, _ = result
+    _check_row_count(result, content)
     intent = CommitIntent(staging.commit_id, staging.path, time.time(), content.table_intent)
     manifest_files = tuple(itertools.starmap(_describe_output_file, content.files.items()))
     manifest = OutputManifest(
@@ -248,6 +250,20 @@ def _encode_member_manifests(manifest: OutputManifest, sink: Sink) -> Iterator[t
             members=(),
         )
         yield f"{member.name}/{layout.OUTPUT_MANIFEST_NAME}", encode_output_manifest(member_manifest)
+
+
+def _check_row_count(result: JobResult, content: StagedContent) -> None:
+    """The staged files must hold the rows that the last steps of the stages wrote."""
+    row_counts = [
+        step.output_row_count
+        for entry in result.row_ledger
+        for output, step in zip(
+            result.plan.stages[entry.stage_index].destinations[::-1], entry.steps[::-1], strict=False
+        )
+        if isinstance(output, SinkOutput)
+    ]
+    if row_counts and (actual := count_result_rows(content.files.values(), result.plan.sink)) != sum(row_counts):
+        raise IntegrityError(f"the staged files have {actual:,} rows, expected {sum(row_counts):,}")
 
 
 def _describe_output_file(path: str, file: OutputFile) -> ManifestFile:

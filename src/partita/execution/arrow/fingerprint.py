@@ -27,6 +27,17 @@ def tally_rows(rows: pa.Table | pa.RecordBatch) -> Tally:
     return tally_digests(digest_rows(rows))
 
 
+def tally_exchange_rows(rows: pa.Table | pa.RecordBatch) -> Tally:
+    return tally_rows(rows) + tally_row_groups(rows)
+
+
+def tally_row_groups(rows: pa.Table | pa.RecordBatch) -> Tally:
+    """Sums the upper halves of a UBIGINT after the routing key. The driver can predict that for a retained run."""
+    if not pa.types.is_uint64(rows.schema.types[1]):
+        return Tally()
+    return Tally(0, int((rows[1].drop_null().to_numpy() >> 32).sum()))
+
+
 def tally_digests(digests: Digests) -> Tally:
     return Tally(len(digests), int(hash_digests(digests).sum()))
 
@@ -47,8 +58,9 @@ def digest_rows(rows: pa.Table | pa.RecordBatch, names: Sequence[str] | None = N
         chunks = column.chunks if isinstance(column, pa.ChunkedArray) else [column]
         if len(chunks) > 1 and (is_view_type(column.type) or column.nbytes <= _MAX_COPIED_CHUNK_BYTES * len(chunks)):
             chunks = [pa.concat_arrays(chunks)]
-        values = np.concatenate([_summarize_values(chunk) for chunk in chunks if len(chunk)])
-        values *= np.uint64(xxhash.xxh3_64_intdigest(name.encode()) | 1)
+        parts = [_summarize_values(chunk) for chunk in chunks if len(chunk)]
+        factor = np.uint64(xxhash.xxh3_64_intdigest(name.encode()) | 1)
+        values = (np.concatenate(parts) if parts[1:] else parts[0]) * factor
         values >>= 64 - DIGEST_BITS
         digests += values
     return digests
@@ -117,5 +129,7 @@ def _combine_ends(lengths: np.ndarray, heads: np.ndarray, tails: np.ndarray) -> 
         heads, tails = heads & _HEAD_MASKS[np.minimum(lengths, 4)], tails * (lengths >= 4)
     words = np.empty((len(lengths), 2), np.uint32)
     words[:, 0], words[:, 1] = heads, tails
-    values: Digests = words.view(np.uint64).reshape(-1) * _MULTIPLIER + lengths.astype(np.uint64)
+    values: Digests = words.view(np.uint64).reshape(-1)
+    values *= _MULTIPLIER
+    values += lengths.astype(np.int64, copy=False).view(np.uint64)
     return values

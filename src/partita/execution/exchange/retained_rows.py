@@ -36,7 +36,8 @@ class FileRowCounter:
         for batch in batches:
             indexes = self.find_split_indexes(batch)
             self._row_counts += np.bincount(indexes, minlength=len(self._row_counts))
-            np.add.at(self._fingerprints, indexes, hash_digests(digest_rows(batch)).view(np.int64))
+            terms = hash_digests(digest_rows(batch)) + (batch[self._column_index].to_numpy() >> 32)
+            np.add.at(self._fingerprints, indexes, terms.view(np.int64))
             yield batch
 
     def get_tallies(self) -> dict[int, Tally]:

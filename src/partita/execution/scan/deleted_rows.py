@@ -6,6 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from partita.duckdb_adapter.scan_sql import ROW_INDEX_BITS
+from partita.execution.ledger import check_equal
 from partita.model.errors import InputFileError
 from partita.model.ledger import Tally
 from partita.model.plan import KeyRange, Source
@@ -37,8 +38,9 @@ def predict_tally(splits: Sequence[FileSplit], source: Source, key_range: KeyRan
     tally, sample = Tally(), source.row_group_sample
     for split in splits:
         row_counts, deleted_rows = split.file.row_group_row_counts, np.empty(0, np.int64)
-        if source.format != "table":  # A refresh also reads the deleted rows.
+        if source.format != "table" and (entry := split.file.table_file):  # A refresh also reads the deleted rows.
             deleted_rows = _read_deleted_rows(split.file, source.table_path)
+            check_equal(f"the deleted rows of {entry.log_path} are", len(deleted_rows), entry.deleted_row_count)
         starts = np.cumsum([0, *row_counts])
         for index in range(split.row_group_start, split.row_group_end):
             key, count = split.first_routing_key + index, row_counts[index]

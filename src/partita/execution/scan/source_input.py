@@ -9,10 +9,11 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from partita.duckdb_adapter.profile import read_probes
 from partita.duckdb_adapter.reader_sql import format_reader_call
 from partita.duckdb_adapter.scan_sql import ROW_INDEX_BITS, build_scan_sql, list_partial_file_boundaries
 from partita.execution.arrow.cursor import Cursor
-from partita.execution.arrow.fingerprint import tally_rows
+from partita.execution.arrow.fingerprint import tally_exchange_rows
 from partita.execution.arrow.string_views import apply_view_types
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.exchange.sorting import merge_files
@@ -169,7 +170,7 @@ class SourceRelation:
         if isinstance(self._input, FetchInput):
             assert self._positions is not None
             batches = self.fetch_rows(self._read_positions(), self._input.position_column)
-            return tally_batches(batches, self._scan_tallies.append, self._positions.schema.names)
+            return tally_batches(batches, self._scan_tallies.append, self._positions.schema.names, tally_exchange_rows)
         if self._source.format == "table":
             schema = self._session.get_cursor("stage").get_transport(self.columns).schema
             batches = TableFileReader(self._source.description, self._context).scan_files(self._splits, schema)
@@ -190,7 +191,9 @@ class SourceRelation:
         """Enters the rows that the query over key_range has read in the ledger."""
         ledger, tallies = self._pipeline.ledger, self._scan_tallies
         if self._positions is not None:  # Without a tally, DuckDB has stopped early.
-            ledger.inputs[self.name] += tallies[0] if tallies else sum(map(tally_rows, self._read_positions()), Tally())
+            ledger.inputs[self.name] += (
+                tallies[0] if tallies else sum(map(tally_exchange_rows, self._read_positions()), Tally())
+            )
         elif was_streamed:
             ledger.inputs[self.name] += (expected := predict_tally(self._listed_splits, self._source, key_range))
             if self._filter_tallies:
@@ -284,6 +287,8 @@ class SourceRelation:
             relation.define_scan_view(cursor, ALL_KEYS)
             batches = cursor.read_batches(sql, thresholds.POSITION_BATCH_ROW_COUNT)
             yield from tally_batches(batches, self._filter_tallies.append, measure=tally_positions)
+            row_count = sum(metrics[0] for metrics in read_probes(cursor.connection, 1).values())
+            check_equal("the positions that came from a filter are", self._filter_tallies[-1].row_count, row_count)
             relation.count_view(cursor, ALL_KEYS)
             return
         for split in self._splits:

@@ -15,9 +15,13 @@ from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from partita.duckdb_adapter.scan_sql import ROW_INDEX_BITS
-from partita.execution.arrow.fingerprint import digest_rows, tally_digests, tally_rows
+from partita.execution.arrow.fingerprint import (
+    digest_rows,
+    tally_digests,
+    tally_exchange_rows,
+)
 from partita.execution.context import TaskContext
-from partita.execution.exchange_input import open_exchange
+from partita.execution.exchange_input import open_input
 from partita.execution.file_writer import DurableFileWriter
 from partita.execution.ledger import check_equal
 from partita.execution.outputs import close_ledger
@@ -113,13 +117,10 @@ def _read_live_rows(
 
 def _read_stale_rows(positions: FetchInput, pipeline: Pipeline) -> tuple[defaultdict[int, BitMap64], Tally]:
     """Returns the row indexes by file index, and their tally_positions."""
-    exchange, task = pipeline.plan.exchanges[positions.exchange_index], pipeline.task
-    files = task.exchange_files[positions.relation]
-    reader = open_exchange(exchange, files, task.key_range, pipeline.session, pipeline.context, pipeline.stack)
     stale_rows: defaultdict[int, BitMap64] = defaultdict(BitMap64)
     tally = Tally()
-    for batch in reader.read_batches(task.key_range):
-        pipeline.ledger.inputs[positions.relation] += tally_rows(batch)
+    for batch in open_input(positions, pipeline).read_batches(pipeline.task.key_range):
+        pipeline.ledger.inputs[positions.relation] += tally_exchange_rows(batch)
         tally += tally_positions(batch.select([positions.position_column]))
         file_indexes, row_indexes = np.divmod(np.sort(batch[positions.position_column].to_numpy()), 1 << ROW_INDEX_BITS)
         indexes, starts = np.unique(file_indexes, return_index=True)

@@ -74,7 +74,7 @@ class RetainedScan(NamedTuple):
                 files += [replace(file, position_map=reference) for file in run.exchange_files]
             profiles.append(_build_profile(run, live_row_count))
             row_count += live_row_count
-            fingerprint += int(fingerprints[is_read].sum())
+            fingerprint += int((fingerprints + row_counts * index.first_keys[file_indexes])[is_read].sum())
         return SetResult(
             name,
             compute_digest(files),
@@ -99,6 +99,7 @@ class RetainedScan(NamedTuple):
         scanned_indexes = listed.first_keys.searchsorted(list(scanned.file_tallies), "right") - 1
         tallies[0, scanned_indexes] = [tally.row_count for tally in scanned.file_tallies.values()]
         tallies[1, scanned_indexes] = [tally.fingerprint for tally in scanned.file_tallies.values()]
+        tallies[1] -= tallies[0] * listed.first_keys  # A stored fingerprint counts row groups from its file's first.
         for run in selection.runs:
             file_indexes, *run_tallies = run.unpack_files()
             is_covered[file_indexes] &= run.is_compacted and final is not scanned

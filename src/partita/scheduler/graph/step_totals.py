@@ -7,7 +7,7 @@ import numpy as np
 from partita.model.errors import IntegrityError
 from partita.model.ledger import STEP_METRICS_TYPE, StepStatus
 from partita.model.plan import ExchangeOutput, Plan
-from partita.scheduler.graph.results import CommittedTask, ResolvedSet
+from partita.scheduler.graph.results import CommittedTask, ResolvedInput, ResolvedSet
 
 
 def sum_steps(
@@ -27,17 +27,18 @@ def sum_steps(
         counted = rows[np.isin(own_inputs, (-1, *step.divided_inputs))]
         # Without a divided input, each task has all rows.
         totals = counted.sum(axis=0, keepdims=True) if step.divided_inputs else rows
-        if (
-            (item := inputs.get(step.relation))
-            and item.fingerprint is not None
-            and any(totals[:, 3] != item.fingerprint)
-        ):
-            raise IntegrityError(
-                f"the rows that {task_set.name} read differ from those that {item.producer_name} wrote"
-            )
+        if step.relation in inputs:
+            _check_fingerprints(task_set.name, inputs[step.relation], set(totals[:, 3].tolist()))
         row_count, size_bytes, _, fingerprint = totals.max(axis=0, initial=0).tolist()
         input_counts = tuple(statuses[child].output_row_count for child in step.children)
         statuses.append(StepStatus(step.name, input_counts, row_count, size_bytes, int(rows[:, 2].sum()) / 1e6))
         fingerprints.append(fingerprint)
     written = zip(stage.destinations, fingerprints[-len(stage.destinations) :], strict=True)
     return tuple(statuses), next((value for output, value in written if isinstance(output, ExchangeOutput)), None)
+
+
+def _check_fingerprints(set_name: str, item: ResolvedInput, fingerprints: set[int]) -> None:
+    """NumPy's sums wrap around."""
+    if item.fingerprint is not None and any((value - item.fingerprint) % 2**64 for value in fingerprints):
+        advice = ". Run the job with --no-state or --full-refresh" if "retained" in item.producer_name else ""
+        raise IntegrityError(f"the rows that {set_name} read differ from those that {item.producer_name} wrote{advice}")
