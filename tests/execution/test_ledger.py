@@ -280,6 +280,13 @@ def test_ledger_finds_wrong_code_in_a_refresh(
     jobs.expect_failure(CLEAN, **LATE, table=TableOptions(purge_deleted=purge_deleted))
 
 
+def test_retained_run_balances_under_other_column_names(jobs):
+    jobs.run_query(NEWEST, **LATE)
+    rows = f"SELECT url AS address, text, id AS page_id FROM {PAGES}"
+    query = f"FROM ({rows}) QUALIFY row_number() OVER (PARTITION BY address ORDER BY page_id DESC) = 1"
+    assert jobs.run_query(query, **LATE).reused_file_count == 3
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_steps_have_exact_row_counts_under_retries_and_splits(jobs, seed):
     jobs.cluster = InProcessCluster(jobs.directory / "storage", seed, draw_scaled_config(random.Random(seed)), 4)

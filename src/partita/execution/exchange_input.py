@@ -113,7 +113,10 @@ class ExchangeSlice:
         """Restricts or extends the rows of read_batches. Its columns are spilled, because they can be of any size."""
         cursor, names = pipeline.session.get_cursor("narrow"), {name: name for name in self._reader.schema.names}
         schema = self._build_schema(cursor, self.columns)
-        rows = IndexedRelation(relation, self.columns, schema, self.estimated_row_count, self._digest_batches, names)
+        output_names = [*names, *(column.name for column in query.columns)]
+        rows = IndexedRelation(
+            relation, self.columns, schema, self.estimated_row_count, self._digest_batches, names, output_names
+        )
         self._narrow_result = NarrowResult(query, rows, cursor, pipeline, None, batch_row_count * bool(query.columns))
         self.estimated_row_count = self._narrow_result.tally.row_count
         self.columns += query.columns

@@ -28,9 +28,11 @@ class IndexedRelation(NamedTuple):
     """Of columns, with string views."""
     estimated_row_count: int
     open_rows: Callable[[], Iterable[tuple[pa.Table, Digests]]]
-    """The digests are those of the passthrough columns under their new names."""
+    """The digests are those of the passthrough columns at their indexes in output_names."""
     passthrough_names: Mapping[str, str]
     """From the name of each column that the join takes from these rows to its name here."""
+    output_names: list[str]
+    """The order of those columns and the computed ones."""
 
     def read_indexed_batches(self) -> Batches:
         """Each index carries its row's digest through DuckDB, so the result alone tells what the join must return."""
@@ -51,7 +53,7 @@ class NarrowResult:
         spilled_batch_row_count: int | None = None,
     ) -> None:
         """routing_key projects the query's columns. With spilled_batch_row_count, the result stays on local disk."""
-        self._passthrough_names = rows.passthrough_names
+        self._passthrough_names, self._output_names = rows.passthrough_names, rows.output_names
         self._names = [ROUTING_KEY_FIELD.name] * (routing_key is not None) + [column.name for column in query.columns]
         columns, schema = (*rows.columns, _ROW_INDEX), rows.schema.append(pa.field(ROW_INDEX_COLUMN, pa.int64()))
         cursor.define_stream_view(rows.name, columns, rows.read_indexed_batches, rows.estimated_row_count, schema)
@@ -73,7 +75,7 @@ class NarrowResult:
         cursor.release_stream(rows.name)
 
     def join_rows(self, batches: Iterable[pa.RecordBatch]) -> Batches:
-        """batches are the relation's rows in their order. Yields the passthrough columns, then the computed ones."""
+        """batches are the relation's rows in their order."""
         results: Iterator[pa.RecordBatch] = filter(len, self._open_result())
         result, start = None, 0
         for batch in batches:
@@ -84,10 +86,12 @@ class NarrowResult:
                     break
                 passed = take_rows(arrays, (indexes[:count] >> DIGEST_BITS) - start)
                 computed = result[:count].drop_columns(ROW_INDEX_COLUMN).columns
-                yield pa.record_batch(passed + computed, [*self._passthrough_names, *self._names])
+                yield pa.record_batch(passed + computed, [*self._passthrough_names, *self._names]).select(
+                    self._output_names
+                )
                 result = result[count:]
             start += len(batch)
 
     def _tally_result(self, result: pa.Table) -> Tally:
         indexes, computed = result[ROW_INDEX_COLUMN].to_numpy().view(np.uint64), result.drop_columns(ROW_INDEX_COLUMN)
-        return tally_digests(indexes + digest_rows(computed, self._names) if self._names else indexes)
+        return tally_digests(indexes + digest_rows(computed, list(map(self._output_names.index, self._names))))

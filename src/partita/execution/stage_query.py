@@ -148,8 +148,8 @@ class StageQuery:
         is_repeatable = not any(function.name.lower() in self._stage.sql.lower() for function in self._plan.functions)
         for index, group in enumerate(group_batches(rows.read_batches(), self._budget.prefetch_bytes // 2)):
             table = pa.Table.from_batches(group).select([column.name for column in rows.columns])
-            parts = [(table, digest_rows(table.select(list(names.values())), list(names)))]
-            indexed = IndexedRelation(relation, rows.columns, table.schema, len(table), parts.copy, names)
+            parts = [(table, digest_rows(table.select(list(names.values())), list(map(self._names.index, names))))]
+            indexed = IndexedRelation(relation, rows.columns, table.schema, len(table), parts.copy, names, self._names)
             result = NarrowResult(bypass.query, indexed, self._cursor, self._pipeline, self._routing_key)
             self._ledger.add_result(result.tally)
             # The group is emptied, so that the consumer's memory replaces that of its batches.
@@ -161,7 +161,7 @@ class StageQuery:
                 check_equal("passing columns around DuckDB gave", actual, expected)
                 self._cursor.release_stream(relation)
             del table, parts, indexed
-            yield from (batch.select(self._names) for batch in batches)
+            yield from batches
 
     def _run_query(self, sql: str, *leading_columns: Column) -> Iterator[pa.RecordBatch]:
         transport = self._cursor.get_transport((*leading_columns, *self._output_columns))

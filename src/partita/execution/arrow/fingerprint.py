@@ -1,7 +1,7 @@
 """Fingerprints rows for the ledger, in constant time per value.
 
 The *digest* of a row is the sum of one hash for each column, so the digests of disjoint columns add up. A hash covers
-the column's name and a fixed-width value; the length and the first and last four bytes of a string; each field of a
+the column's index and a fixed-width value; the length and the first and last four bytes of a string; each field of a
 struct; the length and first element of a list. It does not depend on how Arrow lays the value out.
 """
 
@@ -51,15 +51,15 @@ def hash_digests(digests: Digests) -> Digests:
     return hashes
 
 
-def digest_rows(rows: pa.Table | pa.RecordBatch, names: Sequence[str] | None = None) -> Digests:
-    """rows are in transport encoding, and may have string views. names replace those of the columns."""
+def digest_rows(rows: pa.Table | pa.RecordBatch, column_indexes: Sequence[int] = ()) -> Digests:
+    """rows are in transport encoding, and may have string views. column_indexes replace their own."""
     digests = np.zeros(len(rows), np.uint64)
-    for name, column in zip(names or rows.schema.names, rows.columns, strict=True) if len(rows) else ():
+    for index, column in zip(column_indexes or range(rows.num_columns), rows.columns, strict=True) if len(rows) else ():
         chunks = column.chunks if isinstance(column, pa.ChunkedArray) else [column]
         if len(chunks) > 1 and (is_view_type(column.type) or column.nbytes <= _MAX_COPIED_CHUNK_BYTES * len(chunks)):
             chunks = [pa.concat_arrays(chunks)]
         parts = [_summarize_values(chunk) for chunk in chunks if len(chunk)]
-        factor = np.uint64(xxhash.xxh3_64_intdigest(name.encode()) | 1)
+        factor = np.uint64(xxhash.xxh3_64_intdigest(b"", index) | 1)
         values = (np.concatenate(parts) if parts[1:] else parts[0]) * factor
         values >>= 64 - DIGEST_BITS
         digests += values

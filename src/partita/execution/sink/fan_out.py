@@ -38,8 +38,8 @@ def write_targets(
     def tally_difference(rows: pa.Table) -> Tally:
         """In the ledger, what the targets must receive replaces rows."""
         tally = tally_rows(rows)
-        for names, new_names, condition_name in routes:
-            digests = digest_rows(rows.select(names), new_names)
+        for names, _, condition_name in routes:
+            digests = digest_rows(rows.select(names))
             tally -= tally_digests(digests[rows[condition_name].to_numpy() != 0] if condition_name else digests)
         return tally
 
