@@ -13,7 +13,7 @@ import pytest
 
 from partita.execution.scan.snapshot import verify_unchanged
 from partita.model.errors import InputFileError
-from partita.sources.versions import read_file_version
+from partita.sources.versions import read_file_statuses, read_file_version
 from partita.storage.job_store import JobStore
 from partita.storage.lost_files import find_lost_files
 from partita.storage.posix import PosixStorage
@@ -232,3 +232,9 @@ def test_caches_hide_neither_a_replaced_directory_nor_a_changed_input(tmp_path: 
         (second / "input").write_text("rewritten")
         with pytest.raises(InputFileError, match="changed"):
             verify_unchanged([(str(first / "input"), version)], create_context(tmp_path))
+        names = ("a", "b", "c")  # Enough for the statuses to come from a listing.
+        for size_bytes in (1, 2, 3):
+            for name in names:
+                (second / name).write_bytes(bytes(size_bytes))
+            statuses = read_file_statuses([str(first / name) for name in names])
+            assert [status.size_bytes for status in statuses] == [size_bytes] * len(names)
