@@ -72,7 +72,12 @@ With 600,000 local files, the snapshot took 84 CPU seconds and 600,000 opens wit
 |---|---|---|---|
 | A task kept 256 input files open, and opened each further one for every read | 8,192, or a quarter of the descriptor limit | 34,780 opens at the master for 8,000 files of 96 KB | 25,236 |
 | An exclusive lookup holds the parent's lock, so 200 sibling directories took 200 serial round trips | List the parent first | 0.5 s per pass | One round trip |
+| A snapshot task slept for a second if a file was less than 11 s old | Compare with the job directory's change time, from the same clock | 1 s | None, unless the file has the second of the submission |
 | The listings record is plain JSON | zlib above 4 MiB | Not timed by itself | |
+
+For 1,200 files in 200 directories on MooseFS, the first task of an unchanged refresh started after 3.6, 3.5 and 4.4 s in
+version 0.4.0, and after 2.7, 2.4 and 3.6 s with the first two changes, in alternating runs. A profile then showed 0.3 s for
+revalidating the directories a second time, which was removed. Imports are about two fifths of the rest.
 
 Not kept: a file cost of 256 KiB in task sizing, which would have bounded the files of a task too, but changed the layouts
 of small jobs.

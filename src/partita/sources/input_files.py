@@ -67,7 +67,7 @@ def _list_once(file_format: str, patterns: Sequence[str], allows_empty_pattern: 
     paths: list[str] = []
     directories: list[str] = []
     committed_by_path: dict[str, CommittedFile] = {}
-    max_entry_count = len(patterns)
+    max_entry_count, has_only_globs = len(patterns), True
     try:
         for pattern in patterns:
             expansion = expand_path(pattern, file_format, OUTPUT_MANIFEST_NAME)
@@ -76,6 +76,7 @@ def _list_once(file_format: str, patterns: Sequence[str], allows_empty_pattern: 
             if not expansion.paths and not allows_empty_pattern:
                 raise _build_no_match_error(pattern)
             paths += expansion.paths
+            has_only_globs &= expansion.glob is not None
             directories += expansion.names_by_directory
             max_entry_count = max(max_entry_count, expansion.max_entry_count)
         if not paths:
@@ -87,7 +88,8 @@ def _list_once(file_format: str, patterns: Sequence[str], allows_empty_pattern: 
         listed_ns = time.time_ns() if is_large else 0
         inodes = read_directory_inodes(os.path.join(directory, path) for path in directories if is_large)
         sample = _sample_paths(absolute_paths) if is_large else absolute_paths
-        statuses = dict(zip(sample, read_file_statuses(sample, max_entry_count), strict=True))
+        found_statuses = read_file_statuses(sample, max_entry_count, trusts_directories=has_only_globs)
+        statuses = dict(zip(sample, found_statuses, strict=True))
         for path in (path for path, value in (statuses | inodes).items() if not value):
             raise UnstableListingError(path.removeprefix(directory), "disappeared")
     except FileNotFoundError as error:

@@ -23,18 +23,22 @@ def read_file_version(path_or_descriptor: str | int) -> FileVersion:
 
 
 def read_file_statuses(
-    paths: Sequence[str], max_entry_count: int = 0, check_file: Callable[[str, os.stat_result], None] | None = None
+    paths: Sequence[str],
+    max_entry_count: int = 0,
+    check_file: Callable[[str, os.stat_result], None] | None = None,
+    *,
+    trusts_directories: bool = False,
 ) -> list[FileStatus | None]:
     """Returns what the file service holds now, whatever the mount has cached, and None for a missing file.
 
     paths are absolute, and their directories have up to max_entry_count entries. check_file gets each file's status and
-    a path that does not end in a symbolic link.
+    a path that does not end in a symbolic link. trusts_directories is for a caller that has just revalidated them.
     """
     if not paths or not (is_on_network_mount(paths[0]) or is_on_network_mount(paths[-1])):
         return [status for batch in _build_batches(paths, 0) for status in _read_batch(batch, False, check_file)]
     with ThreadPoolExecutor(_THREAD_COUNT) as pool:
         batches = _build_batches(paths, max_entry_count)
-        for directories in _group_ancestors_by_depth(batch[0] for batch in batches):
+        for directories in _group_ancestors_by_depth(batch[0] for batch in batches if not trusts_directories):
             revalidate_entries(directories, max_entry_count, pool)
         return list(itertools.chain.from_iterable(pool.map(lambda item: _read_batch(item, True, check_file), batches)))
 
@@ -51,9 +55,12 @@ def revalidate_entries(paths: Iterable[str], max_entry_count: int, pool: ThreadP
 
 
 def read_directory_inodes(paths: Iterable[str]) -> dict[str, int]:
-    """Returns the inode number of each result of get_directory_prefix, or 0 if that directory is missing."""
+    """Returns the inode number of each result of get_directory_prefix, or 0 if that directory is missing.
+
+    The caller has just revalidated the directories.
+    """
     directories = dict.fromkeys(map(get_directory_prefix, paths))
-    statuses = read_file_statuses([f"{directory}." for directory in directories])
+    statuses = read_file_statuses([f"{directory}." for directory in directories], trusts_directories=True)
     return {directory: status.inode if status else 0 for directory, status in zip(directories, statuses, strict=True)}
 
 

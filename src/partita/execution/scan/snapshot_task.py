@@ -54,7 +54,7 @@ class _SnapshotBuilder:
         if self._source.format == "table":
             return tuple(map(_describe_table_file, self._task.files)), None
         with translate_input_errors(first_path := self._task.files[0].path, self._context):
-            started_ns = _read_earlier_time(first_path, self._context) if self._plan.uses_state else 0
+            started_ns = _read_earlier_time(first_path, self._context)
         statuses = self._read_statuses()
         entries, checked_paths = self._search_catalogs(statuses)
         new_paths = [path for path in statuses if path not in entries]
@@ -67,12 +67,12 @@ class _SnapshotBuilder:
         _confirm_defects(self._task, self._defects, self._context)
         if defects := {path: text for path, text in sorted(self._defects.items()) if path not in self._task.defects}:
             raise BadFileError(defects)
-        if any(_can_change_unnoticed(statuses[path]) for path in new_paths):
+        if any(_can_change_unnoticed(statuses[path], started_ns) for path in new_paths):
             time.sleep(1)  # All tasks read after this, when a write gets a later modification time.
         kept_entries = [
             entry
             for path, entry in entries.items()
-            if entry.status.changed_ns < started_ns and path not in self._task.defects
+            if self._plan.uses_state and entry.status.changed_ns < started_ns and path not in self._task.defects
         ]
         return snapshots, encode_block(kept_entries, bool(new_paths)) if kept_entries else None
 
@@ -214,6 +214,8 @@ def _read_earlier_time(path: str, context: TaskContext) -> int:
     return min(status.st_ctime_ns, time.time_ns()) - _MAX_CLOCK_SKEW_NS
 
 
-def _can_change_unnoticed(status: FileStatus) -> bool:
+def _can_change_unnoticed(status: FileStatus, started_ns: int) -> bool:
     """MooseFS and Lustre store whole seconds, so a rewrite within the same second keeps the modification time."""
-    return status.modified_ns % 10**9 == 0 and abs(time.time_ns() - status.modified_ns) < _MAX_CLOCK_SKEW_NS
+    return (
+        status.modified_ns % 10**9 == 0 and started_ns <= status.modified_ns <= status.changed_ns + _MAX_CLOCK_SKEW_NS
+    )
