@@ -1,6 +1,7 @@
 """Which rows a new version reuses."""
 
 import os
+from collections import Counter
 
 import pyarrow.parquet as pq
 import pytest
@@ -141,6 +142,22 @@ def test_form_is_refreshed(crawl, template, added_count, deleted_count):
     row_count = crawl.run_job().row_count
     crawl.write_pages("a", "range(10000, 10010)")
     assert get_counts(crawl.run_job()) == ("refresh", row_count - deleted_count, added_count, deleted_count)
+
+
+@pytest.mark.parametrize("options", ["", ', PARTITION_BY (flag, price, day, "local time")', ", PARTITION_BY (size)"])
+def test_row_with_another_carried_value_is_copied_from_the_table(crawl, options):
+    counted = f"SELECT *, count(*) OVER (PARTITION BY url) AS size FROM {crawl.source}"
+    crawl.query = f"SELECT {ALL_TYPES}, size FROM ({counted}) WHERE id < 10000 AND strlen(text) >= 200"
+    crawl.run_job(options=options)
+    crawl.write_pages("a", "range(10000, 10020)")
+    job = crawl.plan_job(options=options)
+    fetched_counts = Counter()
+    for task, result in job.tasks.results:
+        if (text := job.plan.stages[getattr(task, "stage_index", 0)].description).startswith("fetch"):
+            fetched_counts[text.rpartition("/")[2]] += sum(result.input_row_counts.values())
+    assert fetched_counts == {"pages-*.parquet": 0, "table": 18}
+    assert get_counts(job.commit()) == ("refresh", 1782, 18, 18)
+    assert get_counts(crawl.run_job(options=options)) == ("refresh", 1800, 0, 0)
 
 
 def test_other_aliases_key_and_text_filter_keep_the_rows(crawl):

@@ -175,11 +175,13 @@ def _build_difference(difference: Difference, left: Select, right: Select) -> Se
     join = f"{left_rows} FULL JOIN {right_rows} ON {' AND '.join(equalities)}"
     error = "error('the table holds a row twice. Run the job again with --full-refresh')"
     is_unmatched = f"left_count IS NULL OR {difference.keys[0].right.sql} IS NULL"
+    group = ", ".join(f"coalesce({key.left.sql}, {key.right.sql})" for key in difference.group_keys)
+    results = {result: f"{call.sql} OVER (PARTITION BY {group})" for result, call in difference.group_calls.items()}
     return Select(
-        {attribute: attribute.sql for attribute in difference.attributes},
+        {attribute: attribute.sql for attribute in difference.attributes} | results,
         f"(SELECT *, count(left_count) OVER () AS joined_count FROM {join})",
         (f"CASE WHEN left_count < joined_count THEN {error} ELSE {is_unmatched} END",),
-    )
+    ).expose_attributes()
 
 
 def _may_run_as_inequality_join(join: Join) -> bool:

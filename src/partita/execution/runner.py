@@ -25,7 +25,7 @@ from partita.execution.stage_query import StageQuery
 from partita.execution.table.file_updates import update_table_files
 from partita.model.errors import IntegrityError, PermanentTaskError
 from partita.model.memory import divide_memory
-from partita.model.plan import Plan, ScanInput, TableUpdate
+from partita.model.plan import FetchInput, Plan, ScanInput, TableUpdate
 from partita.model.task import (
     CompactionTask,
     FileSplit,
@@ -122,7 +122,7 @@ def _run_merge_task(task: MergeTask, plan: Plan, context: TaskContext) -> TaskRe
 def _verify_input_files(task: Task, plan: Plan, context: TaskContext) -> None:
     """A scan of CSV or JSON also reads the files that determine the schema."""
     stage_inputs = plan.stages[task.stage_index].inputs if isinstance(task, QueryTask) else ()
-    sources = [plan.sources[each.source_index] for each in stage_inputs if isinstance(each, ScanInput)]
+    sources = [plan.sources[each.source_index] for each in stage_inputs if isinstance(each, ScanInput | FetchInput)]
     if any(source.format == "table" for source in sources):  # Its files never change.
         return
     split_versions = [(split.file.path, split.file.version) for split in _list_splits(task)]

@@ -305,6 +305,9 @@ class Difference(Operator):
     keys: tuple[JoinKey, ...]
     may_repeat: bool = False
     """Right rows may have equal keys. Only one of them then matches."""
+    group_keys: tuple[JoinKey, ...] = ()
+    group_calls: Mapping[Attribute, AggregateCall] = field(default_factory=dict)
+    """Each result row gets these aggregates over its task's result rows that agree with it in group_keys."""
 
     @property
     def children(self) -> tuple[Operator, ...]:
@@ -312,11 +315,12 @@ class Difference(Operator):
 
     @cached_property
     def attributes(self) -> tuple[Attribute, ...]:
-        return (*self.left.attributes, *self.right.attributes)
+        return (*self.left.attributes, *self.right.attributes, *self.group_calls)
 
     @property
     def operands(self) -> tuple[Expression, ...]:
-        return tuple(attribute for key in self.keys for attribute in (key.left, key.right))
+        keys = (attribute for key in self.keys for attribute in (key.left, key.right))
+        return (*keys, *(operand for call in self.group_calls.values() for operand in call.operands))
 
     def replace_children(self, children: Sequence[Operator]) -> Self:
         return replace(self, left=children[0], right=children[1])

@@ -43,6 +43,8 @@ class SchedulerConfig(Record, frozen=True):
     """Below this size a task is not worth starting, even on an idle slot."""
     tail_task_bytes: int = 8 * MEBIBYTE
     """The last tasks of a stage are made smaller, but not smaller than this."""
+    min_refresh_task_bytes: int = 20 * MEBIBYTE
+    """Each task of a refresh leaves a file in the table. So it writes in one wave, or in tasks of the file size."""
     max_task_bytes: int = 512 * MEBIBYTE
     max_stage_task_count: int = 32_768
     """Tasks grow beyond max_task_bytes rather than exceed this count."""

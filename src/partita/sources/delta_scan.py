@@ -51,7 +51,7 @@ def resolve_delta_scan(
     source = Source(
         format="parquet",
         description=f"{paths[0]} at version {snapshot.version}",
-        options=_build_reader_options(columns, partition_names),
+        options=build_reader_options(columns, partition_names),
         columns=columns,
         file_count=len(listing),
         estimated_bytes=estimate.size_bytes,
@@ -111,7 +111,7 @@ def _describe_file(table_path: str, file: TableFile) -> InputFile:
     return InputFile(path, planned_version=version, table_file=file)
 
 
-def _build_reader_options(columns: Sequence[Column], partition_names: Sequence[str]) -> dict[str, str]:
+def build_reader_options(columns: Sequence[Column], partition_names: Sequence[str]) -> dict[str, str]:
     for name in partition_names:
         if set(name) & set("/\\=?\n"):
             raise UnsupportedQueryError(f"The partition column {name}", "its name is no hive key", "rename it")

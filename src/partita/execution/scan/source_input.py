@@ -28,6 +28,7 @@ from partita.execution.scan.read_ahead import ReadAhead
 from partita.execution.scan.row_request import RowGroup
 from partita.execution.scan.snapshot import map_concurrently, verify_unchanged
 from partita.execution.table.file_reader import TableFileReader
+from partita.execution.table.row_fetch import fetch_table_rows
 from partita.model import thresholds
 from partita.model.ledger import Tally
 from partita.model.memory import divide_memory
@@ -181,6 +182,14 @@ class SourceRelation:
     def fetch_rows(self, positions: Iterator[pa.RecordBatch], position_column: str) -> Iterator[pa.RecordBatch]:
         if not self._stored_columns:
             return positions
+        if self._source.format == "table" and isinstance(self._input, FetchInput):
+            scan = ScanInput(self.name, self._input.source_index, self._input.column_names)
+            return fetch_table_rows(
+                positions,
+                self._input,
+                self._pipeline,
+                lambda rows, split, pipeline: SourceRelation(scan, [split], pipeline).fetch_rows(rows, POSITION_COLUMN),
+            )
         decoder = Decoder(self._session, self._source, self._stored_columns, self._view_names, self._context)
         row_groups = {row_group.routing_key: row_group for row_group in self._row_groups}
         batches = fetch_rows(positions, position_column, row_groups, decoder, self._read_ahead)

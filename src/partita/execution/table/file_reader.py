@@ -1,5 +1,6 @@
 """Reads the files of a table's previous version."""
 
+import math
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 
@@ -10,15 +11,19 @@ from pyroaring import BitMap64
 
 from partita.duckdb_adapter.scan_sql import ROW_INDEX_BITS
 from partita.execution.context import TaskContext
-from partita.model.errors import PermanentTaskError, StorageUnavailableError
+from partita.execution.parquet.footer import read_footer
+from partita.model.errors import InputFileError, PermanentTaskError, StorageUnavailableError
 from partita.model.plan import POSITION_COLUMN
 from partita.model.table import TableFile
-from partita.model.task import FileSplit
+from partita.model.task import FileSnapshot, FileSplit, RowGroups
+from partita.sources.versions import read_file_version
 from partita.storage.delta import deletion_vectors
 from partita.storage.delta.log import resolve_log_path
 from partita.storage.posix import PosixStorage
 
 _BATCH_BYTES = 3 << 20
+_PREFETCHED_ROW_GROUP_COUNT = 16
+_MISMATCH = "its size or row count differs from the log"
 
 
 class TableFileReader:
@@ -27,8 +32,27 @@ class TableFileReader:
         self._context = context
 
     def read_deleted_rows(self, file: TableFile) -> BitMap64:
-        with self._translate_errors(file):
+        with self.translate_errors(file):
             return deletion_vectors.read_deleted_rows(self._storage, self._storage.directory, file.deletion_vector)
+
+    def read_snapshot(self, file: TableFile) -> FileSnapshot:
+        """Unlike the job's snapshot of the table, it has the file's row groups. Their sizes are estimates."""
+        path = resolve_log_path(self._storage.directory, file.log_path)
+        with self.translate_errors(file), open(path, "rb") as stream:
+            version, footer = read_file_version(stream.fileno()), read_footer(stream.fileno(), file.size_bytes)
+            metadata = footer.parse_metadata()
+            if (version.size_bytes, metadata.num_rows) != (file.size_bytes, file.row_count):
+                raise ValueError(_MISMATCH)
+        counts = [metadata.row_group(index).num_rows for index in range(metadata.num_row_groups)]
+        sizes = [(file.size_bytes - len(footer.content)) // len(counts)] * len(counts)
+        return FileSnapshot(
+            path,
+            file.size_bytes,
+            version.modified_ns,
+            footer.compute_hash(),
+            RowGroups.pack(counts, sizes),
+            table_file=file,
+        )
 
     def scan_files(self, splits: Sequence[FileSplit], schema: pa.Schema) -> Iterator[pa.RecordBatch]:
         """Yields the position and the other columns of schema for every row, even of a deleted one."""
@@ -43,27 +67,30 @@ class TableFileReader:
     def read_rows(self, file: TableFile, column_names: Sequence[str] | None = None) -> Iterator[pa.RecordBatch]:
         counters = self._context.counters
         path = resolve_log_path(self._storage.directory, file.log_path)
-        with self._translate_errors(file), pa.OSFile(path) as stream:
-            reader = pq.ParquetFile(stream, pre_buffer=False, buffer_size=1 << 20, page_checksum_verification=True)
+        with self.translate_errors(file), pa.OSFile(path) as stream:
+            # The hidden columns of many row groups are requested concurrently. Whole rows are streamed.
+            step = _PREFETCHED_ROW_GROUP_COUNT if column_names else 1
+            reader = pq.ParquetFile(stream, pre_buffer=step > 1, buffer_size=1 << 20, page_checksum_verification=True)
             if (stream.size(), reader.metadata.num_rows) != (file.size_bytes, file.row_count):
-                raise ValueError("its size or row count differs from the log")
+                raise ValueError(_MISMATCH)
             counters.files_opened += 1
-            for index in range(reader.num_row_groups):
-                row_group = reader.metadata.row_group(index)
-                chunks = list(map(row_group.column, range(row_group.num_columns)))
+            for start in range(0, reader.num_row_groups, step):
+                indexes = range(start, min(start + step, reader.num_row_groups))
+                row_groups = list(map(reader.metadata.row_group, indexes))
+                chunks = [item.column(index) for item in row_groups for index in range(item.num_columns)]
                 chunks = [chunk for chunk in chunks if column_names is None or chunk.path_in_schema in column_names]
                 counters.input_bytes += sum(chunk.total_compressed_size for chunk in chunks)
-                row_count = _BATCH_BYTES * row_group.num_rows // sum(chunk.total_uncompressed_size for chunk in chunks)
-                row_count = min(max(row_count, 1), row_group.num_rows)
-                for batch in reader.iter_batches(row_count, [index], column_names, use_threads=False):
+                share = min(_BATCH_BYTES / sum(chunk.total_uncompressed_size for chunk in chunks), 1)
+                row_count = math.ceil(share * sum(item.num_rows for item in row_groups))
+                for batch in reader.iter_batches(row_count, list(indexes), column_names, use_threads=False):
                     counters.progress_bytes += batch.nbytes
                     yield batch
 
     @contextmanager
-    def _translate_errors(self, file: TableFile) -> Iterator[None]:
+    def translate_errors(self, file: TableFile) -> Iterator[None]:
         try:
             yield
-        except (OSError, ValueError) as error:
+        except (OSError, ValueError, InputFileError) as error:
             message = f"the file {file.log_path} of the table {self._storage.directory} is unreadable: {error}"
             if getattr(error, "errno", None) and not isinstance(error, FileNotFoundError | PermissionError):
                 raise StorageUnavailableError(message) from error

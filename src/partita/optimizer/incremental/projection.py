@@ -29,6 +29,9 @@ from partita.optimizer.incremental.late_filters import LateFilter, build_cost_te
 from partita.optimizer.incremental.origins import Branch, Origin
 from partita.optimizer.pruning import prune_plan
 
+Rows = tuple[op.Operator, tuple[Attribute, ...]]
+"""An operator, and its attribute for each column of the sink."""
+
 
 @dataclass(frozen=True)
 class Projection:
@@ -49,6 +52,11 @@ class Projection:
     @property
     def inputs(self) -> tuple[Attribute, ...]:
         return (*(self.origin.attributes if self.origin else ()), *self.carried, *self.precomputed)
+
+    @property
+    def can_copy_rows(self) -> bool:
+        """Whether a stored row with other carried values has every remaining column of a new row."""
+        return bool(self.origin and self.carried and self.origin.derived.union(self.carried).issuperset(self.columns))
 
     @cached_property
     def measures(self) -> tuple[Expression, ...]:
@@ -127,14 +135,18 @@ def walk_definitions(values: Iterable[Expression], definitions: Mapping[Attribut
 
 def apply_projection(
     projection: Projection, rows: op.Operator, identity: Sequence[Attribute], context: PlanContext
-) -> tuple[op.Operator, tuple[Attribute, ...]]:
+) -> Rows:
     """Returns the table's columns, identity, and with filters their measures and the number of the rejecting one.
 
     rows have projection.inputs and identity. With several branches, they must be read from a shared subplan.
     """
     results = [_BranchBuilder(projection, branch, rows, context).build_rows(identity) for branch in projection.branches]
-    if len(results) < 2:
-        return results[0] if results else (rows, (*projection.columns, *identity))
+    return unite_rows(results, context) if results else (rows, (*projection.columns, *identity))
+
+
+def unite_rows(results: Sequence[Rows], context: PlanContext) -> Rows:
+    if len(results) == 1:
+        return results[0]
     branches, origins = [], []
     for operator, columns in results:
         operator, copies = copy_operator(operator, context)
@@ -181,7 +193,7 @@ class _BranchBuilder:
         self._context = context
         self._is_kept: Expression | None = None
 
-    def build_rows(self, identity: Sequence[Attribute]) -> tuple[op.Operator, tuple[Attribute, ...]]:
+    def build_rows(self, identity: Sequence[Attribute]) -> Rows:
         measures: dict[Expression, Attribute] = {}
         rejected_by: list[Attribute] = []
         for number, item in enumerate(self._projection.filters, start=1):

@@ -39,6 +39,9 @@ def find_position_sources(
             return find_position_sources(operator.child, position, shared, {**constants, **_find_constants(operator)})
         case op.Join(kind="inner") if position in operator.right.attributes:
             return find_position_sources(operator.right, position, shared, constants)
+        case op.Difference(group_calls=calls) if position in calls and constants.get(position) == _NOT_NULL:
+            selected = {result: call.arguments[0] for result, call in calls.items() if call.name == "max"}
+            return _follow_values(operator.right, selected, position, shared, {})
         case op.Difference(right=right) | op.Join(kind="left", right=right) if position in right.attributes:
             return (
                 find_position_sources(right, position, shared, {}) if constants.get(position) == _NOT_NULL else {None}

@@ -22,8 +22,9 @@ from partita.model.table import (
     TableOutput,
     TableState,
 )
+from partita.optimizer.incremental.division import divide_query
 from partita.optimizer.incremental.layout import describe_change, is_compatible
-from partita.optimizer.incremental.rewrite import build_table_plan, divide_query
+from partita.optimizer.incremental.rewrite import build_table_plan
 from partita.planner.table.stored_rows import describe_table_files, find_table_state, select_comparable_files
 from partita.storage.delta import features
 from partita.storage.delta.schema import build_fields, check_partition_type

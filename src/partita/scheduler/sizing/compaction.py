@@ -34,6 +34,8 @@ def _plan_shards(files: Sequence[OutputFile]) -> list[TaskSpec]:
 
 def _plan_concatenations(files: Sequence[OutputFile], sink: Sink, config: SchedulerConfig) -> list[TaskSpec]:
     """Only adjacent files are concatenated, which keeps the order of the rows and narrow key ranges."""
+    if isinstance(sink, TableSink) and sink.table.operation == "refresh" and not sink.options.partition_by:
+        return []  # Its tasks were sized by their files, and the next refresh merges the small ones.
     has_many_files = len(files) > config.max_uncompacted_file_count
     groups: list[TaskSpec] = []
     first_index = 0

@@ -30,8 +30,6 @@ _MEMORY_PER_TASK_BYTE = 3
 """A task of this fraction of the memory limit sorts or joins its rows without spilling."""
 _MAX_SPARSE_FILE_COUNT = 4096
 """The description of a sparse fetch task lists every file in its range, whether or not it reads that file."""
-_TASK_BYTES_PER_FILE_BYTE = 0.75
-"""Each task of a refresh leaves a file in the table. Decoded rows of this share of a full file give no small one."""
 _SORT_BUFFER_FILL = 0.8
 """A producer whose rows fit its sort buffer writes them once. The rest allows for whole row groups and estimates."""
 
@@ -139,8 +137,9 @@ class StagePlanner:
             file_count = sum(len(item.exchange_index.files) for item in task_set.inputs)
             sizes = sizing.limit_reader_count(sizes, file_count, slot_count, max_bytes, self.config)
         if stage.writes_output and isinstance(sink := self.plan.sink, TableSink) and sink.table.operation == "refresh":
-            task_bytes = sink.table.file_size_bytes * _TASK_BYTES_PER_FILE_BYTE
-            return sizing.reduce_task_count(sizes, max(math.ceil(profile.total_bytes / task_bytes), 1))
+            full_count = math.ceil(profile.total_bytes / sink.table.file_size_bytes)
+            parallel_count = min(math.ceil(profile.total_bytes / self.config.min_refresh_task_bytes), slot_count)
+            return sizing.reduce_task_count(sizes, max(full_count, parallel_count, 1))
         return sizes if stage.writes_output else sizing.limit_producer_count(sizes, max_bytes, self.config)
 
     def _align_with_bucketed_files(
