@@ -66,15 +66,17 @@ and 1.75x DuckDB is missed**: it allows about 15% above the roofline, and the fe
 
 With 6.4 GB of memory, half of the decoded input, it took 15.9 and 12.6 s on that machine. DuckDB took over 90 and 87 s.
 
-## The writer is removed
+## The writer's gain by itself
 
-Commit 1604760 holds `parquet/text_writer.py`. It was timed by itself against PyArrow's writer on 30 MB of the crawl's text
-as string views, 15 times alternately on a busy machine. CPU milliseconds, as minimum and median:
+Timed on 30 MB of text in memory, 15 times alternately, the writer looked no faster than PyArrow's: medians of 153 against
+150 ms with zstd, and 123 against 128 with Snappy. So 5a2cabc removed it. That was wrong: the main job became slower in each of
+four alternating rounds. Its fetch stage on 1.5 GB, with one slot, and all variants running at once on a busy machine:
 
-| Codec | Own writer | PyArrow |
+| Variant | CPU seconds | Wall seconds |
 |---|---|---|
-| zstd level 1 | 112, 153 | 131, 150 |
-| Snappy | 111, 123 | 118, 128 |
+| 7443ced, before the removal and before [fetching by page](page-selection.md) | 24.5, 26.0, 24.1 | 25.7, 27.3, 25.2 |
+| fedb06c, without the writer | 27.1, 27.7, 26.2 | 31.1, 31.4, 29.7 |
+| **fedb06c with the writer** | 24.5, 27.3, 24.9 | 26.3, 28.4, 25.9 |
 
-The medians differ by less than the noise, as the stage's 2.7% above did. Its pages of 4 MiB would also make a later job
-that fetches a few rows of the output read four times as much.
+The writer saves 5% of the CPU time and 13% of the wall time, so it is back. Probably its pages reach the disk while later ones
+are compressed, whereas PyArrow returns a whole row group. Pages of 4 MiB did not make PyArrow faster.

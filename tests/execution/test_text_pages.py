@@ -1,4 +1,4 @@
-"""The reader of long strings agrees with PyArrow and DuckDB."""
+"""The reader and writer of long strings agree with PyArrow and DuckDB."""
 
 import itertools
 import random
@@ -11,7 +11,7 @@ import pytest
 
 from partita.execution.arrow import utf8
 from partita.execution.arrow.string_views import build_views, validate_string_views
-from partita.execution.parquet import text_reader
+from partita.execution.parquet import text_reader, text_writer
 from partita.execution.parquet.pages import ColumnChunk
 from partita.execution.scan.decoder import PYARROW_ERRORS
 from partita.model import thresholds
@@ -77,11 +77,13 @@ def test_corrupt_page_gives_an_expected_error_or_a_valid_array():
 
 
 @pytest.mark.parametrize(("codec", "null_fraction"), [("zstd", 0), ("snappy", 0.3)])
-def test_both_libraries_decode_an_output_of_string_views(tmp_path, codec, null_fraction):
+def test_both_libraries_decode_the_pages_of_the_writer(tmp_path, monkeypatch, codec, null_fraction):
+    monkeypatch.setattr(text_writer, "_PAGE_BYTES", 30_000)
     texts = pa.array(generate_texts(4, null_fraction))
     pq.write_table(table := pa.table({"text": texts, "blob": texts.cast(pa.binary())}), tmp_path / "a.parquet")
     run_script(f"COPY (FROM '{tmp_path}/a.parquet') TO '{tmp_path}/output' (FORMAT parquet, COMPRESSION {codec})")
     (path,) = (tmp_path / "output").iterdir()
+    assert pq.read_metadata(path).row_group(0).column(0).encodings == ("PLAIN", "RLE")
     assert pq.read_table(path) == table == duckdb.read_parquet(str(path)).to_arrow_table()
 
 

@@ -101,6 +101,8 @@ MAX_VALUE_CHECK_RATIO = 256
 OUTPUT_FILE_BYTES = 1 << 30
 OUTPUT_ROW_GROUP_BYTES = 32 << 20
 OUTPUT_PAGE_BYTES = 1 << 20
+MIN_OUTPUT_TEXT_VALUE_BYTES = 512
+"""From this mean size, parquet/text_writer.py encodes a column."""
 
 MAX_REPLAYED_LOG_BYTES = 8 << 20
 """A Delta table gets a checkpoint once the entries since the last one are larger."""

@@ -15,8 +15,8 @@ from partita.execution.file_writer import DurableFileWriter
 from partita.execution.parquet import thrift
 from partita.execution.parquet.footer import MAGIC, TRAILER_BYTES, ParquetFooter
 from partita.execution.parquet.page_selection import PageSelection
-from partita.execution.parquet.pages import DICTIONARY_PAGE
-from partita.execution.parquet.schema import FILE_SCHEMA, SchemaNode, parse_schema
+from partita.execution.parquet.pages import DICTIONARY_PAGE, PLAIN, RLE
+from partita.execution.parquet.schema import BYTE_ARRAY, FILE_SCHEMA, SchemaNode, parse_schema
 from partita.model.task import merge_geometry_columns
 from partita.model.version import __version__
 
@@ -26,6 +26,7 @@ _CHUNK_OFFSET, _CHUNK_METADATA = 2, 3
 _CHUNK_OFFSET_INDEX = (4, 5)
 _VALUE_COUNT, _UNCOMPRESSED_SIZE, _COMPRESSED_SIZE, _DATA_OFFSET, _DICTIONARY_OFFSET = 5, 6, 7, 9, 11
 _PAGE_OFFSETS = (_DATA_OFFSET, _DICTIONARY_OFFSET)
+CODEC_IDS = {"snappy": 1, "zstd": 6}
 _KEY, _VALUE = 1, 2
 _TYPE_DEFINED_ORDER = thrift.decode_struct(b"\x1c\0\0")
 
@@ -46,6 +47,19 @@ def split_file(content: pa.Buffer) -> list[tuple[SchemaNode, list[ChunkWriter]]]
         (node, chunks[node.leaf_indexes.start : node.leaf_indexes.stop])
         for node in parse_schema(metadata).root.children
     ]
+
+
+def describe_plain_chunk(
+    name: str, codec: str, value_count: int, uncompressed_bytes: int, size_bytes: int
+) -> thrift.Fields:
+    fields = [
+        thrift.encode_int32(BYTE_ARRAY),
+        thrift.encode_list([thrift.encode_int32(PLAIN), thrift.encode_int32(RLE)]),
+        thrift.encode_list([thrift.encode_binary(name.encode())]),
+        thrift.encode_int32(CODEC_IDS[codec]),
+        *map(thrift.encode_int64, (value_count, uncompressed_bytes, size_bytes)),
+    ]
+    return dict(enumerate(fields, start=1)) | {_DATA_OFFSET: thrift.encode_int64(0)}
 
 
 class FooterEditor:

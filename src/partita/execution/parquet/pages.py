@@ -106,6 +106,12 @@ def read_page_header(read_range: RangeReader, offset: int, chunk_end: int) -> Pa
     raise ValueError(f"the page header at offset {offset} is corrupt")
 
 
+def encode_plain_page_header(value_count: int, uncompressed_bytes: int, compressed_bytes: int) -> bytes:
+    fields = dict(enumerate(map(thrift.encode_int32, (DATA_PAGE, uncompressed_bytes, compressed_bytes)), start=1))
+    details = dict(enumerate(map(thrift.encode_int32, (value_count, PLAIN, RLE, RLE)), start=1))
+    return thrift.encode_struct(fields | {_DETAILS[DATA_PAGE]: thrift.encode_struct_field(details)})
+
+
 def verify_page(read_range: RangeReader, chunk: ColumnChunk, offset: int, data_end: int, checks_gzip: bool) -> int:
     """Returns the offset of the next page to verify, or raises ValueError. All data pages have a CRC, or none."""
     is_gzip = checks_gzip and chunk.codec == "GZIP"

@@ -1,11 +1,13 @@
 """Encodes row groups, and chooses PyArrow or DuckDB for each column.
 
 DuckDB defines the Parquet type of a column. PyArrow is faster, so it takes the types that it stores in the same way.
+Long strings and blobs go to parquet/text_writer.py.
 """
 
 import json
 import uuid
 from collections.abc import Iterator
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -14,9 +16,11 @@ import pyarrow.parquet as pq
 
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.arrow.row_sizes import compute_array_size, compute_row_sizes
+from partita.execution.arrow.string_views import is_text_field
 from partita.execution.context import TaskContext
-from partita.execution.parquet.assembly import ChunkWriter, FileAssembler, split_file
+from partita.execution.parquet.assembly import CODEC_IDS, ChunkWriter, FileAssembler, split_file
 from partita.execution.parquet.schema import SchemaNode, encode_schema
+from partita.execution.parquet.text_writer import write_text_chunk
 from partita.execution.parquet.types import can_pyarrow_write, convert_array, count_leaves, get_parquet_type
 from partita.ir.quoting import quote_string
 from partita.model import thresholds
@@ -42,6 +46,8 @@ class Encoder:
         fields = cursor.get_transport(columns).plain_fields if options.compression in _PYARROW_CODECS else {}
         self._pyarrow_names = [name for name, field in fields.items() if can_pyarrow_write(field)]
         self._duckdb_columns = tuple(column for column in columns if column.name not in self._pyarrow_names)
+        has_text_codec = options.compression in CODEC_IDS
+        self._text_names = [name for name, field in fields.items() if has_text_codec and is_text_field(field)]
         level = _DUCKDB_ZSTD_LEVEL if options.compression_level is None else options.compression_level
         self._level = level if options.compression == "zstd" else None
         self._nodes = self._find_schema_nodes()
@@ -84,6 +90,12 @@ class Encoder:
         batches.clear()
         sizes = {name: sum(map(compute_array_size, table[name].chunks)) for name in self._pyarrow_names}
         chunks: dict[str, list[ChunkWriter]] = {}
+        for name in self._text_names:
+            if sizes[name] >= thresholds.MIN_OUTPUT_TEXT_VALUE_BYTES * len(table):
+                chunks[name] = [
+                    partial(write_text_chunk, name, table[name], pa.Codec(self._options.compression, self._level))
+                ]
+                del sizes[name]
         columns = split_file(self._encode_with_pyarrow(table, sizes)) if sizes else []
         if self._duckdb_columns:
             columns += split_file(content := self._encode_with_duckdb(table))

@@ -1,0 +1,58 @@
+"""Encodes long strings or blobs as plain pages, with one copy of each value. PyArrow's writer makes several."""
+
+import itertools
+
+import numpy as np
+import pyarrow as pa
+
+from partita.execution.arrow.row_sizes import cut_by_size
+from partita.execution.arrow.string_views import get_view_lengths, take_views
+from partita.execution.file_writer import DurableFileWriter
+from partita.execution.parquet import thrift
+from partita.execution.parquet.assembly import describe_plain_chunk
+from partita.execution.parquet.pages import encode_plain_page_header
+
+_PAGE_BYTES = 4 << 20
+"""zstd is 4% faster than with pages of 1 MiB."""
+
+
+def write_text_chunk(name: str, column: pa.ChunkedArray, codec: pa.Codec, file: DurableFileWriter) -> thrift.Fields:
+    """The column is optional and not nested."""
+    first_offset = file.size_bytes
+    uncompressed_bytes = 0
+    for row_count, pieces in _list_pages(column.cast(pa.binary_view()).combine_chunks()):
+        values = pieces.cast(pa.large_binary())
+        page = values.buffers()[2][: values.total_values_length]
+        compressed_page = codec.compress(page)
+        file.write(header := encode_plain_page_header(row_count, len(page), len(compressed_page)))
+        file.write(compressed_page)
+        uncompressed_bytes += len(header) + len(page)
+        del values, page, compressed_page  # The next page reuses their memory while it is in the cache.
+    return describe_plain_chunk(name, codec.name, len(column), uncompressed_bytes, file.size_bytes - first_offset)
+
+
+def _list_pages(values: pa.Array) -> list[tuple[int, pa.Array]]:
+    """Returns each page's row count, and its content as views: the levels, and then each length and value."""
+    lengths, is_valid = get_view_lengths(values), values.is_valid().to_numpy(zero_copy_only=False)
+    row_slices = cut_by_size(lengths, _PAGE_BYTES)
+    length_views = np.zeros((len(values), 4), "<i4")
+    length_views[:, 0], length_views[:, 1] = 4, lengths  # A view holds a short value itself.
+    length_array = pa.Array.from_buffers(values.type, len(values), [None, pa.py_buffer(length_views)])
+    levels = pa.array([_encode_levels(is_valid[row_slice]) for row_slice in row_slices], values.type)
+    valid_indexes = np.flatnonzero(is_valid)
+    pair_indexes = np.stack([valid_indexes, valid_indexes + len(values)], axis=1).ravel()
+    page_starts, page_indexes = (
+        2 * valid_indexes.searchsorted([rows.start for rows in row_slices]),
+        np.arange(len(levels)),
+    )
+    order = np.insert(pair_indexes, page_starts, 2 * len(values) + page_indexes)
+    pieces = take_views(pa.concat_arrays([length_array, values, levels]), order)
+    bounds = itertools.pairwise([*(page_starts + page_indexes).tolist(), len(pieces)])
+    return [(rows.stop - rows.start, pieces[start:end]) for rows, (start, end) in zip(row_slices, bounds, strict=True)]
+
+
+def _encode_levels(is_valid: np.ndarray) -> bytes:
+    """Returns one bit-packed run, after its length."""
+    bitmap = np.packbits(is_valid, bitorder="little").tobytes()
+    run = thrift.encode_varint(2 * len(bitmap) + 1) + bitmap
+    return len(run).to_bytes(4, "little") + run
