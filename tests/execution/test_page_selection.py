@@ -233,6 +233,7 @@ def test_wrong_value_count_of_a_skipped_page_prevents_the_selection(tmp_path, se
 
 def test_file_without_a_descriptor_is_opened_once_for_all_headers(tmp_path, monkeypatch, selections):
     monkeypatch.setattr(thresholds, "MAX_OPEN_FILE_COUNT", 0)
+    monkeypatch.setattr(Pipeline, "is_sampled", lambda *_: False)  # The value check reads whole row groups.
     pq.write_table(pa.table({"x": range(5000)}), tmp_path / "a.parquet", max_rows_per_page=100, use_dictionary=False)
     source = SnapshotSource(tmp_path)
     source.context.counters.files_opened = 0
