@@ -131,3 +131,10 @@ would also have passed a `sum` that turns an infinity into NaN.
 |---|---|
 | `order_dependent` | Only non-finite values and signs of zero differ, and DuckDB returns each such row for one of 64 input orders. |
 | `oracle_fault` | DuckDB returns the whole output with a simpler plan or a macro in place of the faulty function, or raises the job's internal error on the named file. |
+
+| Later campaign | Commit | Result |
+|---|---|---|
+| 7,000 from 21,000,000 | 1604760 | 1 failure: the unknown coordinate system |
+| 1,000 of `text` from 22,000,000, now with casts | d6be034 | 1 failure: `force_not_null` |
+| 1,000 from 23,000,000 | 10d7a83 | No failure |
+| The old seeds 0 to 2,999 | d6be034 | 65 refusals (2.17%), as before |
