@@ -41,8 +41,7 @@ from partita.storage.delta.schema import format_partition_directory
 _DELETED_SHARE_LIMITS = (0.2, 0.45)
 """Each file has its own limit in this range, so that files of one age are not all rewritten in one night."""
 _MIN_MERGED_FILE_COUNT = 4
-_SMALL_FILE_SHARE = 1 / 8
-"""Of TableOutput.file_size_bytes."""
+_SMALL_FILE_BYTES = 4 << 20
 
 
 def update_table_files(pipeline: Pipeline) -> TaskResult:
@@ -58,7 +57,9 @@ def update_table_files(pipeline: Pipeline) -> TaskResult:
         if item.file.table_file
     }
     old_vectors = map_concurrently(reader.read_deleted_rows, list(files.values()), lambda _: sink.path)
-    merged_indexes = _choose_merged_files(files, sink.table.file_size_bytes * _SMALL_FILE_SHARE)
+    merged_indexes = _choose_merged_files(
+        files, min(_SMALL_FILE_BYTES, sink.table.file_size_bytes / _MIN_MERGED_FILE_COUNT)
+    )
     changes: list[FileChange] = []
     rewritten_indexes = defaultdict(list)
     vectors = bytearray(deletion_vectors.FILE_HEADER)
