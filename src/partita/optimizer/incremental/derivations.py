@@ -9,7 +9,7 @@ from dataclasses import replace
 from partita.duckdb_adapter.function_properties import can_fail
 from partita.ir import operators as op
 from partita.ir.context import PlanContext
-from partita.ir.expressions import TRUE, Attribute, Call, Expression, build_null_test, find_attributes
+from partita.ir.expressions import TRUE, Attribute, Call, Expression, build_null_test, find_attributes, walk_expression
 from partita.ir.members import split_row_steps
 from partita.ir.positions import add_position, add_virtual_column, build_row_group_start
 from partita.ir.sharing import calls_python, isolate_shared_subplans, list_shared_ids, list_subplans
@@ -159,7 +159,10 @@ class _StepSplitter:
 
     def _is_derived(self, value: Expression) -> bool:
         return (
-            find_attributes(value) <= self.derived and is_repeatable(value, self._context) and not _has_threshold(value)
+            find_attributes(value) <= self.derived
+            and is_repeatable(value, self._context)
+            and not _has_threshold(value)
+            and not _has_time_constant(value)
         )
 
     def _needs_attempt(self, value: Expression) -> bool:
@@ -172,6 +175,13 @@ def _has_threshold(value: Expression) -> bool:
         return False
     has_bound = value.name in _RANGE_TESTS and not all(map(find_attributes, value.arguments))
     return has_bound or any(map(_has_threshold, value.arguments))
+
+
+def _has_time_constant(value: Expression) -> bool:
+    """DuckDB's binder evaluates some calls of now() itself, so any such constant may be the clock."""
+    calls = (node for node in walk_expression(value) if isinstance(node, Call) and node.attributes)
+    arguments = (argument for call in calls if call.name not in ("=", "IN") for argument in call.arguments)
+    return any(str(item.type).startswith(("DATE", "TIME")) and not find_attributes(item) for item in arguments)
 
 
 def _filter_early(operator: op.Operator, predicate: Expression) -> op.Operator:
