@@ -15,21 +15,28 @@ from benchmarks.scale_support import format_stages, print_table
 
 _MAX_EVENT_SECONDS = 0.25
 _MAX_STATUS_SECONDS = 1.0
+_MAX_REFRESH_OPEN_COUNT = 2_000_000
 _MAX_AMPLIFICATION = 1.3
 _MAX_DRIVER_GB_PER_INPUT_BYTE = 2 / 200e12
 
 
-def list_figures(scenario: Scenario, measurement: Measurement) -> dict[str, tuple[float, float | None]]:
+def list_figures(scenario: Scenario, measurement: Measurement, night: int) -> dict[str, tuple[float, float | None]]:
     """Returns each figure with its upper limit, if it has one."""
     jobs = measurement.jobs
     input_bytes = scenario.job_count * scenario.file_count * scenario.file_bytes
     return {
         "Uncommitted jobs": (scenario.job_count - sum(job.state == "committed" for job in jobs), 0),
+        "Failed attempts": (sum(job.failed_attempt_count for job in jobs), 0),
         "Needless takeovers": (measurement.takeover_count, 0),
         "Longest event, s": (measurement.max_event_seconds, _MAX_EVENT_SECONDS),
         "Slowest status, s": (measurement.max_status_seconds, _MAX_STATUS_SECONDS),
         "Driver GB": (measurement.driver_memory_bytes / 1e9, input_bytes * _MAX_DRIVER_GB_PER_INPUT_BYTE),
-        "Opens per job": (max((job.files_opened for job in jobs), default=0), scenario.max_open_count),
+        "Opens per job": (
+            max((job.files_opened for job in jobs), default=0),
+            scenario.max_open_count if night == 1 else _MAX_REFRESH_OPEN_COUNT,
+        ),
+        "Shuffle TB": (sum(job.shuffle_bytes + job.shuffle_read_bytes for job in jobs) / 1e12, None),
+        "State TB": (measurement.state_bytes / 1e12, None),
         "Decoded per needed byte": (max(measurement.amplifications.values(), default=1), _MAX_AMPLIFICATION),
         "Tasks": (sum(job.task_count for job in jobs), None),
         "Attempts": (sum(job.attempt_count for job in jobs), None),
@@ -49,13 +56,16 @@ def main() -> int:
         print(f"scenario {name}", flush=True)
         scenario = replace(SCENARIOS[name], task_seconds=arguments.task_seconds)
         with tempfile.TemporaryDirectory() as directory:
-            measurement = measure_scenario(scenario, Path(directory), arguments.processes)
-        for job in measurement.jobs:
-            print(f"{job.job_id} is {job.state}:", job.error.message if job.error else format_stages(job))
-        print("decoded per needed byte:", measurement.amplifications)
-        figures[name] = list_figures(scenario, measurement)
+            for night in range(1, scenario.night_count + 1):
+                measurement = measure_scenario(scenario, Path(directory), arguments.processes, night)
+                for job in measurement.jobs:
+                    print(f"{job.job_id} is {job.state}:", job.error.message if job.error else format_stages(job))
+                print("decoded per needed byte:", measurement.amplifications)
+                label = f"{name}, night {night}" if scenario.night_count > 1 else name
+                figures[label] = list_figures(scenario, measurement, night)
+                print(label, {key: round(value, 2) for key, (value, _) in figures[label].items()}, flush=True)
     rows = [[name, *(round(value, 2) for value, _ in row.values())] for name, row in figures.items()]
-    print_table(["Scenario", *figures[name]], rows)
+    print_table(["Scenario", *figures[label]], rows)
     violations = [
         f"{name}: {label} is {value:g}, and the limit is {limit:g}"
         for name, row in figures.items()

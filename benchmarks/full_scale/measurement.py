@@ -17,10 +17,15 @@ from benchmarks.full_scale.refresh_results import build_result_model
 from benchmarks.full_scale.scenarios import Scenario, generate_sample, plan_scaled_job
 from benchmarks.full_scale.workers import run_workers
 from partita.model.status import FINAL_JOB_STATES, JobStatus
+from partita.storage.layout import STATE_DIRECTORY, get_job_directory
+from partita.storage.state.store import StateStore
 from partita.storage.submission import submit_job
 from tests.support.cluster import Cluster, Node
 
 _POLL_SECONDS = 0.1
+_DRIVER_ARGUMENTS = ("--state-limit", "100TB")
+_TRIM_SECONDS = 5.0
+"""The driver removes superseded runs after the job has ended."""
 _PRINT_SECONDS = 10.0
 _TIMEOUT_SECONDS_PER_JOB = 900.0
 
@@ -34,22 +39,31 @@ class Measurement(NamedTuple):
     driver_memory_bytes: int
     driver_cpu_seconds: float
     amplifications: dict[str, float]
+    state_bytes: int
 
 
-def measure_scenario(scenario: Scenario, directory: Path, process_count: int) -> Measurement:
-    if scenario.previous_night is None:
+def measure_scenario(scenario: Scenario, directory: Path, process_count: int, night: int = 1) -> Measurement:
+    """The earlier nights must have run in directory."""
+    if night == 1:
         generate_sample(directory / "sample")
-    else:
-        measure_scenario(scenario.previous_night, directory, process_count)
-    with Cluster(Path(tempfile.mkdtemp(dir=directory)), log_level="info") as cluster, ExitStack() as stack:
+        (directory / STATE_DIRECTORY).mkdir()
+    with ExitStack() as stack:
+        cluster_directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=directory)))
+        cluster = Cluster(cluster_directory, log_level="info")
+        state_directory = (directory / STATE_DIRECTORY).rename(cluster.storage.resolve_path(STATE_DIRECTORY))
+        stack.callback(state_directory.rename, directory / STATE_DIRECTORY)
+        stack.enter_context(cluster)
         cluster.python_command = [sys.executable, timed_driver.__file__]
-        cluster.start_driver().wait_for_log("became the active driver")
-        cluster.start_driver().wait_for_log("standing by")
-        jobs = [plan_scaled_job(scenario, directory / "sample", f"job{index}") for index in range(scenario.job_count)]
+        cluster.start_driver(*_DRIVER_ARGUMENTS).wait_for_log("became the active driver")
+        cluster.start_driver(*_DRIVER_ARGUMENTS).wait_for_log("standing by")
+        jobs = [
+            plan_scaled_job(scenario, directory / "sample", f"job{index}", night) for index in range(scenario.job_count)
+        ]
         sampler = ReadSampler(jobs[0][1].plan, scenario.task_memory_bytes, cluster.directory)
+        job_directory = Path(cluster.storage.resolve_path(get_job_directory(jobs[0][0].job_id)))
         for index in range(process_count):
             worker_indexes = range(index, scenario.worker_count, process_count)
-            model = build_result_model(jobs[0][1], scenario)
+            model = build_result_model(jobs[0][1].plan, scenario, night, job_directory)
             arguments = (cluster.storage.directory, model, sampler, scenario, worker_indexes)
             process = multiprocessing.get_context("spawn").Process(target=run_workers, args=arguments)
             process.start()
@@ -59,6 +73,7 @@ def measure_scenario(scenario: Scenario, directory: Path, process_count: int) ->
         while jobs:
             submit_job(cluster.storage, *jobs.pop())
         statuses, max_status_seconds = _poll_status(cluster, scenario)
+        time.sleep(_TRIM_SECONDS * (scenario.night_count > 1))
         delays = [entry["seconds"] for node in cluster.drivers for entry in node.read_log(timed_driver.DELAY_MESSAGE)]
         live_drivers = cluster.drivers[scenario.kills_driver :]
         return Measurement(
@@ -70,6 +85,7 @@ def measure_scenario(scenario: Scenario, directory: Path, process_count: int) ->
             max(map(_read_peak_memory, live_drivers)),
             sum(sum(psutil.Process(node.process.pid).cpu_times()[:2]) for node in live_drivers),
             measure_amplification(cluster.directory),
+            sum(entry.size_bytes for entry in StateStore(cluster.storage).list_entries()),
         )
 
 

@@ -1,15 +1,21 @@
 """Invents task results that satisfy the row ledger, for uniformly distributed keys."""
 
 import math
+from collections.abc import Sequence
+from pathlib import Path
 
+import msgspec
 import numpy as np
 import xxhash
+from msgspec.structs import replace
 
 from benchmarks.full_scale.scenarios import Scenario
 from partita.model.assignment import Assignment
 from partita.model.histogram import encode_histogram
-from partita.model.plan import ALL_KEYS, Column, KeyRange, Plan, ScanInput
+from partita.model.plan import ALL_KEYS, Column, KeyRange, Plan, ScanInput, TableSink
+from partita.model.position_map import decode_map
 from partita.model.task import (
+    CompactionTask,
     ExchangeFile,
     FileSnapshot,
     MergeTask,
@@ -21,11 +27,13 @@ from partita.model.task import (
     TaskResult,
 )
 from partita.scheduler.sizing.profile import get_bucket_boundaries
+from partita.storage.records import unframe_payload
+from partita.storage.state.runs import COVERED_FILE, RunManifest
 
 # Measured on examples/generate_crawl.py.
 _SURVIVOR_SHARE = 0.64
 _OUTPUT_ROW_BYTES = 1950
-COMPRESSION_RATIO = 2.2
+COMPRESSION_RATIO = 3.0
 _STRING_BYTES = {"text": 4300, "url": 60}
 
 _MAX_OUTPUT_FILE_BYTES = 1 << 30
@@ -35,7 +43,9 @@ _FOOTER_HASH = xxhash.xxh3_64_hexdigest(bytes(_FOOTER_BYTES))
 
 
 class ResultModel:
-    def __init__(self, plan: Plan, scenario: Scenario) -> None:
+    def __init__(self, plan: Plan, scenario: Scenario, job_directory: Path) -> None:
+        self._job_directory = job_directory
+        self._live_row_counts: dict[str, int] = {}
         self._plan = plan
         self._scenario = scenario
         self._generator = np.random.default_rng(0)
@@ -47,11 +57,41 @@ class ResultModel:
             snapshots = tuple(self._build_snapshot(task.source_index, file.path) for file in task.files)
             return TaskResult(TaskMetrics(files_opened=len(snapshots)), snapshots=snapshots)
         if isinstance(task, MergeTask):
-            row_count = count_rows(task.exchange_files, task.key_range)
+            row_count = self._count_live_rows(task.exchange_files, task.key_range)
             file = self._build_exchange_file(task.exchange_index, attempt_id, row_count, task.key_range)
-            metrics = TaskMetrics(shuffle_write_bytes=file.size_bytes, files_opened=len(task.exchange_files))
+            metrics = replace(_measure_reads(task.exchange_files, task.key_range), shuffle_write_bytes=file.size_bytes)
             return TaskResult(metrics, output_row_count=row_count, exchange_file=file)
+        if isinstance(task, CompactionTask):
+            first_file, row_count = task.output_files[0], sum(file.row_count for file in task.output_files)
+            files = build_output_files(attempt_id, row_count, first_file.key_range, first_file.tag)
+            return TaskResult(TaskMetrics(files_opened=len(task.output_files)), {}, row_count, output_files=files)
         return self._build_query_result(task, attempt_id)
+
+    def _count_live_rows(self, files: tuple[ExchangeFile, ...], key_range: KeyRange) -> int:
+        for file in files:
+            if file.position_map and file.path not in self._live_row_counts:
+                self._distribute_live_rows(file)
+        live_files = [replace(f, row_count=self._live_row_counts[f.path]) if f.position_map else f for f in files]
+        return count_rows(live_files, key_range)
+
+    def _distribute_live_rows(self, file: ExchangeFile) -> None:
+        """Applies the job's map to the run's source files, and spreads their rows over its exchange files."""
+        run_path, reference = file.path.rpartition("/")[0], file.position_map
+        content = unframe_payload(run_path, (self._job_directory / run_path / "manifest").read_bytes())
+        manifest = msgspec.msgpack.decode(content, type=RunManifest)
+        covered_files = np.frombuffer(manifest.covered_files, COVERED_FILE)
+        position_map = decode_map((self._job_directory / reference.path).read_bytes(), reference.run_index)
+        _, is_kept = position_map.translate_positions(covered_files["first_key"].astype(np.uint64) << np.uint64(32))
+        live_count, total_count = int(covered_files["row_count"][is_kept].sum()), int(covered_files["row_count"].sum())
+        for item in manifest.exchange_files:
+            row_count = self._live_row_counts[f"{run_path}/{item.path}"] = item.row_count * live_count // total_count
+            live_count, total_count = live_count - row_count, total_count - item.row_count
+
+    def _count_output_rows(self, task: QueryTask, input_counts: list[int]) -> int:
+        return int(input_counts[0] * (_SURVIVOR_SHARE if len(input_counts) > 1 else 1))
+
+    def _get_position_range(self, exchange_index: int) -> KeyRange:
+        return KeyRange(0, self._scenario.file_count * self._scenario.row_groups_per_file)
 
     def _build_row_groups(self, source_index: int) -> RowGroups:
         source, count = self._plan.sources[source_index], self._scenario.row_groups_per_file
@@ -69,28 +109,36 @@ class ResultModel:
     def _build_query_result(self, task: QueryTask, attempt_id: str) -> TaskResult:
         stage = self._plan.stages[task.stage_index]
         input_counts = {
-            item.relation: count_scanned_rows(task, item.relation)
+            item.relation: sum(_count_scanned_rows(task).values())
             if isinstance(item, ScanInput)
-            else count_rows(task.exchange_files[item.relation], task.key_range)
+            else self._count_live_rows(task.exchange_files[item.relation], task.key_range)
             for item in stage.inputs
         }
-        row_count = int(input_counts[stage.inputs[0].relation] * (_SURVIVOR_SHARE if len(stage.inputs) > 1 else 1))
-        open_count = sum(map(len, (*task.file_splits.values(), *task.exchange_files.values())))
+        row_count = self._count_output_rows(task, list(input_counts.values()))
+        metrics = _measure_reads([file for files in task.exchange_files.values() for file in files], task.key_range)
+        metrics = replace(metrics, files_opened=metrics.files_opened + sum(map(len, task.file_splits.values())))
         if (index := stage.output_exchange_index) is None:
-            files = build_output_files(attempt_id, row_count, task.key_range)
-            return TaskResult(TaskMetrics(files_opened=open_count), input_counts, row_count, output_files=files)
+            layout = self._plan.sink.table.row_layout if isinstance(self._plan.sink, TableSink) else None
+            files = build_output_files(attempt_id, row_count, task.key_range, layout.file_tag if layout else "")
+            return TaskResult(metrics, input_counts, row_count, output_files=files)
         file = self._build_exchange_file(index, attempt_id, row_count, ALL_KEYS)
-        boundaries = get_bucket_boundaries(self._plan.exchanges[index].bucket_count).clip(0, file.key_range.end)
-        sizes = np.diff(boundaries) * (file.size_bytes * COMPRESSION_RATIO / file.key_range.end)
-        metrics = TaskMetrics(shuffle_write_bytes=file.size_bytes, files_opened=open_count)
-        histogram = encode_histogram(sizes.astype(np.int64), {})
-        return TaskResult(metrics, input_counts, row_count, exchange_file=file, histogram=histogram)
+        start, end = file.key_range.start, file.key_range.end
+        boundaries = get_bucket_boundaries(self._plan.exchanges[index].bucket_count).clip(start, end)
+        sizes = np.diff(boundaries) * (file.size_bytes * COMPRESSION_RATIO / (end - start))
+        return TaskResult(
+            replace(metrics, shuffle_write_bytes=file.size_bytes),
+            input_counts,
+            row_count,
+            exchange_file=file,
+            histogram=encode_histogram(sizes.astype(np.int64), {}),
+            file_row_counts=_count_scanned_rows(task) if stage.retention else {},
+        )
 
     def _build_exchange_file(self, index: int, attempt_id: str, row_count: int, key_range: KeyRange) -> ExchangeFile:
         exchange = self._plan.exchanges[index]
         if exchange.kind == "position":
-            row_group_count = self._scenario.file_count * self._scenario.row_groups_per_file
-            key_range = KeyRange(key_range.start, min(key_range.end, row_group_count))
+            positions = self._get_position_range(index)
+            key_range = KeyRange(max(key_range.start, positions.start), min(key_range.end, positions.end))
         size_bytes = int(row_count * (4 + sum(map(_get_width, exchange.columns))) / COMPRESSION_RATIO)
         checksum = xxhash.xxh3_128_hexdigest(f"{row_count} {key_range}".encode())
         return ExchangeFile(f"{attempt_id}-0.exchange", size_bytes, checksum, row_count, key_range)
@@ -101,12 +149,18 @@ def _get_width(column: Column) -> int:
     return next((width for prefix, width in _STRING_BYTES.items() if column.name.startswith(prefix)), default_bytes)
 
 
-def count_scanned_rows(task: QueryTask, relation: str) -> int:
-    splits = task.file_splits[relation]
-    return sum(sum(split.file.row_group_row_counts[split.row_group_start : split.row_group_end]) for split in splits)
+def _count_scanned_rows(task: QueryTask) -> dict[int, int]:
+    """By the first routing key of each file."""
+    (splits,) = task.file_splits.values()
+    return {s.first_routing_key: sum(s.file.row_group_row_counts[s.row_group_start : s.row_group_end]) for s in splits}
 
 
-def count_rows(files: tuple[ExchangeFile, ...], key_range: KeyRange) -> int:
+def _measure_reads(files: Sequence[ExchangeFile], key_range: KeyRange) -> TaskMetrics:
+    row_bytes = sum(file.size_bytes for file in files) / max(sum(file.row_count for file in files), 1)
+    return TaskMetrics(shuffle_read_bytes=int(count_rows(files, key_range) * row_bytes), files_opened=len(files))
+
+
+def count_rows(files: Sequence[ExchangeFile], key_range: KeyRange) -> int:
     """Adjacent key ranges get exactly the rows of their union."""
     row_count = 0
     for file in files:
@@ -117,7 +171,7 @@ def count_rows(files: tuple[ExchangeFile, ...], key_range: KeyRange) -> int:
     return row_count
 
 
-def build_output_files(attempt_id: str, row_count: int, key_range: KeyRange) -> tuple[OutputFile, ...]:
+def build_output_files(attempt_id: str, row_count: int, key_range: KeyRange, tag: str = "") -> tuple[OutputFile, ...]:
     file_count = max(math.ceil(row_count * _OUTPUT_ROW_BYTES / _MAX_OUTPUT_FILE_BYTES), 1)
     row_counts = [(row_count + index) // file_count for index in range(file_count)]
     return tuple(
@@ -129,6 +183,7 @@ def build_output_files(attempt_id: str, row_count: int, key_range: KeyRange) -> 
             count,
             key_range,
             footer_bytes=_FOOTER_BYTES,
+            tag=tag,
         )
         for index, count in enumerate(row_counts)
     )

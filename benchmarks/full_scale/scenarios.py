@@ -36,8 +36,10 @@ class Scenario:
     task_memory_bytes: int = 3276 << 20
     task_seconds: float = 4.0
     """Real tasks take about a minute, so the driver gets 15 times its real load."""
-    previous_night: "Scenario | None" = None
-    """Runs first, with the same output path."""
+    night_count: int = 1
+    """Of jobs with one output path, which share the retained state."""
+    new_file_count: int = 12_000
+    """Each night adds this many files, and drops as many of the oldest."""
 
 
 _KEYS = Scenario(max_open_count=15_000_000)
@@ -54,7 +56,8 @@ SCENARIOS = {
     "row-groups": replace(_KEYS, row_groups_per_file=167),
     "killed-driver": replace(_KEYS, kills_driver=True),
     "five-jobs": replace(_KEYS, job_count=5),
-    "refresh": replace(_TABLE, previous_night=replace(_TABLE, file_count=588_000)),
+    "refresh": replace(_TABLE, night_count=2),
+    "30-nights": replace(_TABLE, night_count=30),
     "500-tb": Scenario(file_count=1_000_000, file_bytes=500_000_000),
 }
 
@@ -65,7 +68,9 @@ def generate_sample(directory: Path) -> None:
     subprocess.run([sys.executable, _EXAMPLES_DIRECTORY / "generate_crawl.py", directory, *options], check=True)
 
 
-def plan_scaled_job(scenario: Scenario, sample_directory: Path, job_id: str) -> tuple[JobSpec, PlannedJob]:
+def plan_scaled_job(
+    scenario: Scenario, sample_directory: Path, job_id: str, night: int = 1
+) -> tuple[JobSpec, PlannedJob]:
     def resolve_scaled_source(*arguments):
         source, (sample_file, *_) = resolve_source(*arguments)
         name = Path(sample_file.path).parent.name
@@ -76,11 +81,14 @@ def plan_scaled_job(scenario: Scenario, sample_directory: Path, job_id: str) -> 
             source, file_count=file_count, estimated_bytes=size_bytes, estimated_row_count=row_count
         )
         version = FileVersion(scenario.file_bytes, 0)
-        paths = (f"/shared/crawl/2027-01-08/{name}/part-{index:07}.parquet" for index in range(file_count))
+        first_index = (night - 1) * scenario.new_file_count * file_count // scenario.file_count
+        paths = (f"/shared/crawl/2027-01-08/{name}/part-{first_index + i:07}.parquet" for i in range(file_count))
         return source, tuple(msgspec.structs.replace(sample_file, path=path, planned_version=version) for path in paths)
 
     script = (_EXAMPLES_DIRECTORY / "clean.sql").read_text().replace("{data}", str(sample_directory))
     script = script.replace("{output}", str(sample_directory.with_name(f"output-{job_id}")))
     settings = msgspec.structs.replace(scenario.settings, shuffle_compression="zstd")
-    planned_job = plan_job(parse_script(script), settings, resolve_scaled_source)
+    planned_job = plan_job(
+        parse_script(script), settings, resolve_scaled_source, has_state_directory=scenario.night_count > 1
+    )
     return build_job_spec(job_id, script, settings, planned_job, partita_version=__version__), planned_job

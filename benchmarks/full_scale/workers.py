@@ -94,7 +94,7 @@ class SyntheticPool:
 def _commit_manifest(store: JobStore, manifest: TaskManifest) -> TaskRecord:
     """Leaves out fsync and the stored histogram, which one local disk could not take from 12,800 slots."""
     directory = Path(store.storage.resolve_path(store.job_directory))
-    for file in manifest.result.output_files:
+    for file in filter(None, (manifest.result.exchange_file, *manifest.result.output_files)):
         with (directory / file.path).open("wb", buffering=0) as stream:
             stream.truncate(file.size_bytes)
     temporary_path = directory / f"{manifest.attempt_id}{layout.TEMPORARY_SUFFIX}"
