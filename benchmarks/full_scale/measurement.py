@@ -116,7 +116,11 @@ def _poll_status(cluster: Cluster, scenario: Scenario) -> tuple[tuple[JobStatus,
 
 def _format_progress(job: JobStatus) -> str:
     stages = [stage for stage in job.stages if stage.state == "running"]
-    return " ".join(f"{stage.name} {stage.committed_task_count}/{stage.task_count}" for stage in stages) or job.state
+    return (
+        " ".join(f"{stage.name} {stage.committed_task_count}/{stage.task_count}" for stage in stages)
+        or job.stall_reason
+        or job.state
+    )
 
 
 def _read_peak_memory(node: Node) -> int:

@@ -12,7 +12,8 @@ from msgspec.structs import replace
 from benchmarks.full_scale.scenarios import Scenario
 from partita.model.assignment import Assignment
 from partita.model.histogram import encode_histogram
-from partita.model.plan import ALL_KEYS, Column, KeyRange, Plan, ScanInput, TableSink
+from partita.model.ledger import Tally
+from partita.model.plan import ALL_KEYS, Column, FetchInput, KeyRange, Plan, ScanInput, TableSink
 from partita.model.position_map import decode_map
 from partita.model.task import (
     CompactionTask,
@@ -116,14 +117,21 @@ class ResultModel:
         }
         row_count = self._count_output_rows(task, list(input_counts.values()))
         metrics = _measure_reads([file for files in task.exchange_files.values() for file in files], task.key_range)
-        metrics = replace(metrics, files_opened=metrics.files_opened + sum(map(len, task.file_splits.values())))
+        first_key = (
+            self._get_position_range(item.exchange_index).start
+            if isinstance(item := stage.inputs[0], FetchInput)
+            else 0
+        )
+        open_count = sum(s.first_routing_key >= first_key for splits in task.file_splits.values() for s in splits)
+        metrics = replace(metrics, files_opened=metrics.files_opened + open_count)
         if (index := stage.output_exchange_index) is None:
             layout = self._plan.sink.table.row_layout if isinstance(self._plan.sink, TableSink) else None
             files = build_output_files(attempt_id, row_count, task.key_range, layout.file_tag if layout else "")
             return TaskResult(metrics, input_counts, row_count, output_files=files)
         file = self._build_exchange_file(index, attempt_id, row_count, ALL_KEYS)
         start, end = file.key_range.start, file.key_range.end
-        boundaries = get_bucket_boundaries(self._plan.exchanges[index].bucket_count).clip(start, end)
+        exchange = self._plan.exchanges[index]
+        boundaries = get_bucket_boundaries(exchange.bucket_count, exchange.key_count).clip(start, end)
         sizes = np.diff(boundaries) * (file.size_bytes * COMPRESSION_RATIO / (end - start))
         return TaskResult(
             replace(metrics, shuffle_write_bytes=file.size_bytes),
@@ -131,7 +139,9 @@ class ResultModel:
             row_count,
             exchange_file=file,
             histogram=encode_histogram(sizes.astype(np.int64), {}),
-            file_row_counts=_count_scanned_rows(task) if stage.retention else {},
+            file_tallies={key: Tally(count) for key, count in _count_scanned_rows(task).items()}
+            if stage.retention
+            else {},
         )
 
     def _build_exchange_file(self, index: int, attempt_id: str, row_count: int, key_range: KeyRange) -> ExchangeFile:

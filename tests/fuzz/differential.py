@@ -4,9 +4,11 @@ import random
 import re
 import shutil
 import traceback
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Literal
+from unittest import mock
 
 import duckdb
 import msgspec
@@ -17,6 +19,7 @@ from partita.model.errors import PermanentTaskError, UnsupportedQueryError
 from partita.model.plan import BucketedInput, ExchangeInput, FetchInput, Plan, ShardedSink
 from partita.model.settings import JobSettings
 from partita.model.table import TableOptions
+from partita.planner.planner import plan_job
 from tests.fuzz.arbitration import (
     ORACLE_SETTINGS,
     WITHOUT_OPTIMIZER,
@@ -151,11 +154,29 @@ class DifferentialCheck:
         shutil.rmtree(self._own_storage_directory, ignore_errors=True)
         config = draw_scaled_config(random.Random(seed))
         cluster = InProcessCluster(self._own_storage_directory, seed, config, _MAX_FAULT_COUNT)
+        if seed % 2:
+            self._retain_other_listing(cluster, JobRequest(script, settings))
         job = cluster.submit_request(JobRequest(script, settings))
         status = cluster.run_job(job)
         summaries = [stage.buckets for stage in status.stages if stage.buckets]
         skew_actions = {f"skew: {item.action}" for summary in summaries for item in summary.skew_actions}
-        return _find_features(job.store.read_plan()) | skew_actions | (cluster.observations.keys() & _OBSERVED_FEATURES)
+        features = _find_features(job.store.read_plan()) | ({"retained run"} if status.reused_file_count else set())
+        return features | skew_actions | (cluster.observations.keys() & _OBSERVED_FEATURES)
+
+    def _retain_other_listing(self, cluster: InProcessCluster, request: JobRequest) -> None:
+        """Leaves runs that lack one file of each source, have one more, and hold the others in reverse order."""
+
+        def plan_other_job(*arguments, **options):
+            job = plan_job(*arguments, **options)
+            listings = (
+                (msgspec.structs.replace(files[-1], occurrence=len(files)), *files[:0:-1]) if files[1:] else files
+                for files in job.listings
+            )
+            return msgspec.structs.replace(job, listings=tuple(listings))
+
+        with mock.patch("partita.client.planning.plan_job", plan_other_job), suppress(PermanentTaskError):
+            cluster.run_request(request)
+        shutil.rmtree(self._output_directory, ignore_errors=True)
 
     def _run_table_jobs(self, query: Query, settings: JobSettings, seed: int) -> bool:
         """Writes a Delta table, loses a file, refreshes and exports it. Returns False if no table can hold the rows."""

@@ -49,12 +49,15 @@ class Corpus:
         query, output_path = self.format_query(query, pages), self.directory / f"output-{next(self._numbers)}"
         script = f"COPY ({query}) TO '{output_path}' (FORMAT parquet)"
         status = self.cluster.run_request(JobRequest(script, JobSettings(**settings), max_bad_files=max_bad_files))
+        self.assert_output_equals(output_path, expected_query or query)
+        return status
+
+    def assert_output_equals(self, output_path, query):
         actual, expected = (
             self.connection.sql(f"FROM ({sql}) ORDER BY ALL").fetchall()
-            for sql in (f"FROM '{output_path}/*.parquet'", expected_query or query)
+            for sql in (f"FROM '{output_path}/*.parquet'", query)
         )
         assert actual == expected
-        return status
 
     def count_reused_files(self, *arguments, **options):
         return self.run_query(*arguments, **options).reused_file_count

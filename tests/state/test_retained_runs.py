@@ -1,3 +1,4 @@
+import inspect
 import os
 import shutil
 import time
@@ -27,6 +28,12 @@ def write_table(corpus, query=NEWEST, pages="pages/*", **flags):
     status = corpus.cluster.run_request(JobRequest(script, JobSettings(table=TableOptions(**flags)), overwrite=True))
     assert_table_equals(table_path, query)
     return status
+
+
+def damage_text(path):
+    with path.open("r+b") as file:
+        file.seek(pq.read_metadata(path).row_group(0).column(3).dictionary_page_offset)
+        file.write(b"\xff" * 200)
 
 
 def test_random_nights_equal_duckdb(tmp_path_factory):
@@ -92,9 +99,7 @@ def test_changed_deletion_vector_of_an_input_is_not_reused(corpus):
 
 def test_file_that_turns_out_bad_is_masked(corpus):
     path = corpus.directory / "pages/n.parquet"
-    with path.open("r+b") as file:
-        file.seek(pq.read_metadata(path).row_group(0).column(3).dictionary_page_offset)
-        file.write(b"\xff" * 200)
+    damage_text(path)
     expected_query = corpus.format_query(NEWEST, "pages/[mop]")
     with pytest.raises(PermanentTaskError, match="unusable"):
         corpus.run_query()
@@ -115,6 +120,34 @@ def test_state_can_vanish_during_a_job(corpus, attempt_index):
     with mock.patch.object(corpus.cluster, "_run_attempt", side_effect=run_attempt) as run_attempt_mock:
         corpus.run_query(CLEAN)
     assert corpus.count_reused_files(CLEAN) == 6
+
+
+def test_run_that_the_workers_may_not_read_is_discarded(corpus):
+    def open_file(path, *arguments, **options):
+        if str(path).startswith("../state/") and "file_reader" in inspect.stack(0)[1].filename:
+            raise PermissionError(path)
+        return open_real_file(path, *arguments, **options)
+
+    corpus.write_pages("pages/m", 30_000, 10**9, text=[""] * 30_000)  # Executors cache smaller runs.
+    corpus.run_query()
+    open_real_file = os.open
+    with mock.patch("os.open", open_file):
+        assert corpus.count_reused_files() == 0
+
+
+def test_resumed_job_selects_again_after_a_covered_file_is_replaced(corpus):
+    damage_text(corpus.directory / "pages/n.parquet")
+    with pytest.raises(PermanentTaskError, match="unusable"):
+        corpus.run_query()
+    query = corpus.format_query(NEWEST)
+    request = JobRequest(f"COPY ({query}) TO '{corpus.directory}/output' (FORMAT parquet)", JobSettings())
+    job = corpus.cluster.submit_request(request)
+    with pytest.raises(PermanentTaskError, match="unusable"):
+        corpus.cluster.run_job(job)
+    corpus.write_pages("pages/n", 100)
+    job.resume(False, None)
+    assert corpus.cluster.run_job(job).reused_file_count == 3
+    corpus.assert_output_equals(corpus.directory / "output", query)
 
 
 def test_ledger_detects_a_reader_that_does_not_mask(corpus):

@@ -8,6 +8,7 @@ from typing import TypeVar
 from partita.execution.exchange.format import CorruptDataError
 from partita.model.assignment import BlockedRead, ByteRange
 from partita.model.errors import IntermediateFileError, StorageUnavailableError, UnreadableFileError
+from partita.storage.layout import STATE_DIRECTORY
 
 _Result = TypeVar("_Result")
 _MIN_BLOCKED_SECONDS = 5.0
@@ -23,6 +24,9 @@ def translate_read_errors(path: str, byte_range: ByteRange | None = None) -> Ite
     except CorruptDataError as error:
         raise IntermediateFileError(path, str(error)) from error
     except OSError as error:
+        if isinstance(error, PermissionError) and path.startswith(f"../{STATE_DIRECTORY}/"):
+            # The driver runs as another user, so its own check would find the file intact.
+            raise IntermediateFileError(path, "the worker's user may not read it") from error
         raise UnreadableFileError(path, error.strerror or str(error), byte_range) from error
 
 

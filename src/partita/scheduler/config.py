@@ -68,6 +68,8 @@ class SchedulerConfig(Record, frozen=True):
 
     max_unmerged_run_file_count: int = 8
     """The files of more scan tasks are merged before they are retained, because each later reader would open all."""
+    max_retained_scan_task_count: int = 512
+    """A retained stage has more tasks only if they would exceed their size limit: its merge opens each file often."""
     max_state_bytes: int = 1 << 62
 
     small_file_bytes: int = 8 * MEBIBYTE

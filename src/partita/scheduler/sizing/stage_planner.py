@@ -30,6 +30,8 @@ _MEMORY_PER_TASK_BYTE = 3
 """A task of this fraction of the memory limit sorts or joins its rows without spilling."""
 _MAX_SPARSE_FILE_COUNT = 4096
 """The description of a sparse fetch task lists every file in its range, whether or not it reads that file."""
+_FEW_MERGE_TASK_COUNT = 512
+"""Beyond this, idle slots are no reason for a merge level with far more tasks than its readers: each adds opens."""
 _SORT_BUFFER_FILL = 0.8
 """A producer whose rows fit its sort buffer writes them once. The rest allows for whole row groups and estimates."""
 
@@ -136,6 +138,9 @@ class StagePlanner:
         if is_reader:
             file_count = sum(len(item.exchange_index.files) for item in task_set.inputs)
             sizes = sizing.limit_reader_count(sizes, file_count, slot_count, max_bytes, self.config)
+        if stage.retention:
+            task_count = max(math.ceil(profile.total_bytes / max_bytes), self.config.max_retained_scan_task_count)
+            sizes = sizing.reduce_task_count(sizes, task_count + (-task_count % slot_count) * (task_count > slot_count))
         if stage.writes_output and isinstance(sink := self.plan.sink, TableSink) and sink.table.operation == "refresh":
             full_count = math.ceil(profile.total_bytes / sink.table.file_size_bytes)
             parallel_count = min(math.ceil(profile.total_bytes / self.config.min_refresh_task_bytes), slot_count)
@@ -170,6 +175,7 @@ class StagePlanner:
         ]
         # A level's shape is rounded up, and should still fit the slots in one wave.
         min_task_count = max(min(self.capacity.slot_count * 3 // 4, decoded_bytes // self.config.min_task_bytes), 1)
+        min_task_count = min(min_task_count, max(2 * len(specs), _FEW_MERGE_TASK_COUNT))
         sub_range_bytes = divide_memory(self.capacity.task_memory_bytes).query_input_bytes
         other_bytes = sum(item.total_bytes for index, item in profiles.items() if index != input_index)
         return plan_merge_levels(
