@@ -3,6 +3,7 @@
 Each writer stores a file of the crawl with pages of about 1 MiB. The command then selects random rows by their id, from
 a cold cache, once with the text and once without it. The differences between the two runs are printed relative to the
 bytes of the text pages that hold the rows: as the report states them, and as the disk or MooseFS delivered them.
+The value check reads whole row groups: a stage's first, and all of a small input. So a file of padding comes first.
 """
 
 import argparse
@@ -42,6 +43,14 @@ WRITERS = {
 }
 
 
+def write_padding(schema: pa.Schema, path: Path) -> None:
+    """The first row group has one row, which every query selects. No query selects a row of the other 1 GB."""
+    with pq.ParquetWriter(path, schema, compression="none", use_dictionary=False) as writer:
+        writer.write_table(pa.table([[-1], [""]], schema))
+        for _ in range(20):
+            writer.write_table(pa.table([pa.repeat(-2, 10_000), pa.repeat("x" * 5000, 10_000)], schema))
+
+
 def sum_page_bytes(path: Path, row_numbers: np.ndarray) -> int:
     """For the last column of a file with one row group."""
     content, metadata = pa.py_buffer(path.read_bytes()), pq.read_metadata(path)
@@ -71,13 +80,14 @@ def count_network_bytes(service: MooseFs, _: Path) -> int:
     return psutil.Process(int((service.state_directory / "mount0" / "pid").read_text())).io_counters().read_chars
 
 
-def run_query(path: Path, expected: pa.Table, count_bytes: Callable[[Path], int]) -> np.ndarray:
+def run_query(padding_path: Path, path: Path, expected: pa.Table, count_bytes: Callable[[Path], int]) -> np.ndarray:
     """Returns the reported and the delivered bytes."""
     with tempfile.TemporaryDirectory() as directory, path.open("rb") as file:
         os.fsync(file.fileno())
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         columns, ids = ", ".join(expected.column_names), expected["page_id"].to_pylist()
-        query = f"SELECT {columns} FROM '{path}' WHERE list_contains({ids}, page_id)"
+        paths = [str(padding_path), str(path)]
+        query = f"SELECT {columns} FROM read_parquet({paths}) WHERE list_contains({[-1, *ids]}, page_id)"
         Path(script := f"{directory}/job.sql").write_text(f"COPY ({query}) TO '{directory}/output' (FORMAT parquet)")
         command, bytes_before = (
             [sys.executable, "-m", "partita", "run", script, "--json", "--slots=1"],
@@ -85,7 +95,7 @@ def run_query(path: Path, expected: pa.Table, count_bytes: Callable[[Path], int]
         )
         report = json.loads(subprocess.run(command, check=True, capture_output=True).stdout)
         result = np.array([report["input_bytes"], count_bytes(path) - bytes_before])
-        assert pq.read_table(f"{directory}/output").to_pylist() == expected.to_pylist()
+        assert pq.read_table(f"{directory}/output").to_pylist()[1:] == expected.to_pylist()
         return result
 
 
@@ -97,6 +107,7 @@ def main() -> None:
     table = pq.read_table(args.pages_path, columns=["page_id", "text"]).combine_chunks()
     print("| Storage | Writer | Rows | MB of their pages | Reported | Delivered |\n|---|---|---|---|---|---|")
     with tempfile.TemporaryDirectory() as directory, run_local_moosefs(Path(directory)) as (service, [root]):
+        write_padding(table.schema, padding_path := Path(directory, "padding.parquet"))
         targets = [
             ("Disk", Path(directory), count_disk_bytes),
             ("MooseFS", root, partial(count_network_bytes, service)),
@@ -107,7 +118,9 @@ def main() -> None:
                 for row_count in args.row_counts:
                     row_numbers = np.random.default_rng(row_count).choice(len(table), row_count, replace=False)
                     rows, page_bytes = table.take(np.sort(row_numbers)), sum_page_bytes(path, row_numbers)
-                    sizes = run_query(path, rows, count_bytes) - run_query(path, rows.select([0]), count_bytes)
+                    sizes = run_query(padding_path, path, rows, count_bytes) - run_query(
+                        padding_path, path, rows.select([0]), count_bytes
+                    )
                     ratios = " | ".join(f"{ratio:.2f}" for ratio in sizes / page_bytes)
                     print(
                         f"| {storage_name} | {writer_name} | {row_count} | {page_bytes / 1e6:.1f} | {ratios} |",
