@@ -39,8 +39,11 @@ class TableChecker:
     def check_tables(self) -> None:
         outputs = self._file_system.find(OUTPUT_DIRECTORY).entries
         commit_ids = [item for name in outputs if not name.startswith(".") for item in self._check_table(outputs[name])]
+        # A driver that can reach neither the table nor the entry has no evidence, and its failure message says so.
+        renamed_log = self._logs.get(self._file_system.find(f"{TABLE_PATH}-renamed"), _Log())
+        unreachable_ids = set(map(_parse_commit_id, renamed_log.expired_entries))
         for commit_id, state in self.outcomes.items():
-            if commit_ids.count(commit_id) != (state == "committed"):
+            if commit_ids.count(commit_id) != (state == "committed") and commit_id not in unreachable_ids:
                 raise Violation(f"P5: commit {commit_id} is {state}, but the versions are those of {commit_ids}")
         if missing := self.reported_writes - Counter(self.jobs[commit_id][0] for commit_id in commit_ids):
             raise Violation(f"P2: the writes {sorted(missing)} were reported but not applied")
@@ -78,13 +81,17 @@ class TableChecker:
             for path in (file["path"], *([get_vector_path("", vector)] if vector else ())):
                 if not getattr(self._file_system.find(path, table), "data", None):
                     raise Violation(f"P1: a retained version needs {path}, which is missing or empty")
-        commit_ids = [json.loads(entry.splitlines()[0])["commitInfo"]["partita"]["commitId"] for entry in entries]
+        commit_ids = list(map(_parse_commit_id, entries))
         if repeated := Counter(self.jobs[commit_id][0] for commit_id in commit_ids) - self.started_writes:
             raise Violation(f"P2: the writes {sorted(repeated)} were applied twice")
         for version, commit_id in enumerate(commit_ids):
             if self.jobs[commit_id][1] not in (None, version - 1):
                 raise Violation(f"P2: version {version} is an update of version {self.jobs[commit_id][1]}")
         return commit_ids
+
+
+def _parse_commit_id(entry: bytes) -> str:
+    return json.loads(entry.splitlines()[0])["commitInfo"]["partita"]["commitId"]
 
 
 def _reconcile(entries: list[bytes]) -> list[dict]:

@@ -5,8 +5,10 @@ from collections import Counter
 
 import pytest
 
+from tests.simulation.cluster import Cluster
+from tests.simulation.kernel import Violation
 from tests.simulation.planted_bugs import PLANTED_BUGS
-from tests.simulation.schedule import run_schedule
+from tests.simulation.schedule import create_world, run_schedule
 from tests.simulation.workloads import SHAPES
 
 RARELY_CAUGHT_BUGS = (
@@ -39,6 +41,33 @@ def test_planted_bug_is_caught_and_replays(bug_name: str) -> None:
         result = next(result for result in results if (result.violation or "").startswith(("P", "F3")))
         assert run_schedule(result.seed) == result
     assert run_schedule(result.seed).violation is None
+
+
+def fail_overwrite_on_full_storage(seed: int) -> str:
+    """The output path is taken between the two renames. Returns the failure message."""
+    with create_world(seed) as world:
+        cluster = Cluster(world, worker_count=2)
+        cluster.add_job("a", "payload")
+        cluster.wait_until_settled()
+
+        def observe_change(operation: str, paths: tuple[str, ...]) -> None:
+            if operation == "rename" and "/replaced-" in paths[-1]:
+                cluster.add_job("a/b/c", "payload")
+                for path in ("/outputs/a", "/outputs/a/b"):
+                    world.file_system.create_directory(world.file_system.resolve(path))
+            if operation == "rename" and paths[-1].endswith(".aborted"):
+                world.service.full_until = world.kernel.now + 5
+
+        world.change_observers.append(observe_change)
+        job_id = cluster.add_job("a", "payload", overwrite=True)
+        cluster.wait_until_settled()
+        return cluster.checker.read_decisions(job_id)[-2]["message"]
+
+
+def test_failure_on_full_storage_names_the_backup() -> None:
+    assert "/jobs/job1/replaced-" in fail_overwrite_on_full_storage(0)
+    with PLANTED_BUGS["omit_backup_on_full_storage"](), pytest.raises(Violation, match="moved the old output"):
+        fail_overwrite_on_full_storage(0)
 
 
 def test_replay_is_exact_in_another_process() -> None:

@@ -27,6 +27,11 @@ from partita.storage.records import create_exclusively
 from partita.storage.staging import get_private_path
 
 _REPLACED_REASON = "the table was removed or replaced while the job ran. Run the job again."
+_MOVED_REASON = (
+    "the table was removed or replaced during the commit. Run the job again, unless the table was moved and its log "
+    "has a txn action with this job's id."
+)
+"""The entry loses its link if the table is copied to another file system, or if the entry expires."""
 _CONFLICT_REASON = "another writer committed it first. Run the job again."
 
 
@@ -193,7 +198,7 @@ class _VersionPublication:
         """For a table that has left its path. After the rename, no driver can link the entry."""
         with suppress(FileNotFoundError):
             self._storage.rename(self._staged_path, self._withdrawn_path)
-        return "" if self._is_linked(self._withdrawn_path) else _REPLACED_REASON
+        return "" if self._is_linked(self._withdrawn_path) else _MOVED_REASON
 
     def _is_linked(self, path: str) -> bool:
         """Return whether the entry has a name in a log. Format version 2 has another in the version's directory."""
