@@ -279,3 +279,24 @@ def test_command_limits_deleted_rows_and_finds_a_local_job_id(cluster, path):
     assert "delete 4 of the 4 rows" in write_table(0, storage_option, "--max-deleted-rows=99.5%", exit_code=1).stderr
     assert "from 0 to 100" in write_table(0, storage_option, "--max-deleted-rows=nan", exit_code=2).stderr
     assert read_ids(path) == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_failed_append_keeps_its_id_until_it_cannot_commit(cluster, session, path, monkeypatch, is_resumed):
+    def submit_job(*arguments):
+        monkeypatch.undo()
+        (path / "other").mkdir(parents=True)
+        return partita.client.submission.submit_job(*arguments)
+
+    monkeypatch.setattr("partita.client.submission.submit_job", submit_job)
+    job = session.sql("SELECT 1 AS id").write_delta(path, append=True, wait=False)
+    with pytest.raises(partita.JobFailedError, match="not a Delta table"):
+        job.wait()
+    (path / "other").rmdir()
+    if is_resumed:
+        job.resume()
+        cluster.wait_for_job(JobStore(cluster.storage, job.job_id))
+        session.sql("SELECT 1 AS id").write_delta(path, append=True)
+        assert read_ids(path) == [1]
+    collect_garbage(cluster.storage, time.time() + 1e7)
+    assert os.listdir(path.parent) == ["table"]

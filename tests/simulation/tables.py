@@ -128,9 +128,7 @@ class _User:
         while not (history := result.job.store.read_history()).has_outcome:
             result.job.store.read_spec()
             self._world.kernel.sleep(0.2)
-        if history.state == "committed":
-            return result.job.spec.job_id
-        return result.job.mark_reported()
+        return result.job.spec.job_id if history.state == "committed" else None
 
 
 class TableSchedule:

@@ -60,7 +60,7 @@ class JobClient:
         is_finished = (self._history or self.store.read_history()).has_outcome
         status = self.read_recorded_status(None if is_finished else self._request_status(wait_seconds))
         is_local = f"/{layout.LOCAL_STORAGE_PREFIX}" in self.storage.directory  # LocalRun reports after its cleanup.
-        if status.state in FINAL_JOB_STATES and not is_local:
+        if status.state in ("committed", "cancelled") and not is_local:  # A failed job may have been resumed since.
             self.mark_reported(status.state == "committed")
         return status
 
@@ -142,8 +142,6 @@ class JobClient:
         if history.state == "running" and max_bad_files != previous.max_bad_files:
             raise UsageError(f"job {self.spec.job_id} is running with --max-bad-files {previous.max_bad_files}")
         replaced_files = self.find_replaced_files() if history.state == "failed" else previous.replaced_files
-        if history.state == "failed":
-            self.mark_unreported()
         with self._report_unknown_outcome():
             resumption = Resumption(get_user_name(), time.time(), max_bad_files, replaced_files)
             history = self.store.commit_latest_decision(resumption)

@@ -80,7 +80,7 @@ class LocalStorage:
             for store, history in zip(stores, histories, strict=True):
                 write_table_checkpoint(store, history)
             remove_commit_directory(self.storage, {history.published_commit_id for history in histories})
-            if outcome is not None:
+            if outcome is not None and outcome.state != "failed":
                 self._mark_reported(outcome)
             if not job_ids:
                 self._remove_directory()

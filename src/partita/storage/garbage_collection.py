@@ -5,7 +5,7 @@ from contextlib import suppress
 
 import msgspec
 
-from partita.model.errors import CorruptRecordError, FormatVersionError, JobNotFoundError
+from partita.model.errors import CorruptRecordError, FormatVersionError, JobNotFoundError, StorageUnavailableError
 from partita.model.job import Expiration
 from partita.storage import layout
 from partita.storage.cleanup import clean_up_job, discard_directory, remove_tree
@@ -14,6 +14,7 @@ from partita.storage.job_store import JobStore
 from partita.storage.replaced_outputs import remove_replaced_output
 from partita.storage.state.store import StateStore
 from partita.storage.submission import get_user_name, list_job_ids
+from partita.storage.unreported_jobs import remove_unreported_job
 
 DEFAULT_RETENTION_SECONDS = 7 * 24 * 3600.0
 _ABANDONED_AFTER_SECONDS = 24 * 3600.0
@@ -70,6 +71,9 @@ def _collect_job(store: JobStore, now: float, retention_seconds: float, force: b
         history = store.commit_decision(history, Expiration(now))
         if history.state == "expired":
             report.expired_job_ids.append(store.job_id)
+            if (spec := store.read_spec()).input_digest:
+                with suppress(StorageUnavailableError):  # This user may lack the permission.
+                    remove_unreported_job(store.storage, spec.output_path, spec.job_id, user=spec.user)
     elif history.state == "failed":
         report.resumable_job_ids.append(store.job_id)
     report.removed_file_count += clean_up_job(store, history)
