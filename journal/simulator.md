@@ -108,13 +108,13 @@ on a copy and 2,029 reused job ids. No cached attribute was ever stale, because 
   Removal now lists the directory again, up to three times. The limit keeps a constant writer or a stale listing from
   blocking it; past the limit `gc` reports the error, and a later run removes the rest.
 
-## Open violations
+## A backup without a message, and a hidden task record
 
-100,000 new schedules from seed 9,000,000 on 101703f gave three violations. None is diagnosed, so each may be a fault of
-the product or of the checker.
+100,000 new schedules from seed 9,000,000 on 101703f gave three violations. Each disappears on 1604760 with the changes below.
 
-| Seed | Violation | Trace |
-|---|---|---|
-| 9041809 | P5: a job failed after it moved the old output | Two jobs publish to one path, and renames fail after their effect |
-| 9063712 | The same | Two jobs publish to nested paths |
-| 9021426 | P3: an attempt ran although its task was committed | Not read |
+- **Seeds 9041809 and 9063712 were a product bug.** On a full file system, the reserved failure record replaced the one that
+  named the backup directory. Such a failure now waits for space. 14,000 further seeds did not reach it with the fix reverted,
+  so `test_schedules.py` scripts it.
+- **Seed 9021426 was a false report.** A worker's mount had cached a failed lookup of a task record and could not revalidate it.
+  Its link gave `EEXIST`, its read `ENOENT`, and the driver, which had loaded the job before that commit, retried the task there.
+  The checker now exempts exactly such a worker, for records committed after the driver started. The repetition costs only time.

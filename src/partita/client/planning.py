@@ -12,7 +12,6 @@ from partita.client.listing_time import convert_listing_times
 from partita.client.permissions import check_permissions, read_output_umask
 from partita.client.request import JobRequest
 from partita.duckdb_adapter.script import Script
-from partita.model.errors import PlanningError
 from partita.model.job import JobSpec, Preconditions
 from partita.model.plan import InputFile, PlannedJob, Source, TableSink
 from partita.model.version import __version__
@@ -26,21 +25,19 @@ from partita.storage.output_path import open_mount
 from partita.storage.posix import PosixStorage
 from partita.storage.submission import build_job_spec, generate_job_id
 
-_MAX_PLANNING_COUNT = 3
+
+def read_output_head(storage: PosixStorage, request: JobRequest, script: Script) -> str:
+    with open_mount(storage, script.output_path) as location:
+        return get_committer(request.settings).read_head(*location)
 
 
-def plan_request(storage: PosixStorage, request: JobRequest, script: Script) -> tuple[JobSpec, PlannedJob]:
-    """Plans again if another job commits meanwhile: the query could read one version and replace the next."""
-    read_head = get_committer(request.settings).read_head
-    for _ in range(_MAX_PLANNING_COUNT):
+def plan_request(storage: PosixStorage, request: JobRequest, script: Script, head: str) -> tuple[JobSpec, PlannedJob]:
+    """The result is valid only if read_output_head returns head both before and after the call."""
+    job, own_directories = _plan_sources(storage, request, script)
+    earlier_writes = {}
+    if own_directories:
         with open_mount(storage, script.output_path) as location:
-            head = read_head(*location)
-            job, own_directories = _plan_sources(storage, request, script)
-            earlier_writes = read_applied_writes(*location) if own_directories else {}
-            if read_head(*location) == head:
-                break
-    else:
-        raise PlanningError(f"other jobs kept changing {script.output_path} during planning. Repeat the command.")
+            earlier_writes = read_applied_writes(*location)
     # Running such a request again after its commit would add its rows twice, update them twice or be refused.
     depends_on_output = bool(own_directories) or (request.settings.table is not None and not request.overwrite)
     return replace(

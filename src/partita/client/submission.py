@@ -9,7 +9,7 @@ from partita.client.applied_writes import find_applied_request, find_unreported_
 from partita.client.discovery import wait_for_cluster
 from partita.client.earlier_format import is_continued_by, list_continuable_job_ids
 from partita.client.job import JobClient
-from partita.client.planning import plan_request
+from partita.client.planning import plan_request, read_output_head
 from partita.client.request import JobRequest
 from partita.duckdb_adapter.script import Script, parse_script
 from partita.model.errors import (
@@ -29,6 +29,8 @@ from partita.storage.committer import check_output_path, get_committer
 from partita.storage.posix import PosixStorage
 from partita.storage.submission import list_open_job_ids, submit_job
 from partita.storage.unreported_jobs import add_unreported_job, remove_unreported_job
+
+_MAX_PLANNING_COUNT = 3
 
 
 class Submission(NamedTuple):
@@ -56,16 +58,24 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
 
     Returns the final status instead if a job that has no record in this storage directory has applied the request.
     """
-    if submission := _find_named_job(storage, request, script):
-        return submission
-    # An earlier command's job can commit while this one plans. Once the plan exists, its preconditions exclude that.
-    try:
-        spec, planned_job = plan_request(storage, request, script)
-    except PlanningError:  # The commit of an in-place update removes its input, and can change its columns.
-        if submission := _find_repeated_job(storage, request, script, None, None):
+    # If a job commits during planning, it may be this write, or the query may read one version and replace the next.
+    # The preconditions exclude a later commit.
+    head = read_output_head(storage, request, script)
+    for _ in range(_MAX_PLANNING_COUNT):
+        if submission := _find_named_job(storage, request, script):
             return submission
-        raise
-    if submission := _find_repeated_job(storage, request, script, spec, planned_job):
+        try:
+            spec, planned_job = plan_request(storage, request, script, head)
+        except PlanningError:  # The commit of an in-place update removes its input, and can change its columns.
+            if submission := _find_repeated_job(storage, request, script, None, None):
+                return submission
+            raise
+        previous_head, head = head, read_output_head(storage, request, script)
+        if head == previous_head:
+            break
+    else:
+        raise PlanningError(f"other jobs kept changing {script.output_path} during planning. Repeat the command.")
+    if request.job_id is None and (submission := _find_repeated_job(storage, request, script, spec, planned_job)):
         return submission
     if request.job_id is None and request.may_reuse_saved_work and (job := _find_resumable_job(storage, spec)):
         return _continue_job(job, request)
@@ -153,7 +163,7 @@ def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Su
     if state == "failed":
         request.check_named_job_may_resume()
     if state == "failed" and not job.store.has_earlier_format():  # The migration checks such a job's input.
-        fresh_spec, _ = plan_request(job.storage, request, script)
+        fresh_spec, _ = plan_request(job.storage, request, script, head="")
         if fresh_spec.fingerprint != spec.fingerprint:
             raise _build_job_id_error(spec, "belongs to a failed job whose input has changed since")
     return _continue_job(job, request)

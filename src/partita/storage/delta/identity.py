@@ -24,7 +24,8 @@ def find_applied_write(storage: Storage, table_path: str, job_id: str) -> Applie
         if write_id.startswith(f"{_PREFIX}{job_id}/"):
             return _describe_write(storage, table_path, version, write_id.rpartition("/")[2])
     # An entry of format version 2 names its job only in the commitInfo action.
-    first_version = min(versions.values(), default=snapshot.version + 1)
+    if not (first_version := min(versions.values(), default=snapshot.version + 1)):
+        return None
     earlier_versions = [version for version in log.list_versions(storage, table_path) if version < first_version]
     markers = storage.run_parallel(lambda item: log.read_commit_marker(storage, table_path, item), earlier_versions)
     matches = [v for v, marker in zip(earlier_versions, markers, strict=True) if marker and marker.job_id == job_id]

@@ -4,6 +4,7 @@ import dataclasses
 import json
 import posixpath
 from collections.abc import Iterator
+from functools import partial
 from urllib.parse import unquote
 
 from msgspec.structs import replace
@@ -13,6 +14,9 @@ from partita.model.table import DeletionVector, TableFile
 from partita.storage.delta import log
 from partita.storage.delta.actions import Json, LogFileContent, decode_checkpoint, decode_entry
 from partita.storage.interface import Storage, translate_storage_errors
+
+_CONCURRENT_READ_COUNT = 5
+"""Overlaps round trips, and bounds the memory of large entries."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -106,20 +110,23 @@ def _read_log_files(table: Storage, version: int, includes_files: bool) -> Itera
     if expired_versions := set(versions).intersection(range(max(listing.versions, default=0))) - set(listing.versions):
         raise ValueError(f"its log has no entry {min(expired_versions)}")
     paths = [*listing.checkpoints.get(checkpoint_version, ()), *(log.get_entry_path("", item) for item in versions)]
-    for path in paths:
-        yield from _read_log_file(table, path, includes_files)
+    for start in range(0, len(paths), _CONCURRENT_READ_COUNT):
+        batch = paths[start : start + _CONCURRENT_READ_COUNT]
+        contents = table.run_concurrently(*(partial(table.read_file, path) for path in batch))
+        for path, data in zip(batch, contents, strict=True):
+            yield from _decode_log_file(table, path, data, includes_files)
 
 
-def _read_log_file(table: Storage, path: str, includes_files: bool) -> Iterator[LogFileContent]:
+def _decode_log_file(table: Storage, path: str, data: bytes, includes_files: bool) -> Iterator[LogFileContent]:
     try:
-        content = (decode_entry if path.endswith(".json") else decode_checkpoint)(table.read_file(path), includes_files)
+        content = (decode_entry if path.endswith(".json") else decode_checkpoint)(data, includes_files)
     except ValueError as error:
         raise ValueError(f"{path} is damaged: {error}") from error
     yield content
     for action in content.table_actions:
         if action.sidecar:
-            name = posixpath.basename(unquote(action.sidecar["path"]))
-            yield from _read_log_file(table, f"{log.LOG_DIRECTORY}/_sidecars/{name}", includes_files)
+            path = f"{log.LOG_DIRECTORY}/_sidecars/{posixpath.basename(unquote(action.sidecar['path']))}"
+            yield from _decode_log_file(table, path, table.read_file(path), includes_files)
 
 
 def _identify_vector(vector: DeletionVector | None) -> object:

@@ -1,0 +1,53 @@
+# Write identity and preconditions
+
+## Problem
+
+Four records answered whether a write had happened: the job's decisions, a marker in the storage directory, the version's
+manifest and the entry's `commitInfo`. Each disappears at another time: with a local run's storage, by `gc`, by vacuum, or by
+log cleanup. Six reproductions applied an append twice or not at all. Three more committed against an output that had changed
+since planning.
+
+## Identity
+
+| Option | Result |
+|---|---|
+| Identify a write by its script and input versions alone | No state in the client, but a deliberate second append, or a second `v + 1`, would silently do nothing |
+| An "unreported" file inside the version, removed by the client | On a shared cluster the client may not write to the table |
+| The marker in the storage directory, kept longer | A local run and a cluster do not see each other's |
+| **The output records the job id; the client keeps only a generated id, beside the output** | Chosen |
+
+Whether a user has been told cannot be derived from the table, so one piece of client state remains. It only turns an unnamed
+retry into a named one. A kill between its removal and the exit is not covered; `--job-id` is.
+
+## A table that has left its path
+
+The entry used to be linked from the version's directory, so a rename took all evidence along. It is now linked from the job
+directory, and its link count says whether a log has it. No evidence remains if the table is copied to another file system, or
+renamed and its entry expired, before a driver records the outcome. The simulator reached the second case once in 5,000
+schedules. Its checker exempts the outcomes of expired entries in a renamed table, and the failure message says what to check.
+
+## Mistakes that the simulator found
+
+It now runs the real submission code for users who retry.
+
+| Mistake | Found in | Fix |
+|---|---|---|
+| A remount made the directory of generated ids appear absent: one append twice, another never | 2 of 600 schedules | Look paths up from the open storage directory |
+| Vacuum ignored the retention period once the entry of the cutoff time had expired (also in 0.4.0) | 10 of 100 | Keep the first checkpoint's tombstones |
+| A repeated removal of an id skipped the fsync that had failed, and power loss restored the id | 1 of 5,000 | Always fsync |
+| The id was removed when a failure was reported, but the client had read only a prefix of a resumed job's history | 1 of about 5,000 | Keep it while the job can commit |
+
+A Parquet output's precondition is checked in the backup too: with only the check before the rename, seed 331 loses an update.
+A job that loses that race leaves the other job's output in its backup directory. Renaming it back would empty the directory,
+so a paused driver could move it again.
+
+## Commit time
+
+Vacuum and Delta's time travel take an entry's modification time for the commit time, and that was the time of staging. The
+change time would be exact, but a copy or `chmod` of the table resets it. The driver now sets the modification time before and
+after the link. A driver that pauses just before the link and dies just after it still shortens the retention by that pause.
+
+## Readers that ignore the log
+
+A visible invalid file makes them fail. With the suffix `.parquet` it would also have broken every `**/*.parquet` over a tree
+that contains a table, so it has another. `datasets` needs `train` in its name to prefer it to the JSON files.
