@@ -94,7 +94,7 @@ MAX_MERGED_RUN_COUNT = 16
 TALLIED_GROUP_BYTES = 4 << 20
 VALUE_CHECK_BYTES = 128 << 20
 """Up to this size of the largest input, all values are checked. Their share then falls with the square of the size."""
-MAX_VALUE_CHECK_RATIO = 256
+MAX_VALUE_CHECK_RATIO = 1024
 """A large job checks one row group in this many."""
 
 # Outputs

@@ -105,16 +105,17 @@ def _summarize_strings(array: pa.Array) -> Digests:
     heads = words[np.minimum(offsets[:-1], len(words) - 1)]
     last = slice(offsets.searchsorted(len(words)), len(array))  # These values start within the last word.
     heads[last] >>= (8 * (offsets[last] - len(words) + 1)).astype(np.uint32)
-    return _combine_ends(np.diff(offsets), heads, words[np.maximum(offsets[1:] - 4, 0)])
+    lengths = offsets[1:] - offsets[:-1]
+    return _combine_ends(lengths, heads, words[np.maximum(offsets[1:] - 4, 0)] if lengths.max() > 4 else heads)
 
 
 def _summarize_views(array: pa.Array) -> Digests:
     views = get_views(array)
     if array.null_count:
         views = views * array.is_valid().to_numpy(False)[:, np.newaxis]
-    lengths, heads, buffer_indexes, starts = views.T
-    inline_ends = 16 * np.arange(len(views)) + np.minimum(lengths, MAX_INLINE_BYTES)
-    tails = get_unaligned_words(views.view(np.uint8).reshape(-1))[inline_ends]
+    lengths, heads, buffer_indexes, starts = views.T.copy()
+    tails, inline = np.empty(len(views), np.uint32), np.flatnonzero(lengths <= MAX_INLINE_BYTES)
+    tails[inline] = get_unaligned_words(views.view(np.uint8).reshape(-1))[16 * inline + lengths[inline]]
     indexes, buffers = np.flatnonzero(lengths > MAX_INLINE_BYTES), array.buffers()[2:]
     indexes = indexes[buffer_indexes[indexes].argsort(kind="stable")]
     tail_starts = starts + lengths - 4
