@@ -14,6 +14,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from partita.client.request import JobRequest
+from partita.execution import runner
 from partita.execution.arrow.string_views import gather_rows
 from partita.execution.pipeline import Pipeline
 from partita.model import thresholds
@@ -278,6 +279,45 @@ def test_ledger_finds_wrong_code_in_a_refresh(
     jobs.write_pages(4, 20)
     edit_source(monkeypatch, target, old_text, new_text)
     jobs.expect_failure(CLEAN, **LATE, table=TableOptions(purge_deleted=purge_deleted))
+
+
+def test_ledger_finds_a_lost_row_of_a_bucketed_input(jobs, monkeypatch):
+    jobs.run_query(f"SELECT id, url FROM {PAGES}", bucket_output_by=("url",))
+    query, jobs.output_path = (
+        f"SELECT url, count(*) AS size FROM '{jobs.output_path}/*.parquet' GROUP BY url",
+        jobs.directory / "sizes",
+    )
+    assert [stage.kind for stage in jobs.run_query(query).stages].count("query") == 1
+    jobs.output_path = jobs.directory / "wrong_sizes"
+    edit_source(
+        monkeypatch, "execution.scan.source_input.SourceRelation.define_scan_view", "{bounds}", "{bounds} OFFSET 1"
+    )
+    jobs.expect_failure(query)
+
+
+def test_ledger_finds_a_deleted_row_of_a_delta_input(jobs, monkeypatch, no_value_check):
+    jobs.run_query(NEWEST, **TABLE)
+    jobs.write_pages(3, 5)
+    jobs.run_query(NEWEST, **TABLE)
+    query, jobs.output_path = f"SELECT id FROM delta_scan('{jobs.output_path}')", jobs.directory / "copy"
+    edit_source(monkeypatch, "execution.scan.deleted_rows.list_live_positions", "] - start)", "] - start - 1)")
+    jobs.expect_failure(query)
+
+
+def test_ledger_finds_a_fault_of_a_merge_level(jobs, monkeypatch, no_value_check):
+    config = SchedulerConfig(
+        min_merge_open_count=2, open_cost_bytes=1 << 30, task_cost_open_count=0, max_merge_fan_in=3
+    )
+    jobs.cluster = InProcessCluster(jobs.directory / "storage", config=config)
+    run_merge_task = runner._run_merge_task
+
+    def run_with_fault(*arguments):
+        with monkeypatch.context() as patch:
+            plant_fault(patch, "exchange.sorting.SortedRows.gather_rows", swap_values)
+            return run_merge_task(*arguments)
+
+    monkeypatch.setattr(runner, "_run_merge_task", run_with_fault)
+    jobs.expect_failure(f"SELECT a.text, b.url FROM {PAGES} a JOIN {PAGES} b USING (id)", task_size_bytes=1, **EARLY)
 
 
 def test_retained_run_balances_under_other_column_names(jobs):

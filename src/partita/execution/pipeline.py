@@ -16,6 +16,7 @@ from partita.model.task import QueryTask
 
 Batches = Iterator[pa.RecordBatch]
 """Rows in transport encoding."""
+_MAX_COMPRESSION_RATIO = 4
 
 
 @dataclass
@@ -38,11 +39,15 @@ class Pipeline:
 
     def compute_sample_share(self, size_bytes: int = 0) -> float:
         """Returns the share of the rows whose values are checked. size_bytes is a lower bound on the job's size."""
-        size_bytes = max(size_bytes, 1, *(source.estimated_bytes for source in self.plan.sources))
-        return max((thresholds.VALUE_CHECK_BYTES / size_bytes) ** 2, 1 / thresholds.MAX_VALUE_CHECK_RATIO)
+        for source in self.plan.sources:
+            decoded_bytes = source.estimated_row_count * sum(source.estimated_column_widths.values())
+            size_bytes = max(size_bytes, source.estimated_bytes, int(decoded_bytes / _MAX_COMPRESSION_RATIO))
+        return max((thresholds.VALUE_CHECK_BYTES / max(size_bytes, 1)) ** 2, 1 / thresholds.MAX_VALUE_CHECK_RATIO)
 
     def is_sampled(self, index: int, size_bytes: int = 0) -> bool:
         """Whether to check the values of the task's row group with this index. The stage's first is always checked."""
+        if self.context.memory_failure_count:  # DuckDB's reader may have caused that.
+            return False
         start, row_counts = self.task.key_range.start, self.task.exchange_row_counts
         first_keys = [file.key_range.start for files in self.task.exchange_files.values() for file in files]
         if not index and (

@@ -48,6 +48,8 @@ from partita.model.task import FileSplit
 
 _GROUP_BYTES = 64
 """What an aggregate holds for each group, beside its values."""
+_TEXT_COST_RATIO = 8
+"""Parsing a stored byte of CSV or JSON again costs this much more than checking one of Parquet."""
 _POSITION = Column(POSITION_COLUMN, "UBIGINT")
 
 
@@ -211,7 +213,7 @@ class SourceRelation:
             tallies.insert(0, expected)
         elif self._source.format == "parquet":
             ledger.inputs[self.name] += self.count_view(cursor, key_range)
-        elif self._can_recount_text() and self._pipeline.is_sampled(1):
+        elif self._can_recount_text() and self._pipeline.is_sampled(1, _TEXT_COST_RATIO * self._source.estimated_bytes):
             paths = [split.file.path for split in self._pipeline.task.file_splits[self.name]]
             row_counts = cursor.read_table(f"SELECT count(*) FROM {format_reader_call(self._source, paths)}")
             ledger.inputs[self.name] = Tally(row_counts[0][0].as_py())
