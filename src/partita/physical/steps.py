@@ -5,7 +5,15 @@ from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from partita.ir.expressions import Call, Expression, Literal, find_attributes, substitute_attributes, walk_expression
+from partita.ir.expressions import (
+    Attribute,
+    Call,
+    Expression,
+    Literal,
+    find_attributes,
+    substitute_attributes,
+    walk_expression,
+)
 from partita.ir.operators import (
     Aggregate,
     Difference,
@@ -107,12 +115,11 @@ def name_operator(operator: Operator) -> str:
 
 def _list_rejecting_predicates(root: Operator) -> Iterator[str]:
     """The filters of a table's projection only mark rows, with CASE WHEN NOT coalesce(predicate, false)."""
-    projections = (operator for operator in walk_operators(root) if isinstance(operator, Project))
-    marks = (value for item in projections for key, value in item.definitions.items() if key.name == REJECTED_BY_COLUMN)
+    marks = (value for key, value in _collect_definitions(root).items() if key.name == REJECTED_BY_COLUMN)
     for expression in (node for mark in marks for node in walk_expression(mark)):
         match expression:
             case Call("NOT", [Call("COALESCE", [predicate, _])]):
-                yield _describe_expression(predicate)
+                yield _describe_expression(predicate, root)
 
 
 def _may_skip_rows(operator: Operator, child_index: int) -> bool:
@@ -132,18 +139,32 @@ def _derive_bound(operator: Operator) -> Bound:
 def _describe_operands(operator: Operator) -> str:
     match operator:
         case Filter():
-            return " AND ".join(map(_describe_expression, operator.predicates))
+            return " AND ".join(_describe_expression(item, operator) for item in operator.predicates)
         case Join():
             keys = [f"{key.left.name} = {key.right.name}" for key in operator.keys]
-            return " AND ".join([*keys, *map(_describe_expression, operator.conditions)])
+            return " AND ".join([*keys, *(_describe_expression(item, operator) for item in operator.conditions)])
         case Aggregate() | TopK():
             return ", ".join(key.name for key in operator.keys)
     return ""
 
 
-def _describe_expression(expression: Expression) -> str:
-    """Approximates the user's text: columns have their own names, and constants no casts."""
-    text = substitute_attributes(expression, {a: Literal(a.name, a.type) for a in find_attributes(expression)}).sql
+def _collect_definitions(root: Operator) -> dict[Attribute, Expression]:
+    projections = (operator for operator in walk_operators(root) if isinstance(operator, Project))
+    return {key: value for item in projections for key, value in item.definitions.items()}
+
+
+def _describe_expression(expression: Expression, root: Operator) -> str:
+    """Approximates the user's text: no column that the optimizer has added, and no casts of constants."""
+    definitions = _collect_definitions(root)
+
+    def restore_names(value: Expression) -> Expression:
+        if not isinstance(value, Attribute):
+            return substitute_attributes(value, {item: restore_names(item) for item in find_attributes(value)})
+        if isinstance(call := definitions.get(value), Call) and value.name in (call.name, "measure"):
+            return restore_names(call)
+        return Literal(value.name, value.type)
+
+    text = restore_names(expression).sql
     while _CAST_CONSTANT.search(text):
         text = _CAST_CONSTANT.sub(r"\1", text)
     return re.sub(r'"(\w+)"\(', r"\1(", text)
