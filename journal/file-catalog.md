@@ -31,6 +31,9 @@ listing lacks. What can replace them:
 | Change time against the client's clock | Silently ineffective if the file service's clock is behind |
 | Change time against the file service's clock, and the inode number of each directory | Chosen. The client reads that clock from a directory that it creates. |
 
+With 600,000 files in 200 directories on MooseFS, the first task started after 9.7 and 5.6 s, and after 71.7 s in a run of
+version 0.4.0 between them.
+
 This applies above 5,000 files, and only on the storage directory's mount. An unnamed append or in-place update still
 reads every version, because they identify the write. The costs: sizes are estimated from 129 files, a `chmod` between
 submission and snapshot fails the job, and a change during the listing or up to 2 s after it counts as earlier. Version
@@ -83,6 +86,11 @@ Not kept: a file cost of 256 KiB in task sizing, which would have bounded the fi
 of small jobs.
 
 ## What remains
+
+A whole refresh of 600,000 files was not timed: the keys of my files of 1.3 KB are a third of the input, so they were not
+retained. The driver took 3.1 CPU seconds to load that job, collect its snapshot and plan the scan. On four slots, its scan
+tasks exceeded the 5,000 files that a descriptor limit of 20,000 allows, so it made 3.5 opens per file. One flat directory of
+600,000 files was not measured.
 
 A first run over those 8,000 files of 760 MB moved 2.6 GB over the network, including its output, before and after the
 higher limit. MooseFS appears to read such a file whole for the narrow columns too. The key scan takes 4 ms and the fetch
