@@ -10,7 +10,7 @@ from partita.scheduler.commands import CommitLayout, CommitSplit
 from partita.scheduler.context import SchedulerContext
 from partita.scheduler.events import LayoutCommitted
 from partita.scheduler.graph.graph import JobGraph
-from partita.scheduler.graph.layout import StageLayout, TaskSpec, encode_decision
+from partita.scheduler.graph.layout import RunMerge, StageLayout, TaskSpec, encode_decision
 from partita.scheduler.graph.results import ResolvedSet
 from partita.scheduler.graph.snapshots import restrict_to_round
 from partita.scheduler.graph.task_set import TaskSet, TaskState
@@ -18,6 +18,8 @@ from partita.scheduler.graph.topology import PreparedLayout, prepare_layout
 from partita.scheduler.recovery.storage_requests import StorageRequests
 from partita.scheduler.sizing.compaction import plan_compaction_tasks
 from partita.scheduler.sizing.stage_planner import StagePlanner
+
+_AWAITED_MERGE_OPEN_FACTOR = 20
 
 
 class TaskPlanner:
@@ -72,10 +74,18 @@ class TaskPlanner:
 
     def _commit_layout(self, task_set: TaskSet, layout: StageLayout) -> None:
         if stage := self._graph.find_retained_stage(task_set):
-            has_many_files = len(layout.tasks) > self._context.config.max_unmerged_run_file_count
-            layout = replace(layout, is_output_merged=has_many_files or bool(stage.compacted_sets))
+            layout = replace(layout, run_merge=self._choose_run_merge(len(layout.tasks), bool(stage.compacted_sets)))
         command = CommitLayout(self._spec.job_id, task_set.name, task_set.next_layout_name, layout)
         self._requests.issue(command, self._context.now)
+
+    def _choose_run_merge(self, file_count: int, has_compacted_runs: bool) -> RunMerge:
+        """Consumers wait for the merge only if they would otherwise need a merge level of their own."""
+        config = self._context.config
+        if file_count <= config.max_unmerged_run_file_count and not has_compacted_runs:
+            return "none"
+        open_count = file_count * max(file_count, self.slot_count)
+        is_awaited = open_count > _AWAITED_MERGE_OPEN_FACTOR * config.min_merge_open_count
+        return "before_consumers" if is_awaited else "beside_consumers"
 
     def _apply_layout(self, layout: PreparedLayout) -> None:
         layout.tasks.task_set.is_being_planned = False

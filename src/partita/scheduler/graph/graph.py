@@ -124,8 +124,9 @@ class JobGraph:
             stage_set.resolved, stage_set.has_current_inputs, stage_set.computation = None, False, None
             self.add_tasks(batch)
         stage_set.buckets = layout.buckets
-        if (stage := self.find_retained_stage(stage_set)) and layout.is_output_merged:
-            self._add_sets([topology.insert_run_set(stage, self.plan)])
+        if (stage := self.find_retained_stage(stage_set)) and layout.run_merge != "none":
+            self._add_sets([topology.insert_run_set(stage, self.plan, layout.run_merge)])
+        self._changed_sets += (task_set for task_set in self.task_sets if stage_set in task_set.awaited_sets)
         self.add_tasks(layout.tasks)
 
     def add_tasks(self, batch: TaskBatch) -> None:
@@ -270,6 +271,8 @@ class JobGraph:
         if task_set.has_unfinished_tasks:
             self._restore_deleted_inputs(task_set)
         if task_set.computation is not None or task_set.is_complete:
+            return
+        if not all(awaited_set.tasks for awaited_set in task_set.awaited_sets):
             return
         if not task_set.has_current_inputs:
             if all(upstream_set.is_complete for upstream_set in task_set.list_upstream_sets()):

@@ -1,6 +1,7 @@
 """The adaptive decisions of a job. Each is committed to storage before any task uses it."""
 
 import re
+from typing import Literal
 
 import msgspec
 
@@ -9,6 +10,8 @@ from partita.model.record import Record
 from partita.model.status import BucketSummary
 
 _KEY_RANGE_PATTERN = re.compile(r"-[0-9a-f]{8}-")
+RunMerge = Literal["none", "before_consumers", "beside_consumers"]
+"""When further tasks merge the files of a retained stage and its compacted runs into one run."""
 
 
 class TaskSpec(Record, frozen=True, array_like=True, omit_defaults=True):
@@ -43,8 +46,7 @@ class StageLayout(Record, frozen=True):
     tasks: tuple[TaskSpec, ...]
     merge_levels: tuple[MergeLevel, ...] = ()
     buckets: BucketSummary | None = None
-    is_output_merged: bool = False
-    """The stage is retained, and further tasks merge its files and the compacted runs into one run."""
+    run_merge: RunMerge = "none"
 
 
 def format_task_id(set_name: str, spec: TaskSpec) -> str:

@@ -177,6 +177,8 @@ class TaskSet:
     sink_sets: list[TaskSet] = field(default_factory=list)
     """The inputs of the compaction set: the stages that write output files."""
     consumer_sets: list[TaskSet] = field(default_factory=list)
+    awaited_sets: list[TaskSet] = field(default_factory=list)
+    """The set starts only once these have tasks, so that it does not take their slots."""
     histogram: BucketHistogram | None = None
     resolved: ResolvedSet | None = None
     """Tasks can start while this is set. It outlasts the loss of an input file, for the tasks that do not read that."""

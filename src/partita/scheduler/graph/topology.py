@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from partita.model.plan import ExchangeInput, FetchInput, Plan
 from partita.model.status import BucketSummary
-from partita.scheduler.graph.layout import StageLayout
+from partita.scheduler.graph.layout import RunMerge, StageLayout
 from partita.scheduler.graph.results import SetResult
 from partita.scheduler.graph.retained import RetainedScan
 from partita.scheduler.graph.task_set import SetInput, TaskBatch, TaskSet
@@ -19,7 +19,7 @@ class PreparedLayout(NamedTuple):
     merge_levels: list[tuple[int, TaskBatch]]
     """Each with the index of the stage's input."""
     buckets: BucketSummary | None
-    is_output_merged: bool
+    run_merge: RunMerge
 
 
 @dataclass(eq=False)
@@ -105,7 +105,7 @@ def prepare_layout(stage_set: TaskSet, layout: StageLayout) -> PreparedLayout:
         )
         file_sets[index] = [merge_set]
         merge_levels.append((index, TaskBatch(merge_set, level.tasks)))
-    return PreparedLayout(TaskBatch(stage_set, layout.tasks), merge_levels, layout.buckets, layout.is_output_merged)
+    return PreparedLayout(TaskBatch(stage_set, layout.tasks), merge_levels, layout.buckets, layout.run_merge)
 
 
 def insert_merge_set(merge_set: TaskSet, stage_set: TaskSet, input_index: int) -> None:
@@ -138,7 +138,7 @@ def insert_retained_sets(stage: RetainedStage, selection: RunSelection) -> list[
     return retained_sets
 
 
-def insert_run_set(stage: RetainedStage, plan: Plan) -> TaskSet:
+def insert_run_set(stage: RetainedStage, plan: Plan, run_merge: RunMerge) -> TaskSet:
     """Its tasks are planned like those of a stage, once the sizes of the scan tasks' files are known."""
     scan_set, producers = stage.scan_set, [stage.scan_set, *stage.compacted_sets]
     exchange_index = plan.stages[scan_set.plan_index].output_exchange_index
@@ -153,9 +153,13 @@ def insert_run_set(stage: RetainedStage, plan: Plan) -> TaskSet:
         layout_generation=scan_set.layout_generation,
         file_state="retained",
     )
-    _replace_producers(producers, [run_set])
+    if run_merge == "before_consumers":
+        _replace_producers(producers, [run_set])
+    else:
+        run_set.awaited_sets = scan_set.consumer_sets
+        run_set.order = (1, max(item.order[1] for item in scan_set.consumer_sets), 5, scan_set.plan_index, 1)
     for producer in producers:
-        producer.consumer_sets = [run_set]
+        producer.consumer_sets = [*run_set.awaited_sets, run_set]
     return run_set
 
 

@@ -61,6 +61,15 @@ def limit_producer_count(sizes: list[float], max_bytes: float, config: Scheduler
     return reduce_task_count(sizes, max(math.isqrt(config.min_merge_open_count), math.ceil(task_count), 1))
 
 
+def limit_retained_scan_count(
+    sizes: list[float], slot_count: int, max_bytes: float, config: SchedulerConfig
+) -> list[float]:
+    """The consumers of a few new files are sized by the retained runs, so every slot may open each task's file."""
+    cheap_count = max(config.min_merge_open_count // (2 * slot_count), math.ceil(sum(sizes) / config.tail_task_bytes))
+    task_count = max(min(cheap_count, config.max_retained_scan_task_count), math.ceil(sum(sizes) / max_bytes), 1)
+    return reduce_task_count(sizes, task_count + (-task_count % slot_count if task_count > slot_count else 0))
+
+
 def reduce_task_count(sizes: list[float], task_count: int) -> list[float]:
     return sizes if len(sizes) <= task_count else [sum(sizes) / task_count] * task_count
 

@@ -139,8 +139,7 @@ class StagePlanner:
             file_count = sum(len(item.exchange_index.files) for item in task_set.inputs)
             sizes = sizing.limit_reader_count(sizes, file_count, slot_count, max_bytes, self.config)
         if stage.retention:
-            task_count = max(math.ceil(profile.total_bytes / max_bytes), self.config.max_retained_scan_task_count)
-            sizes = sizing.reduce_task_count(sizes, task_count + (-task_count % slot_count) * (task_count > slot_count))
+            sizes = sizing.limit_retained_scan_count(sizes, slot_count, max_bytes, self.config)
         if stage.writes_output and isinstance(sink := self.plan.sink, TableSink) and sink.table.operation == "refresh":
             full_count = math.ceil(profile.total_bytes / sink.table.file_size_bytes)
             parallel_count = min(math.ceil(profile.total_bytes / self.config.min_refresh_task_bytes), slot_count)
