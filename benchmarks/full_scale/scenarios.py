@@ -91,4 +91,6 @@ def plan_scaled_job(
     planned_job = plan_job(
         parse_script(script), settings, resolve_scaled_source, has_state_directory=scenario.night_count > 1
     )
+    stages = tuple(msgspec.structs.replace(stage, steps=()) for stage in planned_job.plan.stages)  # No row exists.
+    planned_job = PlannedJob(msgspec.structs.replace(planned_job.plan, stages=stages), planned_job.listings)
     return build_job_spec(job_id, script, settings, planned_job, partita_version=__version__), planned_job

@@ -65,7 +65,7 @@ def limit_retained_scan_count(
     sizes: list[float], slot_count: int, max_bytes: float, config: SchedulerConfig
 ) -> list[float]:
     """The consumers of a few new files are sized by the retained runs, so every slot may open each task's file."""
-    cheap_count = max(config.min_merge_open_count // (2 * slot_count), math.ceil(sum(sizes) / config.tail_task_bytes))
+    cheap_count = max(config.min_merge_open_count // (2 * slot_count), int(2 * sum(sizes) / config.tail_task_bytes))
     task_count = max(min(cheap_count, config.max_retained_scan_task_count), math.ceil(sum(sizes) / max_bytes), 1)
     return reduce_task_count(sizes, task_count + (-task_count % slot_count if task_count > slot_count else 0))
 
