@@ -85,10 +85,10 @@ class FakeCluster:
             return events.Computed(command, command.function())
         return run_storage_command(self.storage, command)
 
-    def add_worker(self, worker_id: str, slot_count: int = 2) -> None:
+    def add_worker(self, worker_id: str, slot_count: int = 2, task_memory_bytes: int = 1 << 30) -> None:
         self.slot_counts[worker_id] = slot_count
         attempts = tuple(start.assignment.attempt for start in self.list_running(worker_id=worker_id))
-        self.send_event(events.WorkerJoined(worker_id, "host", slot_count, 1 << 30, attempts))
+        self.send_event(events.WorkerJoined(worker_id, "host", slot_count, task_memory_bytes, attempts))
 
     def kill_worker(self, worker_id: str) -> None:
         del self.slot_counts[worker_id]
@@ -111,12 +111,15 @@ class FakeCluster:
         file_count: int = 8,
         row_groups_per_file: int = 4,
         settings: JobSettings | None = None,
+        first_file_index: int = 0,
         **spec_options: float,
     ) -> FakeExecutor:
         source = msgspec.structs.replace(plan.sources[0], file_count=file_count)
         sink = msgspec.structs.replace(plan.sink, path=str(self.directory / job_id))
         plan = msgspec.structs.replace(plan, sources=(source,), sink=sink)
-        planned_job = PlannedJob(plan, (tuple(InputFile(f"input-{index}") for index in range(file_count)),))
+        planned_job = PlannedJob(
+            plan, (tuple(InputFile(f"input-{first_file_index + index}") for index in range(file_count)),)
+        )
         spec = build_job_spec(job_id, "", settings or JobSettings(), planned_job, partita_version="", **spec_options)
         submit_job(self.storage, spec, planned_job)
         job_directory = Path(self.storage.resolve_path(self.get_store(job_id).job_directory))

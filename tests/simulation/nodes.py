@@ -102,8 +102,9 @@ class Driver:
             elif isinstance(command, commands.DisconnectWorker):
                 if (connection := self.connections.pop(command.worker_id, None)) is not None:
                     connection.close()
-            else:
+            elif not isinstance(command, commands.PrefetchInput):
                 if isinstance(command, commands.StartAttempt):
+                    self._world.counters[f"cache {command.assignment.cache_mode}"] += 1
                     kernel.trace(f"{self.process.name} -> {command.worker_id} {command.assignment.attempt}")
                     self._checker.record_dispatch(command.assignment, self._started_at)
                 is_preemption = isinstance(command, commands.StopAttempt) and isinstance(event, events.TimerFired)

@@ -7,6 +7,7 @@ from partita.scheduler.graph.indexes import SourceIndex
 from tests.simulation.schedule import run_schedule
 
 REQUIRED_EVENTS = ("PublishRun", "TrimState", "run read", "run compacted", "reselection", "lose_power")
+REQUIRED_EVENTS += ("cache read", "cache read_write")
 
 
 def keep_lineage_of_all_files(original, index, index_arrays):

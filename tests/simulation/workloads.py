@@ -188,7 +188,9 @@ class _PlanBuilder:
         """Without route the stage writes the sink. Return the index of the last exchange."""
         if route is not None:
             kind = "position" if route is route_by_position else "hash"
-            self.exchanges.append(Exchange(kind, (), route.__name__, self._bucket_count, 0))
+            self.exchanges.append(
+                Exchange(kind, (Column("key", "BIGINT"),), route.__name__, self._bucket_count, 1 << 20)
+            )
             self.routing_functions.append(route)
         exchange_index = len(self.exchanges) - 1
         self.stages.append(

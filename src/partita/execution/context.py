@@ -36,6 +36,9 @@ class TaskContext:
     counters: TaskCounters = field(default_factory=TaskCounters)
     read_ahead_bytes: int = 32 << 20
     """Limit on the input bytes that are requested before the task needs them. It may change while the task runs."""
+    cache_directory: Path | None = None
+    """The worker's read cache, if the attempt uses it."""
+    is_cache_writable: bool = False
     memory_failure_count: int = 0
     """The number of earlier attempts on these rows that ran out of memory. Each makes decoded batches smaller."""
     has_repeated_map_keys: bool = False

@@ -28,6 +28,17 @@ class StagingDirectory(Record, frozen=True, array_like=True):
     """Relative to the job directory, or absolute."""
 
 
+CacheMode = Literal["bypass", "read", "read_write"]
+"""How an attempt uses its worker's read cache for Parquet input on a network mount."""
+PREFETCH_MEMORY_SHARE = 0.25
+"""A slot prefetches at most this share of its task memory into the read cache."""
+
+
+def compute_cache_bytes(slot_count: int, task_memory_bytes: int) -> int:
+    """The size limit of a worker's read cache."""
+    return slot_count * task_memory_bytes
+
+
 class Assignment(Record, frozen=True):
     attempt: Attempt
     task: Task
@@ -38,6 +49,7 @@ class Assignment(Record, frozen=True):
     stall_timeout_seconds: float = math.inf
     function_memory_bytes: int = 0
     """The part of the attempt's memory that is left to Python functions."""
+    cache_mode: CacheMode = "bypass"
 
 
 ByteRange = tuple[int, int]

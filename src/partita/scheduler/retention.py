@@ -23,10 +23,7 @@ class RetentionManager:
 
     def advance(self) -> None:
         for stage in self._graph.retained_stages.values():
-            if stage.selection is None:
-                if stage.snapshot_set.is_complete:
-                    self._select_runs(stage, 0, ())
-            elif stage.final_set.result not in (None, stage.published_result):
+            if stage.selection is not None and stage.final_set.result not in (None, stage.published_result):
                 stage.published_result = stage.final_set.get_result()
                 results = stage.scan_set.get_result(), stage.published_result
                 scan, max_bytes = self._describe_scan(stage), self._context.config.max_state_bytes
@@ -46,7 +43,7 @@ class RetentionManager:
         ]
         for stage, selection in stages:
             runs = (run for run in selection.runs if any(file.path in stage.lost_paths for file in run.exchange_files))
-            self._select_runs(stage, selection.generation + 1, (*selection.discarded_names, *(r.name for r in runs)))
+            self.select_runs(stage, selection.generation + 1, (*selection.discarded_names, *(r.name for r in runs)))
         return bool(stages)
 
     def build_trim_command(self) -> TrimState:
@@ -54,9 +51,9 @@ class RetentionManager:
         scans = tuple(map(self._describe_scan, stages))
         return TrimState(self._job_id, scans, self._context.now, self._context.config.max_state_bytes)
 
-    def _select_runs(self, stage: RetainedStage, generation: int, discarded_names: tuple[str, ...]) -> None:
+    def select_runs(self, stage: RetainedStage, generation: int, discarded_names: tuple[str, ...]) -> None:
         if stage.requested_generation < generation:
-            stage.requested_generation = generation
+            stage.requested_generation, stage.requested_at = generation, self._context.now
             may_reuse = self._graph.plan.state_policy == "reuse"
             scan = self._describe_scan(stage)
             request = SelectionRequest(

@@ -9,7 +9,6 @@ from partita.model.job import MAX_PRIORITY, JobSpec, TaskManifest, TaskRecord
 from partita.model.status import JobError
 from partita.scheduler.commands import DeleteFiles, SaveCatalog, StopAttempt, WriteCheckpoint
 from partita.scheduler.context import SchedulerContext
-from partita.scheduler.dispatch.prefetching import Prefetcher
 from partita.scheduler.dispatch.speculation import Straggler, is_on_slow_worker
 from partita.scheduler.early_staging import EarlyStaging
 from partita.scheduler.events import FilesChecked
@@ -38,7 +37,6 @@ class JobRun:
         """The job's share of the slots is proportional to this."""
         self.graph = graph
         self.planner = TaskPlanner(spec, graph, requests, context, self._handle_new_tasks)
-        self.prefetcher = Prefetcher(spec, graph, requests, context)
         self.retention = RetentionManager(spec, graph, requests, context)
         self.phase: Literal["running", "reselecting", "committing", "failing"] = "running"
         """After "reselecting", the job is loaded again with other retained runs."""
@@ -58,7 +56,7 @@ class JobRun:
         self.loss_detector = LossDetector(self.spec.job_id, self.graph, requests, context)
         self._bad_files = BadFileCollector(graph)
         self.staging = EarlyStaging(spec, graph.plan.sink, requests, context)
-        self._requests = requests
+        self.requests = requests
         self._context = context
         self._checkpoint = CheckpointBuilder()
         self._slots_missing_since: float | None = None
@@ -151,7 +149,7 @@ class JobRun:
         histogram = task.task_set.histogram
         self._checkpoint.add_record(record, task.task_set.name, histogram.bucket_count if histogram else 0)
         if self._checkpoint.record_count >= self._context.config.checkpoint_record_count:
-            self._requests.issue(WriteCheckpoint(self.spec.job_id, self._checkpoint.build_records()), now)
+            self.requests.issue(WriteCheckpoint(self.spec.job_id, self._checkpoint.build_records()), now)
             self._checkpoint = CheckpointBuilder()
 
     def handle_failure(self, running: RunningAttempt, failure: AttemptFailure) -> None:
@@ -280,7 +278,7 @@ class JobRun:
             task_set = graph.completed_sets.popleft()
             is_last = task_set.kind == "compaction" or task_set in graph.compaction_set.sink_sets
             if not is_last and (paths := graph.release_unneeded_files(task_set)):
-                self._requests.issue(DeleteFiles(self.spec.job_id, tuple(paths)), self._context.now)
+                self.requests.issue(DeleteFiles(self.spec.job_id, tuple(paths)), self._context.now)
             if task_set.kind == "snapshot":
                 self._save_catalog(task_set)
         if graph.needs_refresh:
@@ -291,7 +289,7 @@ class JobRun:
         manifests = sorted(task_set.manifests.items(), key=lambda item: item[0].spec.key_range.start)
         if blocks := [block for _, manifest in manifests if (block := manifest.result.catalog_block)]:
             key = compute_catalog_key(self.graph.plan, task_set.plan_index)
-            self._requests.issue(SaveCatalog(self.spec.job_id, key, blocks), self._context.now)
+            self.requests.issue(SaveCatalog(self.spec.job_id, key, blocks), self._context.now)
 
     def _handle_new_tasks(self) -> None:
         self.progressed_at = self._context.now

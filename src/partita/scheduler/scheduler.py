@@ -10,6 +10,7 @@ from partita.scheduler.commands import Command, ConfirmRecord, ContinueWork, Dis
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.context import SchedulerContext
 from partita.scheduler.dispatch.dispatch import Dispatcher
+from partita.scheduler.dispatch.shared_state import request_selections
 from partita.scheduler.dispatch.workers import Worker, WorkerPool
 from partita.scheduler.graph.task_set import RunningAttempt
 from partita.scheduler.job import Job
@@ -38,6 +39,7 @@ class Scheduler:
             if job.is_idle:
                 self._retire_job(job)
         runs = [job.run for job in self._jobs.values() if job.run is not None and job.run.is_dispatching]
+        request_selections(runs, self._context)
         if isinstance(event, events.TimerFired):
             self._dispatcher.handle_timer(runs)
         if not self._is_continuation_pending:
@@ -45,8 +47,6 @@ class Scheduler:
             if not is_dispatch_complete or any(run.graph.needs_refresh for run in runs):
                 self._is_continuation_pending = True
                 self._context.outbox.append(ContinueWork())
-        if len(runs) == 1:
-            runs[0].prefetcher.send_hints()
         commands = self._context.outbox.copy()
         self._context.outbox.clear()
         return commands

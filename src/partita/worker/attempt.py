@@ -29,6 +29,7 @@ from partita.storage.mount import apply_shared_umask
 from partita.storage.posix import PosixStorage
 from partita.worker.function_failures import describe_call
 from partita.worker.pipe import FailureRaised, RecordCommitted, RunAttempt
+from partita.worker.spill import CACHE_DIRECTORY_NAME
 
 _MAX_DEFECT_LENGTH = 600
 _COMMIT_RETRY_DELAYS = (0.2, 1.0, 5.0)
@@ -76,6 +77,9 @@ class AttemptRunner:
             request.memory_limit_bytes - assignment.function_memory_bytes, request.memory_limit_bytes // 16
         )
         context = TaskContext(job_directory, attempt.attempt_id, memory_bytes, self._spill_directory)
+        if assignment.cache_mode != "bypass":
+            context.cache_directory = self._spill_directory.with_name(CACHE_DIRECTORY_NAME)
+            context.is_cache_writable = assignment.cache_mode == "read_write"
         try:
             result = self._execute_task(request, plan, context)
         except Exception:

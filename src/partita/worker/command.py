@@ -6,6 +6,7 @@ import os
 
 from partita.control.arguments import FROM_PARENT, add_node_arguments, parse_positive_integer, read_storage_directory
 from partita.control.descriptors import raise_descriptor_limit
+from partita.model.assignment import compute_cache_bytes
 from partita.model.errors import UsageError
 from partita.model.units import parse_size
 from partita.worker.launcher import ExecutorLauncher
@@ -35,7 +36,8 @@ def run_command(arguments: argparse.Namespace) -> int:
     if not (os.path.isdir(spill_directory) and os.access(spill_directory, os.W_OK | os.X_OK)):
         raise UsageError(f"--spill-directory {spill_directory} is not a writable directory")
     raise_descriptor_limit()
-    with contextlib.closing(ExecutorLauncher(spill_directory, arguments.log_level)) as launcher:
+    cache_bytes = compute_cache_bytes(slot_count, task_memory_bytes)
+    with contextlib.closing(ExecutorLauncher(spill_directory, cache_bytes, arguments.log_level)) as launcher:
         # Imported only now, so that these imports overlap those of the fork server.
         from partita.control.logs import configure_logging
         from partita.worker.supervisor import run_supervisor

@@ -11,7 +11,6 @@ from pathlib import Path
 
 from partita.duckdb_adapter.function_calls import call_state, interrupt_expired_call
 from partita.execution.read_errors import list_blocked_reads
-from partita.execution.scan.prefetch import InputPrefetcher
 from partita.model.call_record import RECORD_BYTES, STACK_SIGNAL, TIMEOUT_SIGNAL
 from partita.worker.attempt import AttemptRunner
 from partita.worker.pipe import (
@@ -22,6 +21,7 @@ from partita.worker.pipe import (
     encode_message,
     receive_request,
 )
+from partita.worker.prefetch import InputPrefetcher
 
 _PROGRESS_SECONDS = 0.5
 
@@ -38,9 +38,11 @@ class _Executor:
         threading.Thread(target=self._report_progress, daemon=True).start()
         while (request := receive_request(self._connection)) is not None:
             if isinstance(request, StartPrefetch):
-                self._prefetcher.start_copies(request.job_id, request.splits, request.limit_bytes)
+                self._prefetcher.start_reads(request.job_id, request.splits, request.limit_bytes)
             else:
-                with self._prefetcher.pause_copies():
+                if request.assignment.cache_mode != "bypass":
+                    self._prefetcher.stop_reads()  # The tasks for which it was started have begun.
+                with self._prefetcher.pause_reads():
                     self._send_report(self._runner.run_attempt(request))
 
     def _report_progress(self) -> None:

@@ -11,6 +11,7 @@ import shutil
 import signal
 import socket
 import sys
+import time
 import traceback
 from collections.abc import Callable
 from pathlib import Path
@@ -19,8 +20,9 @@ from typing import NoReturn
 from partita.control.logs import configure_logging
 from partita.control.start_up import freeze_new_objects, run_during_block
 from partita.worker.pipe import ExecutorExited, encode_message
-from partita.worker.spill import create_spill_root
+from partita.worker.spill import create_spill_root, trim_read_cache
 
+_CACHE_TRIM_SECONDS = 1.0
 _PR_SET_PDEATHSIG = 1
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
@@ -37,13 +39,19 @@ class _ForkServer:
         self._sockets: dict[int, socket.socket] = {}
         """Each executor's end of its socket, by process id."""
 
-    def serve_requests(self) -> None:
+    def serve_requests(self, cache_bytes: int) -> None:
         signal_reader, signal_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.set_wakeup_fd(signal_writer)
         signal.signal(signal.SIGCHLD, lambda *_: None)
+        trimmed_at = time.monotonic()
         try:
             while True:
-                readable, _, _ = select.select([signal_reader, self._requests.fileno()], [], [])
+                if time.monotonic() - trimmed_at >= _CACHE_TRIM_SECONDS:
+                    trim_read_cache(self._spill_root, cache_bytes)
+                    trimmed_at = time.monotonic()
+                readable, _, _ = select.select([signal_reader, self._requests.fileno()], [], [], _CACHE_TRIM_SECONDS)
+                if not readable:
+                    continue
                 if signal_reader in readable:
                     os.read(signal_reader, 4096)
                     self._reap_executors()
@@ -112,7 +120,7 @@ def main() -> None:
     # A terminal or a service manager signals the whole process group, but the supervisor decides when attempts end.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
-    spill_directory, log_level = sys.argv[1:]
+    spill_directory, cache_bytes, log_level = sys.argv[1:]
     configure_logging(log_level)
     # DuckDB's Arrow buffers come from malloc, which would return each one to the kernel.
     _libc.mallopt(_M_MMAP_THRESHOLD, 32 << 20)
@@ -120,7 +128,7 @@ def main() -> None:
     serve_attempts = _load_executor()
     requests = socket.socket(fileno=0)
     with create_spill_root(Path(spill_directory)) as spill_root:
-        _ForkServer(requests, spill_root, serve_attempts).serve_requests()
+        _ForkServer(requests, spill_root, serve_attempts).serve_requests(int(cache_bytes))
     os._exit(0)  # The supervisor waits for this process, and unloading the libraries is slow.
 
 

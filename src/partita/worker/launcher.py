@@ -18,8 +18,8 @@ _EXECUTOR_ENVIRONMENT = {
 
 
 class ExecutorLauncher:
-    def __init__(self, spill_directory: str, log_level: str) -> None:
-        self._arguments = (spill_directory, log_level)
+    def __init__(self, spill_directory: str, cache_bytes: int, log_level: str) -> None:
+        self._arguments = (spill_directory, str(cache_bytes), log_level)
         self._start_fork_server()
 
     def launch_executor(self, executor_socket: socket.socket, log_descriptor: int, state_descriptor: int) -> None:

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from partita.control.messages import AttemptReport, PrefetchOrder
-from partita.model.assignment import Assignment, Attempt, AttemptFailure, AttemptStall
+from partita.model.assignment import PREFETCH_MEMORY_SHARE, Assignment, Attempt, AttemptFailure, AttemptStall
 from partita.model.errors import PartitaError
 from partita.worker.attempt_monitor import AttemptMonitor
 from partita.worker.blocked_reads import BlockedReads
@@ -114,11 +114,12 @@ class ExecutorPool:
         executor.send_request(RunAttempt(storage_directory, worker_id, assignment, memory_limit_bytes))
 
     def start_prefetch(self, order: PrefetchOrder) -> None:
-        """An executor holds the copies of one order, so each order goes to the one with the oldest."""
+        """An executor works on one order, so each order goes to the one with the oldest."""
         if executors := [executor for executor in (*self._idle, *self._running) if executor.has_started]:
             executor = min(executors, key=lambda executor: executor.prefetch_started_at)
             executor.prefetch_started_at = time.monotonic()
-            executor.send_request(StartPrefetch(order.job_id, order.splits, self._task_memory_bytes // 4))
+            limit_bytes = round(PREFETCH_MEMORY_SHARE * self._task_memory_bytes)
+            executor.send_request(StartPrefetch(order.job_id, order.splits, limit_bytes))
 
     def abort_attempt(self, attempt_id: str, reason: str) -> None:
         for executor, running in list(self._running.items()):

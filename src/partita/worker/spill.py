@@ -1,4 +1,4 @@
-"""The local directory that holds the spill files of one worker's executors."""
+"""The local directory that holds one worker's read cache and the spill files of its executors."""
 
 import contextlib
 import fcntl
@@ -9,6 +9,10 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+CACHE_DIRECTORY_NAME = "read-cache"
+_CACHE_RETENTION_SECONDS = 1800
+_CACHE_DISK_SHARE = 0.5
+"""Of the space that nothing else uses, so the cache shrinks as spill files grow."""
 _PREFIX = "partita-spill-"
 _MIN_ABANDONED_SECONDS = 60
 """Protects a directory that another worker has created but not yet locked."""
@@ -26,7 +30,21 @@ def create_spill_root(parent: Path) -> Iterator[Path]:
         tempfile.TemporaryDirectory(prefix=_PREFIX, dir=parent, ignore_cleanup_errors=True) as name,
         _lock_directory(Path(name), wait=True),
     ):
+        Path(name, CACHE_DIRECTORY_NAME).mkdir(0o700)
         yield Path(name)
+
+
+def trim_read_cache(spill_root: Path, limit_bytes: int) -> None:
+    """Removes the entries that were written first. An executor that has one open is not affected."""
+    with contextlib.suppress(OSError), os.scandir(spill_root / CACHE_DIRECTORY_NAME) as iterator:
+        entries = sorted((entry.stat().st_mtime, entry.stat().st_blocks * 512, entry.path) for entry in iterator)
+        total_bytes = sum(size_bytes for _, size_bytes, _ in entries)
+        max_bytes = min(limit_bytes, _CACHE_DISK_SHARE * (shutil.disk_usage(spill_root).free + total_bytes))
+        for modified_at, size_bytes, path in entries:
+            if total_bytes <= max_bytes and time.time() - modified_at < _CACHE_RETENTION_SECONDS:
+                break
+            os.unlink(path)
+            total_bytes -= size_bytes
 
 
 @contextlib.contextmanager

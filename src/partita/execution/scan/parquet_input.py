@@ -1,9 +1,9 @@
-"""An open Parquet input file, whose bytes come from the read-ahead, a local copy or storage."""
+"""An open Parquet input file, whose bytes come from the read-ahead, the read cache or storage."""
 
 import copy
 import os
 from collections.abc import Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import numpy as np
 import pyarrow as pa
@@ -15,8 +15,8 @@ from partita.execution.parquet.page_selection import PageSelection
 from partita.execution.parquet.pages import ColumnChunk
 from partita.execution.read_errors import repeat_failed_read
 from partita.execution.scan.parquet_file import ParquetFile
-from partita.execution.scan.prefetch import LocalCopy, take_local_copy
 from partita.execution.scan.read_ahead import ReadAhead
+from partita.execution.scan.read_cache import CachedFile
 from partita.execution.scan.snapshot import open_unchanged
 from partita.model.errors import StorageUnavailableError
 from partita.model.task import FileSplit
@@ -36,17 +36,18 @@ class ParquetInput(ParquetFile):
         self.split = split
         self._read_ahead = read_ahead
         self._context = context
-        self._local_copy: LocalCopy | None = None
+        self._cached_file: CachedFile | None = None
         self._is_remote = is_on_network_mount(split.file.path)
         with ExitStack() as own_stack:
             descriptor, footer = repeat_failed_read(split.file.path, lambda: self._open_file(stack or own_stack))
+            if self._is_remote and (directory := context.cache_directory):
+                with suppress(OSError):
+                    self._cached_file = CachedFile(directory, split.file, descriptor, context.is_cache_writable)
         self._descriptor = descriptor if stack else None
         names = {name.lower(): name for name in column_names}
         nodes = [node for node in footer.parse_schema().root.children if node.name.lower() in names]
         leaves = [(names[node.name.lower()], index) for node in nodes for index in node.leaf_indexes]
         super().__init__(split, footer, leaves, context)
-        read_bytes = sum(chunk.end - chunk.start for chunk in self._chunks)
-        self._local_copy = take_local_copy(split, footer, read_bytes, context, stack) if stack else None
 
     def select_pages(self, row_group_index: int, chunk: ColumnChunk, row_indexes: np.ndarray) -> PageSelection | None:
         """A file without a descriptor is opened once for all page headers."""
@@ -77,10 +78,12 @@ class ParquetInput(ParquetFile):
         )
 
     def read_pages(self, start: int, end: int, pages: pa.Buffer) -> pa.Buffer:
-        content = self._local_copy and self._local_copy.read_range(start, end, pages)
-        content = content or repeat_failed_read(
-            self.split.file.path, lambda: self._read_stored_pages(start, end, pages)
-        )
+        if self._cached_file is not None:
+            return self._cached_file.read_pages(start, end, pages, self._read_uncached_pages)
+        return self._read_uncached_pages(start, end, pages)
+
+    def _read_uncached_pages(self, start: int, end: int, pages: pa.Buffer) -> pa.Buffer:
+        content = repeat_failed_read(self.split.file.path, lambda: self._read_stored_pages(start, end, pages))
         self._count_bytes(len(pages if self._is_remote else content))  # Direct I/O transfers whole pages.
         return content
 

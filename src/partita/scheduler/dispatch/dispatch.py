@@ -11,6 +11,9 @@ from partita.model.task import Task
 from partita.scheduler.commands import StartAttempt
 from partita.scheduler.context import SchedulerContext
 from partita.scheduler.dispatch.preemption import preempt_attempts
+from partita.scheduler.dispatch.prefetching import Prefetcher
+from partita.scheduler.dispatch.shares import compute_share_weights
+from partita.scheduler.dispatch.sharing import ReadSharing
 from partita.scheduler.dispatch.speculation import Straggler, find_stragglers, has_duplicate_budget, would_block
 from partita.scheduler.dispatch.workers import Worker
 from partita.scheduler.graph.task_builder import build_task, count_files, list_intermediate_files
@@ -35,46 +38,63 @@ class Dispatcher:
         self._context = context
         self._attempt_numbers = itertools.count()
         self._remaining_budget = 0
+        self._share_weights: dict[JobRun, float] = {}
+        self._sharing = ReadSharing(context)
+        self._prefetcher = Prefetcher(self._sharing, context)
 
     def handle_timer(self, runs: Sequence[JobRun]) -> None:
         context = self._context
         preempt_attempts(runs, context)
+        self._share_weights = compute_share_weights(runs, self._sharing, context.now)
         for run in runs:
             tasks = run.sample_running_tasks(math.ceil(_MAX_INSPECTED_TASK_COUNT / len(runs)))
             run.resizer.inspect_running_tasks(tasks)
+            self._sharing.measure_scans(run, tasks)
             stragglers = find_stragglers(tasks, context.pool, context.now, context.config)
             run.stragglers = [straggler for straggler in stragglers if self._can_duplicate(run, straggler)]
 
     def fill_free_slots(self, runs: Sequence[JobRun]) -> bool:
         """Return False if the event's budget ran out first."""
         self._remaining_budget = _EVENT_BUDGET_FILE_COUNT
+        self._sharing.update_scans(runs)
+        self._prefetcher.send_hints(runs)
         for run in runs:
             self._start_duplicates(run, only_urgent=True)
-        reserved_ids = self._start_queued_tasks(list(runs))
+        reserved_ids: list[str] = []
+        waiting_runs = self._start_queued_tasks(list(runs), reserved_ids, can_wait=True)
+        self._start_queued_tasks(waiting_runs, reserved_ids, can_wait=False)
         for run in runs if not reserved_ids else ():
             self._start_duplicates(run, only_urgent=False)
         return self._remaining_budget > 0
 
-    def _start_queued_tasks(self, runs: list[JobRun]) -> list[str]:
-        """Return the workers whose free slots are reserved for a task that needs more of them."""
+    def _start_queued_tasks(self, runs: list[JobRun], reserved_ids: list[str], can_wait: bool) -> list[JobRun]:
+        """Return the runs that wait for a busy worker's read cache.
+
+        reserved_ids receives the workers whose free slots are reserved for a task that needs more of them.
+        """
         pool, now = self._context.pool, self._context.now
-        reserved_ids: list[str] = []
+        waiting_runs: list[JobRun] = []
         deferred_tasks: list[tuple[JobRun, TaskState]] = []
         while runs and pool.has_free_slot and self._remaining_budget > 0:
-            run = min(runs, key=_compute_share)
-            task = run.graph.peek_ready_task()
-            if task is None or (is_oversized(task) and not run.resizer.can_split):
+            run = min(runs, key=self._compute_share)
+            if (head := run.graph.peek_ready_task()) is None:
                 runs.remove(run)
                 continue
-            task.task_set.dequeue()
+            run, task, worker = self._sharing.choose_task(run, head, runs, reserved_ids)
+            if can_wait and worker is None and self._sharing.should_wait(task):
+                waiting_runs.append(run)
+            if run in waiting_runs or (is_oversized(task) and not run.resizer.can_split):
+                runs.remove(run)
+                continue
+            if is_head := task is task.task_set.peek_ready_task():
+                task.task_set.dequeue()
             if self._postpone_task(run, task):
                 self._remaining_budget -= _ATTEMPT_COST_FILE_COUNT
                 continue
             self._reserve_function_memory(run, task.task_set)
             slot_count = self._get_slot_count(task)
             excluded_ids = [*reserved_ids, *self._list_avoided_ids(task)]
-            worker = pool.active_workers.get(run.prefetcher.get_worker_id(task) or "")
-            if worker is None or worker.free_slot_count < slot_count or worker.worker_id in excluded_ids:
+            if worker is None or worker.free_slot_count < slot_count:
                 worker = pool.choose_worker(slot_count, excluded_ids, now)
             is_too_slow = worker is not None and worker.slow_until > now and self._is_faster_to_wait(run, task)
             if worker is not None and not is_too_slow:
@@ -83,11 +103,15 @@ class Dispatcher:
                     continue
                 reserved_ids.append(worker.worker_id)
             deferred_tasks.append((run, task))
-            if is_too_slow or len(deferred_tasks) % _MAX_DEFERRED_TASK_COUNT == 0:
+            if is_too_slow or not is_head or len(deferred_tasks) % _MAX_DEFERRED_TASK_COUNT == 0:
                 runs.remove(run)
         for run, task in deferred_tasks:
             run.graph.enqueue(task)
-        return reserved_ids
+        return waiting_runs
+
+    def _compute_share(self, run: JobRun) -> tuple[float, float, int]:
+        """Ties go to the higher priority, and then to the job that has waited longest."""
+        return run.busy_slot_count / self._share_weights.get(run, run.weight), -run.weight, run.last_dispatch_number
 
     def _postpone_task(self, run: JobRun, task: TaskState) -> bool:
         """Return False if the task should start now."""
@@ -132,9 +156,10 @@ class Dispatcher:
             return False  # Other jobs hold the other workers.
         statistics, now = task.task_set.statistics, self._context.now
         bytes_per_slot = (statistics.total_bytes - statistics.committed_bytes) / run.busy_slot_count
-        return bytes_per_slot < _ASSUMED_SLOWDOWN_FACTOR * task.spec.size_bytes and any(
-            worker.slow_until <= now for worker in self._context.pool.active_workers.values()
-        )
+        is_short = bytes_per_slot < _ASSUMED_SLOWDOWN_FACTOR * task.spec.size_bytes
+        workers = self._context.pool.active_workers.values()
+        # The other jobs' tasks would follow a shared read to the slow worker.
+        return (is_short or self._sharing.is_shared(task.task_set)) and any(item.slow_until <= now for item in workers)
 
     def is_own_attempt(self, attempt_id: str) -> bool:
         return attempt_id.rpartition("-")[0] == self._attempt_id_prefix
@@ -189,6 +214,7 @@ class Dispatcher:
             run.staging.offer_directory(task, attempt_id),
             run.spec.stall_timeout_seconds,
             _get_function_memory(run, task.task_set),
+            self._sharing.record_start(task, worker),
         )
         running = RunningAttempt(attempt, worker.worker_id, kind, now, now, now)
         self._context.pool.add_attempt(worker, running)
@@ -203,8 +229,3 @@ def _get_function_memory(run: JobRun, task_set: TaskSet) -> int:
 
 def _reads_lost_file(run: JobRun, description: Task) -> bool:
     return not all(run.graph.has_file(file.path) for file in list_intermediate_files(description))
-
-
-def _compute_share(run: JobRun) -> tuple[float, float, int]:
-    """Ties go to the higher priority, and then to the job that has waited longest."""
-    return run.busy_slot_count / run.weight, -run.weight, run.last_dispatch_number

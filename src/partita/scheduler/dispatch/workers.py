@@ -40,6 +40,8 @@ class Worker:
     consecutive_failure_count: int = 0
     committed_attempt_count: int = 0
     failed_attempt_count: int = 0
+    cached_bytes: float = 0.0
+    """An estimate of all that was ever written to its read cache."""
 
     @property
     def state(self) -> Literal["active", "draining", "unhealthy", "quarantined", "unresponsive"]:
@@ -140,7 +142,7 @@ class WorkerPool:
     def choose_worker(self, slot_count: int, excluded_ids: Container[str], now: float) -> Worker | None:
         """The worker of at least slot_count slots with the most free ones, which may still be too few."""
         slow_worker = None
-        for worker in self._iterate_free_workers():
+        for worker in self.iterate_free_workers():
             if worker.slot_count >= slot_count and worker.worker_id not in excluded_ids:
                 if worker.slow_until <= now:
                     return worker
@@ -214,7 +216,7 @@ class WorkerPool:
                 return Stall(self._inactive_since, now, f"no worker is healthy; worker {worker.worker_id}: {reason}")
         return Stall(self._inactive_since, now, "no worker is connected")
 
-    def _iterate_free_workers(self) -> Iterator[Worker]:
+    def iterate_free_workers(self) -> Iterator[Worker]:
         for free_slot_count in sorted(self._workers_by_free_slots, reverse=True):
             yield from self._workers_by_free_slots[free_slot_count].values()
 

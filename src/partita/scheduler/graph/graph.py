@@ -150,7 +150,7 @@ class JobGraph:
         if isinstance(record, TaskSplit):
             task_set.remove_task(task)
             self.split_task_count += 1
-            self.add_tasks(TaskBatch(task_set, decode_children(record.content), task.slot_count))
+            self.add_tasks(TaskBatch(task_set, decode_children(record.content), task))
         elif isinstance(record, TaskManifest) and not task_set.is_outdated(task, record):
             listing = self.listings[task_set.plan_index] if task_set.kind == "snapshot" else ()
             task_set.commit_task(task, share_repeated_values(record, task.spec, listing))
@@ -252,7 +252,7 @@ class JobGraph:
         containers: list[Any] = [*self.listings, self.tasks_by_path, self._saved_records]
         for task_set in self.task_sets:
             task_set.resolved = task_set.result = None
-            containers += [task_set.queue, task_set.tasks, task_set.manifests]
+            containers += [task_set.queue, task_set.tasks_by_key, task_set.tasks, task_set.manifests]
         for container in containers:
             remove_item = container.popitem if isinstance(container, dict) else container.pop
             while container:

@@ -93,11 +93,11 @@ class SourceIndex:
 
     def compute_digest(self, key_range: KeyRange) -> int:
         """Identifies the files of select_row_groups, and their routing keys."""
-        first_index, last_index = self._find_files(key_range)
+        first_index, last_index = self.find_files(key_range)
         return (int(self._digest_sums[last_index]) - int(self._digest_sums[first_index])) % (1 << 64)
 
     def select_row_groups(self, key_range: KeyRange) -> tuple[FileSplit, ...]:
-        first_index, last_index = self._find_files(key_range)
+        first_index, last_index = self.find_files(key_range)
         splits = []
         indexes = self.is_read[first_index:last_index].nonzero()[0] + first_index
         for index, first_key in zip(indexes.tolist(), self.first_keys[indexes].tolist(), strict=True):
@@ -116,6 +116,6 @@ class SourceIndex:
             if (file := self.files[index]).row_groups.count and not file.defect
         )
 
-    def _find_files(self, key_range: KeyRange) -> tuple[int, int]:
+    def find_files(self, key_range: KeyRange) -> tuple[int, int]:
         first_index = int(self.first_keys.searchsorted(key_range.start, "right")) - 1
         return first_index, max(first_index, min(int(self.first_keys.searchsorted(key_range.end)), len(self.files)))

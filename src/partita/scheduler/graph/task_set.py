@@ -2,19 +2,21 @@
 
 from __future__ import annotations
 
+import bisect
 import heapq
 import math
 import sys
 from collections import Counter, deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from operator import attrgetter
 from typing import Literal
 
 import msgspec
 
 from partita.model.assignment import Attempt
 from partita.model.job import TaskManifest
-from partita.model.plan import ExchangeInput, StageInput
+from partita.model.plan import ExchangeInput, KeyRange, StageInput
 from partita.model.status import BucketSummary
 from partita.model.task import TaskMetrics
 from partita.scheduler.graph.indexes import ExchangeIndex
@@ -25,6 +27,8 @@ from partita.scheduler.sizing.profile import BucketHistogram
 
 _NO_METRICS = TaskMetrics()
 _TIMING_SAMPLE_COUNT = 64
+_MAX_FOUND_TASK_COUNT = 1024
+_get_first_key = attrgetter("spec.key_range.start")
 
 
 @dataclass(eq=False, slots=True)
@@ -58,10 +62,14 @@ class TaskState:
     task_set: TaskSet
     task_id: str
     spec: TaskSpec
+    planned_range: KeyRange
+    """That of the layout's task, of which this one may be a piece."""
     generation: int = 0
     attempts: tuple[RunningAttempt, ...] = ()
     wait_reason: Literal["backoff", "split", "bad_file"] | None = None
     is_queued: bool = False
+    is_deferred: bool = False
+    """A worker's read cache holds its input, so other workers take it last."""
     is_replaced: bool = False
     is_in_histogram: bool = False
     is_resizing_tried: bool = False
@@ -101,13 +109,15 @@ QueueEntry = tuple[int, int, str, TaskState]
 class TaskBatch:
     """New tasks of one set. The constructor changes nothing in the set, so it may run as a computation."""
 
-    def __init__(self, task_set: TaskSet, specs: Iterable[TaskSpec], slot_count: int = 1) -> None:
+    def __init__(self, task_set: TaskSet, specs: Iterable[TaskSpec], parent: TaskState | None = None) -> None:
         self.task_set = task_set
         self.tasks: dict[str, TaskState] = {}
         self.queue: list[QueueEntry] = []
         self.total_bytes = self.end = 0
         for spec in specs:
-            task = TaskState(task_set, format_task_id(task_set.name, spec), spec, slot_count=slot_count)
+            task = TaskState(task_set, format_task_id(task_set.name, spec), spec, spec.key_range)
+            if parent is not None:
+                task.planned_range, task.slot_count = parent.planned_range, parent.slot_count
             self.tasks[task.task_id] = task
             self.total_bytes += spec.size_bytes
             self.end = max(self.end, spec.key_range.end)
@@ -117,7 +127,8 @@ class TaskBatch:
 def _push_task(queue: list[QueueEntry], task: TaskState) -> None:
     """The largest task comes first, after the children of splits: they show whether splitting helps."""
     task.is_queued = True
-    heapq.heappush(queue, (-task.spec.split_depth - task.spec.is_resized, -task.spec.size_bytes, task.task_id, task))
+    rank = 1 if task.is_deferred and not task.attempt_count else -task.spec.split_depth - task.spec.is_resized
+    heapq.heappush(queue, (rank, -task.spec.size_bytes, task.task_id, task))
 
 
 @dataclass(eq=False)
@@ -197,6 +208,8 @@ class TaskSet:
     """By lineage, for a stage whose tasks can add to the output of a superseded manifest."""
     tasks: dict[str, TaskState] = field(default_factory=dict)
     """A split task is replaced by its children."""
+    tasks_by_key: list[TaskState] = field(default_factory=list)
+    """Sorted, if the stage scans a source. A split task stays, followed by its children."""
     manifests: dict[TaskState, TaskManifest] = field(default_factory=dict)
     queue: list[QueueEntry] = field(default_factory=list)
     is_marked_ready: bool = False
@@ -255,7 +268,16 @@ class TaskSet:
         file_sets = [task_set for set_input in self.inputs for task_set in set_input.file_sets]
         return [*snapshot_sets, *file_sets, *self.sink_sets]
 
+    def find_tasks(self, key_range: KeyRange) -> list[TaskState]:
+        """Return the first tasks of a scan that overlap key_range. They may include split tasks."""
+        start = max(bisect.bisect_right(self.tasks_by_key, key_range.start, key=_get_first_key) - 1, 0)
+        end = bisect.bisect_left(self.tasks_by_key, key_range.end, key=_get_first_key)
+        return self.tasks_by_key[start : min(end, start + _MAX_FOUND_TASK_COUNT)]
+
     def add_tasks(self, batch: TaskBatch) -> None:
+        if tasks := list(batch.tasks.values()):
+            index = bisect.bisect_right(self.tasks_by_key, _get_first_key(tasks[0]), key=_get_first_key)
+            self.tasks_by_key[index:index] = tasks
         self.is_planned, self.planned_end = True, max(self.planned_end, batch.end)
         self.tasks.update(batch.tasks)
         self.statistics.total_bytes += batch.total_bytes
@@ -300,6 +322,11 @@ class TaskSet:
 
     def dequeue(self) -> None:
         heapq.heappop(self.queue)[-1].is_queued = False
+
+    def defer_head(self) -> None:
+        task = heapq.heappop(self.queue)[-1]
+        task.is_deferred = True
+        _push_task(self.queue, task)
 
     def drop_finished_tasks_from_queue(self) -> None:
         entries, self.queue = self.queue, []

@@ -32,6 +32,9 @@ class RetainedStage:
     """Its files become a run: scan_set, or the set that merges its files with the compacted runs."""
     selection: RunSelection | None = None
     requested_generation: int = -1
+    requested_at: float = 0.0
+    common_file_shares: dict["RetainedStage", float] = field(default_factory=dict)
+    """For the stages of other jobs that were computing the same rows: the share of their files that this one lists."""
     retained_sets: list[TaskSet] = field(default_factory=list)
     compacted_sets: list[TaskSet] = field(default_factory=list)
     """The one of retained_sets that final_set reads, if any."""

@@ -17,13 +17,9 @@ def estimate_stage_seconds(statistics: SetStatistics, now: float) -> float | Non
     return _estimate_task_seconds(statistics, seconds_per_byte, now) / statistics.running_task_count
 
 
-def estimate_job_seconds(run: JobRun, now: float) -> float | None:
+def estimate_slot_seconds(run: JobRun, now: float) -> float | None:
     """A stage without a finished task gets the rate of the measured stage with the most bytes."""
-    task_sets = [
-        task_set
-        for task_set in run.graph.task_sets
-        if task_set.kind == "query" or (task_set.tasks and task_set.kind != "snapshot")
-    ]
+    task_sets = _list_working_sets(run)
     measured = [task_set.statistics for task_set in task_sets if task_set.statistics.timings]
     largest = max(measured, key=lambda statistics: statistics.total_bytes, default=SetStatistics())
     default_rate = _compute_seconds_per_byte(largest.timings)
@@ -36,10 +32,21 @@ def estimate_job_seconds(run: JobRun, now: float) -> float | None:
             task_seconds += _estimate_task_seconds(task_set.statistics, rate, now)
         else:
             task_seconds += default_rate * _estimate_stage_bytes(task_set, run.graph.plan)
+    return task_seconds
+
+
+def estimate_job_seconds(run: JobRun, now: float) -> float | None:
+    if (task_seconds := estimate_slot_seconds(run, now)) is None:
+        return None
+    task_sets = _list_working_sets(run)
     # At the end of a stage few tasks run, but the next stage can use the free slots too.
     running_count = sum(task_set.statistics.running_task_count for task_set in task_sets)
     has_later_stage = any(not task_set.tasks for task_set in task_sets)
     return task_seconds / max(1, running_count + (run.count_free_slots() if has_later_stage else 0))
+
+
+def _list_working_sets(run: JobRun) -> list[TaskSet]:
+    return [item for item in run.graph.task_sets if item.kind == "query" or (item.tasks and item.kind != "snapshot")]
 
 
 def _compute_seconds_per_byte(timings: Collection[tuple[int, float]]) -> float | None:

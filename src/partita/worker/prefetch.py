@@ -1,0 +1,77 @@
+"""Reads the input of a later fetch task into the read cache while the executor is idle (journal/shared-reads.md)."""
+
+import threading
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
+from functools import partial
+from pathlib import Path
+
+from partita.execution.context import TaskContext
+from partita.execution.direct_io import allocate_pages, bypass_page_cache, read_pages
+from partita.execution.parquet.footer import ParquetFooter
+from partita.execution.scan.read_cache import CachedFile
+from partita.execution.scan.snapshot import open_unchanged
+from partita.model.errors import PartitaError
+from partita.model.task import FileSplit
+from partita.storage.file_systems import is_on_network_mount
+from partita.storage.layout import get_job_directory
+from partita.worker.spill import CACHE_DIRECTORY_NAME
+
+_REQUEST_BYTES = 1 << 20
+"""One such request per slot saturates the servers, and delays the reads of running tasks little."""
+_SERVER_BLOCK_BYTES = 64 << 10
+
+
+class InputPrefetcher:
+    """Reads on a thread. A failure only ends the prefetch."""
+
+    def __init__(self, spill_directory: Path) -> None:
+        self._spill_directory = spill_directory
+        self._is_idle = threading.Event()
+        self._is_idle.set()
+        self._is_stopped = threading.Event()
+
+    def start_reads(self, job_id: str, splits: Sequence[FileSplit], limit_bytes: int) -> None:
+        self.stop_reads()
+        context = TaskContext(Path(get_job_directory(job_id)), "", limit_bytes, self._spill_directory)
+        threading.Thread(target=self._read_splits, args=(splits, context, self._is_stopped), daemon=True).start()
+
+    def stop_reads(self) -> None:
+        self._is_stopped.set()
+        self._is_stopped = threading.Event()
+
+    @contextmanager
+    def pause_reads(self) -> Iterator[None]:
+        self._is_idle.clear()
+        yield
+        self._is_idle.set()
+
+    def _read_splits(self, splits: Sequence[FileSplit], context: TaskContext, is_stopped: threading.Event) -> None:
+        directory = self._spill_directory.with_name(CACHE_DIRECTORY_NAME)
+        pages, remaining_bytes = allocate_pages(0, _REQUEST_BYTES), context.memory_limit_bytes
+        with suppress(OSError, PartitaError):
+            for split in (split for split in splits if is_on_network_mount(split.file.path)):
+                with open_unchanged(split.file, context) as (descriptor, footer):
+                    assert footer is not None
+                    bypass_page_cache(descriptor)
+                    file = CachedFile(directory, split.file, descriptor, is_writable=True)
+                    for start in _find_extent(split, footer)[::_REQUEST_BYTES]:
+                        self._is_idle.wait()
+                        if is_stopped.is_set() or remaining_bytes <= 0:
+                            return
+                        file.read_pages(start, start + _REQUEST_BYTES, pages, partial(read_pages, descriptor))
+                        remaining_bytes -= _REQUEST_BYTES
+
+
+def _find_extent(split: FileSplit, footer: ParquetFooter) -> range:
+    """From the split's first row group to the next one. Any other range would be correct too."""
+    metadata = footer.parse_metadata()
+
+    def find_offset(row_group_index: int) -> int:
+        if row_group_index >= metadata.num_row_groups:
+            return split.file.size_bytes - len(footer.content)
+        column = metadata.row_group(row_group_index).column(0)
+        return int(column.dictionary_page_offset or column.data_page_offset)
+
+    start = find_offset(split.row_group_start)
+    return range(start - start % _SERVER_BLOCK_BYTES, find_offset(split.row_group_end))
