@@ -53,16 +53,16 @@ def hash_digests(digests: Digests) -> Digests:
 
 def digest_rows(rows: pa.Table | pa.RecordBatch, column_indexes: Sequence[int] = ()) -> Digests:
     """rows are in transport encoding, and may have string views. column_indexes replace their own."""
-    digests = np.zeros(len(rows), np.uint64)
+    digests, hashes = np.zeros(len(rows), np.uint64), np.empty(len(rows), np.uint64)
     for index, column in zip(column_indexes or range(rows.num_columns), rows.columns, strict=True) if len(rows) else ():
         chunks = column.chunks if isinstance(column, pa.ChunkedArray) else [column]
         if len(chunks) > 1 and (is_view_type(column.type) or column.nbytes <= _MAX_COPIED_CHUNK_BYTES * len(chunks)):
             chunks = [pa.concat_arrays(chunks)]
         parts = [_summarize_values(chunk) for chunk in chunks if len(chunk)]
         factor = np.uint64(xxhash.xxh3_64_intdigest(b"", index) | 1)
-        values = (np.concatenate(parts) if parts[1:] else parts[0]) * factor
-        values >>= 64 - DIGEST_BITS
-        digests += values
+        np.multiply(np.concatenate(parts) if parts[1:] else parts[0], factor, hashes)
+        hashes >>= 64 - DIGEST_BITS
+        digests += hashes
     return digests
 
 

@@ -14,6 +14,7 @@ from partita.execution.arrow.utf8 import validate_utf8
 
 VIEW_TYPES = {pa.large_string(): pa.string_view(), pa.large_binary(): pa.binary_view()}
 _COPY_TYPES = {view_type: copy_type for copy_type, view_type in VIEW_TYPES.items()}
+_VIEW_TYPE_IDS = {view_type.id for view_type in _COPY_TYPES}
 MAX_INLINE_BYTES = 12
 _MIN_USED_FRACTION = 0.25
 """Below this, copying the selected text is cheap, and frees the buffers of the rest."""
@@ -30,7 +31,7 @@ def apply_view_types(schema: pa.Schema, names: Container[str]) -> pa.Schema:
 
 
 def is_view_type(data_type: pa.DataType) -> bool:
-    return bool(pa.types.is_string_view(data_type) or pa.types.is_binary_view(data_type))
+    return data_type.id in _VIEW_TYPE_IDS
 
 
 def get_view_lengths(array: pa.Array) -> np.ndarray:
