@@ -45,10 +45,9 @@ class WrittenRows:
         self._pipeline = pipeline
         self._cursor = pipeline.session.get_cursor("sink")
         fields = self._cursor.get_transport(columns).plain_fields
-        self._columns = {
-            i: c for i, c in enumerate(columns, 1) if c.name in fields and can_pyarrow_write(fields[c.name])
-        }
-        """By number, those whose values Parquet keeps exactly."""
+        self._columns = {i: c for i, c in enumerate(columns) if c.name in fields and can_pyarrow_write(fields[c.name])}
+        """By index, those whose values Parquet keeps exactly."""
+        self._column_count = len(columns)
         self._row_count = 0
         self._samples: list[tuple[int, Tally]] = []
         """The first row of each run of sampled rows, and their hash."""
@@ -75,8 +74,11 @@ class WrittenRows:
 
     def _hash_stored_rows(self, file: OutputFile, descriptor: int, start: int, row_count: int) -> Tally:
         path = self._pipeline.session.file_system.add_file("/", partial(_read_range, descriptor), file.size_bytes)
-        values = ", ".join(f"#{number}" for number in self._columns)
-        query = f"SELECT {values} FROM read_parquet([{{'filename': '{path}'}}]) LIMIT {row_count} OFFSET {start}"
+        values, aliases = (
+            ", ".join(f"c{i}" for i in indexes) for indexes in (self._columns, range(self._column_count))
+        )
+        rows = f"read_parquet([{{'filename': '{path}'}}]) AS stored({aliases})"
+        query = f"SELECT {values} FROM {rows} WHERE file_row_number BETWEEN {start} AND {start + row_count - 1}"
         try:
             return hash_query(self._cursor, query, tuple(self._columns.values()))
         except Exception as error:
