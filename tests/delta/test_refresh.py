@@ -7,7 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable
 
-from partita.model.errors import PermanentTaskError, UnsupportedQueryError
+from partita.model.errors import CorruptRecordError, PermanentTaskError, UnsupportedQueryError
 from partita.storage.delta.vacuum import vacuum_table
 from tests.delta.forms import FUNCTIONS, FUNCTIONS_AS_MACROS
 from tests.support.delta import assert_table_equals
@@ -91,7 +91,7 @@ def test_row_that_the_table_holds_twice_fails_the_refresh(crawl):
     os.link(path, path.with_name(f"copy-{path.name}"))
     lines = (crawl.table_path / f"_delta_log/{0:020}.json").read_text().splitlines()
     (crawl.table_path / f"_delta_log/{1:020}.json").write_text(lines[-1].replace("/part-", "/copy-part-"))
-    with pytest.raises(PermanentTaskError, match="holds a row twice"):
+    with pytest.raises(CorruptRecordError, match="3800 rows, but the query selected 2000"):
         crawl.run_job()
 
 
@@ -158,6 +158,18 @@ def test_row_with_another_carried_value_is_copied_from_the_table(crawl, options)
     assert fetched_counts == {"pages-*.parquet": 0, "table": 18}
     assert get_counts(job.commit()) == ("refresh", 1782, 18, 18)
     assert get_counts(crawl.run_job(options=options)) == ("refresh", 1800, 0, 0)
+
+
+def test_copied_row_reads_one_small_page(crawl):
+    text = "list_transform(range(100), lambda i: md5(url || '/' || i))::VARCHAR"
+    crawl.query = f"SELECT id, {text} AS text, count(*) OVER (PARTITION BY url) AS size FROM {crawl.source}"
+    crawl.run_job()
+    (path,) = crawl.table_path.glob("_data/*/part-*")
+    crawl.write_pages("a", "range(10500, 10501)")
+    job = crawl.plan_job()
+    assert sum(result.metrics.input_bytes for _, result in job.tasks.results) < path.stat().st_size / 10
+    assert get_counts(job.commit()) == ("refresh", 1999, 2, 1)
+    assert_table_equals(crawl.table_path, crawl.query)
 
 
 def test_other_aliases_key_and_text_filter_keep_the_rows(crawl):

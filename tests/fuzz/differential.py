@@ -15,7 +15,7 @@ import msgspec
 
 from partita.client.request import JobRequest
 from partita.client.submission import submit_to_cluster
-from partita.model.errors import PermanentTaskError, UnsupportedQueryError
+from partita.model.errors import PermanentTaskError, PlanningError, UnsupportedQueryError
 from partita.model.plan import BucketedInput, ExchangeInput, FetchInput, Plan, ShardedSink
 from partita.model.settings import JobSettings
 from partita.model.table import TableOptions
@@ -190,7 +190,7 @@ class DifferentialCheck:
         request = JobRequest(script, msgspec.structs.replace(settings, table=TableOptions()), overwrite=True)
         try:
             cluster.run_request(request)
-        except UnsupportedQueryError as error:
+        except PlanningError as error:
             if "Delta" in str(error):
                 return False
             raise

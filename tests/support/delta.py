@@ -6,6 +6,7 @@ from pathlib import Path
 from unittest import mock
 
 import duckdb
+import numpy as np
 import polars as pl
 import pyarrow as pa
 from deltalake import DeltaTable, QueryBuilder
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 
 from partita.duckdb_adapter.script import parse_script
 from partita.model.job import JobHistory, StageLedger
+from partita.model.ledger import STEP_METRICS_TYPE, StepStatus
 from partita.model.settings import JobSettings
 from partita.model.table import TableChange, TableOptions
 from partita.model.task import QueryTask
@@ -65,7 +67,14 @@ class TableJob:
         if history.decisions:
             return history
         ledger = [
-            StageLedger(task.stage_index, "", 1, {}, result.output_row_count)
+            StageLedger(
+                task.stage_index,
+                "",
+                1,
+                {},
+                result.output_row_count,
+                _count_steps(self.plan.stages[task.stage_index], result),
+            )
             for task, result in self.tasks.results
             if isinstance(task, QueryTask)
         ]
@@ -76,6 +85,14 @@ class TableJob:
 
     def publish(self) -> JobHistory:
         return publish_output(self.store, self.spec, self.decide_commit())
+
+
+def _count_steps(stage, result):
+    counts = np.frombuffer(result.step_metrics, STEP_METRICS_TYPE)[:, 0].tolist()
+    return tuple(
+        StepStatus(step.name, tuple(counts[child] for child in step.children), count, 0, 0.0)
+        for step, count in zip(stage.steps, counts, strict=True)
+    )
 
 
 def read_with_deltalake(table_path, version=None) -> pa.Table:

@@ -164,23 +164,19 @@ def _build_join(join: Join, left: Select, right: Select) -> Select:
 
 
 def _build_difference(difference: Difference, left: Select, right: Select) -> Select:
-    """Raises an error if a left row has two matches. A join costs a third of any form that allows repeated keys."""
+    """A join costs a third of any form that allows repeated keys."""
     equalities = [f"{key.left.sql} = {key.right.sql}" for key in difference.keys]
-    left_rows = f"(SELECT *, count(*) OVER () AS left_count FROM {left.format_source()})"
-    right_rows = right.format_source()
+    left_key, right_key, right_rows = difference.keys[0].left.sql, difference.keys[0].right.sql, right.format_source()
     if difference.may_repeat:
         number = f"row_number() OVER (PARTITION BY {format_list(key.right for key in difference.keys)})"
         right_rows = f"(SELECT *, {number} = 1 AS is_first FROM {right_rows})"
-        equalities.append("(left_count > 0) = is_first")
-    join = f"{left_rows} FULL JOIN {right_rows} ON {' AND '.join(equalities)}"
-    error = "error('the table holds a row twice. Run the job again with --full-refresh')"
-    is_unmatched = f"left_count IS NULL OR {difference.keys[0].right.sql} IS NULL"
+        equalities.append(f"({left_key} IS NOT NULL) = is_first")
     group = ", ".join(f"coalesce({key.left.sql}, {key.right.sql})" for key in difference.group_keys)
     results = {result: f"{call.sql} OVER (PARTITION BY {group})" for result, call in difference.group_calls.items()}
     return Select(
         {attribute: attribute.sql for attribute in difference.attributes} | results,
-        f"(SELECT *, count(left_count) OVER () AS joined_count FROM {join})",
-        (f"CASE WHEN left_count < joined_count THEN {error} ELSE {is_unmatched} END",),
+        f"{left.format_source()} FULL JOIN {right_rows} ON {' AND '.join(equalities)}",
+        (f"({left_key} IS NULL OR {right_key} IS NULL)",),
     ).expose_attributes()
 
 

@@ -390,6 +390,8 @@ class ParquetOptions(Record, frozen=True):
     file_size_bytes: int | None = None
     partition_by: tuple[str, ...] = ()
     write_partition_columns: bool = False
+    text_page_bytes: int | None = None
+    """No option of COPY. Long text gets pages of this size, with an offset index."""
 
 
 class _SinkFields(Record, frozen=True):

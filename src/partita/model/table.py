@@ -19,6 +19,7 @@ REJECTED_BY_COLUMN = "__partita_rejected_by"
 """The number of the projection's first filter that the row fails, or 0."""
 REWRITTEN_COLUMN = "rewritten rows"
 """No file has it. Its estimated width sizes the tasks that update the table's files."""
+COMPARISON_STEP_NAME = "compare with the table"
 
 # Values of OutputFile.partition_directory for files without table rows. A hive directory has an equals sign.
 REJECTED_DIRECTORY = "rejected"

@@ -29,7 +29,7 @@ from partita.ir.operators import (
 )
 from partita.model.ledger import PROBE_LIMIT, Bound, Step
 from partita.model.plan import Exchange, ExchangeInput, ExchangeOutput, FanOut, Stage, StageInput
-from partita.model.table import REJECTED_BY_COLUMN
+from partita.model.table import COMPARISON_STEP_NAME, REJECTED_BY_COLUMN
 
 _MAX_DETAIL_LENGTH = 200
 _CAST_CONSTANT = re.compile(r"CAST\(('[^']*'|-?\d+) AS [A-Z ]+(?:\(\d+,\d+\))?\)")
@@ -104,7 +104,7 @@ def name_operator(operator: Operator) -> str:
         case Join():
             return f"{'asof ' if operator.asof_condition else ''}{operator.kind} join"
         case Difference():
-            return "compare with the table"
+            return COMPARISON_STEP_NAME
         case Aggregate():
             return f"{'partial ' if operator.is_partial else ''}{'aggregate' if operator.calls else 'distinct'}"
         case TopK():

@@ -4,8 +4,9 @@ The constants are field ids in the format's parquet.thrift.
 """
 
 import functools
+import itertools
 import json
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 
 import pyarrow as pa
@@ -26,6 +27,8 @@ _CHUNK_OFFSET, _CHUNK_METADATA = 2, 3
 _CHUNK_OFFSET_INDEX = (4, 5)
 _VALUE_COUNT, _UNCOMPRESSED_SIZE, _COMPRESSED_SIZE, _DATA_OFFSET, _DICTIONARY_OFFSET = 5, 6, 7, 9, 11
 _PAGE_OFFSETS = (_DATA_OFFSET, _DICTIONARY_OFFSET)
+_PAGE_LOCATIONS = 0
+"""No field of the format: a ChunkWriter returns its offset index under this id."""
 CODEC_IDS = {"snappy": 1, "zstd": 6}
 _KEY, _VALUE = 1, 2
 _TYPE_DEFINED_ORDER = thrift.decode_struct(b"\x1c\0\0")
@@ -60,6 +63,15 @@ def describe_plain_chunk(
         *map(thrift.encode_int64, (value_count, uncompressed_bytes, size_bytes)),
     ]
     return dict(enumerate(fields, start=1)) | {_DATA_OFFSET: thrift.encode_int64(0)}
+
+
+def describe_page_locations(boundaries: Sequence[tuple[int, int]]) -> thrift.Fields:
+    """boundaries has the file offset and the first row's index of each page, and then of the chunk's end."""
+    locations = [
+        {1: thrift.encode_int64(start), 2: thrift.encode_int32(end - start), 3: thrift.encode_int64(row_index)}
+        for (start, row_index), (end, _) in itertools.pairwise(boundaries)
+    ]
+    return {_PAGE_LOCATIONS: thrift.encode_struct_list(locations)}
 
 
 class FooterEditor:
@@ -124,12 +136,25 @@ class FileAssembler:
     def append_row_group(self, chunk_writers: Iterable[ChunkWriter], row_count: int) -> None:
         """Writes the chunks in schema order, because Spark assigns a row group to a task by its first column."""
         first_offset = self.file.size_bytes
-        chunks = []
+        chunks, page_locations = [], []
         uncompressed_bytes = 0
         for write_chunk in chunk_writers:
             offset, metadata = self.file.size_bytes, write_chunk(self.file)
+            page_locations.append(metadata.pop(_PAGE_LOCATIONS, None))
             chunks.append(_build_chunk(metadata, offset))
             uncompressed_bytes += thrift.decode_integer(metadata[_UNCOMPRESSED_SIZE])
+        size_bytes = self.file.size_bytes - first_offset
+        for chunk, locations in zip(chunks, page_locations, strict=True):
+            if locations:
+                offset, content = self.file.size_bytes, thrift.encode_struct({1: locations})
+                chunk.update(
+                    zip(
+                        _CHUNK_OFFSET_INDEX,
+                        (thrift.encode_int64(offset), thrift.encode_int32(len(content))),
+                        strict=True,
+                    )
+                )
+                self.file.write(content)
         self.row_count += row_count
         self._row_groups.append(
             {
@@ -137,12 +162,12 @@ class FileAssembler:
                 _GROUP_UNCOMPRESSED_SIZE: thrift.encode_int64(uncompressed_bytes),
                 _GROUP_ROW_COUNT: thrift.encode_int64(row_count),
                 _GROUP_OFFSET: thrift.encode_int64(first_offset),
-                _GROUP_SIZE: thrift.encode_int64(self.file.size_bytes - first_offset),
+                _GROUP_SIZE: thrift.encode_int64(size_bytes),
             }
         )
 
     def append_file(self, footer: ParquetFooter, pages: Iterable[bytes]) -> None:
-        """Copies a file that this class wrote. pages are its bytes between the magic number and the footer."""
+        """Copies a file of this class, but no offset index. pages lie between its magic number and its footer."""
         shift_bytes = self.file.size_bytes - len(MAGIC)
         for content in pages:
             self.file.write(content)

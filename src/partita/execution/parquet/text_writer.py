@@ -9,32 +9,37 @@ from partita.execution.arrow.row_sizes import cut_by_size
 from partita.execution.arrow.string_views import get_view_lengths, take_views
 from partita.execution.file_writer import DurableFileWriter
 from partita.execution.parquet import thrift
-from partita.execution.parquet.assembly import describe_plain_chunk
+from partita.execution.parquet.assembly import describe_page_locations, describe_plain_chunk
 from partita.execution.parquet.pages import encode_plain_page_header
 
 _PAGE_BYTES = 4 << 20
 """zstd is 4% faster than with pages of 1 MiB."""
 
 
-def write_text_chunk(name: str, column: pa.ChunkedArray, codec: pa.Codec, file: DurableFileWriter) -> thrift.Fields:
-    """The column is optional and not nested."""
+def write_text_chunk(
+    name: str, column: pa.ChunkedArray, codec: pa.Codec, file: DurableFileWriter, page_bytes: int | None = None
+) -> thrift.Fields:
+    """The column is optional and not nested. With page_bytes, the chunk gets an offset index."""
     first_offset = file.size_bytes
     uncompressed_bytes = 0
-    for row_count, pieces in _list_pages(column.cast(pa.binary_view()).combine_chunks()):
+    boundaries = [(first_offset, 0)]
+    for row_count, pieces in _list_pages(column.cast(pa.binary_view()).combine_chunks(), page_bytes or _PAGE_BYTES):
         values = pieces.cast(pa.large_binary())
         page = values.buffers()[2][: values.total_values_length]
         compressed_page = codec.compress(page)
         file.write(header := encode_plain_page_header(row_count, len(page), len(compressed_page)))
         file.write(compressed_page)
         uncompressed_bytes += len(header) + len(page)
+        boundaries.append((file.size_bytes, boundaries[-1][1] + row_count))
         del values, page, compressed_page  # The next page reuses their memory while it is in the cache.
-    return describe_plain_chunk(name, codec.name, len(column), uncompressed_bytes, file.size_bytes - first_offset)
+    metadata = describe_plain_chunk(name, codec.name, len(column), uncompressed_bytes, file.size_bytes - first_offset)
+    return metadata | (describe_page_locations(boundaries) if page_bytes else {})
 
 
-def _list_pages(values: pa.Array) -> list[tuple[int, pa.Array]]:
+def _list_pages(values: pa.Array, page_bytes: int) -> list[tuple[int, pa.Array]]:
     """Returns each page's row count, and its content as views: the levels, and then each length and value."""
     lengths, is_valid = get_view_lengths(values), values.is_valid().to_numpy(zero_copy_only=False)
-    row_slices = cut_by_size(lengths, _PAGE_BYTES)
+    row_slices = cut_by_size(lengths, page_bytes)
     length_views = np.zeros((len(values), 4), "<i4")
     length_views[:, 0], length_views[:, 1] = 4, lengths  # A view holds a short value itself.
     length_array = pa.Array.from_buffers(values.type, len(values), [None, pa.py_buffer(length_views)])

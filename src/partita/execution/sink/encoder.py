@@ -93,7 +93,13 @@ class Encoder:
         for name in self._text_names:
             if sizes[name] >= thresholds.MIN_OUTPUT_TEXT_VALUE_BYTES * len(table):
                 chunks[name] = [
-                    partial(write_text_chunk, name, table[name], pa.Codec(self._options.compression, self._level))
+                    partial(
+                        write_text_chunk,
+                        name,
+                        table[name],
+                        pa.Codec(self._options.compression, self._level),
+                        page_bytes=self._options.text_page_bytes,
+                    )
                 ]
                 del sizes[name]
         columns = split_file(self._encode_with_pyarrow(table, sizes)) if sizes else []

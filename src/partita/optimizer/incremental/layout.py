@@ -1,5 +1,7 @@
 """Describes how a projection stores its rows, so that the next run can make the same choices or name what changed."""
 
+from msgspec.structs import asdict
+
 from partita.ir.context import PlanContext
 from partita.ir.expressions import Call
 from partita.model.plan import ParquetOptions
@@ -16,7 +18,7 @@ def describe_layout(
     file_parts: dict[str, object] = {
         "the way in which Partita computes values": RESULT_VERSION,
         "a SET statement or the time zone": context.setting_statements,
-        "an option of COPY": options,
+        "an option of COPY": {name: value for name, value in asdict(options).items() if value not in (None, ())},
         "the list of columns": (names, [str(column.type) for column in projection.columns]),
     }
     hidden_types = (bool(projection.origin), bool(projection.carried), [str(m.type) for m in projection.measures])

@@ -58,6 +58,12 @@ class Projection:
         """Whether a stored row with other carried values has every remaining column of a new row."""
         return bool(self.origin and self.carried and self.origin.derived.union(self.carried).issuperset(self.columns))
 
+    @property
+    def expects_copies(self) -> bool:
+        """Whether a carried value is computed, such as a count. That changes in scattered rows every night."""
+        leaves = (node for node in op.walk_operators(self.core) if isinstance(node, op.Scan | op.Constant))
+        return self.can_copy_rows and bool(set(self.carried).difference(*(leaf.outputs for leaf in leaves)))
+
     @cached_property
     def measures(self) -> tuple[Expression, ...]:
         return tuple(measure for item in self.filters for measure in item.measures)

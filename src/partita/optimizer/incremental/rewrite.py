@@ -17,12 +17,14 @@ from partita.ir.expressions import (
     build_cast,
     build_coalesce,
     build_formula,
+    build_infix,
+    build_integer,
     build_not,
     build_null_test,
 )
 from partita.ir.positions import add_scan_position
 from partita.ir.sharing import share_operator, walk_plan
-from partita.ir.types import BOOLEAN, INTEGER, get_fixed_width
+from partita.ir.types import BIGINT, BOOLEAN, INTEGER, get_fixed_width
 from partita.model import thresholds
 from partita.model.plan import Column
 from partita.model.table import (
@@ -183,11 +185,13 @@ def _pair_rows(
     difference: op.Difference, scan: op.Scan, rejected_by: Attribute | None, context: PlanContext
 ) -> tuple[op.Operator, Attribute]:
     """Finds a stale row with the origin of each added row. A rejected one stays, whatever its carried values are."""
-    arguments = (add_scan_position(scan, context)[1], *([rejected_by, difference.keys[0].left] if rejected_by else []))
-    calls = (AggregateCall("max", (argument,), argument.type) for argument in arguments)
+    position = add_scan_position(scan, context)[1]
+    calls = [AggregateCall("max", (position,), position.type)]
+    if rejected_by:
+        is_rejected = build_infix(">", [rejected_by, build_integer(0)])
+        calls = [replace(calls[0], filter=build_not(is_rejected))]
+        calls += [AggregateCall("count", (value,), BIGINT) for value in (position, difference.keys[0].left)]
     difference = replace(difference, group_calls={context.create_attribute("paired", call): call for call in calls})
-    position, *others = difference.group_calls
-    if not others:
-        return difference, position
-    is_unchanged = build_formula("coalesce({0} > 0 AND {1} IS NOT NULL, false)", others, BOOLEAN)
-    return op.Filter(difference, (build_not(is_unchanged),)), position
+    results = list(difference.group_calls)
+    changes = [build_formula("{0} IS NOT NULL OR {1} <> {2}", results, BOOLEAN)] if rejected_by else []
+    return op.filter_operator(difference, changes), results[0]

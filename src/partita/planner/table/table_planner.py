@@ -34,6 +34,8 @@ from partita.storage.posix import PosixStorage
 _FILE_SIZES = (32 << 20, 1 << 30)
 _MIN_FILE_COUNT = 256
 """One task rewrites a file, which must take a small share of the time of a full run."""
+_COPIED_PAGE_BYTES = 32 << 10
+"""A refresh reads one such page for each row whose count has changed (journal/refresh.md)."""
 _TYPICAL_REWRITTEN_SHARE = 0.02
 _PLAIN_PATH = re.compile(r"[\w/.=+:,@~-]+", re.ASCII)
 """If a table's URI has a percent escape, Polars 2.2 silently returns its deleted rows."""
@@ -64,6 +66,7 @@ class TablePlanner:
             self._operation = "append" if self._options.append else "rewrite"
         self._removed_files = self._snapshot.files if self._snapshot and not self._options.append else ()
         self._note = ""
+        self._text_page_bytes: int | None = None
         self._layout: RowLayout | None = None
 
     def plan_rows(self, output: Output) -> Output | None:
@@ -85,6 +88,7 @@ class TablePlanner:
             self._note = query
             return None
         self._layout = query.layout
+        self._text_page_bytes = _COPIED_PAGE_BYTES if query.projection.expects_copies else None
         if not self._removed_files or not (files := self._choose_compared_files(state, query.layout)):
             return build_table_plan(query, None, context)
         self._operation, paths = "refresh", {file.log_path for file in files}
@@ -122,7 +126,7 @@ class TablePlanner:
         if self._removed_files:
             source, listing = describe_table_files(self._storage.directory, self._removed_files)
             plan, listings = replace(plan, sources=(*plan.sources, source)), (*listings, listing)
-        options = replace(plan.sink.options, write_partition_columns=False)
+        options = replace(plan.sink.options, write_partition_columns=False, text_page_bytes=self._text_page_bytes)
         plan = replace(plan, sink=TableSink(**asdict(replace(plan.sink, options=options)), table=table))
         if self._note:
             plan = replace(plan, notes=(*plan.notes, f"No row of the table can be reused: {self._note}"))

@@ -1,15 +1,15 @@
 """Builds the content of a version's directory, with its log entry, from the files that the job's tasks wrote."""
 
-from collections import Counter
 from collections.abc import Sequence
 
 import xxhash
 from msgspec.structs import replace
 
 from partita.model.errors import CorruptRecordError, PlanningError
-from partita.model.job import JobSpec, StageLedger
-from partita.model.plan import ExchangeInput, FetchInput, Plan, Stage, TableSink, TableUpdate
+from partita.model.job import JobSpec
+from partita.model.plan import TableSink, TableUpdate
 from partita.model.table import (
+    COMPARISON_STEP_NAME,
     REJECTED_DIRECTORY,
     DeletionVector,
     TableChange,
@@ -36,8 +36,9 @@ def arrange_version(result: JobResult, commit_id: str) -> StagedContent:
     )
     version = _VersionBuilder(table, commit_id, compared_files, removed_files)
     named_files = {version.add_output_file(file): file for file in output_files if file.row_count}
-    if update := next((stage for stage in plan.stages if stage.strategy == TableUpdate()), None):
-        expected_count = sum(file.row_count for file in compared_files) + _count_difference(update, plan, row_ledger)
+    if any(stage.strategy == TableUpdate() for stage in plan.stages):
+        steps = (step for entry in row_ledger for step in entry.steps if step.name == COMPARISON_STEP_NAME)
+        expected_count = sum(step.input_row_counts[0] for step in steps)
         if (row_count := sum(file.live_row_count for file in version.list_files())) != expected_count:
             reason = f"it accounts for {row_count} rows, but the query selected {expected_count}"
             raise CorruptRecordError(f"the refresh of {spec.output_path}", f"{reason}. Use --full-refresh.")
@@ -57,22 +58,6 @@ def arrange_version(result: JobResult, commit_id: str) -> StagedContent:
 def name_table_file(file: OutputFile, commit_id: str) -> str:
     kind = "rejected" if file.partition_directory == REJECTED_DIRECTORY else "part"
     return f"{kind}-{format_file_stem(file)}{file.tag and '-'}{file.tag}{log.DATA_SUFFIX}"
-
-
-def _count_difference(update: Stage, plan: Plan, row_ledger: Sequence[StageLedger]) -> int:
-    """Returns the rows that the comparison found missing from the table's files, less those that it found stale."""
-    row_counts = Counter[int]()
-    for entry in row_ledger:
-        row_counts[entry.stage_index] += entry.output_row_count
-    producers = {stage.output_exchange_index: index for index, stage in enumerate(plan.stages)}
-
-    def find_producer(stage: Stage) -> int:
-        (item,) = stage.inputs
-        assert isinstance(item, ExchangeInput | FetchInput)
-        return producers[item.exchange_index]
-
-    stale_index = find_producer(update)
-    return row_counts[find_producer(plan.stages[stale_index])] - 2 * row_counts[stale_index]
 
 
 def _check_deleted_rows(table_path: str, table: TableOutput, change: TableChange, max_percent: float) -> None:
