@@ -10,6 +10,7 @@ from pathlib import Path
 import xxhash
 
 from partita.model.errors import UnreadableFileError
+from partita.model.ledger import Tally
 from partita.model.plan import ALL_KEYS, ROUTING_KEY_COUNT, ExchangeInput, FetchInput, KeyRange, Plan
 from partita.model.task import (
     CompactionTask,
@@ -90,7 +91,9 @@ class FakeExecutor:
             return TaskResult(metrics, counts, len(rows), output_files=(file,))
         keyed_rows = [(self._compute_key(index, row), row) for row in rows]
         histogram = _build_histogram(keyed_rows, self.plan.exchanges[index].bucket_count)
-        return TaskResult(metrics, counts, len(rows), (), self._write_rows(keyed_rows, attempt_id), histogram)
+        file_counts = Counter(row // ROWS_PER_ROW_GROUP // self.row_groups_per_file for row in rows if stage.retention)
+        tallies = {index * self.row_groups_per_file: Tally(count) for index, count in file_counts.items()}
+        return TaskResult(metrics, counts, len(rows), (), self._write_rows(keyed_rows, attempt_id), histogram, tallies)
 
     def _compute_key(self, exchange_index: int, row: int) -> int:
         kind = self.plan.exchanges[exchange_index].kind

@@ -1,8 +1,11 @@
 """Jobs over the same files read them about once, through caches that hold a small share of them. Times are modelled."""
 
+import os
+
 import pytest
 from msgspec.structs import replace
 
+from partita.model import thresholds
 from partita.model.plan import ScanInput
 from partita.scheduler.commands import StartAttempt
 from tests.scheduler import plans
@@ -19,6 +22,12 @@ SCENARIOS = {
     "task sizes": ([TimedJob(row_groups_per_task=count, write_cost=0.5) for count in (12, 7, 4)], {}),
     "globs": ([TimedJob(count, first, write_cost=0.5) for count, first in ((240, 0), (200, 1), (150, 89))], {}),
 }
+
+
+@pytest.fixture(autouse=True)
+def omit_fixed_costs(monkeypatch):
+    monkeypatch.setattr(os, "fsync", lambda descriptor: None)
+    monkeypatch.setattr(thresholds, "INPUT_FILE_COST_BYTES", 0)
 
 
 @pytest.mark.parametrize("name", SCENARIOS)

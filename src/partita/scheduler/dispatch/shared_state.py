@@ -16,42 +16,44 @@ _IDLE_TIMEOUT_SECONDS = 30.0
 
 
 def request_selections(runs: Sequence[JobRun], context: SchedulerContext) -> None:
-    """Only a stage that has stopped waiting is awaited, so there is no cycle."""
-    for run in runs:
+    """A job waits only for older jobs of its priority and for those of a higher one, so there is no cycle."""
+    runs = sorted(runs, key=lambda run: -run.weight)
+    for index, run in enumerate(runs):
+        earlier_runs = runs[:index] if run.graph.plan.state_policy == "reuse" else ()
         for stage in run.graph.retained_stages.values():
             is_due = stage.selection is None and stage.requested_generation < 0 and stage.snapshot_set.is_complete
-            if is_due and not (run.graph.plan.state_policy == "reuse" and _should_wait(run, stage, runs, context)):
+            if is_due and not _should_wait(run, stage, earlier_runs, context):
                 stage.common_file_shares.clear()
                 run.retention.select_runs(stage, 0, ())
 
 
-def _should_wait(run: JobRun, stage: RetainedStage, runs: Sequence[JobRun], context: SchedulerContext) -> bool:
+def _should_wait(run: JobRun, stage: RetainedStage, earlier_runs: Sequence[JobRun], context: SchedulerContext) -> bool:
     scan, shares, should_wait = stage.describe_scan(run.graph.plan), stage.common_file_shares, False
-    for other_run in runs:
-        for other in other_run.graph.retained_stages.values():
-            has_begun = other.selection is not None or other.requested_generation >= 0
-            if other_run is run or other_run.weight < run.weight or not has_begun or not other.snapshot_set.is_complete:
-                continue
-            other_scan = other.describe_scan(other_run.graph.plan)
-            if other_scan.fingerprint != scan.fingerprint or shares.get(other, 1.0) < _MIN_COMMON_FILE_SHARE:
+    for other_run in earlier_runs:
+        plan = other_run.graph.plan
+        for stage_index, other in other_run.graph.retained_stages.items():
+            retention, source = plan.stages[stage_index].retention, plan.sources[other.snapshot_set.plan_index]
+            share = shares.get(other, len(scan.source_index.files) / max(source.file_count, 1))
+            if retention is None or retention.fingerprint != scan.fingerprint or share < _MIN_COMMON_FILE_SHARE:
                 continue
             if other.published_result is not None and not other_run.requests.is_pending(PublishRun):
                 if other in shares:
                     return False
-            elif _is_advancing(other, context):
+            elif _is_advancing(other_run, other, context):
                 should_wait = True
-                if other not in shares:
-                    shares[other] = 1.0
-                    compare = partial(_compute_common_share, other_scan.source_index, scan.source_index)
+                if other not in shares and (snapshot := other.snapshot_set.result):
+                    shares[other] = share
+                    compare = partial(_compute_common_share, snapshot.source_index, scan.source_index)
                     run.requests.compute(compare, partial(shares.__setitem__, other))
     return should_wait
 
 
-def _is_advancing(stage: RetainedStage, context: SchedulerContext) -> bool:
-    statistics = stage.scan_set.statistics, stage.final_set.statistics
+def _is_advancing(run: JobRun, stage: RetainedStage, context: SchedulerContext) -> bool:
+    statistics = stage.snapshot_set.statistics, stage.scan_set.statistics, stage.final_set.statistics
     is_running = any(item.running_task_count for item in statistics) or stage.scan_set.is_complete
     timeout_seconds = 2 * context.config.max_task_seconds if is_running else _IDLE_TIMEOUT_SECONDS
-    return context.now - max(stage.requested_at, *(item.finished_at or 0.0 for item in statistics)) < timeout_seconds
+    advanced_at = max(run.started_at, stage.requested_at, *(item.finished_at or 0.0 for item in statistics))
+    return context.now - advanced_at < timeout_seconds
 
 
 def _compute_common_share(index: SourceIndex, other_index: SourceIndex) -> float:

@@ -1,0 +1,53 @@
+"""A job waits for the retained run that an earlier job is computing, but only while that saves time."""
+
+import pytest
+from msgspec.structs import replace
+
+from partita.model.state import Retention
+from tests.scheduler import plans
+
+
+def build_retained_plan(fingerprint="0"):
+    plan = plans.build_shuffle_plan()
+    stages = replace(plan.stages[0], retention=Retention(fingerprint, position_column_index=0)), plan.stages[1]
+    return replace(plan, stages=stages, state_policy="reuse")
+
+
+def has_scanned(cluster, job_id):
+    return any(
+        item.attempt.job_id == job_id and item.task.file_splits["rows"] for item in cluster.list_executed("stage0")
+    )
+
+
+@pytest.mark.parametrize(
+    ("options", "is_shared"),
+    [
+        ({}, True),
+        ({"priority": -1}, True),
+        ({"plan": build_retained_plan("1")}, False),
+        ({"first_file_index": 100}, False),
+        ({"file_count": 3}, False),
+    ],
+)
+def test_only_one_job_scans_common_files(cluster, options, is_shared):
+    cluster.submit_job(build_retained_plan(), "first")
+    cluster.submit_job(**{"plan": build_retained_plan(), "job_id": "second"} | options)
+    cluster.run_to_commit("first")
+    cluster.run_to_commit("second")
+    assert has_scanned(cluster, "second") != is_shared
+    assert cluster.now == 1000
+
+
+@pytest.mark.parametrize(("failure_kind", "max_seconds"), [("permanent", 0), ("storage", 250)])
+def test_next_job_scans_if_the_first_fails_or_stalls(cluster, failure_kind, max_seconds):
+    def end_attempt(start):
+        attempt = start.assignment.attempt
+        if attempt.job_id == "first" and attempt.task_id.startswith("stage0-00000000"):
+            cluster.fail_attempt(start, failure_kind)
+        else:
+            cluster.finish_attempt(start)
+
+    for job_id in ("first", "second", "third"):
+        cluster.submit_job(build_retained_plan(), job_id)
+    assert cluster.run_to_commit("third", end_attempt).wall_seconds <= max_seconds
+    assert has_scanned(cluster, "second") and not has_scanned(cluster, "third")
