@@ -40,6 +40,16 @@ def format_script(quality_threshold: str) -> str:
     return script.replace("quality >= 0.3", f"quality >= {quality_threshold}")
 
 
+def format_combined_script(output_count: int) -> str:
+    """One job that writes the first output_count variants to the subdirectories 0, 1 and so on of its output."""
+    macros, _, statement = format_script(QUALITY_THRESHOLDS[0]).partition("COPY (")
+    query, _, options = statement.rpartition(") TO '{output}'")
+    return f"{macros}CREATE VIEW cleaned AS {query};\n" + "".join(
+        f"COPY (FROM cleaned WHERE quality >= {threshold}) TO '{{output}}/{index}'{options}"
+        for index, threshold in enumerate(QUALITY_THRESHOLDS[:output_count])
+    )
+
+
 def generate_files(directory: Path, crawl: Crawl, blocked_key_count: int, file_indexes: range) -> None:
     """Writes a directory of pages, one blocklist file unless blocked_key_count is 0, and a summary of each."""
     name = f"part-{file_indexes[0]:07d}"

@@ -15,6 +15,7 @@ An OPTION goes to `partita run`, except these:
     cluster=NAME         runs with the same NAME share their storage directory, and so their state and Delta table
     jobs=N, delay=SECONDS
                          run N variants of the job, submitted SECONDS apart
+    outputs=N            write those N variants from one job, which decodes the input once
     FAULT@START[-END]    in seconds: `freeze` stops one chunkserver, `slow` stops it for nine tenths of the time, and
                          `kill` kills the driver, which has a standby, and a tenth of the workers
 """
@@ -71,6 +72,7 @@ class Run:
         self.directory = args.work_directory / parameters.get("cluster", self.job_ids[0])
         self.output_directories = [self.directory / ("table" if self.is_table else name) for name in self.job_ids]
         self.output_directory = self.output_directories[0]
+        self.member_directories = [self.output_directory / str(i) for i in range(int(parameters.get("outputs", 0)))]
         self.is_client = args.role == "client"
         self.is_compute = args.role == "compute"
         self.fault_status: dict[str, Any] = {}
@@ -97,15 +99,14 @@ class Run:
                 self.gather_values()
             fault_thread.join()
         result |= self.fault_status | summarize_usage(self.gather_values((self.args.role, usage)))
+        directories = self.member_directories or self.output_directories
         if self.version != "copy":
-            digests = self.gather_values(
-                list(map(self._compute_digest, self.output_directories)) if self.is_compute else None
-            )
+            digests = self.gather_values(list(map(self._compute_digest, directories)) if self.is_compute else None)
             if self.is_client:
                 actual = list(map(distributed_crawl.add_digests, zip(*digests, strict=True)))
-                result["is_exact"] = actual == self._read_description()["digests"][: len(self.job_ids)]
+                result["is_exact"] = actual == self._read_description()["digests"][: len(directories)]
         with ThreadPoolExecutor(COPY_THREAD_COUNT) as pool:
-            for path in (path for directory in self.output_directories for path in self._select_own_paths(directory)):
+            for path in (path for directory in directories for path in self._select_own_paths(directory)):
                 pool.submit(os.truncate, path, 0)  # MooseFS frees an unlinked file only after minutes.
         return result
 
@@ -246,6 +247,8 @@ class Run:
         job_id = self.job_ids[index]
         script_path = self.directory / f"{job_id}.sql"
         script_path.write_text(distributed_crawl.format_script(distributed_crawl.QUALITY_THRESHOLDS[index]))
+        if self.member_directories:
+            script_path.write_text(distributed_crawl.format_combined_script(len(self.member_directories)))
         variables = (f"--var=data={self.args.data}", f"--var=output={self.output_directories[index]}")
         command = self._build_command(
             "run", str(script_path), *variables, f"--job-id={job_id}", "--json", *self.options
