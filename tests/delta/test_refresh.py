@@ -160,6 +160,7 @@ def test_row_with_another_carried_value_is_copied_from_the_table(crawl, options)
     assert get_counts(crawl.run_job(options=options)) == ("refresh", 1800, 0, 0)
 
 
+@pytest.mark.usefixtures("no_value_check")
 def test_copied_row_reads_one_small_page(crawl):
     text = "list_transform(range(100), lambda i: md5(url || '/' || i))::VARCHAR"
     crawl.query = f"SELECT id, {text} AS text, count(*) OVER (PARTITION BY url) AS size FROM {crawl.source}"

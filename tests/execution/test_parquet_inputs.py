@@ -203,6 +203,7 @@ def test_pyarrow_gets_no_type_that_duckdb_reads_differently(tmp_path, removed_fi
         ("id::SMALLINT > 1000", False, 1.1),
     ],
 )
+@pytest.mark.usefixtures("no_value_check")
 def test_filtered_scan_of_wide_rows(tmp_path, condition, is_bypass_expected, read_share):
     write_with_pyarrow(path := tmp_path / "a.parquet", pa.array([1, 2]))
     text = f"COPY (SELECT value + 1, text FROM '{path}' WHERE {condition}) TO '{tmp_path}/output' (FORMAT parquet)"
@@ -250,4 +251,4 @@ def test_scan_reads_only_the_struct_members_that_it_uses(tmp_path):
     pq.write_table(pa.table({"page": rows}), tmp_path / "a.parquet", 200)
     job = run_script(f"COPY (SELECT page.id FROM '{tmp_path}/a.parquet') TO '{tmp_path}/output' (FORMAT parquet)")
     footer_bytes = pq.read_metadata(tmp_path / "a.parquet").serialized_size
-    assert 0 < sum(result.metrics.input_bytes for _, result in job.results) - footer_bytes < 20 * ROW_COUNT
+    assert 0 < sum(result.metrics.input_bytes for _, result in job.results[1:]) - footer_bytes < 20 * ROW_COUNT

@@ -114,6 +114,7 @@ def test_fetch_reads_concatenated_categoricals_that_overflow_their_index_type(tm
     assert SnapshotSource(tmp_path).fetch(["x"], range(200)) == list(enumerate(values))
 
 
+@pytest.mark.usefixtures("no_value_check")
 def test_fetch_does_not_read_row_groups_without_survivors(tmp_path):
     write_row_groups(tmp_path / "a.parquet", "x", [list(range(10_000)), [7]])
     source = SnapshotSource(tmp_path)

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass
+from functools import cached_property
 
 import pyarrow as pa
 import xxhash
@@ -41,17 +42,23 @@ class Pipeline:
         """Returns the share of the rows whose values are checked. size_bytes is a lower bound on the job's size."""
         for source in self.plan.sources:
             decoded_bytes = source.estimated_row_count * sum(source.estimated_column_widths.values())
-            size_bytes = max(size_bytes, source.estimated_bytes, int(decoded_bytes / _MAX_COMPRESSION_RATIO))
+            # A trial checks the share that the full job would, or its projections would be too high.
+            stored_bytes = source.file_sample.total_bytes if source.file_sample else source.estimated_bytes
+            size_bytes = max(size_bytes, stored_bytes, int(decoded_bytes / _MAX_COMPRESSION_RATIO))
         return max((thresholds.VALUE_CHECK_BYTES / max(size_bytes, 1)) ** 2, 1 / thresholds.MAX_VALUE_CHECK_RATIO)
 
     def is_sampled(self, index: int, size_bytes: int = 0) -> bool:
         """Whether to check the values of the task's row group with this index. The stage's first is always checked."""
         if self.context.memory_failure_count:  # DuckDB's reader may have caused that.
             return False
+        share = 1 if self.is_first_task and not index else self.compute_sample_share(size_bytes)
+        return xxhash.xxh32_intdigest(b"%d" % index, self.task.key_range.start) < share * 2**32
+
+    @cached_property
+    def is_first_task(self) -> bool:
+        """Whether no task with smaller keys gets a row of the stage's input."""
         start, row_counts = self.task.key_range.start, self.task.exchange_row_counts
-        first_keys = [file.key_range.start for files in self.task.exchange_files.values() for file in files]
-        if not index and (
-            not start or (row_counts and not row_counts.preceding and start <= min(first_keys, default=0))
-        ):
-            return True
-        return xxhash.xxh32_intdigest(b"%d" % index, start) < self.compute_sample_share(size_bytes) * 2**32
+        first_keys = (file.key_range.start for files in self.task.exchange_files.values() for file in files)
+        return not start or (
+            row_counts is not None and not row_counts.preceding and start <= min(first_keys, default=0)
+        )

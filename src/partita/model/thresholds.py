@@ -94,6 +94,8 @@ MAX_MERGED_RUN_COUNT = 16
 TALLIED_GROUP_BYTES = 4 << 20
 VALUE_CHECK_BYTES = 128 << 20
 """Up to this size of the largest input, all values are checked. Their share then falls with the square of the size."""
+SPARSE_VALUE_CHECK_BYTES = 16 << 20
+"""From this size of its source, a fetch of few rows checks only as many row groups as its own reads justify."""
 MAX_VALUE_CHECK_RATIO = 1024
 """A large job checks one row group in this many."""
 

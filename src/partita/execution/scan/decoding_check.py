@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Mapping
 
 import numpy as np
+import xxhash
 from msgspec.structs import replace
 
 from partita.duckdb_adapter.scan_sql import ROW_INDEX_BITS, build_scan_sql
@@ -22,6 +23,8 @@ from partita.sources.hive import get_hive_path
 
 _RELATION = "__partita_checked_positions"
 _MAX_SEPARATE_ROW_GROUP_COUNT = 8
+_SPARSE_SHARE = 1 / 4
+_SPARSE_CHECK_SHARE = 1 / 16
 
 
 def check_decoded_rows(
@@ -33,13 +36,20 @@ def check_decoded_rows(
 ) -> Batches:
     """Yields batches. columns are their position column, and then the decoded ones."""
     cursor, budget = pipeline.session.get_cursor("check"), divide_memory(pipeline.context.memory_limit_bytes)
-    checks_all = pipeline.compute_sample_share() >= 1
+    fetched_count = counts.total if (counts := pipeline.task.exchange_row_counts) else source.estimated_row_count
+    is_large = source.estimated_bytes > thresholds.SPARSE_VALUE_CHECK_BYTES
+    is_sparse = is_large and fetched_count < _SPARSE_SHARE * source.estimated_row_count
+    checks_all = not is_sparse and pipeline.compute_sample_share() >= 1
     seen_keys, sampled_keys = set[int](), list[int]()
     actual, positions, pending, pending_bytes = Tally(), [], [], 0
     for batch in batches:
         keys = batch[columns[0].name].to_numpy() >> ROW_INDEX_BITS
         for key in sorted({*np.unique(keys).tolist()} - seen_keys):
             is_affordable = checks_all or len(sampled_keys) < _MAX_SEPARATE_ROW_GROUP_COUNT
+            if is_sparse:  # The check reads whole row groups, so their probability follows the number of fetched rows.
+                row_count = fetched_count if pipeline.is_first_task and not seen_keys else int((keys == key).sum())
+                share = _SPARSE_CHECK_SHARE * row_count / row_groups[key].row_count
+                is_affordable &= xxhash.xxh32_intdigest(b"", key) < share * 2**32
             if is_affordable and pipeline.is_sampled(len(seen_keys)):
                 row_bytes = row_groups[key].estimate_row_sizes(pipeline.context).max()
                 sampled_keys += [key] * bool(budget.can_hold_vector(row_bytes, row_groups[key].row_count))
@@ -60,7 +70,7 @@ def check_decoded_rows(
 
 
 def _register_splits(row_groups: list[RowGroup], keeps_whole_splits: bool, pipeline: Pipeline) -> list[FileSplit]:
-    """Their bytes bypass the read-ahead, and do not count as input."""
+    """Their bytes bypass the read-ahead."""
     splits = []
     for file, items in itertools.groupby(row_groups, lambda item: item.file):
         snapshot = file.split.file

@@ -88,8 +88,7 @@ class ParquetInput(ParquetFile):
         return content
 
     def read_stored_range(self, start: int, end: int) -> pa.Buffer:
-        pages = allocate_pages(start, end)
-        return repeat_failed_read(self.split.file.path, lambda: self._read_stored_pages(start, end, pages))
+        return self._read_unscheduled_range(start, end)
 
     def _read_stored_pages(self, start: int, end: int, pages: pa.Buffer) -> pa.Buffer:
         try:

@@ -115,7 +115,8 @@ class _SnapshotBuilder:
                     os.read(descriptor, 0)  # Fails for a directory, whose files DuckDB would read.
                     return CatalogEntry(path, status, RowGroups.pack([0], [status.size_bytes]))
                 footer = read_footer(descriptor, status.size_bytes, status.size_bytes - self._expected_footer_bytes)
-            self._expected_footer_bytes = 2 * len(footer.content)
+            self._expected_footer_bytes = 2 * (footer_bytes := len(footer.content))
+            self._context.counters.input_bytes += footer_bytes
             self._context.counters.progress_bytes += status.size_bytes
             metadata = footer.parse_metadata()
             groups = [metadata.row_group(index) for index in range(metadata.num_row_groups)]

@@ -214,6 +214,7 @@ class SourceRelation:
         elif self._source.format == "parquet":
             ledger.inputs[self.name] += self.count_view(cursor, key_range)
         elif self._can_recount_text() and self._pipeline.is_sampled(1, _TEXT_COST_RATIO * self._source.estimated_bytes):
+            self._context.counters.input_bytes += sum(split.file.size_bytes for split in self._splits)
             paths = [split.file.path for split in self._pipeline.task.file_splits[self.name]]
             row_counts = cursor.read_table(f"SELECT count(*) FROM {format_reader_call(self._source, paths)}")
             ledger.inputs[self.name] = Tally(row_counts[0][0].as_py())
