@@ -36,9 +36,7 @@ It now runs the real submission code for users who retry.
 | Vacuum ignored the retention period once the entry of the cutoff time had expired (also in 0.4.0) | 10 of 100 | Keep the first checkpoint's tombstones |
 | A repeated removal of an id skipped the fsync that had failed, and power loss restored the id | 1 of 5,000 | Always fsync |
 | The id was removed when a failure was reported, but the client had read only a prefix of a resumed job's history | 1 of about 5,000 | Keep it while the job can commit |
-
-Two reports were false: a job read a table that was then renamed, and created version 0 at the free path. That replaces no rows,
-so the check for lost updates starts at version 1.
+| Comparing the latest version before and after planning missed a remount during one of the planner's two reads of the table | 1 of 10,000 | Also compare the version read with the version replaced |
 
 A Parquet output's precondition is checked in the backup too: with only the check before the rename, seed 331 loses an update.
 A job that loses that race leaves the other job's output in its backup directory. Renaming it back would empty the directory,

@@ -1,13 +1,13 @@
 """Protocol bugs that show that the checker can fail. Each function returns a patch that plants one."""
 
 import dataclasses
-from collections.abc import Callable
-from contextlib import AbstractContextManager, suppress
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager, suppress
 from unittest import mock
 
 import msgspec
 
-from partita.client import submission
+from partita.client import planning, submission
 from partita.model.job import JobHistory, JobSpec, Preconditions, TaskCommit, TaskManifest, TaskSplit
 from partita.scheduler.dispatch.dispatch import Dispatcher
 from partita.scheduler.graph import transitions
@@ -203,8 +203,13 @@ def keep_reported_job() -> Patch:
     return _wrap(unreported_jobs, "_remove_directory", lambda *arguments: None)
 
 
-def ignore_commit_during_planning() -> Patch:
-    return _wrap(committer.delta, "read_table_head", lambda *arguments: "")
+@contextmanager
+def ignore_commit_during_planning() -> Iterator[None]:
+    with (
+        _wrap(committer.delta, "read_table_head", lambda *arguments: ""),
+        _wrap(planning, "_check_read_versions", lambda *arguments: None),
+    ):
+        yield
 
 
 def trust_name_of_expired_entry() -> Patch:

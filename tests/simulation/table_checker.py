@@ -85,7 +85,7 @@ class TableChecker:
         if repeated := Counter(self.jobs[commit_id][0] for commit_id in commit_ids) - self.started_writes:
             raise Violation(f"P2: the writes {sorted(repeated)} were applied twice")
         for version, commit_id in enumerate(commit_ids):
-            if version and self.jobs[commit_id][1] not in (None, version - 1):  # Version 0 replaces no rows.
+            if self.jobs[commit_id][1] not in (None, version - 1):
                 raise Violation(f"P2: version {version} is an update of version {self.jobs[commit_id][1]}")
         return commit_ids
 

@@ -65,7 +65,7 @@ def run_table_writers(world: World) -> None:
     replacements = {
         planning: {
             "plan_job": schedule.plan_job,
-            "resolve_source": lambda *arguments: (SimpleNamespace(table_path=TABLE_PATH), ()),
+            "resolve_source": lambda source, *arguments: (source, ()),
             "generate_job_id": job_ids.__next__,
             "check_permissions": lambda *arguments: None,
         },
@@ -180,8 +180,8 @@ class TableSchedule:
         """Like the planner, it resolves the query's read of its own table before it reads the table as the output."""
         operation, read_version = script.text.split()[0], ""
         if operation != "append":
-            resolve_source(None, "delta_scan", [TABLE_PATH], {})
             read_version = str(max(log.list_versions(script.storage, TABLE_PATH), default=-1))
+            resolve_source(SimpleNamespace(table_path=TABLE_PATH, table_version=int(read_version)), "", [], {})
             self._kernel.sleep(self._random.random() * 0.3)
         snapshot = read_latest_snapshot(script.storage, TABLE_PATH)
         old_files = snapshot.files if snapshot and operation != "append" else ()

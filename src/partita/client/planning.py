@@ -12,6 +12,7 @@ from partita.client.listing_time import convert_listing_times
 from partita.client.permissions import check_permissions, read_output_umask
 from partita.client.request import JobRequest
 from partita.duckdb_adapter.script import Script
+from partita.model.errors import PlanningError
 from partita.model.job import JobSpec, Preconditions
 from partita.model.plan import InputFile, PlannedJob, Source, TableSink
 from partita.model.version import __version__
@@ -55,6 +56,7 @@ def plan_request(storage: PosixStorage, request: JobRequest, script: Script, hea
 def _plan_sources(storage: PosixStorage, request: JobRequest, script: Script) -> tuple[PlannedJob, set[str]]:
     """Also returns the directories of the output that the query reads, even if the optimizer removes their scans."""
     directories: set[str] = set()
+    latest_tables: list[Source] = []
 
     def resolve_and_record(
         connection: duckdb.DuckDBPyConnection, function_name: str, paths: Sequence[str], options: Mapping[str, str]
@@ -63,15 +65,26 @@ def _plan_sources(storage: PosixStorage, request: JobRequest, script: Script) ->
         if source.table_path or (request.overwrite and request.settings.table is None):
             directories.update(file.path.rpartition("/")[0] for file in listing)
         directories.update(filter(None, [source.table_path]))
+        if source.table_path and "version" not in map(str.lower, options):
+            latest_tables.append(source)
         return source, listing
 
     is_shared = read_commit_directory(storage) is None  # A local run removes its storage directory.
     job = plan_job(script, request.settings, resolve_and_record, has_state_directory=is_shared)
     job = convert_listing_times(storage, job)
+    if isinstance(job.plan.sink, TableSink):
+        _check_read_versions(latest_tables, job.plan.sink)
     sink = replace(job.plan.sink, umask=read_output_umask(storage, script.output_path))
     job = replace(job, plan=replace(job.plan, sink=sink, submitter=check_permissions(storage, job)))
     prefix = f"{os.path.realpath(script.output_path)}/"
     return job, {path for path in directories if f"{os.path.realpath(path or '/')}/".startswith(prefix)}
+
+
+def _check_read_versions(sources: Sequence[Source], sink: TableSink) -> None:
+    for source in sources:
+        is_output = os.path.realpath(source.table_path) == os.path.realpath(sink.path)
+        if is_output and source.table_version != sink.table.version - 1:
+            raise PlanningError(f"the table {sink.path} changed during planning. Repeat the command.")
 
 
 def _hash_inputs(job: PlannedJob, own_directories: set[str]) -> str:

@@ -69,7 +69,10 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
         except PlanningError:  # The commit of an in-place update removes its input, and can change its columns.
             if submission := _find_repeated_job(storage, request, script, None, None):
                 return submission
-            raise
+            previous_head, head = head, read_output_head(storage, request, script)
+            if head == previous_head:
+                raise
+            continue
         previous_head, head = head, read_output_head(storage, request, script)
         if head == previous_head:
             break

@@ -167,6 +167,7 @@ class Source(Record, frozen=True):
     call: SourceCall | None = None
     table_path: str = ""
     """The Delta table that the files belong to."""
+    table_version: int = 0
     row_groups_per_file: float = 1.0
     """An estimate."""
     row_group_sample: RowGroupSample | None = None

@@ -64,6 +64,7 @@ def resolve_delta_scan(
         has_detected_types=False,
         row_groups_per_file=estimate.row_groups_per_file,
         table_path=snapshot.path,
+        table_version=snapshot.version,
         max_directory_entry_count=len(listing),
     )
     return source, listing
