@@ -88,7 +88,7 @@ def measure_second_night(crawl: Crawl, new_file_count: int, repeats: int) -> Non
     crawl.prepare_second_night(new_file_count, lambda: crawl.run_job(crawl.table, *DELTA))
     times = defaultdict(list)
     for index in range(repeats):
-        for name, options in (("Parquet", ()), ("new table", DELTA)):
+        for name, options in (("Parquet", ("--no-state",)), ("new table", DELTA)):
             times[name].append(crawl.run_job(crawl.directory / "output", *options)[0])
             shutil.rmtree(crawl.directory / "output")
         if index:

@@ -48,6 +48,7 @@ class ResultModel:
         self._job_directory = job_directory
         self._live_row_counts: dict[str, int] = {}
         self._plan = plan
+        self.sink = plan.sink
         self._scenario = scenario
         self._generator = np.random.default_rng(0)
         self._row_groups: dict[tuple[int, str], RowGroups] = {}

@@ -78,7 +78,11 @@ def plan_scaled_job(
         size_bytes = file_count * scenario.file_bytes
         row_count = source.estimated_row_count * size_bytes // source.estimated_bytes
         source = msgspec.structs.replace(
-            source, file_count=file_count, estimated_bytes=size_bytes, estimated_row_count=row_count
+            source,
+            file_count=file_count,
+            estimated_bytes=size_bytes,
+            estimated_row_count=row_count,
+            row_groups_per_file=scenario.row_groups_per_file,
         )
         version = FileVersion(scenario.file_bytes, 0)
         first_index = (night - 1) * scenario.new_file_count * file_count // scenario.file_count

@@ -16,11 +16,12 @@ from benchmarks.full_scale.scenarios import Scenario
 from partita.control.messages import AttemptReport
 from partita.model.assignment import Assignment, Attempt, AttemptFailure, StagingDirectory
 from partita.model.job import TaskManifest, TaskRecord
+from partita.model.plan import Sink
 from partita.storage import layout
+from partita.storage.committer import get_committer
 from partita.storage.job_store import JobStore
 from partita.storage.posix import PosixStorage
 from partita.storage.records import encode_record
-from partita.storage.staging import name_parquet_file
 from partita.worker import supervisor
 from partita.worker.blocked_reads import BlockedReads
 
@@ -85,7 +86,7 @@ class SyntheticPool:
         store = JobStore(PosixStorage(storage_directory), attempt.job_id, attempt.submission_id)
         try:
             if (record := _commit_manifest(store, manifest)) is manifest and assignment.staging is not None:
-                _link_output_files(store, assignment.staging, manifest)
+                _link_output_files(store, assignment.staging, manifest, self._model.sink)
             self._report_attempt(AttemptReport(attempt, record))
         except FileNotFoundError as error:  # The job has ended.
             self._report_attempt(AttemptReport(attempt, failure=AttemptFailure("storage", str(error))))
@@ -109,11 +110,13 @@ def _commit_manifest(store: JobStore, manifest: TaskManifest) -> TaskRecord:
     return manifest
 
 
-def _link_output_files(store: JobStore, staging: StagingDirectory, manifest: TaskManifest) -> None:
+def _link_output_files(store: JobStore, staging: StagingDirectory, manifest: TaskManifest, sink: Sink) -> None:
     directory = Path(store.storage.resolve_path(store.job_directory))
     for file in manifest.result.output_files:
-        if file.row_count:
-            (directory / staging.path / name_parquet_file(file, staging.commit_id)).hardlink_to(directory / file.path)
+        if file.row_count and not file.file_changes:
+            (directory / staging.path / get_committer(sink).name_file(file, staging.commit_id)).hardlink_to(
+                directory / file.path
+            )
 
 
 def run_workers(

@@ -1,3 +1,4 @@
+import errno
 import inspect
 import os
 import shutil
@@ -11,11 +12,13 @@ from msgspec.structs import replace
 
 import partita
 from partita.client.request import JobRequest
+from partita.model.assignment import AttemptFailure
 from partita.model.errors import PermanentTaskError
 from partita.model.settings import JobSettings
 from partita.model.table import TableOptions
 from partita.scheduler.config import SchedulerConfig
 from partita.storage.garbage_collection import collect_garbage
+from partita.worker.pipe import FailureRaised
 from tests.state.corpus import CLEAN, NEWEST
 from tests.state.nights import run_nights
 from tests.support.cluster import Cluster
@@ -219,6 +222,20 @@ def test_state_is_private_limited_and_collected(corpus):
     assert corpus.list_runs() == [second_run]
     collect_garbage(corpus.cluster.storage, time.time(), retention_seconds=0)
     assert list(corpus.state_directory.iterdir()) == []
+
+
+def test_full_storage_evicts_the_runs_that_the_job_does_not_use(corpus):
+    def run_attempt(request):
+        if other_run.exists() and request.assignment.attempt.task_id.startswith("stage"):
+            return FailureRaised(AttemptFailure("storage", f"cannot write: {os.strerror(errno.ENOSPC)}"))
+        return run_real_attempt(request)
+
+    corpus.run_query(pages="blocklist/*")
+    (other_run,) = corpus.list_runs()
+    corpus.run_query()
+    run_real_attempt = corpus.cluster._runner.run_attempt
+    with mock.patch.object(corpus.cluster._runner, "run_attempt", run_attempt):
+        assert corpus.count_reused_files() == 4
 
 
 def test_full_refresh_replaces_the_runs(corpus):

@@ -25,4 +25,5 @@ def try_trim_state(store: JobStore, command: TrimState) -> None:
         for scan in command.scans:
             remove_superseded_runs(state, store.job_id, scan.fingerprint, scan.list_files())
     with suppress(OSError):
-        state.evict_entries(command.now, DEFAULT_RETENTION_SECONDS, command.max_state_bytes, store.job_id)
+        ended_job_id = store.job_id if command.has_job_ended else ""
+        state.evict_entries(command.now, DEFAULT_RETENTION_SECONDS, command.max_state_bytes, ended_job_id)

@@ -21,23 +21,29 @@ from partita.model.plan import (
     Exchange,
     ExchangeOutput,
     FanOut,
+    Plan,
     ShardedSink,
     SinkGroup,
     SinkOutput,
     StageOutput,
     TableSink,
 )
-from partita.model.task import OutputFile, TaskResult, count_result_rows
+from partita.model.task import MergeTask, OutputFile, QueryTask, TaskResult, count_result_rows
 
 
 def write_stage_output(batches: Batches, output: StageOutput, pipeline: Pipeline) -> TaskResult:
     match output:
         case ExchangeOutput(index):
-            return _write_exchange_output(batches, pipeline.plan.exchanges[index], pipeline)
+            return _write_exchange_output(batches, get_written_exchange(pipeline.plan, index, pipeline.task), pipeline)
         case SinkOutput(index):
             return TaskResult(output_files=_write_sink(batches, index, pipeline))
         case FanOut():
             return write_targets(batches, output, pipeline, write_stage_output)
+
+
+def get_written_exchange(plan: Plan, exchange_index: int, task: QueryTask | MergeTask) -> Exchange:
+    exchange = plan.exchanges[exchange_index]
+    return replace(exchange, compression=exchange.run_compression) if task.writes_run else exchange
 
 
 def _write_exchange_output(batches: Batches, exchange: Exchange, pipeline: Pipeline) -> TaskResult:

@@ -14,7 +14,7 @@ from partita.execution.exchange.writer import write_sorted_rows
 from partita.execution.exchange_input import open_exchange
 from partita.execution.failures import classify_error
 from partita.execution.fetch_reuse import add_superseded_result, find_written_positions
-from partita.execution.outputs import close_ledger, write_stage_output
+from partita.execution.outputs import close_ledger, get_written_exchange, write_stage_output
 from partita.execution.pipeline import Pipeline
 from partita.execution.scan.snapshot import verify_unchanged
 from partita.execution.scan.snapshot_task import snapshot_files
@@ -108,7 +108,7 @@ def _run_query_task(task: QueryTask, plan: Plan, context: TaskContext) -> TaskRe
 
 
 def _run_merge_task(task: MergeTask, plan: Plan, context: TaskContext) -> TaskResult:
-    exchange = plan.exchanges[task.exchange_index]
+    exchange = get_written_exchange(plan, task.exchange_index, task)
     with ExitStack() as stack:
         session = stack.enter_context(open_session(plan, context))
         reader = open_exchange(exchange, task.exchange_files, task.key_range, session, context, stack)

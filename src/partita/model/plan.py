@@ -280,6 +280,8 @@ class Exchange(Record, frozen=True):
     estimated_bytes: int
     hot_key_filter: HotKeyFilter | None = None
     compression: Compression = "none"
+    run_compression: Compression = "none"
+    """For the files that become a retained run."""
     key_count: int = ROUTING_KEY_COUNT
     """The buckets divide this many routing keys. Any greater key counts in the last bucket."""
 

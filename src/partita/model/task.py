@@ -193,6 +193,8 @@ class QueryTask(Record, frozen=True, tag="query"):
     """See TaskContext."""
     exchange_row_counts: ExchangeRowCounts | None = None
     """Set if the stage has one input, an exchange or a fetch."""
+    writes_run: bool = False
+    """The task's exchange file becomes part of a retained run."""
 
 
 class MergeTask(Record, frozen=True, tag="merge"):
@@ -201,6 +203,7 @@ class MergeTask(Record, frozen=True, tag="merge"):
     exchange_index: int
     key_range: KeyRange
     exchange_files: tuple[ExchangeFile, ...]
+    writes_run: bool = False
 
 
 class CompactionTask(Record, frozen=True, tag="compaction"):

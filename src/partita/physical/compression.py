@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from partita.model.plan import Compression, Exchange, Stage
+from partita.model.plan import Compression, Exchange
 from partita.model.settings import JobSettings
 from partita.storage.file_systems import is_on_network_mount
 
@@ -19,12 +19,8 @@ def choose_compression(settings: JobSettings, output_path: str) -> Compression:
     return "zstd" if is_on_network_mount(output_path) else "fast"
 
 
-def compress_exchanges(
-    exchanges: Sequence[Exchange], stages: Sequence[Stage], settings: JobSettings, output_path: str
-) -> tuple[Exchange, ...]:
+def compress_exchanges(exchanges: Sequence[Exchange], settings: JobSettings, output_path: str) -> tuple[Exchange, ...]:
     """A retained run is compressed once and read by many jobs, when the page cache no longer holds it."""
-    compressions = [choose_compression(settings, output_path)] * len(exchanges)
-    for stage in stages:
-        if stage.retention and stage.output_exchange_index is not None and settings.shuffle_compression == "auto":
-            compressions[stage.output_exchange_index] = "zstd"
-    return tuple(replace(item, compression=value) for item, value in zip(exchanges, compressions, strict=True))
+    compression = choose_compression(settings, output_path)
+    run_compression = "zstd" if settings.shuffle_compression == "auto" else compression
+    return tuple(replace(item, compression=compression, run_compression=run_compression) for item in exchanges)

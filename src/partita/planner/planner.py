@@ -260,7 +260,7 @@ def _assemble_job(
     plan = Plan(
         setup_statements=bound.setting_statements,
         sources=tuple(context.sources[index] for index in builder.source_indexes),
-        exchanges=compress_exchanges(builder.exchanges, builder.stages, context.settings, script.output_path),
+        exchanges=compress_exchanges(builder.exchanges, context.settings, script.output_path),
         stages=tuple(builder.stages),
         sink=describe_sink(script, outputs, builder),
         engine_version=duckdb.__version__,

@@ -113,6 +113,7 @@ class TrimState(StorageCommand, frozen=True):
     scans: tuple[RetainedScan, ...]
     now: float
     max_state_bytes: int
+    has_job_ended: bool = True
 
 
 class CommitSplit(StorageCommand, frozen=True):

@@ -1,5 +1,6 @@
 """Has the runs of each retained stage selected, the stage's own run published, and lost runs replaced."""
 
+import os
 from collections.abc import Collection
 
 from partita.model.job import JobSpec
@@ -10,6 +11,7 @@ from partita.scheduler.graph.graph import JobGraph
 from partita.scheduler.graph.retained import RetainedScan
 from partita.scheduler.graph.topology import RetainedStage
 from partita.scheduler.recovery.storage_requests import StorageRequests
+from partita.storage.reserve import NO_SPACE_ERRNOS
 from partita.storage.state.selection import SelectionRequest
 
 
@@ -45,6 +47,14 @@ class RetentionManager:
             runs = (run for run in selection.runs if any(file.path in stage.lost_paths for file in run.exchange_files))
             self.select_runs(stage, selection.generation + 1, (*selection.discarded_names, *(r.name for r in runs)))
         return bool(stages)
+
+    def handle_storage_failure(self, message: str) -> None:
+        """If storage is full, evict all state that no unfinished job uses: a cache must not stall a job."""
+        is_full = any(os.strerror(code) in message for code in NO_SPACE_ERRNOS)
+        if is_full and self._graph.plan.uses_state and not self._requests.is_pending(TrimState):
+            self._requests.issue(
+                TrimState(self._job_id, (), self._context.now, 0, has_job_ended=False), self._context.now
+            )
 
     def build_trim_command(self) -> TrimState:
         stages = (stage for stage in self._graph.retained_stages.values() if stage.final_set.is_complete)

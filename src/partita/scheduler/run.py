@@ -160,6 +160,7 @@ class JobRun:
         if task is not None:
             if failure.kind in ("storage", "intermediate"):
                 self.storage_failures.record_failure(failure.message, self._context.now)
+                self.retention.handle_storage_failure(failure.message)
             self._react_to_failure(task, running, failure)
         if failure.path is None or not self.graph.has_file(failure.path) or not self.is_dispatching:
             return

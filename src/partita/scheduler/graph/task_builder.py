@@ -30,7 +30,7 @@ def build_task(task: TaskState) -> Task:
         row_groups = {file.path: file.row_groups for file in snapshots if file.path in task_set.skipped_files}
         return replace(task_set.build_snapshot_task(key_range), row_groups=row_groups)
     if task_set.kind == "merge":
-        return MergeTask(task_set.plan_index, key_range, select_exchange_files(task, 0))
+        return MergeTask(task_set.plan_index, key_range, select_exchange_files(task, 0), task.task_set.writes_run)
     if task_set.kind == "compaction":
         return CompactionTask(task_set.sink_files[key_range.start : key_range.end])
     file_splits: dict[str, tuple[FileSplit, ...]] = {}
@@ -61,6 +61,7 @@ def build_task(task: TaskState) -> Task:
         suspect_path,
         task.memory_failure_count,
         row_counts,
+        task.task_set.writes_run,
     )
 
 

@@ -202,6 +202,7 @@ class TaskSet:
     is_being_planned: bool = False
     planned_end: int = 0
     """The tasks cover the routing keys below this one. Under a LIMIT, further rounds of tasks may follow."""
+    writes_run: bool = False
     layout_generation: int = 0
     """That of the stage's RunSelection. Another selection leaves other files to scan, and needs other tasks."""
     position_files: dict[str, ExchangeIndex] = field(default_factory=dict)

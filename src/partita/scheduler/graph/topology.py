@@ -65,7 +65,7 @@ def create_task_sets(plan: Plan) -> tuple[list[TaskSet], list[TaskSet], TaskSet]
             file_sets = producer_sets[item.exchange_index] if isinstance(item, ExchangeInput | FetchInput) else []
             task_set.inputs.append(SetInput(item, snapshot_set, file_sets))
         if stage.retention:  # If its merged files were deleted, skipping a bad file would repeat every scan task.
-            task_set.file_state = "retained"
+            task_set.file_state, task_set.writes_run = "retained", True
         if stage.writes_output:
             compaction_set.sink_sets.append(task_set)
         if stage.output_exchange_index is not None:
@@ -156,6 +156,7 @@ def insert_run_set(stage: RetainedStage, plan: Plan, run_merge: RunMerge) -> Tas
         layout_generation=scan_set.layout_generation,
         file_state="retained",
     )
+    scan_set.writes_run, run_set.writes_run = False, True
     if run_merge == "before_consumers":
         _replace_producers(producers, [run_set])
     else:

@@ -84,7 +84,7 @@ class StagePlanner:
     def _plan_run_tasks(self, profile: SizeProfile, file_count: int) -> list[TaskSpec]:
         """Each key of a retained run lies in one file, except that readers must be able to divide a hot key."""
         config, total_bytes, slot_count = self.config, profile.total_bytes, self.capacity.slot_count
-        max_bytes = sizing.grow_task_limit(config.max_task_bytes, total_bytes, config.max_reader_task_count, config)
+        max_bytes = sizing.grow_task_limit(2 * config.max_task_bytes, total_bytes, config.max_reader_task_count, config)
         task_bytes = min(max(total_bytes / slot_count, config.tail_task_bytes), max_bytes)
         task_count = max(math.ceil(total_bytes / task_bytes), 1)
         sizes = [total_bytes / task_count] * task_count
