@@ -119,6 +119,7 @@ class QueryForm:
         self._random = generator
         self._choices = {}
         self._thresholds = {}
+        self.has_changed_part = False
 
     def build_query(self, source, blocklist_path) -> str:
         thresholds = {name: self.choose_threshold(name, values) for name, values in THRESHOLDS.items()}
@@ -142,6 +143,7 @@ class QueryForm:
         return self._thresholds.setdefault(name, self._random.choice(values))
 
     def change_part(self) -> None:
+        self.has_changed_part = True
         self._choices.pop(self._random.choice(list(self._choices)))
 
     def change_threshold(self) -> None:

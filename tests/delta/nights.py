@@ -87,6 +87,8 @@ class NightSequence:
         assert assert_table_equals(self.table_path, expected, setup=FUNCTIONS_AS_MACROS) == change.row_count
         if self._is_unchanged and change.operation == "refresh":
             assert (change.added_row_count, change.deleted_row_count) == (0, 0), change
+        assert self.form.has_changed_part or not change.note.endswith("has changed"), change
+        self.form.has_changed_part = False
         self._is_unchanged = len(set(self._paths)) == len(self._paths)  # Either copy of a row may win a tie.
         snapshot = read_latest_snapshot(PosixStorage(self.table_path), str(self.table_path))
         assert verify_table(snapshot).problems == ()

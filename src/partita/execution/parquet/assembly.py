@@ -127,6 +127,7 @@ class FileAssembler:
         """See OutputFile.geometry_columns."""
         self._schema = thrift.encode_struct_list([])
         self._row_groups: list[thrift.Fields] = []
+        self._indexed_chunks: dict[int, list[tuple[thrift.Fields, thrift.Field | None]]] = {}
         file.write(MAGIC)
 
     def set_schema(self, schema: thrift.Field) -> None:
@@ -143,18 +144,8 @@ class FileAssembler:
             page_locations.append(metadata.pop(_PAGE_LOCATIONS, None))
             chunks.append(_build_chunk(metadata, offset))
             uncompressed_bytes += thrift.decode_integer(metadata[_UNCOMPRESSED_SIZE])
-        size_bytes = self.file.size_bytes - first_offset
-        for chunk, locations in zip(chunks, page_locations, strict=True):
-            if locations:
-                offset, content = self.file.size_bytes, thrift.encode_struct({1: locations})
-                chunk.update(
-                    zip(
-                        _CHUNK_OFFSET_INDEX,
-                        (thrift.encode_int64(offset), thrift.encode_int32(len(content))),
-                        strict=True,
-                    )
-                )
-                self.file.write(content)
+        if any(page_locations):
+            self._indexed_chunks[len(self._row_groups)] = list(zip(chunks, page_locations, strict=True))
         self.row_count += row_count
         self._row_groups.append(
             {
@@ -162,7 +153,7 @@ class FileAssembler:
                 _GROUP_UNCOMPRESSED_SIZE: thrift.encode_int64(uncompressed_bytes),
                 _GROUP_ROW_COUNT: thrift.encode_int64(row_count),
                 _GROUP_OFFSET: thrift.encode_int64(first_offset),
-                _GROUP_SIZE: thrift.encode_int64(size_bytes),
+                _GROUP_SIZE: thrift.encode_int64(self.file.size_bytes - first_offset),
             }
         )
 
@@ -187,6 +178,9 @@ class FileAssembler:
 
     def write_footer(self) -> tuple[ParquetFooter, str]:
         """Also returns a hash of all that determines the names and types of the columns."""
+        for index, chunks in self._indexed_chunks.items():  # arrow-rs reads all offset indexes as one range.
+            columns = [chunk | self._write_offset_index(pages) if pages else chunk for chunk, pages in chunks]
+            self._row_groups[index][_GROUP_COLUMNS] = thrift.encode_struct_list(columns)
         schema = {FILE_SCHEMA: self._schema, **_build_key_values(self.geometry_columns)}
         leaf_count = len(parse_schema(thrift.encode_struct(schema)).root.leaf_indexes)
         metadata = schema | {
@@ -199,6 +193,13 @@ class FileAssembler:
         footer = ParquetFooter.from_serialized_metadata(thrift.encode_struct(metadata))
         self.file.write(footer.content)
         return footer, xxhash.xxh3_64_hexdigest(thrift.encode_struct(schema))
+
+    def _write_offset_index(self, page_locations: thrift.Field) -> thrift.Fields:
+        offset, content = self.file.size_bytes, thrift.encode_struct({1: page_locations})
+        self.file.write(content)
+        return dict(
+            zip(_CHUNK_OFFSET_INDEX, (thrift.encode_int64(offset), thrift.encode_int32(len(content))), strict=True)
+        )
 
 
 def _copy_chunk(content: pa.Buffer, metadata: thrift.Fields, file: DurableFileWriter) -> thrift.Fields:

@@ -18,8 +18,8 @@ from partita.model import thresholds
 
 _MIN_SKIPPED_FRACTION = 0.15
 _SAMPLE_PAGE_COUNT = 3
-_PAGE_LOCATIONS = 1
-_OFFSET, _FIRST_ROW_INDEX = 1, 3
+_PAGE_LOCATION_FIELDS = b"\x16\x15\x16"
+"""The offset, size and first row index of a page."""
 _HeaderReader = Callable[[int], PageHeader]
 _Boundaries = list[tuple[int, int]]
 """The file offset and the index of the first row of each data page."""
@@ -67,8 +67,8 @@ def verify_row_count(read_range: RangeReader, chunk: ColumnChunk, header: PageHe
 
 
 def _parse_offset_index(content: bytes) -> _Boundaries:
-    locations = thrift.decode_struct_list(thrift.decode_struct(content)[_PAGE_LOCATIONS])
-    return [(thrift.decode_integer(item[_OFFSET]), thrift.decode_integer(item[_FIRST_ROW_INDEX])) for item in locations]
+    offsets, _, first_rows = thrift.decode_integer_table(content, _PAGE_LOCATION_FIELDS).T.tolist()
+    return list(zip(offsets, first_rows, strict=True))
 
 
 def _walk_headers(
@@ -97,7 +97,7 @@ def _build_selection(
     read_header: _HeaderReader, chunk: ColumnChunk, boundaries: _Boundaries, row_indexes: np.ndarray
 ) -> PageSelection | None:
     """Raises ValueError if a header contradicts boundaries."""
-    offsets, first_rows = np.array([*boundaries, (chunk.end, chunk.row_count)], np.int64).T
+    offsets, first_rows = np.vstack([boundaries, (chunk.end, chunk.row_count)]).T
     row_counts = np.diff(first_rows)
     if first_rows[0] or row_counts.min() < 0 or offsets[0] < chunk.start or np.diff(offsets).min() <= 0:
         raise ValueError("the page boundaries do not ascend")

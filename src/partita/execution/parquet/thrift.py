@@ -6,6 +6,8 @@ All other values stay encoded, so fields of a later Parquet version are kept.
 from collections.abc import Sequence
 from typing import NamedTuple
 
+import numpy as np
+
 _TRUE, _FALSE, _BYTE, _I16, _I32, _I64, _DOUBLE, _BINARY, _LIST = range(1, 10)
 _STRUCT = 12
 _FIXED_SIZES = {_TRUE: 1, _FALSE: 1, _BYTE: 1, _DOUBLE: 8}
@@ -45,6 +47,19 @@ def decode_struct_list(field: Field) -> list[Fields]:
         fields, offset = read_struct(field.content, offset)
         structs.append(fields)
     return structs
+
+
+def decode_integer_table(content: bytes, field_headers: bytes) -> np.ndarray:
+    """Decodes a struct's first field, a list of structs of non-negative integers that all have field_headers."""
+    _, count, offset = _read_list_header(content, 1)
+    data = np.frombuffer(content, np.uint8, offset=offset).astype(np.int64)
+    starts = np.flatnonzero(np.append(True, data[:-1] < 128))
+    shifts = 7 * (np.arange(len(data)) - np.repeat(starts, np.diff(starts, append=len(data))))
+    width = 2 * len(field_headers) + 1
+    table = np.add.reduceat((data & 127) << shifts, starts)[: count * width].reshape(count, width)
+    if content[0] != 1 << 4 | _LIST or (table[:, ::2] != [*field_headers, 0]).any():
+        raise ValueError("the list's structs have other fields")
+    return np.asarray(table[:, 1::2] >> 1)
 
 
 def encode_struct_field(fields: Fields) -> Field:

@@ -242,6 +242,10 @@ class SelectedPages(ParquetFile):
         file = replace(source.file, size_bytes=self._offsets[-1] + len(footer.content), row_groups=row_groups)
         chunk = selection.chunk
         super().__init__(FileSplit(file, 0, 1, 0), footer, [(chunk.column_name, chunk.leaf_index)], context)
+        # The text reader spends more time on a small page than PyArrow does.
+        self._chunks[0].is_text &= (
+            self._chunks[0].decoded_bytes >= len(selection.headers) * thresholds.MIN_DECODED_PAGE_BYTES
+        )
 
     def _schedule_streams(self, streams: list[list[range]], tag: int | None = None) -> None:
         """The source file schedules the pages."""
