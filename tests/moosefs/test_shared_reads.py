@@ -31,4 +31,4 @@ def test_three_jobs_read_the_input_less_than_twice_while_a_fourth_fails(
     stages = [stage for report in reports for stage in report["stages"] if stage["name"] == "stage0"]
     assert sum(stage["input_row_count"] > 0 for stage in stages) == 1
     input_bytes = sum(path.stat().st_size for path in data_directory.glob("pages/*.parquet"))
-    assert sum(report["input_bytes"] for report in reports) < 2 * input_bytes
+    assert input_bytes < sum(report["input_bytes"] for report in reports) < 2 * input_bytes

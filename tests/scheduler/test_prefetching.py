@@ -29,6 +29,7 @@ def test_each_slot_runs_the_fetch_task_whose_input_it_was_asked_to_copy(tmp_path
     assert sorted(hints.values()) == list("abbbcc")
     assert {item.assignment.task.file_splits["rows"]: item.worker_id for item in starts[:6]} == hints
     assert [item.assignment.cache_mode for item in starts] == ["read"] * 6 + ["bypass"] * (len(starts) - 6)
+    assert [item for item in starts if item.assignment.is_prefetched] == starts[:6]
 
 
 @pytest.mark.parametrize("options", [{"is_storage_remote": False}, {"position_bytes": 100}])

@@ -39,6 +39,7 @@ class TaskContext:
     cache_directory: Path | None = None
     """The worker's read cache, if the attempt uses it."""
     is_cache_writable: bool = False
+    counts_cache_hits: bool = False
     memory_failure_count: int = 0
     """The number of earlier attempts on these rows that ran out of memory. Each makes decoded batches smaller."""
     has_repeated_map_keys: bool = False

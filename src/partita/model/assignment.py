@@ -50,6 +50,8 @@ class Assignment(Record, frozen=True):
     function_memory_bytes: int = 0
     """The part of the attempt's memory that is left to Python functions."""
     cache_mode: CacheMode = "bypass"
+    is_prefetched: bool = False
+    """The read cache was filled for this task, so its hits count as the job's input_bytes."""
 
 
 ByteRange = tuple[int, int]

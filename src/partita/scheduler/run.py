@@ -242,7 +242,7 @@ class JobRun:
         return stall._replace(observed_at=stall.since) if stall and self.loss_detector.is_verdict_pending else stall
 
     def count_free_slots(self) -> int:
-        return sum(worker.free_slot_count for worker in self._context.pool.active_workers.values())
+        return self._context.pool.count_free_slots()
 
     def find_slot_stall(self) -> Stall | None:
         """Nothing runs, because a task needs more slots than any active worker has."""

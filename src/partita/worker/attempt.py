@@ -80,6 +80,7 @@ class AttemptRunner:
         if assignment.cache_mode != "bypass":
             context.cache_directory = self._spill_directory.with_name(CACHE_DIRECTORY_NAME)
             context.is_cache_writable = assignment.cache_mode == "read_write"
+            context.counts_cache_hits = assignment.is_prefetched
         try:
             result = self._execute_task(request, plan, context)
         except Exception:

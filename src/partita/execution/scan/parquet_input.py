@@ -78,17 +78,23 @@ class ParquetInput(ParquetFile):
         )
 
     def read_pages(self, start: int, end: int, pages: pa.Buffer) -> pa.Buffer:
-        if self._cached_file is not None:
+        if self._cached_file is None:
+            return self._read_uncached_pages(start, end, pages)
+        if not self._context.counts_cache_hits:
             return self._cached_file.read_pages(start, end, pages, self._read_uncached_pages)
-        return self._read_uncached_pages(start, end, pages)
+        self._count_bytes(len(pages))
+        return self._cached_file.read_pages(start, end, pages, self._read_with_retries)
 
     def _read_uncached_pages(self, start: int, end: int, pages: pa.Buffer) -> pa.Buffer:
-        content = repeat_failed_read(self.split.file.path, lambda: self._read_stored_pages(start, end, pages))
+        content = self._read_with_retries(start, end, pages)
         self._count_bytes(len(pages if self._is_remote else content))  # Direct I/O transfers whole pages.
         return content
 
     def read_stored_range(self, start: int, end: int) -> pa.Buffer:
         return self._read_unscheduled_range(start, end)
+
+    def _read_with_retries(self, start: int, end: int, pages: pa.Buffer) -> pa.Buffer:
+        return repeat_failed_read(self.split.file.path, lambda: self._read_stored_pages(start, end, pages))
 
     def _read_stored_pages(self, start: int, end: int, pages: pa.Buffer) -> pa.Buffer:
         try:

@@ -60,20 +60,15 @@ class Dispatcher:
         self._prefetcher.send_hints(runs)
         for run in runs:
             self._start_duplicates(run, only_urgent=True)
-        reserved_ids: list[str] = []
-        waiting_runs = self._start_queued_tasks(list(runs), reserved_ids, can_wait=True)
-        self._start_queued_tasks(waiting_runs, reserved_ids, can_wait=False)
+        reserved_ids = self._start_queued_tasks(list(runs))
         for run in runs if not reserved_ids else ():
             self._start_duplicates(run, only_urgent=False)
         return self._remaining_budget > 0
 
-    def _start_queued_tasks(self, runs: list[JobRun], reserved_ids: list[str], can_wait: bool) -> list[JobRun]:
-        """Return the runs that wait for a busy worker's read cache.
-
-        reserved_ids receives the workers whose free slots are reserved for a task that needs more of them.
-        """
+    def _start_queued_tasks(self, runs: list[JobRun]) -> list[str]:
+        """Return the workers whose free slots are reserved for a task that needs more of them."""
         pool, now = self._context.pool, self._context.now
-        waiting_runs: list[JobRun] = []
+        reserved_ids: list[str] = []
         deferred_tasks: list[tuple[JobRun, TaskState]] = []
         while runs and pool.has_free_slot and self._remaining_budget > 0:
             run = min(runs, key=self._compute_share)
@@ -81,9 +76,9 @@ class Dispatcher:
                 runs.remove(run)
                 continue
             run, task, worker = self._sharing.choose_task(run, head, runs, reserved_ids)
-            if can_wait and worker is None and self._sharing.should_wait(task):
-                waiting_runs.append(run)
-            if run in waiting_runs or (is_oversized(task) and not run.resizer.can_split):
+            if (worker is None and self._sharing.should_wait(task)) or (
+                is_oversized(task) and not run.resizer.can_split
+            ):
                 runs.remove(run)
                 continue
             if is_head := task is task.task_set.peek_ready_task():
@@ -107,7 +102,7 @@ class Dispatcher:
                 runs.remove(run)
         for run, task in deferred_tasks:
             run.graph.enqueue(task)
-        return waiting_runs
+        return reserved_ids
 
     def _compute_share(self, run: JobRun) -> tuple[float, float, int]:
         """Ties go to the higher priority, and then to the job that has waited longest."""
@@ -215,6 +210,7 @@ class Dispatcher:
             run.spec.stall_timeout_seconds,
             _get_function_memory(run, task.task_set),
             self._sharing.record_start(task, worker),
+            self._prefetcher.is_prefetched(task),
         )
         running = RunningAttempt(attempt, worker.worker_id, kind, now, now, now)
         self._context.pool.add_attempt(worker, running)

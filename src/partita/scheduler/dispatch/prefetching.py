@@ -11,7 +11,7 @@ from partita.scheduler.context import SchedulerContext
 from partita.scheduler.dispatch.scans import Scan
 from partita.scheduler.dispatch.sharing import ReadSharing
 from partita.scheduler.dispatch.workers import Worker
-from partita.scheduler.graph.task_set import TaskSet
+from partita.scheduler.graph.task_set import TaskSet, TaskState
 from partita.scheduler.graph.transitions import InputResults, resolve_set
 from partita.scheduler.run import JobRun
 from partita.scheduler.sizing.stage_planner import StagePlanner
@@ -29,6 +29,10 @@ class Prefetcher:
         self._context = context
         self._unsent_hints: deque[tuple[str, Scan, KeyRange, Worker]] = deque()
 
+    def is_prefetched(self, task: TaskState) -> bool:
+        scan = self._sharing.scans.get(task.task_set)
+        return scan is not None and task.planned_range in scan.prefetched_ranges
+
     def send_hints(self, runs: Sequence[JobRun]) -> None:
         """Only if all jobs will read these bytes and none has begun to: any other job would keep storage busy."""
         for scan, run in self._sharing.runs.items():
@@ -43,6 +47,7 @@ class Prefetcher:
             job_id, scan, key_range, worker = self._unsent_hints.popleft()
             if scan in self._sharing.runs and not scan.task_set.is_planned:
                 self._sharing.record_read(scan, key_range, worker, PREFETCH_MEMORY_SHARE * worker.task_memory_bytes)
+                scan.prefetched_ranges.add(key_range)
                 splits = scan.files.index.select_row_groups(key_range)
                 self._context.outbox.append(PrefetchInput(worker.worker_id, job_id, splits))
 

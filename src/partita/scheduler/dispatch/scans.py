@@ -114,6 +114,7 @@ class Scan:
         self.seconds_per_byte = math.inf
         """Slot time per stored byte of the source."""
         self.is_prefetched = False
+        self.prefetched_ranges: set[KeyRange] = set()
         self.waiting_since: float | None = None
         """Since then, only busy workers have held the input of the queued tasks."""
         self._pool = pool

@@ -98,7 +98,7 @@ class ReadSharing:
         if found := scan.find_cached_task(reserved_ids, now):
             return Choice(run, found[0], found[1].worker)
         head, worker = _peek_uncached_task(scan) or head, self._context.pool.choose_worker(1, reserved_ids, now)
-        if worker is None or not scan.peers:
+        if worker is None or not scan.peers or head.is_deferred:
             return Choice(run, head)
         # A late job first reads what earlier jobs still need, and afterwards what they have passed.
         earlier_peers = [peer for peer in scan.peers if _get_start_time(peer) < _get_start_time(scan)]
@@ -111,12 +111,15 @@ class ReadSharing:
         return Choice(run, head)
 
     def should_wait(self, task: TaskState) -> bool:
-        """Whether a busy worker holds the task's input, so that other jobs should get the free slots first."""
+        """Whether a busy worker holds the task's input, and the task should wait for it."""
         scan = self.scans.get(task.task_set)
         if scan is None or task.attempt_count or not scan.is_cached(task):
             return False
         scan.waiting_since = scan.waiting_since or self._context.now
-        return self._context.now - scan.waiting_since < _MAX_WORKER_WAIT_SECONDS
+        is_overdue = self._context.now - scan.waiting_since >= _MAX_WORKER_WAIT_SECONDS
+        # While half of the slots are busy, storage probably is too, and a second read would only delay them.
+        busy_slot_count = sum(run.busy_slot_count for run in self._unindexed_sets)
+        return not is_overdue and self._context.pool.count_free_slots() < busy_slot_count
 
     def record_start(self, task: TaskState, worker: Worker) -> CacheMode:
         """With the cache, a retry could confirm a cached fault, and a duplicate make a healthy worker look slow."""
@@ -151,7 +154,7 @@ class ReadSharing:
 
         Jobs cut their tasks at different row groups, so each end of a worker's sequence of reads is read twice.
         """
-        if (head := _peek_uncached_task(scan)) is None:
+        if (head := _peek_uncached_task(scan)) is None or head.is_deferred:
             return []
         tasks, queue = [], scan.task_set.queue
         if (reads := self._reads.get(worker)) and (last := scan.files.translate_range(*reads[-1][:2])):

@@ -101,6 +101,9 @@ class WorkerPool:
     def has_free_slot(self) -> bool:
         return bool(self._workers_by_free_slots)
 
+    def count_free_slots(self) -> int:
+        return sum(count * len(workers) for count, workers in self._workers_by_free_slots.items())
+
     def add_worker(self, worker: Worker) -> None:
         self.workers[worker.worker_id] = worker
         self.lost_workers.pop(worker.worker_id, None)
