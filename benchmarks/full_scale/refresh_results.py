@@ -61,6 +61,13 @@ class RefreshModel(ResultModel):
         is_stale = stage.output_exchange_index == self._stale_input.exchange_index
         return stale_count if is_stale else input_counts[0] - stale_count
 
+    def _count_selected_rows(self, task: QueryTask, input_counts: dict[str, int], row_count: int) -> int:
+        """Over all stages, this sums to the stored rows, plus the added ones, less the stale ones."""
+        if len(input_counts) > 1:
+            return list(input_counts.values())[-1] - row_count
+        is_stale = self._plan.stages[task.stage_index].output_exchange_index == self._stale_input.exchange_index
+        return 0 if task.file_splits or is_stale else 2 * row_count
+
     def _get_position_range(self, exchange_index: int) -> KeyRange:
         if exchange_index == self._stale_input.exchange_index:
             return KeyRange(0, self._plan.sources[self._stale_input.source_index].file_count)

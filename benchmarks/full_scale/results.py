@@ -92,6 +92,9 @@ class ResultModel:
     def _count_output_rows(self, task: QueryTask, input_counts: list[int]) -> int:
         return int(input_counts[0] * (_SURVIVOR_SHARE if len(input_counts) > 1 else 1))
 
+    def _count_selected_rows(self, task: QueryTask, input_counts: dict[str, int], row_count: int) -> int:
+        return 0
+
     def _get_position_range(self, exchange_index: int) -> KeyRange:
         return KeyRange(0, self._scenario.file_count * self._scenario.row_groups_per_file)
 
@@ -138,6 +141,9 @@ class ResultModel:
             replace(metrics, shuffle_write_bytes=file.size_bytes),
             input_counts,
             row_count,
+            step_metrics=np.array(
+                [self._count_selected_rows(task, input_counts, row_count), *[0] * 7], "<i8"
+            ).tobytes(),
             exchange_file=file,
             histogram=encode_histogram(sizes.astype(np.int64), {}),
             file_tallies={key: Tally(count) for key, count in _count_scanned_rows(task).items()}

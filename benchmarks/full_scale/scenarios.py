@@ -10,14 +10,17 @@ import msgspec
 from partita import __version__
 from partita.duckdb_adapter.script import parse_script
 from partita.model.job import JobSpec
+from partita.model.ledger import Step
 from partita.model.plan import FileVersion, PlannedJob
 from partita.model.settings import JobSettings
-from partita.model.table import TableOptions
+from partita.model.table import COMPARISON_STEP_NAME, TableOptions
 from partita.planner.planner import plan_job
 from partita.sources.resolve import resolve_source
 from partita.storage.submission import build_job_spec
 
 _PAGE_FILES_PER_BLOCKLIST_FILE = 100
+_STEPS = (Step("selected rows", (), (0,)), Step(COMPARISON_STEP_NAME, (0,), (0,)))
+"""Invented rows have no fingerprints, so the ledger keeps only the count that the commit of a refresh checks."""
 _EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
 
 
@@ -95,6 +98,8 @@ def plan_scaled_job(
     planned_job = plan_job(
         parse_script(script), settings, resolve_scaled_source, has_state_directory=scenario.night_count > 1
     )
-    stages = tuple(msgspec.structs.replace(stage, steps=()) for stage in planned_job.plan.stages)  # No row exists.
+    stages = tuple(
+        msgspec.structs.replace(stage, steps=() if stage.writes_output else _STEPS) for stage in planned_job.plan.stages
+    )
     planned_job = PlannedJob(msgspec.structs.replace(planned_job.plan, stages=stages), planned_job.listings)
     return build_job_spec(job_id, script, settings, planned_job, partita_version=__version__), planned_job

@@ -21,12 +21,8 @@ def remove_superseded_runs(state: StateStore, job_id: str, fingerprint: str, lis
     runs = read_runs(state, fingerprint)
     needed_entries = {match.run.entry for match in match_runs(runs, listed)}
     for run in runs:
-        if not (
-            run.entry in needed_entries
-            or _covers_other_files(state, run, listed)
-            or state.is_used_by_other_job(run.entry, job_id)
-        ):
-            state.remove_entry(run.entry)
+        if run.entry not in needed_entries and not _covers_other_files(state, run, listed):
+            state.remove_unless_used(run.entry, job_id)
 
 
 @translate_storage_errors()

@@ -84,7 +84,7 @@ def publish_run(
     for entry in state.list_entries(prefix):
         if entry.key == key:
             return
-        state.remove_entry(entry)  # One of its files was lost, or it covers a bad file.
+        state.remove_unless_used(entry, store.job_id)  # One of its files was lost, or it covers a bad file.
     inputs = msgspec.msgpack.encode(([file.path for file in files], [file.size_bytes for file in files]))
     linked_sizes = {f"{store.job_directory}/{file.path}": file.size_bytes for file in manifest.exchange_files}
     contents = {_MANIFEST_NAME: content, _INPUTS_NAME: zlib.compress(inputs, 1)}

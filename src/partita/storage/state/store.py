@@ -80,9 +80,6 @@ class StateStore:
                 with suppress(FileNotFoundError):
                     self.storage.remove_file(entry.get_path(name))
 
-    def is_used_by_other_job(self, entry: StateEntry, job_id: str) -> bool:
-        return any(is_open and name != _JOB_MARKER_PREFIX + job_id for name, is_open in self._list_job_markers(entry))
-
     def remove_entry(self, entry: StateEntry) -> int:
         """Return the number of removed files. The entry may be absent."""
         removed = entry if entry.key == _REMOVED_KEY else self._name_entry(_REMOVED_KEY, entry.size_bytes)
@@ -90,6 +87,18 @@ class StateStore:
             with suppress(FileNotFoundError):
                 self.storage.rename(entry.get_path(), removed.get_path())
         return remove_tree(self.storage, removed.get_path())
+
+    def remove_unless_used(self, entry: StateEntry, ignored_job_id: str) -> int:
+        """Like remove_entry, but keep an entry that another unfinished job has marked."""
+        if self._is_used(entry, ignored_job_id):
+            return 0
+        removed = self._name_entry(_REMOVED_KEY, entry.size_bytes)
+        with suppress(FileNotFoundError):
+            self.storage.rename(entry.get_path(), removed.get_path())
+            if self._is_used(removed, ignored_job_id):  # No job can mark it after the rename.
+                self.storage.rename(removed.get_path(), entry.get_path())
+                return 0
+        return self.remove_entry(removed)
 
     def remove_unpublished_entries(self) -> None:
         """Remove what interrupted publications and removals left behind. A running publication then fails."""
@@ -113,13 +122,17 @@ class StateStore:
         kept_bytes = file_count = 0
         for idle_seconds, entry in sorted(filter(None, usages)):
             is_idle = max(idle_seconds, 0.0) >= idle_limits.get(entry.key, max_idle_seconds)
-            if is_idle or (
-                kept_bytes + entry.size_bytes > max_bytes and not self.is_used_by_other_job(entry, ended_job_id)
-            ):
+            if is_idle:
                 file_count += self.remove_entry(entry)
+            elif kept_bytes + entry.size_bytes > max_bytes:
+                file_count += self.remove_unless_used(entry, ended_job_id)
             else:
                 kept_bytes += entry.size_bytes
         return file_count
+
+    def _is_used(self, entry: StateEntry, ignored_job_id: str) -> bool:
+        markers = self._list_job_markers(entry)
+        return any(is_job_open and name != _JOB_MARKER_PREFIX + ignored_job_id for name, is_job_open in markers)
 
     def _list_job_markers(self, entry: StateEntry) -> list[tuple[str, bool]]:
         """Return each name, and whether its job still has a job directory."""
