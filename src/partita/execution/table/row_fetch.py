@@ -13,7 +13,7 @@ from partita.duckdb_adapter.scan_sql import ROW_INDEX_BITS
 from partita.execution.arrow.batches import concatenate_batches
 from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.table.file_reader import TableFileReader
-from partita.model.plan import POSITION_COLUMN, FetchInput
+from partita.model.plan import POSITION_COLUMN, FetchInput, KeyRange
 from partita.model.task import FileSplit
 from partita.sources.delta_scan import build_reader_options
 
@@ -43,7 +43,10 @@ def fetch_table_rows(
         batch = batch.append_column(POSITION_COLUMN, pa.array(positions, pa.uint64()))
         with reader.translate_errors(file), ExitStack() as stack:
             split = FileSplit(snapshot, 0, snapshot.row_groups.count, 0)
-            for result in fetch_file(iter([batch]), split, dataclasses.replace(pipeline, plan=plan, stack=stack)):
+            task = replace(pipeline.task, key_range=KeyRange(file_index, file_index + 1))  # It seeds the value check.
+            for result in fetch_file(
+                iter([batch]), split, dataclasses.replace(pipeline, task=task, plan=plan, stack=stack)
+            ):
                 yield result.drop_columns(POSITION_COLUMN)
 
 

@@ -60,9 +60,13 @@ class Projection:
 
     @property
     def expects_copies(self) -> bool:
-        """Whether a carried value is computed, such as a count. That changes in scattered rows every night."""
-        leaves = (node for node in op.walk_operators(self.core) if isinstance(node, op.Scan | op.Constant))
-        return self.can_copy_rows and bool(set(self.carried).difference(*(leaf.outputs for leaf in leaves)))
+        """Whether a carried value depends on a group of rows, as a count does. It changes in scattered rows."""
+        nodes = list(op.walk_operators(self.core))
+        definitions = {
+            a: value for node in nodes if isinstance(node, op.Project) for a, value in node.definitions.items()
+        }
+        stored = (node.outputs for node in nodes if isinstance(node, op.Scan | op.Constant))
+        return self.can_copy_rows and bool(set(list_inputs(self.carried, definitions)).difference(*stored))
 
     @cached_property
     def measures(self) -> tuple[Expression, ...]:
