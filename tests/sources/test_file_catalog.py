@@ -13,6 +13,7 @@ from partita.execution.scan.content_check import ContentChecker
 from partita.model import thresholds
 from partita.model.errors import PermanentTaskError
 from partita.model.settings import JobSettings
+from partita.sources import input_files
 from tests.support.in_process_cluster import InProcessCluster
 
 FILE_COUNT = 20
@@ -192,3 +193,70 @@ def test_job_with_a_large_listing_resumes_after_a_file_is_restored(large_workspa
     large_workspace.write_file("07", 7)
     job.resume()
     assert large_workspace.run_job(job) == list(range(20))
+
+
+@pytest.fixture
+def whole_second_times(monkeypatch):
+    """As on MooseFS and Lustre. The test starts at the beginning of a second."""
+
+    def truncate_times(function):
+        def read_status(*arguments, **options):
+            status_type, (values, fields) = function(*arguments, **options).__reduce__()
+            return status_type(values, fields | {k: fields[k] // 10**9 * 10**9 for k in ("st_mtime_ns", "st_ctime_ns")})
+
+        return read_status
+
+    for name in ("stat", "lstat", "fstat"):
+        monkeypatch.setattr(os, name, truncate_times(getattr(os, name)))
+    time.sleep(1 + CLOCK_TICK_SECONDS - time.time() % 1)
+
+
+def move_row_to_new_file(workspace, value):
+    path = workspace.get_path(f"{value:02}")
+    pq.write_table(pq.read_table(path).slice(0, 0), path)
+    workspace.write_file(f"{value:02}a", value)
+
+
+def test_large_listing_separates_changes_within_one_second(large_workspace, whole_second_times):
+    job = large_workspace.submit_query()
+    move_row_to_new_file(large_workspace, 7)
+    with pytest.raises(PermanentTaskError, match="changed after the job started"):
+        large_workspace.run_job(job)
+    large_workspace.write_file("05", 5)
+    assert large_workspace.run_query() == list(range(20))
+
+
+def change_after_each_expansion(monkeypatch, change_input):
+    expand_path, indexes = input_files.expand_path, iter(range(100))
+
+    def expand_and_change(*arguments):
+        expansion = expand_path(*arguments)
+        change_input(next(indexes))
+        time.sleep(CLOCK_TICK_SECONDS)
+        return expansion
+
+    monkeypatch.setattr(input_files, "expand_path", expand_and_change)
+
+
+@pytest.mark.parametrize("value", [7, 9], ids=["unsampled", "sampled"])
+@pytest.mark.parametrize("expansion_index", [0, 1])
+def test_rewrite_during_a_large_listing_loses_no_row(large_workspace, monkeypatch, value, expansion_index):
+    change_after_each_expansion(
+        monkeypatch, lambda index: index == expansion_index and move_row_to_new_file(large_workspace, value)
+    )
+    if (value, expansion_index) == (7, 1):
+        with pytest.raises(PermanentTaskError, match="changed after the job started"):
+            large_workspace.run_query()
+    else:
+        assert large_workspace.run_query() == list(range(20))
+
+
+def test_large_listing_accepts_continually_added_files(large_workspace, monkeypatch):
+    expand_path, values = input_files.expand_path, iter(range(FILE_COUNT, 100))
+
+    def add_file_and_expand(*arguments):
+        large_workspace.write_file(f"05-{(value := next(values))}", value)
+        return expand_path(*arguments)
+
+    monkeypatch.setattr(input_files, "expand_path", add_file_and_expand)
+    assert large_workspace.run_query() == list(range(next(values)))

@@ -2,13 +2,14 @@
 
 import os
 from collections.abc import Mapping, Sequence
+from functools import partial
 
 import duckdb
 import msgspec
 import xxhash
 from msgspec.structs import replace
 
-from partita.client.listing_time import convert_listing_times
+from partita.client.listing_time import read_listing_time
 from partita.client.permissions import check_permissions, read_output_umask
 from partita.client.request import JobRequest
 from partita.duckdb_adapter.script import Script
@@ -61,7 +62,7 @@ def _plan_sources(storage: PosixStorage, request: JobRequest, script: Script) ->
     def resolve_and_record(
         connection: duckdb.DuckDBPyConnection, function_name: str, paths: Sequence[str], options: Mapping[str, str]
     ) -> tuple[Source, tuple[InputFile, ...]]:
-        source, listing = resolve_source(connection, function_name, paths, options)
+        source, listing = resolve_source(connection, function_name, paths, options, partial(read_listing_time, storage))
         if source.table_path or (request.overwrite and request.settings.table is None):
             directories.update(file.path.rpartition("/")[0] for file in listing)
         directories.update(filter(None, [source.table_path]))
@@ -71,7 +72,6 @@ def _plan_sources(storage: PosixStorage, request: JobRequest, script: Script) ->
 
     is_shared = read_commit_directory(storage) is None  # A local run removes its storage directory.
     job = plan_job(script, request.settings, resolve_and_record, has_state_directory=is_shared)
-    job = convert_listing_times(storage, job)
     if isinstance(job.plan.sink, TableSink):
         _check_read_versions(latest_tables, job.plan.sink)
     sink = replace(job.plan.sink, umask=read_output_umask(storage, script.output_path))

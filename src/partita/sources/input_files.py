@@ -7,26 +7,32 @@ sample, and the snapshot tasks compare the change times of the others with the t
 import itertools
 import os
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from functools import partial
 
 from msgspec.structs import replace
 
 from partita.duckdb_adapter.variables import PLACEHOLDER
 from partita.model import thresholds
 from partita.model.errors import PlanningError
-from partita.model.plan import InputFile
+from partita.model.plan import FileStatus, InputFile
 from partita.sources.errors import ReplacedInputError, UnstableListingError, translate_os_error
 from partita.sources.listing import expand_path
 from partita.sources.manifests import CommittedFile, find_committed_files
-from partita.sources.versions import get_directory_prefix, read_directory_inodes, read_file_statuses
+from partita.sources.versions import get_directory_prefix, read_file_statuses
 from partita.sources.work_files import refuse_work_files
 from partita.storage.interface import translate_storage_errors
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
 
 _RETRY_DELAYS_SECONDS = (0.1, 0.5, 1.5)
 _SAMPLE_FILE_COUNT = 128
+_MAX_TIMESTAMP_RESOLUTION_SECONDS = 2
+
+ListingClock = Callable[[Sequence[str], float], int]
+"""Takes file paths and a value of time.monotonic. Returns nanoseconds on the clock of their file service, or 0 if it
+cannot be read. A change before that value has no later change time, and a change after the call has a later one."""
 
 
 @dataclass(frozen=True)
@@ -41,13 +47,49 @@ class Listing:
     max_directory_entry_count: int
 
 
-def list_input_files(file_format: str, patterns: Sequence[str], allows_empty_pattern: bool = False) -> Listing:
-    """Starts again if a directory or file disappears meanwhile."""
+@dataclass
+class _Matches:
+    """The names that all patterns of a reader call match."""
+
+    spelled_paths: list[str] = field(default_factory=list)
+    paths: list[str] = field(default_factory=list)
+    """The same, absolute."""
+    directories: set[str] = field(default_factory=set)
+    """Those that were listed or hold a path. Each is absolute and ends in a slash."""
+    committed_by_path: dict[str, CommittedFile] = field(default_factory=dict)
+    max_entry_count: int = 0
+    has_only_globs: bool = True
+
+    def read_statuses(self, paths: Sequence[str]) -> dict[str, FileStatus]:
+        entry_paths = [path.rstrip("/") or "/." for path in paths]
+        statuses = read_file_statuses(entry_paths, self.max_entry_count, trusts_directories=self.has_only_globs)
+        if None in statuses:
+            raise UnstableListingError(paths[statuses.index(None)].removeprefix(f"{os.getcwd()}/"), "disappeared")
+        return dict(zip(paths, filter(None, statuses), strict=True))
+
+
+def list_input_files(
+    file_format: str,
+    patterns: Sequence[str],
+    allows_empty_pattern: bool = False,
+    read_clock: ListingClock | None = None,
+) -> Listing:
+    """Starts again if a directory or file disappears meanwhile. A listing that a job will read needs read_clock."""
+    match_patterns = partial(_match_patterns, file_format, patterns, allows_empty_pattern)
+
+    def list_once() -> Listing:
+        try:
+            return _build_listing(match_patterns, read_clock)
+        except FileNotFoundError as error:
+            raise UnstableListingError(error.filename or patterns[0], "disappeared") from error
+        except OSError as error:
+            raise translate_os_error(patterns[0], error) from error
+
     for delay_seconds in _RETRY_DELAYS_SECONDS:
         with suppress(UnstableListingError, ReplacedInputError):
-            return _list_once(file_format, patterns, allows_empty_pattern)
+            return list_once()
         time.sleep(delay_seconds)
-    return _list_once(file_format, patterns, allows_empty_pattern)
+    return list_once()
 
 
 @translate_storage_errors()
@@ -63,51 +105,55 @@ def add_versions(files: Sequence[InputFile]) -> tuple[InputFile, ...]:
     )
 
 
-def _list_once(file_format: str, patterns: Sequence[str], allows_empty_pattern: bool) -> Listing:
-    paths: list[str] = []
-    directories: list[str] = []
-    committed_by_path: dict[str, CommittedFile] = {}
-    max_entry_count, has_only_globs = len(patterns), True
-    try:
-        for pattern in patterns:
-            expansion = expand_path(pattern, file_format, OUTPUT_MANIFEST_NAME)
-            refuse_work_files(expansion)
-            committed_by_path |= find_committed_files(expansion) if file_format == "parquet" else {}
-            if not expansion.paths and not allows_empty_pattern:
-                raise _build_no_match_error(pattern)
-            paths += expansion.paths
-            has_only_globs &= expansion.glob is not None
-            directories += expansion.names_by_directory
-            max_entry_count = max(max_entry_count, expansion.max_entry_count)
-        if not paths:
-            raise _build_no_match_error(patterns[0])
-        _refuse_undecodable_names(paths)
-        directory = os.path.join(os.getcwd(), "")
-        absolute_paths = [path if path.startswith("/") else directory + path for path in paths]
-        is_large = len(paths) > thresholds.MAX_VERSIONED_FILE_COUNT
-        listed_ns = time.time_ns() if is_large else 0
-        inodes = read_directory_inodes(os.path.join(directory, path) for path in directories if is_large)
-        sample = _sample_paths(absolute_paths) if is_large else absolute_paths
-        found_statuses = read_file_statuses(sample, max_entry_count, trusts_directories=has_only_globs)
-        statuses = dict(zip(sample, found_statuses, strict=True))
-        for path in (path for path, value in (statuses | inodes).items() if not value):
-            raise UnstableListingError(path.removeprefix(directory), "disappeared")
-    except FileNotFoundError as error:
-        raise UnstableListingError(error.filename or patterns[0], "disappeared") from error
-    except OSError as error:
-        raise translate_os_error(patterns[0], error) from error
-    committed_files = list(map(committed_by_path.get, paths))
+def _match_patterns(file_format: str, patterns: Sequence[str], allows_empty_pattern: bool) -> _Matches:
+    matches, directory = _Matches(max_entry_count=len(patterns)), os.path.join(os.getcwd(), "")
+    for pattern in patterns:
+        expansion = expand_path(pattern, file_format, OUTPUT_MANIFEST_NAME)
+        refuse_work_files(expansion)
+        matches.committed_by_path |= find_committed_files(expansion) if file_format == "parquet" else {}
+        if not expansion.paths and not allows_empty_pattern:
+            raise _build_no_match_error(pattern)
+        matches.spelled_paths += expansion.paths
+        matches.has_only_globs &= expansion.glob is not None
+        for path in (*expansion.names_by_directory, *expansion.listed_directories):
+            matches.directories.add(os.path.join(directory, path))
+        matches.max_entry_count = max(matches.max_entry_count, expansion.max_entry_count)
+    if not matches.spelled_paths:
+        raise _build_no_match_error(patterns[0])
+    _refuse_undecodable_names(matches.spelled_paths)
+    matches.paths = [path if path.startswith("/") else directory + path for path in matches.spelled_paths]
+    return matches
+
+
+def _build_listing(match_patterns: Callable[[], _Matches], read_clock: ListingClock | None) -> Listing:
+    """The names must still be current after listed_ns, because tasks accept every change up to then."""
+    started_at, matches, ended_at = time.monotonic(), match_patterns(), time.monotonic()
+    listed_ns, directories, new_paths = 0, {}, []
+    if len(matches.paths) > thresholds.MAX_VERSIONED_FILE_COUNT:
+        listed_ns = read_clock(_sample_paths(matches.paths), started_at) if read_clock else time.time_ns()
+    if listed_ns:
+        started_ns = listed_ns - (time.monotonic() - started_at + _MAX_TIMESTAMP_RESOLUTION_SECONDS) * 10**9
+        directories = matches.read_statuses(sorted(matches.directories, key=lambda path: (path.count("/"), path)))
+        if read_clock and any(status.changed_ns >= started_ns for status in directories.values()):
+            listed_ns, earlier_paths = read_clock(matches.paths[:1], ended_at), set(matches.paths)
+            matches = match_patterns()
+            new_paths = [path for path in matches.paths if path not in earlier_paths]
+    statuses = matches.read_statuses(_sample_paths(matches.paths) + new_paths if listed_ns else matches.paths)
+    for path in statuses.keys() - new_paths if listed_ns and read_clock else ():
+        if min(statuses[path].modified_ns, statuses[path].changed_ns) > listed_ns:
+            raise UnstableListingError(path, "was rewritten")
+    committed_files = list(map(matches.committed_by_path.get, matches.spelled_paths))
     files = [
         InputFile(path, planned_version=status.version)
         if (status := statuses.get(path))
-        else InputFile(path, directory_inode=inodes[get_directory_prefix(path)])
-        for path in absolute_paths
+        else InputFile(path, directory_inode=directories[get_directory_prefix(path)].inode)
+        for path in matches.paths
     ]
-    if committed_by_path:
+    if matches.committed_by_path:
         files = list(map(_add_manifest_entry, files, committed_files))
-    if len(patterns) > 1:
+    if len(set(matches.paths)) < len(files):
         files = list(_add_occurrences(files))
-    return Listing(paths, tuple(files), committed_files, listed_ns, max_entry_count)
+    return Listing(matches.spelled_paths, tuple(files), committed_files, listed_ns, matches.max_entry_count)
 
 
 def _sample_paths(paths: Sequence[str]) -> list[str]:

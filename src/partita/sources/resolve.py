@@ -12,14 +12,18 @@ from partita.model.plan import FileVersion, InputFile, Source, SourceCall, estim
 from partita.sources.delta_scan import resolve_delta_scan
 from partita.sources.errors import translate_duckdb_error
 from partita.sources.estimates import estimate_source
-from partita.sources.input_files import add_versions, list_input_files
+from partita.sources.input_files import ListingClock, add_versions, list_input_files
 from partita.sources.listing import make_absolute
 from partita.sources.manifests import find_common_bucketing
 from partita.sources.schema import resolve_schema
 
 
 def resolve_source(
-    connection: duckdb.DuckDBPyConnection, function_name: str, paths: Sequence[str], options: Mapping[str, str]
+    connection: duckdb.DuckDBPyConnection,
+    function_name: str,
+    paths: Sequence[str],
+    options: Mapping[str, str],
+    read_clock: ListingClock | None = None,
 ) -> tuple[Source, tuple[InputFile, ...]]:
     """options maps each named argument to its SQL text. The listing has absolute paths, in DuckDB's order."""
     if function_name == "delta_scan":
@@ -29,7 +33,8 @@ def resolve_source(
     if not paths:
         raise PlanningError(f"{function_name} needs at least one path")
     try:
-        listing = list_input_files(file_format, paths, evaluate_option(connection, options, "allow_empty", "BOOLEAN"))
+        allows_empty_pattern = evaluate_option(connection, options, "allow_empty", "BOOLEAN")
+        listing = list_input_files(file_format, paths, allows_empty_pattern, read_clock)
         schema = resolve_schema(connection, file_format, listing.spelled_paths, options)
         absolute_paths = [file.path for file in listing.files]
         sizes = {file.path: file.planned_version.size_bytes for file in listing.files if file.planned_version}

@@ -54,7 +54,7 @@ def revalidate_entries(paths: Iterable[str], max_entry_count: int, pool: ThreadP
     list(pool.map(revalidate_batch, _build_batches(sorted(paths), max_entry_count)))
 
 
-def read_directory_inodes(paths: Iterable[str]) -> dict[str, int]:
+def _read_directory_inodes(paths: Iterable[str]) -> dict[str, int]:
     """Returns the inode number of each result of get_directory_prefix, or 0 if that directory is missing.
 
     The caller has just revalidated the directories.
@@ -77,7 +77,7 @@ def describe_version_change(expected: FileVersion, actual: FileVersion) -> str:
 
 def find_changes(files: Sequence[InputFile], statuses: Sequence[FileStatus | None], listed_ns: int) -> dict[str, str]:
     """Describes, by path, each existing file that is no longer as it was listed at Source.listed_ns."""
-    inodes = read_directory_inodes(file.path for file in files if file.directory_inode)
+    inodes = _read_directory_inodes(file.path for file in files if file.directory_inode)
     changes = {}
     for file, status in zip(files, statuses, strict=True):
         if status is None:
