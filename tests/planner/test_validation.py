@@ -121,7 +121,8 @@ def test_every_sql_text_of_a_plan_is_bound(table_directory, tmp_path):
                 names.add(name)
                 with pytest.raises(InvalidPlanError, match="does not bind"):
                     check_stages(plan, Binder(connection))
-    assert len(names) >= 8, names
+    query_names = {f"{name}.sql" for name in ("HotKeyFilter", "NarrowQuery", "PositionFilter", "Stage")}
+    assert names >= {"Exchange.routing_key", "ExternalSort.unsorted_sql", *query_names}
 
 
 def test_a_rule_that_breaks_the_plan_is_found_at_once(table_directory, monkeypatch):
