@@ -235,6 +235,15 @@ def test_deleted_rows_leave_the_files_when_many_or_purged(crawl):
     assert count_stored_rows(crawl.table_path) == 495
 
 
+def test_file_whose_rows_are_all_restored_has_no_deletion_vector(crawl):
+    crawl.refresh_with_deletions()
+    (crawl.directory / "pages-a.parquet").unlink()
+    assert get_counts(crawl.run_job()) == ("refresh", 1755, 45, 45)
+    assert count_stored_rows(crawl.table_path) == 1800
+    assert not any(crawl.table_path.glob("_data/*/deletion_vector_*"))
+    assert get_counts(crawl.run_job()) == ("refresh", 1800, 0, 0)
+
+
 def test_small_files_are_merged_and_the_log_gets_checkpoints(crawl):
     for night in range(12):
         crawl.write_pages(night, f"range({10000 + night * 5}, {10005 + night * 5})")

@@ -121,7 +121,7 @@ class _VersionBuilder:
             self._removed_files.append(old_file)
             if (offset := change.vector_offset) is not None:
                 vector = DeletionVector("u", location, change.vector_size_bytes, change.deleted_row_count, offset)
-                self._added_files.append(replace(old_file, deletion_vector=vector))
+                self._added_files.append(replace(old_file, deletion_vector=vector if vector.cardinality else None))
             if not old_file.is_rejected:
                 self._deleted_row_count += (
                     change.deleted_row_count + change.restored_row_count - old_file.deleted_row_count
