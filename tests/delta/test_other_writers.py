@@ -175,3 +175,15 @@ def test_max_deleted_rows_counts_files_without_statistics(path):
     edit_first_entry(path, '"stats":', '"unused":')
     with pytest.raises(PlanningError, match="delete 9 of the 10 rows"):
         TableJob("SELECT 1 AS id", path, max_deleted_percent=50).commit()
+
+
+def test_empty_checkpoint_is_ignored(path):
+    write_deltalake(path, pa.table({"id": [1]}))
+    (path / f"_delta_log/{0:020}.checkpoint.parquet").touch()
+    assert copy_table(path, "") == [{"id": 1}]
+
+
+def test_invalid_statistics_are_ignored(path):
+    write_deltalake(path, pa.table({"score": [0.625]}))
+    edit_first_entry(path, "0.625", "NaN")
+    assert copy_table(path, "") == [{"score": 0.625}]

@@ -114,7 +114,11 @@ def _decode_lines(data: bytes, action_type: type[Action]) -> Iterator[Action]:
 
 
 def _parse_row_count(statistics: str | None) -> int:
-    return (_decode_statistics(statistics).num_records or 0) if statistics else 0
+    """Returns 0 if the count is unknown. Statistics are optional, so invalid ones count as absent."""
+    try:
+        return (_decode_statistics(statistics).num_records or 0) if statistics else 0
+    except msgspec.DecodeError:
+        return 0
 
 
 def _convert_add_column(actions: Any) -> Iterator[TableFile]:

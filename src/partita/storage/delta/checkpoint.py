@@ -44,12 +44,12 @@ def _write_checkpoint(table: Storage, version: int, umask: int) -> None:
     """deltalake does not fsync, so it works on a local copy of the log since the previous checkpoint."""
     from deltalake import DeltaTable
 
-    checkpoints = log.list_log(table, "").checkpoints
-    previous_version = max((item for item in checkpoints if item < version), default=-1)
+    listing = log.list_log(table, "")
+    previous_version = log.find_checkpoint_version(table, listing, version - 1)
     entry_paths = [log.get_entry_path("", item) for item in range(previous_version + 1, version + 1)]
     with tempfile.TemporaryDirectory() as table_copy:
         Path(table_copy, log.LOG_DIRECTORY).mkdir()
-        for path in (*checkpoints.get(previous_version, ()), *entry_paths):
+        for path in (*listing.checkpoints.get(previous_version, ()), *entry_paths):
             Path(table_copy, path).write_bytes(table.read_file(path))
         DeltaTable(table_copy, version, without_files=True).create_checkpoint()
         for name in (f"{version:020}.checkpoint.parquet", _POINTER_NAME):

@@ -87,6 +87,12 @@ def list_log(storage: Storage, table_path: str) -> LogListing:
     )
 
 
+def find_checkpoint_version(table: Storage, listing: LogListing, max_version: int) -> int:
+    """Return -1 if there is no checkpoint. Power loss leaves an empty file if its writer does not fsync."""
+    versions = sorted((version for version in listing.checkpoints if version <= max_version), reverse=True)
+    return next((v for v in versions if all(table.get_info(path).size_bytes for path in listing.checkpoints[v])), -1)
+
+
 def list_versions(storage: Storage, table_path: str) -> list[int]:
     """Return the versions that have an entry, in ascending order."""
     versions = list_log(storage, table_path).versions

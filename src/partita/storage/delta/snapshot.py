@@ -105,7 +105,7 @@ def _replay_log(table: Storage, table_path: str, version: int, includes_files: b
 
 def _read_log_files(table: Storage, version: int, includes_files: bool) -> Iterator[LogFileContent]:
     listing = log.list_log(table, "")
-    checkpoint_version = max((item for item in listing.checkpoints if item <= version), default=-1)
+    checkpoint_version = log.find_checkpoint_version(table, listing, version)
     versions = range(checkpoint_version + 1, version + 1)
     if expired_versions := set(versions).intersection(range(max(listing.versions, default=0))) - set(listing.versions):
         raise ValueError(f"its log has no entry {min(expired_versions)}")
