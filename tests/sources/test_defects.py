@@ -1,9 +1,15 @@
-"""Only a file that is absent from a mounted file system counts as removed."""
+"""A file is skipped only on evidence that it is still removed or damaged."""
+
+import time
+from types import SimpleNamespace
 
 import pytest
 
+from partita.model.assignment import AttemptFailure
 from partita.model.plan import InputFile
-from partita.sources.defects import MISSING_DEFECT, is_defect_current
+from partita.scheduler.config import SchedulerConfig
+from partita.scheduler.recovery import retry_policy
+from partita.sources.defects import MISSING_DEFECT, append_change_time, is_defect_current
 from partita.sources.versions import read_file_version
 
 
@@ -27,3 +33,15 @@ def test_removal_needs_a_listed_file_below_the_same_directory(tmp_path, missing_
     assert is_defect_current(str(tmp_path / missing_path), MISSING_DEFECT, listing) == expected
     path.write_text("another file")
     assert not is_defect_current(str(tmp_path / missing_path), MISSING_DEFECT, listing)
+
+
+def test_file_that_is_restored_after_its_last_read_is_not_skipped(tmp_path):
+    (path := tmp_path / "a").write_text("damaged")
+    config, task = SchedulerConfig(), SimpleNamespace(input_failure_count=0, confirmed_paths=frozenset())
+    for attempt_number in range(1, config.max_task_input_failures + 1):
+        if attempt_number == config.max_task_input_failures:
+            time.sleep(0.03)
+            path.write_text("correct")
+        failure = AttemptFailure("input", "", defects={str(path): append_change_time(str(path), "invalid page")})
+        reaction = retry_policy._react_to_input_failure(task, failure, config)
+    assert not is_defect_current(str(path), reaction.defects[str(path)], [])

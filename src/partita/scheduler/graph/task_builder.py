@@ -47,7 +47,7 @@ def build_task(task: TaskState) -> Task:
             file_splits[declaration.relation] = set_input.source_index.select_bucketed_files(key_range)
         if isinstance(declaration, ExchangeInput | FetchInput):
             exchange_files[declaration.relation] = select_exchange_files(task, input_index)
-    superseded, suspect_path = _describe_superseded_result(task), min(task.suspect_paths, default=None)
+    superseded, suspect_path = _describe_superseded_result(task), min(task.suspect_defects, default=None)
     row_counts = None
     if len(task_set.inputs) == 1 and exchange_files:
         (item,) = task_set.inputs

@@ -84,7 +84,7 @@ class TaskState:
     failed_worker_ids: tuple[str, ...] = ()
     memory_failure_count: int = 0
     """Of those that neither a split nor more slots can help."""
-    suspect_paths: frozenset[str] = frozenset()
+    suspect_defects: dict[str, str] = field(default_factory=dict)
     """The input files that every attempt since the last reset of input_failure_count has found to be bad."""
     confirmed_paths: frozenset[str] = frozenset()
     superseded_manifest: TaskManifest | None = None

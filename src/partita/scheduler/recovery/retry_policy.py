@@ -55,19 +55,23 @@ def react_to_failure(task: TaskState, worker_id: str, failure: AttemptFailure, c
 
 
 def _react_to_input_failure(task: TaskState, failure: AttemptFailure, config: SchedulerConfig) -> Reaction:
-    """A file counts as bad only if all attempts agree."""
-    paths = frozenset(failure.defects)
-    task.suspect_paths = paths & task.suspect_paths if task.input_failure_count else paths
-    if paths and not task.suspect_paths and task.failure_count < config.max_task_failures:
-        task.suspect_paths, task.input_failure_count, task.failure_count = paths, 0, task.failure_count + 1
+    """A file counts as bad only if all attempts agree.
+
+    An attempt reads the change time after the content, so only that of an earlier attempt cannot be a restored file's.
+    """
+    paths = failure.defects.keys()
+    earlier_defects = task.suspect_defects if task.input_failure_count else failure.defects
+    task.suspect_defects = {path: defect for path, defect in earlier_defects.items() if path in paths}
+    if paths and not task.suspect_defects and task.failure_count < config.max_task_failures:
+        task.suspect_defects, task.input_failure_count, task.failure_count = failure.defects, 0, task.failure_count + 1
     task.input_failure_count += 1
     if task.input_failure_count < config.max_task_input_failures:
         delay_count = task.input_failure_count - bool(paths)  # The whole job waits for the verdict on a bad file.
         return Retry(compute_backoff_seconds(delay_count, config) if delay_count else 0.0)
-    if task.suspect_paths <= task.confirmed_paths:  # Skipping does not help, as for a missing schema file.
+    if task.suspect_defects.keys() <= task.confirmed_paths:  # Skipping does not help, as for a missing schema file.
         return Fail(failure.message)
-    task.confirmed_paths, task.input_failure_count = task.suspect_paths, 0
-    return SkipFiles({path: failure.defects[path] for path in sorted(task.suspect_paths)})
+    task.confirmed_paths, task.input_failure_count = frozenset(task.suspect_defects), 0
+    return SkipFiles(dict(sorted(task.suspect_defects.items())))
 
 
 def react_to_worker_loss(task: TaskState, now: float, config: SchedulerConfig) -> Retry | Fail:
