@@ -8,7 +8,7 @@ import duckdb
 import pytest
 
 from partita.duckdb_adapter.script import parse_script
-from partita.execution.scan import snapshot
+from partita.execution.scan import snapshot_task
 from partita.model.errors import InputFileError, PermanentTaskError
 from partita.model.settings import JobSettings
 from partita.model.task import QueryTask
@@ -62,7 +62,7 @@ def test_snapshot_waits_while_a_rewrite_could_keep_the_modification_time(
     path.write_text("value\n1\n")
     os.utime(path, ns=(0, (int(time.time()) - age_seconds) * 10**9 + fraction_ns))
     delays = []
-    monkeypatch.setattr(snapshot.time, "sleep", delays.append)
+    monkeypatch.setattr(snapshot_task.time, "sleep", delays.append)
     plan_copy(tmp_path, f"'{path}'").run()
     assert (sum(delays) >= 1) == is_wait_expected
 

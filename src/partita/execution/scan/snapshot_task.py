@@ -53,8 +53,8 @@ class _SnapshotBuilder:
     def build_snapshots(self) -> tuple[tuple[FileSnapshot, ...], CatalogBlock | None]:
         if self._source.format == "table":
             return tuple(map(_describe_table_file, self._task.files)), None
-        with translate_input_errors(first_path := self._task.files[0].path, self._context):
-            started_ns = _read_earlier_time(first_path, self._context)
+        with translate_input_errors(self._task.files[0].path, self._context):
+            started_ns = min(_read_earlier_time(self._task.files[index].path, self._context) for index in (0, -1))
         statuses = self._read_statuses()
         entries, checked_paths = self._search_catalogs(statuses)
         new_paths = [path for path in statuses if path not in entries]
@@ -217,6 +217,5 @@ def _read_earlier_time(path: str, context: TaskContext) -> int:
 
 def _can_change_unnoticed(status: FileStatus, started_ns: int) -> bool:
     """MooseFS and Lustre store whole seconds, so a rewrite within the same second keeps the modification time."""
-    return (
-        status.modified_ns % 10**9 == 0 and started_ns <= status.modified_ns <= status.changed_ns + _MAX_CLOCK_SKEW_NS
-    )
+    is_recent = started_ns - 10**9 < status.modified_ns <= status.changed_ns + _MAX_CLOCK_SKEW_NS
+    return is_recent and status.modified_ns % 10**9 == 0
