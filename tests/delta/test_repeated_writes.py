@@ -3,6 +3,7 @@
 import os
 import shutil
 import time
+from contextlib import suppress
 from unittest import mock
 
 import duckdb
@@ -12,6 +13,7 @@ from deltalake import DeltaTable, write_deltalake
 
 import partita
 from partita.client import planning
+from partita.client.job import JobClient
 from partita.model.errors import UsageError
 from partita.storage.crash_points import CrashPoint
 from partita.storage.delta import publish
@@ -86,6 +88,20 @@ def test_unreported_append_is_applied_once(cluster, session, path, is_retry_loca
     assert read_ids(path) == [1, 2]
     session.sql("SELECT 1 AS id").write_delta(path, append=True)
     assert read_ids(path) == [1, 1, 2]
+
+
+@pytest.mark.parametrize(("ending", "expected"), [("detach", [1, 1]), ("exception", [1]), ("interrupted wait", [1])])
+def test_closing_a_session_detaches_its_jobs(cluster, session, path, ending, expected):
+    with suppress(SimulatedCrash), partita.connect(cluster.storage.directory) as earlier_session:
+        job = earlier_session.sql("SELECT 1 AS id").write_delta(path, append=True, wait=False)
+        if ending == "exception":
+            raise SimulatedCrash
+        if ending == "interrupted wait":
+            with mock.patch.object(JobClient, "wait", side_effect=TimeoutError), pytest.raises(TimeoutError):
+                job.wait()
+    assert cluster.wait_for_job(JobStore(cluster.storage, job.job_id)).state == "committed"
+    session.sql("SELECT 1 AS id").write_delta(path, append=True)
+    assert read_ids(path) == expected
 
 
 def test_unreported_append_of_other_input_is_another_write(cluster, session, path):
@@ -277,7 +293,8 @@ def test_command_limits_deleted_rows_and_finds_a_local_job_id(cluster, path):
     write_table(4, "--slots=1", "--job-id=first")
     assert "was committed earlier" in write_table(4, storage_option, "--job-id=first").stderr
     assert "delete 4 of the 4 rows" in write_table(0, storage_option, "--max-deleted-rows=99.5%", exit_code=1).stderr
-    assert "from 0 to 100" in write_table(0, storage_option, "--max-deleted-rows=nan", exit_code=2).stderr
+    assert "from 0 to 100" in write_table(0, storage_option, "--max-deleted-rows=nan%", exit_code=2).stderr
+    assert "percent sign" in write_table(0, storage_option, "--max-deleted-rows=100", exit_code=2).stderr
     assert read_ids(path) == [0, 1, 2, 3]
 
 

@@ -3,6 +3,7 @@
 import contextlib
 import logging
 import os
+import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
@@ -53,6 +54,7 @@ class Job:
         self._local_run = local_run
         self._logged_stall_reason: str | None = None
         self._running_at = time.monotonic()
+        self._is_awaited = False
 
     def __repr__(self) -> str:
         return f"Job({self.job_id!r})"
@@ -63,6 +65,7 @@ class Job:
         Without on_progress, a stall is logged as a warning.
         Raises JobFailedError, JobCancelledError, OutcomeUnknownError, or TimeoutError after timeout seconds.
         """
+        self._is_awaited = True
         status = self._get_known_outcome()
         if status is None:
             waiter = self._local_run or self._require_client()
@@ -109,6 +112,11 @@ class Job:
         elif self._client is not None:
             self._client.close()
 
+    def _detach(self) -> None:
+        """Like `run --detach`: repeating a request whose outcome the program never asked for is a new write."""
+        if self._client is not None and not self._is_awaited:
+            call_unless_blocked(self._client.mark_reported)
+
     def _log_stall(self, status: JobStatus) -> None:
         if status.stall_reason is None:
             self._running_at, self._logged_stall_reason = time.monotonic(), None
@@ -140,6 +148,7 @@ class JobLauncher:
     ) -> None:
         self._stall_timeout_seconds = stall_timeout_seconds
         self._local_jobs: list[Job] = []
+        self._unnamed_updates: list[Job] = []
         self._idle_cluster = cluster if isinstance(cluster, LocalCluster) else None
         self._target = (
             cluster.size
@@ -160,7 +169,10 @@ class JobLauncher:
     def _submit_request(self, request: JobRequest) -> Job:
         if not isinstance(self._target, ClusterSize):
             result = submit_to_cluster(self._target.directory, request)
-            return Job(result if isinstance(result, JobStatus) else result.job)
+            job = Job(result if isinstance(result, JobStatus) else result.job)
+            if not isinstance(result, JobStatus) and result.job.spec.input_digest:
+                self._unnamed_updates.append(job)
+            return job
         run = LocalRun(self._idle_cluster or LocalCluster(self._target))
         self._idle_cluster = None
         try:
@@ -201,3 +213,7 @@ class JobLauncher:
         if self._idle_cluster is not None:
             self._idle_cluster.stop()
             self._idle_cluster = None
+        jobs, self._unnamed_updates = self._unnamed_updates, []
+        if sys.exception() is None:  # A program that fails is retried.
+            for job in jobs:
+                job._detach()

@@ -104,13 +104,13 @@ def add_script_arguments(parser: argparse.ArgumentParser) -> None:
     group.add_argument(
         "--max-deleted-rows",
         metavar="PERCENT",
-        type=_parse_percent,
+        type=_parse_percentage,
         help="fail instead of committing a version that deletes more of the Delta table's rows, such as 5%%",
     )
     parser.add_argument(
         "--sample-files",
         metavar="PERCENT",
-        type=_parse_percentage,
+        type=lambda text: _parse_percentage(text) / 100,
         help="try the job on this share of the files of its largest input, such as 0.1%%",
     )
     group = parser.add_argument_group("plan options (the defaults need no tuning)")
@@ -212,14 +212,8 @@ def _parse_report_path(text: str) -> str:
 def _parse_percentage(text: str) -> float:
     with suppress(ValueError):
         if text.endswith("%"):
-            return float(text[:-1]) / 100
+            return float(text[:-1])
     raise argparse.ArgumentTypeError(f"{text!r} is not a percentage: write a number and a percent sign")
-
-
-def _parse_percent(text: str) -> float:
-    with suppress(ValueError):
-        return float(text.removesuffix("%"))
-    raise argparse.ArgumentTypeError(f"{text!r} is not a percentage, such as 5%")
 
 
 def _parse_variable(text: str) -> tuple[str, str]:
