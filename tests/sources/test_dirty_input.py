@@ -258,6 +258,7 @@ def test_csv_value_after_the_sample(first_value, later_value, is_lost):
         *((f"a.com\n{line}\nb.com\n", "", "'a.com' is a header") for line in ("", "# ads", "*.c.com", "localhost")),
         *((f"{line}\n{line}\n", "", "is a header") for line in ("AB12" * 8, "*.com", "0.0.0.0 a.com")),
         ("a.com\nhttps://b.com/\n", "", "'a.com' is a header"),
+        *((f"a.com,{value}\nb.com,{value}\n", "", "is a header") for value in ("v1.2", "a.com")),
         ("spam,a.com\nads,b.com\n", "", "'spam,a.com' is a header"),
         ("word,n\na,1\n'tis,2\nb,3\nc',4\n", "", "is a quote"),
         ("page.url\nhttps://a.com/\n", "", None),

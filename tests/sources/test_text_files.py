@@ -95,6 +95,50 @@ def test_cast_of_csv_column_applies_to_the_text(tmp_path, cast, text, expected):
     assert read_output(tmp_path / "output")[1] == [(expected,)]
 
 
+@pytest.mark.parametrize(
+    ("cast", "values", "options", "expected"),
+    [
+        ("DECIMAL(9, 2)", "1;2,50", "decimal_separator = ','", "2.50"),
+        ("DECIMAL(9, 2)", "1;2,50", "decimal_separator = ',', all_varchar = true", "2.50"),
+        ("DECIMAL(9, 2)", "1;2,500.5", "thousands = ','", "2500.50"),
+        ("DATE", "1;13-02-24", "dateformat = '%d-%m-%y', all_varchar = true", "2024-02-13"),
+        ("DATE", "13/02/2024;14/02/2024", "types = {x: 'VARCHAR'}", "2024-02-14"),
+        ("INT", "1;abc", "ignore_errors = false", None),
+    ],
+)
+def test_try_cast_of_csv_column_uses_the_formats_of_the_reader(tmp_path, cast, values, options, expected):
+    (tmp_path / "input.csv").write_text(f"k;x\n{values}\n")
+    query = f"SELECT TRY_CAST(x AS {cast}) FROM read_csv('{tmp_path}/input.csv', delim = ';', {options})"
+    run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
+    assert read_output(tmp_path / "output")[1] == [(expected,)]
+
+
+def test_try_cast_on_which_duckdb_drops_rows_is_refused(tmp_path):
+    (tmp_path / "input.csv").write_text("x\n1\nabc\n")
+    rows = f"read_csv('{tmp_path}/input.csv', ignore_errors = true)"
+    assert duckdb.execute(f"SELECT TRY_CAST(x AS INT) FROM {rows}").fetchall() == [(1,)]
+    with pytest.raises(UnsupportedQueryError, match=r"write TRY\(x::INTEGER\)"):
+        run_script(f"COPY (SELECT TRY_CAST(x AS INT) FROM {rows}) TO '{tmp_path}/output' (FORMAT parquet)")
+    run_script(f"COPY (SELECT TRY(x::INTEGER) FROM {rows}) TO '{tmp_path}/output' (FORMAT parquet)")
+    assert read_output(tmp_path / "output")[1] == [("1",), (None,)]
+
+
+@pytest.mark.parametrize(
+    "clause",
+    [
+        *("WHERE p = 1", "WHERE p IN (1, 3, 5, 7, 9, 11, 13)", "WHERE p = 2 OR filename LIKE '%=1%'", "WHERE p > 0"),
+        *("WHERE p = 1 AND k > ''", "WHERE p < length(k)", "WHERE k = 'optional'", "ORDER BY k LIMIT 2"),
+    ],
+)
+def test_only_a_filter_on_files_lets_a_cast_reach_the_csv_reader(tmp_path, clause):
+    for key in (1, 2):
+        (tmp_path / f"p={key}").mkdir()
+        (tmp_path / f"p={key}/input.csv").write_text("k,x\noptional,2.50\n")
+    query = f"SELECT k, x::INT AS y FROM read_csv('{tmp_path}/*/input.csv', filename = true) {clause}"
+    run_script(script := f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
+    assert_matches_duckdb(script, tmp_path / "output")
+
+
 CAST_READERS = (
     *("'0.csv'", "'?.csv'", "input_view", "input_macro()", "read_csv('?.csv', union_by_name = true)"),
     *("read_csv('?.csv', filename = true)", "read_csv('?.csv', columns = {k: 'INT', x: 'DOUBLE', y: 'DOUBLE'})"),

@@ -4,7 +4,8 @@ That changes values: 1.005 becomes the DECIMAL 1.01 in the reader, and 1.00 by w
 runs after most others, so its rule is applied to DuckDB's optimized plan over the tables that stand for the readers.
 """
 
-from collections.abc import Collection, Iterator, Sequence
+import re
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -13,12 +14,14 @@ from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.types import Json, read_type
 from partita.ir.types import DataType
 from partita.model.errors import PlanningError
+from partita.model.plan import Source
 
 _TABLE_ONLY_OPTIMIZERS = (
     *("statistics_propagation", "late_materialization", "row_group_pruner", "sampling_pushdown"),
-    *("scalar_fn_pushdown", "common_subplan", "window_self_join"),
+    *("scalar_fn_pushdown", "common_subplan", "window_self_join", "in_clause"),
 )
-"""These need statistics, row ids or a serializable scan, which a CSV reader lacks."""
+"""These need statistics, row ids or a serializable scan, which a CSV reader lacks, or would hide a file filter."""
+_OPTIONAL_FILTER = re.compile(r"'(filter_type|name)': '\w*optional", re.IGNORECASE)
 
 
 @dataclass(frozen=True)
@@ -27,14 +30,16 @@ class ReaderCast:
     type: DataType
 
 
-def find_reader_casts(query: str, csv_table_names: Collection[str], binder: Binder) -> dict[int, dict[int, ReaderCast]]:
+def find_reader_casts(
+    query: str, csv_sources: Mapping[str, Source], binder: Binder
+) -> dict[int, dict[int, ReaderCast]]:
     """Returns the casts by the table index of the scan, and by the index of the column in its table."""
-    if not csv_table_names:
+    if not csv_sources:
         return {}
 
     def list_scan_indexes(plan: Json) -> list[int]:
         scans = (node for node in _walk_plan(plan) if node["type"] == "LOGICAL_GET")
-        return [s["table_index"] for s in scans if (s.get("function_data") or {}).get("table") in csv_table_names]
+        return [s["table_index"] for s in scans if (s.get("function_data") or {}).get("table") in csv_sources]
 
     (plan,) = binder.serialize_plan(query)["plans"]
     nodes, scan_indexes = list(_walk_plan(plan)), list_scan_indexes(plan)
@@ -59,8 +64,8 @@ def find_reader_casts(query: str, csv_table_names: Collection[str], binder: Bind
     casts = {}
     for node in _walk_plan(optimized):
         if node["type"] == "LOGICAL_PROJECTION" and (by_reference := _find_sole_casts(node["expressions"])):
-            scan, columns = _trace_columns(node["children"][0], subquery_indexes)
-            if scan.get("table_index") in scan_indexes and not _has_filter(scan["table_filters"]):
+            scan, columns = _trace_columns(node["children"][0], csv_sources, subquery_indexes)
+            if columns:
                 pairs = {(columns[index], cast) for index, cast in by_reference.items()}
                 used_columns = [column for column, _ in pairs]
                 casts[scan["table_index"]] = {c: cast for c, cast in pairs if cast and used_columns.count(c) == 1}
@@ -101,22 +106,49 @@ def _find_sole_casts(select_list: Sequence[Json]) -> dict[int, ReaderCast | None
     return casts if any(casts.values()) else {}
 
 
-def _trace_columns(node: Json, subquery_indexes: Collection[int], can_skip: bool = True) -> tuple[Json, list[int]]:
+def _trace_columns(
+    node: Json, csv_sources: Mapping[str, Source], subquery_indexes: Collection[int], can_skip: bool = True
+) -> tuple[Json, list[int]]:
     """Descends past the subquery around a table and one other projection of bare references.
 
-    Returns the operator below them and, if that is a scan, the table's column for each column of node.
+    Returns the operator below them and, if that is a CSV scan, the table's column for each column of node.
     """
-    if node["type"] == "LOGICAL_GET":
-        columns = [column["index"] for column in node["column_indexes"]]
-        return node, [columns[index] for index in node["projection_ids"]] or columns
+    if node["type"] in ("LOGICAL_GET", "LOGICAL_FILTER"):
+        return _trace_scan(node, csv_sources)
     if node["type"] != "LOGICAL_PROJECTION" or any(item["type"] != "BOUND_REF" for item in node["expressions"]):
         return node, []
     if not (is_subquery := node["table_index"] in subquery_indexes) and not can_skip:
         return node, []
-    scan, columns = _trace_columns(node["children"][0], subquery_indexes, can_skip and is_subquery)
+    scan, columns = _trace_columns(node["children"][0], csv_sources, subquery_indexes, can_skip and is_subquery)
     return scan, columns and [columns[item["index"]] for item in node["expressions"]]
 
 
-def _has_filter(table_filters: Json) -> bool:
-    """Over a CSV reader, it would be an operator of its own. The optional filter of a Top-N would not."""
-    return any("optional" not in str(item).lower() for items in table_filters.values() for item in items)
+def _trace_scan(node: Json, csv_sources: Mapping[str, Source]) -> tuple[Json, list[int]]:
+    """A CSV reader absorbs the filters on hive keys and file names, and the optional filter of a Top-N."""
+    if node["type"] == "LOGICAL_FILTER":
+        scan, columns = _trace_scan(node["children"][0], csv_sources)
+        projection, references = node["projection_map"], [_find_references(item) for item in node["expressions"]]
+    elif node["type"] == "LOGICAL_GET" and (node.get("function_data") or {}).get("table") in csv_sources:
+        scan, columns = node, [column["index"] for column in node["column_indexes"]]
+        filters = (item for items in node["table_filters"].values() for item in items)
+        references = [{item.get("key", -1)} - {-1} for item in filters if not _OPTIONAL_FILTER.search(str(item))]
+        projection = node["projection_ids"]
+    else:
+        return node, []
+    if not columns:
+        return scan, []
+    source = csv_sources[scan["function_data"]["table"]]
+    names = {source.columns[columns[index]].name for indexes in references for index in indexes}
+    if not all(references) or names.difference(source.generated_column_names):
+        return scan, []
+    return scan, [columns[index] for index in projection] or columns
+
+
+def _find_references(node: Any) -> set[int]:
+    if isinstance(node, dict):
+        return (
+            {node["index"]}
+            if node.get("type") == "BOUND_REF"
+            else _find_references(list((node | {"lambda_expr": None}).values()))
+        )
+    return set().union(*map(_find_references, node)) if isinstance(node, list) else set()

@@ -90,9 +90,9 @@ def _is_header(names: Sequence[str], rows: Sequence[Sequence[str | None]]) -> bo
         values = [value for row in rows if (value := (row[index] or "").strip()) and value[0] not in "#!;"]
         kinds = {bool(_LIST_ENTRY.fullmatch(value[:_MAX_ENTRY_LENGTH])) for value in values}
         names_numbers = values and all(map(str.isdigit, values)) and not name.isdigit()
-        if _FIELD_PATH.fullmatch(name) or names_numbers or kinds == {not _LIST_ENTRY.fullmatch(name)}:
+        if names_numbers or kinds == {not _LIST_ENTRY.fullmatch(name)}:
             return True
-    return False
+    return all(map(_FIELD_PATH.fullmatch, filter(_LIST_ENTRY.fullmatch, names)))
 
 
 def _format_count(character: str) -> str:

@@ -104,8 +104,8 @@ def _bind_query(query: str, binder: Binder, sources: Sequence[Source]) -> BoundQ
         raise PlanningError(f"{error}{''.join(detections)}") if detections else error from None
     # As in COPY, a subquery renames duplicate columns.
     column_names = tuple(name for name, _ in binder.describe_query(f"FROM ({query}\n)"))
-    csv_table_names = [f"{SOURCE_TABLE_PREFIX}{i}" for i, source in enumerate(sources) if source.format == "csv"]
-    return BoundQuery(plan, column_names, find_reader_casts(query, csv_table_names, binder))
+    csv_sources = {f"{SOURCE_TABLE_PREFIX}{i}": source for i, source in enumerate(sources) if source.format == "csv"}
+    return BoundQuery(plan, column_names, find_reader_casts(query, csv_sources, binder))
 
 
 class _SourceTables:

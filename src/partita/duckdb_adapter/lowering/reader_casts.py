@@ -10,12 +10,15 @@ from partita.duckdb_adapter.csv_casts import ReaderCast
 from partita.duckdb_adapter.lowering.relation import Relation
 from partita.duckdb_adapter.reader_sql import format_schema_map, format_type_struct
 from partita.ir.context import PlanContext
-from partita.ir.expressions import build_cast
+from partita.ir.expressions import Attribute, build_cast
 from partita.ir.operators import Scan, extend_operator
 from partita.ir.quoting import quote_identifier
+from partita.model.errors import UnsupportedQueryError
 from partita.model.plan import Column, Source
 
 _TYPE_OPTIONS = ("types", "dtypes", "column_types")
+_FORMAT_OPTIONS = ("decimal_separator", "thousands", "dateformat", "date_format", "timestampformat", "timestamp_format")
+_FORMATTED_TYPES = ("DATE", "TIMESTAMP")
 
 
 def apply_reader_casts(
@@ -31,7 +34,7 @@ def apply_reader_casts(
             continue
         outputs[index] = replace(context.copy_attribute(column), type=cast.type)
         columns[index] = Column(column.name, context.engine.format_type(cast.type))
-        reader_types[column.name] = columns[index].type if cast.keyword == "CAST" else "VARCHAR"
+        reader_types[column.name] = "VARCHAR" if _is_cast_after_reader(cast, column, source) else columns[index].type
         expressions[column.name] = f"{cast.keyword}({quote_identifier(column.name)} AS {cast.type})"
         reader.cast_results[build_cast(column, cast.type, cast.keyword)] = outputs[index]
         definitions[column] = build_cast(outputs[index], column.type, "TRY_CAST")
@@ -43,6 +46,21 @@ def apply_reader_casts(
     context.listings.append(context.listings[scan.source_index])
     scan = Scan(tuple(outputs), len(context.sources) - 1, source)
     return replace(relation, operator=extend_operator(scan, definitions))
+
+
+def _is_cast_after_reader(cast: ReaderCast, column: Attribute, source: Source) -> bool:
+    """DuckDB's reader treats TRY_CAST as CAST. It stays a TRY_CAST where that only replaces an error by NULL."""
+    if cast.keyword == "CAST" or str(cast.type) == "VARCHAR":
+        return False
+    if source.options.get("ignore_errors", "false") not in ("false", "0"):
+        raise UnsupportedQueryError(
+            f"TRY_CAST of the CSV column {column.name} with ignore_errors",
+            "DuckDB drops the rows on which it fails",
+            f"write TRY({column.name}::{cast.type}) to keep them, or CAST to drop them",
+        )
+    # A format that the reader has detected in one column applies to all columns of its type.
+    has_format = str(cast.type) in {item.type for item in source.columns}.intersection(_FORMATTED_TYPES)
+    return str(column.type) == "VARCHAR" and source.options.keys().isdisjoint(_FORMAT_OPTIONS) and not has_format
 
 
 def _state_types(source: Source, types: Mapping[str, str]) -> dict[str, str]:
