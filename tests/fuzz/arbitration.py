@@ -10,7 +10,7 @@ import duckdb
 
 from partita.ir.quoting import quote_string
 from tests.fuzz.case import Query
-from tests.fuzz.comparison import describe_difference, read_rows
+from tests.fuzz.comparison import compare_schemas, describe_difference, read_rows
 from tests.fuzz.expressions import UNGUARDED
 
 ORACLE_SETTINGS = {
@@ -20,9 +20,10 @@ ORACLE_SETTINGS = {
     "disabled_optimizers": "top_n_window_elimination",  # duckdb#23677
 }
 WITHOUT_OPTIMIZER = "PRAGMA disable_optimizer;"
+_WITHOUT_IEJOIN = "SET nested_loop_join_threshold = 1000000;"
 _SIMPLER_PLANS = (
-    WITHOUT_OPTIMIZER,
-    "SET nested_loop_join_threshold = 1000000;",
+    WITHOUT_OPTIMIZER + _WITHOUT_IEJOIN,
+    _WITHOUT_IEJOIN,
     "CREATE MACRO arg_max(x, k) AS (list(x ORDER BY k DESC) FILTER (x IS NOT NULL AND k IS NOT NULL))[1];",
     "CREATE MACRO is_histogram_other_bin(x) AS if(x IS NULL, NULL, system.main.is_histogram_other_bin(x));",
 )
@@ -58,7 +59,9 @@ def matches_other_row_order(query: Query, expected_path: Path, output_directory:
     """Whether only non-finite values and signs of zero differ, and DuckDB returns each row for some input order."""
     with duckdb.connect(config=ORACLE_SETTINGS) as connection:
         expected_rows = read_rows(connection, [expected_path])
-        actual_rows = read_rows(connection, sorted(output_directory.glob("*.parquet")))
+        actual_rows = read_rows(connection, paths := sorted(output_directory.glob("*.parquet")))
+        if compare_schemas(connection, expected_path, paths):
+            return False
         unexplained_rows = set(actual_rows) - set(expected_rows)
         if not unexplained_rows or _merge_special_floats(actual_rows) != _merge_special_floats(expected_rows):
             return False

@@ -15,7 +15,7 @@ def describe_difference(
 ) -> str | None:
     paths = sorted(output_directory.glob("*.parquet"))
     try:
-        return _compare_schemas(connection, expected_path, paths) or _compare_rows(
+        return compare_schemas(connection, expected_path, paths) or _compare_rows(
             connection, query, [expected_path], paths
         )
     except (duckdb.Error, UnicodeError) as error:
@@ -32,7 +32,7 @@ def _format_reader(paths: Sequence[Path], function: str = "read_parquet") -> str
     return f"{function}({quote_string_list(map(str, paths))})"
 
 
-def _compare_schemas(connection: duckdb.DuckDBPyConnection, expected_path: Path, paths: Sequence[Path]) -> str | None:
+def compare_schemas(connection: duckdb.DuckDBPyConnection, expected_path: Path, paths: Sequence[Path]) -> str | None:
     def read_columns(path: Path) -> list[tuple[str, str]]:
         return [row[:2] for row in connection.execute(f"DESCRIBE FROM {_format_reader([path])}").fetchall()]
 

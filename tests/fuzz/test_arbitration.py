@@ -7,9 +7,9 @@ from tests.fuzz.arbitration import is_internal_error_of_file, matches_other_row_
 from tests.fuzz.case import Query
 
 
-def write_value(path, text):
+def write_value(path, text, type_name="DOUBLE"):
     path.parent.mkdir(parents=True, exist_ok=True)
-    duckdb.execute(f"COPY (SELECT '{text}'::DOUBLE AS x) TO '{path}' (FORMAT parquet)")
+    duckdb.execute(f"COPY (SELECT '{text}'::{type_name} AS x) TO '{path}' (FORMAT parquet)")
 
 
 @pytest.mark.parametrize(("actual", "is_accepted"), [("nan", True), ("-inf", False), ("1", False)])
@@ -18,6 +18,8 @@ def test_other_row_order_explains_only_special_values_that_duckdb_returns(tmp_pa
     write_value(tmp_path / "expected", "inf")
     write_value(tmp_path / "actual/0.parquet", actual)
     assert matches_other_row_order(query, tmp_path / "expected", tmp_path / "actual", tmp_path) == is_accepted
+    write_value(tmp_path / "actual/0.parquet", actual, "FLOAT")
+    assert not matches_other_row_order(query, tmp_path / "expected", tmp_path / "actual", tmp_path)
 
 
 @pytest.mark.parametrize(("actual", "is_accepted"), [("-0.0", True), ("1", False)])
