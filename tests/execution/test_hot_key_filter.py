@@ -9,11 +9,9 @@ from partita.duckdb_adapter.task_settings import TASK_SETTINGS
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.exchange.hot_key_filter import filter_hot_keys
 from partita.execution.ledger import Ledger
-from partita.model.plan import HOT_KEY_RELATION, ROW_INDEX_COLUMN, Column, Exchange, HotKeyFilter
+from partita.model.plan import HOT_KEY_RELATION, Column, Exchange, HotKeyFilter
 
-KEEP_LAST_SQL = (
-    f"SELECT {ROW_INDEX_COLUMN} FROM {HOT_KEY_RELATION} QUALIFY row_number() OVER (PARTITION BY k ORDER BY n DESC) = 1"
-)
+KEEP_LAST_SQL = f"SELECT * FROM {HOT_KEY_RELATION} QUALIFY row_number() OVER (PARTITION BY k ORDER BY n DESC) = 1"
 ROW_COUNT = 10_000
 
 

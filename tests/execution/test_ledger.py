@@ -343,3 +343,94 @@ def test_steps_have_exact_row_counts_under_retries_and_splits(jobs, seed):
     assert 600 - sum(dropped_counts) == status.output_row_count
     manifest = msgspec.json.decode(next(jobs.output_path.glob("*manifest*")).read_bytes())
     assert [step["name"] for stage in manifest["row_ledger"] for step in stage["steps"]] == list(steps)
+
+
+PARTITIONED = {"options": ", PARTITION_BY (part)"}
+IDS = f"SELECT id, part FROM {PAGES}"
+SUBSTITUTIONS = {
+    "row range": (
+        "duckdb_adapter.scan_sql._build_group_sql",
+        "initial=0",
+        "initial=-(first.row_group_start == 2)",
+        IDS,
+        {},
+    ),
+    "file of a task": (
+        "scheduler.graph.indexes.SourceIndex.select_row_groups",
+        "[index]",
+        "[index - (key_range.start == 6)]",
+        IDS,
+        {},
+    ),
+    "snapshot of a file": (
+        "execution.scan.snapshot_task._SnapshotBuilder._read_file",
+        "num_row_groups",
+        "num_row_groups - 1",
+        FILTER,
+        {},
+    ),
+    "file of a snapshot": (
+        "execution.scan.snapshot_task._SnapshotBuilder.build_snapshots",
+        "return snapshots",
+        "return snapshots[:1] * 3",
+        IDS,
+        {},
+    ),
+    "hot key": (
+        "execution.exchange.hot_key_filter._select_rows",
+        "array(row_indexes",
+        "array(np.roll(row_indexes, 1)",
+        NEWEST,
+        {"task_size_bytes": None},
+    ),
+    "output directory": ("execution.outputs._write_sink", "member.name", "sink.members[0].name", GROUP, {}),
+    "compacted partition": (
+        "execution.sink.compaction.compact_files",
+        "tag=",
+        "partition_directory='part=0', tag=",
+        IDS,
+        PARTITIONED,
+    ),
+    "staged partition": ("storage.staging._add_partition", "{file.partition_directory}", "part=0", IDS, PARTITIONED),
+    "staged file": (
+        "storage.staging.arrange_parquet_files",
+        "groupby(files",
+        "groupby(files[:1] * 2",
+        IDS,
+        PARTITIONED,
+    ),
+}
+REFRESH_SUBSTITUTIONS = {
+    "retained files": ("model.position_map.build_segments", "current_keys[order]", "current_keys[order][::-1]"),
+    "remove action": ("storage.delta.entry_format.format_entry", "in removed_files", "in removed_files[1:]"),
+    "add action": ("storage.delta.entry_format.format_entry", "in added_files", "in added_files[1:]"),
+    "copied row": ("execution.table.row_fetch.fetch_table_rows", "array(positions", "array(positions // 2 * 2"),
+    "stored identities": (
+        "execution.table.file_reader.TableFileReader.scan_files",
+        "dtype=np.uint64)",
+        "dtype=np.uint64)[::-1]",
+    ),
+    "rewritten values": (
+        "execution.table.file_reader.TableFileReader.read_rows",
+        "yield batch",
+        "yield batch if column_names else batch.set_column(0, batch.field(0), batch[0][::-1])",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", SUBSTITUTIONS)
+def test_ledger_finds_a_fault_that_keeps_the_row_counts(jobs, monkeypatch, name):
+    *edit, query, arguments = SUBSTITUTIONS[name]
+    edit_source(monkeypatch, *edit)
+    jobs.expect_failure(query, **{"task_size_bytes": 1} | arguments)
+
+
+@pytest.mark.parametrize("name", REFRESH_SUBSTITUTIONS)
+def test_ledger_finds_a_refresh_fault_that_keeps_the_row_counts(jobs, monkeypatch, name):
+    query = f"{WINDOW} QUALIFY row_number() OVER (PARTITION BY url ORDER BY id) = 1"
+    jobs.write_pages(3, 20)
+    jobs.run_query(query, **TABLE)
+    (jobs.directory / "pages-3.parquet").unlink()
+    jobs.write_pages(4, 20)
+    edit_source(monkeypatch, *REFRESH_SUBSTITUTIONS[name])
+    jobs.expect_failure(query, **LATE, table=TableOptions(purge_deleted=True))

@@ -9,13 +9,7 @@ import pyarrow as pa
 
 from partita.execution.arrow.batches import concatenate_batches, group_batches
 from partita.execution.arrow.cursor import Cursor
-from partita.execution.arrow.fingerprint import (
-    Digests,
-    digest_rows,
-    tally_digests,
-    tally_exchange_rows,
-    tally_row_groups,
-)
+from partita.execution.arrow.fingerprint import Digests, digest_rows, tally_exchange_rows
 from partita.execution.arrow.string_views import VIEW_TYPES, is_text_field
 from partita.execution.context import TaskContext
 from partita.execution.exchange.format import ROUTING_KEY_FIELD
@@ -148,7 +142,7 @@ class ExchangeSlice:
         """Without value files, these digests also give the tally of the stored rows."""
         tally = Tally()
         for batch in self._read_all_batches(should_tally=bool(self.value_files)):
-            tally += tally_digests(digests := digest_rows(batch)) + tally_row_groups(batch)
+            tally += tally_exchange_rows(batch, digests := digest_rows(batch))
             yield pa.Table.from_batches([batch]), digests
         if not self.value_files:
             self._record_scan(tally)

@@ -12,7 +12,7 @@ from partita.execution.arrow.cursor import Cursor
 from partita.execution.arrow.fingerprint import tally_rows
 from partita.model import thresholds
 from partita.model.errors import IntegrityError
-from partita.model.ledger import STEP_METRICS_TYPE, Step, Tally
+from partita.model.ledger import STEP_METRICS_TYPE, Step, Tally, wrap_fingerprint
 
 _COMPARISONS = {"equal": operator.eq, "at_most": operator.le, "at_least": operator.ge}
 
@@ -45,8 +45,10 @@ class Ledger:
         self._probed_indexes: set[int] = set()
         self.inputs: defaultdict[str, Tally] = defaultdict(Tally)
         """What each relation delivered. The driver compares that with the snapshot, or with the producers."""
+        self.split_fingerprints: dict[str, int] = {}
+        """For each scan, the sum of FileSplit.fingerprint. The driver predicts it from the snapshot."""
         self.prefiltered_row_counts: Counter[str] = Counter()
-        """The rows among those that a position filter dropped before the stage's query."""
+        """The input rows that a position filter dropped before the stage's query."""
         self.are_exhausted: dict[str, bool] = {}
         """By relation, where it is known: whether DuckDB asked for more rows until there were none."""
         self.result = Tally()
@@ -89,5 +91,7 @@ class Ledger:
                 input_count, output_count = row_counts[[step.children[0], index]]
                 if not _COMPARISONS[step.bound](output_count, input_count):
                     raise IntegrityError(f'"{step.name}" cannot turn {input_count:,} rows into {output_count:,}')
+            if step.relation in self.split_fingerprints:
+                self._metrics[index, 3] = wrap_fingerprint(self.split_fingerprints[step.relation])
         check_equal("the rows that came from DuckDB are", self.result.row_count, row_counts[-len(written) - 1])
         return self._metrics.tobytes()

@@ -52,8 +52,9 @@ def _write_exchange_output(batches: Batches, exchange: Exchange, pipeline: Pipel
     batches = filter_hot_keys(
         map(copy_views, batches), exchange, pipeline.session.get_cursor("exchange"), pipeline.ledger, files
     )
-    batches = tally_batches(batches, pipeline.ledger.add_result, measure=tally_row_groups)
-    written = write_exchange(files.count_rows(batches) if files else batches, exchange, pipeline.context)
+    report = pipeline.ledger.add_result
+    batches = files.count_rows(batches, report) if files else tally_batches(batches, report, measure=tally_row_groups)
+    written = write_exchange(batches, exchange, pipeline.context)
     tallies = files.get_tallies() if files else {}
     return TaskResult(exchange_file=written.file, histogram=written.histogram, file_tallies=tallies)
 

@@ -36,6 +36,7 @@ from partita.model.plan import (
     ExternalSort,
     FetchInput,
     KeyRange,
+    ScanInput,
 )
 
 _SORT_KEY = Column("__partita_sort_key", "BLOB")
@@ -71,6 +72,8 @@ class StageQuery:
                 positions = open_input(item, pipeline) if isinstance(item, FetchInput) else None
                 splits = task.file_splits[item.relation]
                 self._sources.append(SourceRelation(item, splits, pipeline, positions))
+                if isinstance(item, ScanInput):
+                    self._ledger.split_fingerprints[item.relation] = sum(split.fingerprint for split in splits)
         self._estimate_progress()
         row_bytes = self._estimate_row_bytes(item for item in self._readers if item.can_widen_output)
         self._batch_row_count = min(max(int(self._budget.batch_bytes / row_bytes), 1), thresholds.MAX_BATCH_ROW_COUNT)

@@ -15,6 +15,11 @@ def format_probe(relation: str, step_index: int) -> str:
     return f"SELECT * FROM {relation} LIMIT {PROBE_LIMIT + step_index}"
 
 
+def wrap_fingerprint(value: int) -> int:
+    """Reduces value to a signed 64-bit integer, as NumPy's arithmetic does."""
+    return (value + 2**63) % 2**64 - 2**63
+
+
 class Tally(Record, frozen=True, array_like=True):
     """A multiset of rows. Tallies add up in any order, however the rows are divided."""
 
@@ -22,10 +27,10 @@ class Tally(Record, frozen=True, array_like=True):
     fingerprint: int = 0
 
     def __add__(self, other: "Tally") -> "Tally":
-        return Tally(self.row_count + other.row_count, self.fingerprint + other.fingerprint)
+        return Tally(self.row_count + other.row_count, wrap_fingerprint(self.fingerprint + other.fingerprint))
 
     def __sub__(self, other: "Tally") -> "Tally":
-        return Tally(self.row_count - other.row_count, self.fingerprint - other.fingerprint)
+        return Tally(self.row_count - other.row_count, wrap_fingerprint(self.fingerprint - other.fingerprint))
 
     def __str__(self) -> str:
         return f"{self.row_count:,} rows with the fingerprint {self.fingerprint:x}"

@@ -258,7 +258,7 @@ class HotKeyFilter(Record, frozen=True):
 
     column_names: tuple[str, ...]
     sql: str
-    """Returns ROW_INDEX_COLUMN of the rows to keep, from HOT_KEY_RELATION with that column and column_names.
+    """Returns the rows to keep, from HOT_KEY_RELATION with ROW_INDEX_COLUMN and column_names.
 
     It compares only rows that agree in the top 32 bits of ROW_INDEX_COLUMN.
     """

@@ -93,6 +93,12 @@ class FileSplit(Record, frozen=True, array_like=True):
     first_routing_key: int
     """Index of the file's row group 0 among all row groups of the source."""
 
+    @property
+    def fingerprint(self) -> int:
+        """Ties the file to the routing keys of its row groups. The fingerprints of a split's parts add up to it."""
+        first_number = self.first_routing_key + 1
+        return self.file.version_id * sum(range(first_number + self.row_group_start, first_number + self.row_group_end))
+
 
 class ExchangeFile(Record, frozen=True, array_like=True):
     """One producer's rows, sorted by routing key, with a block index inside the file."""

@@ -24,7 +24,7 @@ from partita.model.job import (
     StageLedger,
     TaskManifest,
 )
-from partita.model.plan import ALL_KEYS, Plan, Sink, SinkGroup, SinkOutput
+from partita.model.plan import ALL_KEYS, Plan, Sink, SinkGroup, SinkOutput, TableSink
 from partita.model.table import TableIntent, TableState
 from partita.model.task import FileSnapshot, OutputFile, count_result_rows
 from partita.storage import layout
@@ -108,6 +108,7 @@ def stage_directory(
     """Complete the directory, and write _manifest.json. Raises LostOutputFilesError or OSError."""
     spec, plan, _, row_ledger, snapshots, _ = result
     _check_row_count(result, content)
+    _check_file_names(content.files, plan.sink)
     intent = CommitIntent(staging.commit_id, staging.path, time.time(), content.table_intent)
     manifest_files = tuple(itertools.starmap(_describe_output_file, content.files.items()))
     manifest = OutputManifest(
@@ -264,6 +265,15 @@ def _check_row_count(result: JobResult, content: StagedContent) -> None:
     ]
     if row_counts and (actual := count_result_rows(content.files.values(), result.plan.sink)) != sum(row_counts):
         raise IntegrityError(f"the staged files have {actual:,} rows, expected {sum(row_counts):,}")
+
+
+def _check_file_names(files: Mapping[str, OutputFile], sink: Sink) -> None:
+    if len({file.path for file in files.values()}) < len(files):
+        raise IntegrityError("an output file is staged under two names")
+    for name, file in () if isinstance(sink, TableSink) else files.items():
+        prefix = f"{sink.members[file.member_index].name}/" if isinstance(sink, SinkGroup) else ""
+        if name.rpartition("/")[0] != file.partition_directory or not name.startswith(prefix):
+            raise IntegrityError(f"the output file {name} is staged in the directory of other rows")
 
 
 def _describe_output_file(path: str, file: OutputFile) -> ManifestFile:

@@ -19,6 +19,7 @@ DIGEST_BITS = 24
 DIGEST_MASK = (1 << DIGEST_BITS) - 1
 Digests = NDArray[np.uint64]
 _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+_UPPER_HALF_MASK = np.uint64(0xFFFFFFFF << 32)
 _HEAD_MASKS = np.array([0, 0xFF, 0xFFFF, 0xFFFFFF, 0xFFFFFFFF], np.uint32)
 _MAX_COPIED_CHUNK_BYTES = 256 << 10
 
@@ -27,15 +28,27 @@ def tally_rows(rows: pa.Table | pa.RecordBatch) -> Tally:
     return tally_digests(digest_rows(rows))
 
 
-def tally_exchange_rows(rows: pa.Table | pa.RecordBatch) -> Tally:
-    return tally_rows(rows) + tally_row_groups(rows)
+def tally_exchange_rows(rows: pa.Table | pa.RecordBatch, digests: Digests | None = None) -> Tally:
+    return Tally(len(rows), int(hash_exchange_rows(rows, digest_rows(rows) if digests is None else digests).sum()))
 
 
 def tally_row_groups(rows: pa.Table | pa.RecordBatch) -> Tally:
-    """Sums the upper halves of a UBIGINT after the routing key. The driver can predict that for a retained run."""
+    """Returns what tally_exchange_rows adds to tally_rows."""
     if not pa.types.is_uint64(rows.schema.types[1]):
         return Tally()
-    return Tally(0, int((rows[1].drop_null().to_numpy() >> 32).sum()))
+    return Tally(0, int((hash_exchange_rows(rows, digest_rows(rows)) >> 32).sum()) << 32)
+
+
+def hash_exchange_rows(rows: pa.Table | pa.RecordBatch, digests: Digests) -> NDArray[np.int64]:
+    """Multiplies each hash by 1 + 2**32 * the upper half of a UBIGINT after the routing key.
+
+    Modulo 2**64, moving a file's positions by n row groups then multiplies their fingerprint by 1 + 2**32 * n.
+    """
+    hashes = hash_digests(digests)
+    if pa.types.is_uint64(rows.schema.types[1]):
+        positions = (rows[1].fill_null(0) if rows[1].null_count else rows[1]).to_numpy()
+        hashes *= positions & _UPPER_HALF_MASK | 1
+    return hashes.view(np.int64)
 
 
 def tally_digests(digests: Digests) -> Tally:

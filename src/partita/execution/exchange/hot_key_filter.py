@@ -15,12 +15,14 @@ from partita.execution.arrow.fingerprint import digest_rows, tally_digests
 from partita.execution.arrow.row_sizes import compute_row_sizes
 from partita.execution.exchange.retained_rows import FileRowCounter
 from partita.execution.ledger import Ledger, check_equal
+from partita.ir.quoting import quote_identifier
 from partita.model import thresholds
 from partita.model.ledger import format_probe
 from partita.model.plan import HOT_KEY_RELATION, ROW_INDEX_COLUMN, Column, Exchange, HotKeyFilter
 
 _MIN_DROPPED_ROW_COUNT = 8
 _RELATION = "__partita_segment"
+_KEPT_RELATION = "__partita_kept_hot_rows"
 _INDEX_MASK = 0xFFFF_FFFF
 _MIN_HOT_SHARE = 1 / 2048
 
@@ -52,8 +54,6 @@ def filter_hot_keys(
         if files is not None:
             row_indexes |= np.concatenate(list(map(files.find_split_indexes, segment)))[row_indexes] << 32
         winners = _select_rows(segment, row_indexes, columns, hot_key_filter, cursor)
-        counts = [metrics[0] for _, metrics in sorted(read_probes(cursor.connection, 2).items())]
-        check_equal("the rows into and out of a hot key filter are", [len(row_indexes), len(winners)], counts)
         check_equal("the hot keys without a row are", np.setdiff1d(hot_keys, keys[winners]).tolist(), [])
         digests = digest_rows(pa.Table.from_batches(segment))
         ledger.settle_rows(tally_digests(digests[row_indexes & _INDEX_MASK]) - tally_digests(digests[winners]))
@@ -94,14 +94,20 @@ def _select_rows(
     hot_key_filter: HotKeyFilter,
     cursor: Cursor,
 ) -> NDArray[np.int64]:
-    hot_rows = (
-        pa.Table.from_batches(segment).select([column.name for column in columns]).take(row_indexes & _INDEX_MASK)
-    )
-    hot_rows = hot_rows.append_column(ROW_INDEX_COLUMN, pa.array(row_indexes, pa.int64()))
+    rows = pa.Table.from_batches(segment).select([column.name for column in columns])
+    hot_rows = rows.take(row_indexes & _INDEX_MASK).append_column(ROW_INDEX_COLUMN, pa.array(row_indexes, pa.int64()))
     indexed_columns = (*columns, Column(ROW_INDEX_COLUMN, "BIGINT"))
     cursor.define_stream_view(_RELATION, indexed_columns, hot_rows.to_batches, hot_rows.num_rows)
     sql = f"WITH {HOT_KEY_RELATION} AS ({format_probe(_RELATION, 0)}) {format_probe(f'({hot_key_filter.sql})', 1)}"
-    return np.asarray(cursor.read_table(sql).column(0), np.int64) & _INDEX_MASK
+    row_hash = f"system.main.hash({', '.join(quote_identifier(column.name) for column in columns)})"
+    result = cursor.read_table(f"SELECT {ROW_INDEX_COLUMN}, {row_hash} FROM ({sql})")
+    winners = np.asarray(result.column(0), np.int64) & _INDEX_MASK
+    counts = [metrics[0] for _, metrics in sorted(read_probes(cursor.connection, 2).items())]
+    check_equal("the rows into and out of a hot key filter are", [len(row_indexes), len(winners)], counts)
+    cursor.define_stream_view(_KEPT_RELATION, columns, rows.take(winners).to_batches)
+    is_other = cursor.read_table(f"SELECT {row_hash} FROM {_KEPT_RELATION}")[0].to_numpy() != result[1].to_numpy()
+    check_equal("the kept rows that a hot key filter did not select are", int(is_other.sum()), 0)
+    return winners
 
 
 def _keep_rows(batch: pa.RecordBatch, is_kept: NDArray[np.bool_]) -> Iterator[pa.RecordBatch]:

@@ -1,14 +1,14 @@
 """Counts the rows that a retained stage derives from each file, and translates the rows of a run for their reader."""
 
 import os
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import numpy as np
 import pyarrow as pa
 import xxhash
 from numpy.typing import NDArray
 
-from partita.execution.arrow.fingerprint import digest_rows, hash_digests
+from partita.execution.arrow.fingerprint import digest_rows, hash_exchange_rows
 from partita.execution.context import TaskCounters
 from partita.execution.exchange.format import CorruptDataError
 from partita.execution.read_errors import track_read, translate_read_errors
@@ -32,12 +32,15 @@ class FileRowCounter:
         keys: NDArray[np.uint64] = batch.column(self._column_index).to_numpy() >> np.uint64(32)
         return self._first_keys.searchsorted(keys, "right") - 1
 
-    def count_rows(self, batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+    def count_rows(
+        self, batches: Iterable[pa.RecordBatch], report: Callable[[Tally], None]
+    ) -> Iterator[pa.RecordBatch]:
+        """Also reports the tally_row_groups of each batch."""
         for batch in batches:
             indexes = self.find_split_indexes(batch)
             self._row_counts += np.bincount(indexes, minlength=len(self._row_counts))
-            terms = hash_digests(digest_rows(batch)) + (batch[self._column_index].to_numpy() >> 32)
-            np.add.at(self._fingerprints, indexes, terms.view(np.int64))
+            np.add.at(self._fingerprints, indexes, hashes := hash_exchange_rows(batch, digest_rows(batch)))
+            report(Tally(0, int((hashes >> 32).sum()) << 32))
             yield batch
 
     def get_tallies(self) -> dict[int, Tally]:

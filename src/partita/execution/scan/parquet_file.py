@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from partita.duckdb_adapter.file_system import RangeReader, VirtualFileSystem
 from partita.execution.context import TaskContext
+from partita.execution.ledger import check_equal
 from partita.execution.parquet import text_reader
 from partita.execution.parquet.assembly import FooterEditor
 from partita.execution.parquet.footer import MAGIC, ParquetFooter
@@ -48,10 +49,12 @@ class ParquetFile(ABC):
         self._verified_offsets: dict[bool, dict[ColumnChunk, int]] = {False: {}, True: {}}
         self._footer_offset = split.file.size_bytes - len(footer.content)
         metadata, row_counts = footer.parse_metadata(), split.file.row_group_row_counts
+        check_equal(f"the row groups of {split.file.path} are", metadata.num_row_groups, len(row_counts))
         levels = {i: metadata.schema.column(i).max_repetition_level for _, i in leaves}
         self._row_groups: dict[int, list[ColumnChunk]] = {}
         for index in range(split.row_group_start, split.row_group_end):
-            get_column = metadata.row_group(index).column
+            get_column = (row_group := metadata.row_group(index)).column
+            check_equal("the rows of an input row group are", row_group.num_rows, row_counts[index])
             self._row_groups[index] = [
                 self._describe_chunk(name, i, row_counts[index], levels[i], get_column(i)) for name, i in leaves
             ]

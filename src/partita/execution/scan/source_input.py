@@ -154,7 +154,6 @@ class SourceRelation:
 
     def define_scan_view(self, cursor: Cursor, key_range: KeyRange) -> None:
         keys = range(key_range.start, key_range.end) if isinstance(self._input, ScanInput) else range(1 << 63)
-        splits = [split for split in self._splits if split.first_routing_key + split.row_group_start in keys]
         constants = dict.fromkeys(self._list_constant_columns(), "''")
         source = msgspec.structs.replace(self._source, column_expressions=self._source.column_expressions | constants)
         struct_names = [column.name for column in self._stored_columns if column.type.startswith("STRUCT")]
@@ -162,7 +161,7 @@ class SourceRelation:
             if row_group.routing_key in keys:
                 row_group.file.counts_progress = True
                 row_group.file.schedule_row_group(row_group.index, [*struct_names, *constants])
-        query = build_scan_sql(source, self._input.column_names, splits, self._version_ids)
+        query = build_scan_sql(source, self._input.column_names, self._select_splits(keys), self._version_ids)
         if isinstance(self._input, BucketedInput):
             bounds = f"{key_range.start} AND {key_range.end - 1}"
             query = f"SELECT * FROM ({query}) WHERE ({self._input.routing_key}) BETWEEN {bounds}"
@@ -175,8 +174,7 @@ class SourceRelation:
             batches = self.fetch_rows(self._read_positions(), self._input.position_column)
             return tally_batches(batches, self._scan_tallies.append, self._positions.schema.names, tally_exchange_rows)
         if self._source.format == "table":
-            schema = self._session.get_cursor("stage").get_transport(self.columns).schema
-            batches = TableFileReader(self._source.description, self._context).scan_files(self._splits, schema)
+            batches = TableFileReader(self._source.description, self._pipeline).scan_files(self._splits, self.columns)
         else:
             batches = self.fetch_rows(map(self._add_row_group_ids, self._list_positions()), POSITION_COLUMN)
         return tally_batches(batches, self._scan_tallies.append, [POSITION_COLUMN], tally_positions)
@@ -224,9 +222,12 @@ class SourceRelation:
 
     def count_view(self, cursor: Cursor, key_range: KeyRange) -> Tally:
         """Counts the rows of define_scan_view. Only a bucketed input has to read a column for that."""
-        has_positions = POSITION_COLUMN in self._input.column_names
+        relation, has_positions = self.name, POSITION_COLUMN in self._input.column_names
+        if not has_positions and isinstance(self._input, ScanInput) and self._pipeline.is_sampled(1):
+            splits = self._select_splits(range(key_range.start, key_range.end))
+            relation, has_positions = f"({build_scan_sql(self._source, [POSITION_COLUMN], splits)})", True
         total = f"sum(({POSITION_COLUMN} >> 32) + ({POSITION_COLUMN} & {2**32 - 1}))::BIGINT" if has_positions else "0"
-        result = cursor.read_table(f"SELECT count(*), coalesce({total}, 0) FROM {self.name}")
+        result = cursor.read_table(f"SELECT count(*), coalesce({total}, 0) FROM {relation}")
         actual = Tally(result[0][0].as_py(), result[1][0].as_py())
         if isinstance(self._input, ScanInput):
             expected = predict_tally(self._listed_splits, self._source, key_range)
@@ -239,6 +240,9 @@ class SourceRelation:
         splits = self._listed_splits if isinstance(self._input, ScanInput) else ()
         row_counts = (split.file.row_group_row_counts[split.row_group_start : split.row_group_end] for split in splits)
         return sum(map(sum, row_counts)) - predict_tally(splits, self._source, ALL_KEYS).row_count
+
+    def _select_splits(self, keys: range) -> list[FileSplit]:
+        return [split for split in self._splits if split.first_routing_key + split.row_group_start in keys]
 
     def _can_recount_text(self) -> bool:
         """With ignore_errors, the number of rows depends on the columns that a query reads."""

@@ -1,12 +1,13 @@
-"""Compares a finished output file with the rows that it was given."""
+"""Compares an output file with the rows that were written to it, or read from it."""
 
 import os
+from collections.abc import Sequence
 from functools import partial
 
 import numpy as np
 import pyarrow as pa
 
-from partita.execution.arrow.fingerprint import tally_rows
+from partita.execution.arrow.cursor import Cursor
 from partita.execution.arrow.row_sizes import compute_row_sizes
 from partita.execution.failures import classify_error
 from partita.execution.ledger import check_equal
@@ -18,7 +19,6 @@ from partita.model.errors import IntegrityError, PermanentTaskError
 from partita.model.ledger import Tally
 from partita.model.memory import DUCKDB_VECTOR_ROW_COUNT, divide_memory
 from partita.model.plan import Column
-from partita.model.task import OutputFile
 
 
 def check_footer(footer: ParquetFooter) -> int:
@@ -38,52 +38,59 @@ def check_footer(footer: ParquetFooter) -> int:
     return int(metadata.num_rows)
 
 
-class WrittenRows:
-    """The row groups of one file, which stores columns."""
+class StoredRows:
+    """The rows of one file, in order."""
 
-    def __init__(self, columns: tuple[Column, ...], pipeline: Pipeline) -> None:
+    def __init__(
+        self, columns: tuple[Column, ...], cursor: Cursor, pipeline: Pipeline, expressions: Sequence[str] = ()
+    ) -> None:
+        """expressions select columns from the file, unless it stores exactly those."""
         self._pipeline = pipeline
-        self._cursor = pipeline.session.get_cursor("sink")
+        self._cursor = cursor
         fields = self._cursor.get_transport(columns).plain_fields
         self._columns = {i: c for i, c in enumerate(columns) if c.name in fields and can_pyarrow_write(fields[c.name])}
         """By index, those whose values Parquet keeps exactly."""
         self._column_count = len(columns)
+        self._expressions = expressions
         self._row_count = 0
         self._samples: list[tuple[int, Tally]] = []
         """The first row of each run of sampled rows, and their hash."""
 
-    def add_row_group(self, batches: list[pa.RecordBatch], is_sampled: bool) -> None:
-        self._pipeline.ledger.settle_rows(tally := tally_rows(pa.Table.from_batches(batches)))
+    def add_batches(self, batches: list[pa.RecordBatch], is_sampled: bool) -> None:
         if is_sampled and self._columns and self._can_read_vector(batches):
             start, sample = self._row_count, hash_batches(self._cursor, batches, tuple(self._columns.values()))
             if self._samples and self._samples[-1][0] + self._samples[-1][1].row_count == start:
                 start, sample = self._samples[-1][0], self._samples.pop()[1] + sample
             self._samples.append((start, sample))
-        self._row_count += tally.row_count
+        self._row_count += sum(map(len, batches))
 
-    def check_file(self, file: OutputFile) -> None:
-        check_equal(f"the rows in the footer of {file.path} are", file.row_count, self._row_count)
+    def check_file(self, path: str, size_bytes: int, row_count: int) -> None:
+        """path is absolute, or relative to the job directory."""
+        check_equal(f"the rows in the footer of {path} are", row_count, self._row_count)
         for start, expected in self._samples:
-            with open(self._pipeline.context.job_directory / file.path, "rb") as stream:
-                actual = self._hash_stored_rows(file, stream.fileno(), start, expected.row_count)
-            check_equal(f"reading a sample of {file.path} gave", actual, expected)
+            with open(self._pipeline.context.job_directory / path, "rb") as stream:
+                actual = self._hash_stored_rows(path, size_bytes, stream.fileno(), start, expected.row_count)
+            check_equal(f"reading a sample of {path} gave", actual, expected)
 
     def _can_read_vector(self, batches: list[pa.RecordBatch]) -> bool:
         sizes = np.sort(np.concatenate(list(map(compute_row_sizes, batches))))[-DUCKDB_VECTOR_ROW_COUNT:]
         return divide_memory(self._pipeline.context.memory_limit_bytes).can_hold_vector(sizes.mean(), len(sizes))
 
-    def _hash_stored_rows(self, file: OutputFile, descriptor: int, start: int, row_count: int) -> Tally:
-        path = self._pipeline.session.file_system.add_file("/", partial(_read_range, descriptor), file.size_bytes)
+    def _hash_stored_rows(self, path: str, size_bytes: int, descriptor: int, start: int, row_count: int) -> Tally:
+        virtual_path = self._pipeline.session.file_system.add_file("/", partial(_read_range, descriptor), size_bytes)
         values, aliases = (
             ", ".join(f"c{i}" for i in indexes) for indexes in (self._columns, range(self._column_count))
         )
-        rows = f"read_parquet([{{'filename': '{path}'}}]) AS stored({aliases})"
+        rows = f"read_parquet([{{'filename': '{virtual_path}'}}])"
+        if self._expressions:
+            rows = f"(SELECT {', '.join(self._expressions)}, row_number() OVER () - 1 AS file_row_number FROM {rows})"
+        rows += f" AS stored({aliases})"
         query = f"SELECT {values} FROM {rows} WHERE file_row_number BETWEEN {start} AND {start + row_count - 1}"
         try:
             return hash_query(self._cursor, query, tuple(self._columns.values()))
         except Exception as error:
             if isinstance(classify_error(error, self._pipeline.context), PermanentTaskError):  # No input is to blame.
-                raise IntegrityError(f"DuckDB cannot read the written file {file.path}: {error}") from error
+                raise IntegrityError(f"DuckDB cannot read the written file {path}: {error}") from error
             raise
 
 

@@ -10,12 +10,13 @@ from typing import NamedTuple
 
 import pyarrow as pa
 
+from partita.execution.arrow.fingerprint import tally_rows
 from partita.execution.context import TaskContext
 from partita.execution.file_writer import DurableFileWriter
 from partita.execution.parquet.assembly import FileAssembler
 from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.sink.encoder import Encoder
-from partita.execution.sink.file_check import WrittenRows, check_footer
+from partita.execution.sink.file_check import StoredRows, check_footer
 from partita.execution.sink.partitions import check_directory, divide_rows
 from partita.execution.write_verifier import WriteVerifier
 from partita.model import thresholds
@@ -29,7 +30,7 @@ class FileRequest(NamedTuple):
     write_row_groups: Callable[[FileAssembler], None]
     key_range: KeyRange
     partition_directory: str
-    rows: WrittenRows | None = None
+    rows: StoredRows | None = None
 
 
 def write_output(batches: Batches, sink: Sink, pipeline: Pipeline) -> tuple[OutputFile, ...]:
@@ -65,7 +66,7 @@ def create_output_files(requests: Iterable[FileRequest], context: TaskContext) -
         files += [future.result() for future in unfinished]
     for output_file, rows in zip(files, written_rows, strict=True):
         if rows is not None:
-            rows.check_file(output_file)
+            rows.check_file(output_file.path, output_file.size_bytes, output_file.row_count)
     context.counters.output_bytes += sum(file.size_bytes for file in files)
     return tuple(files)
 
@@ -80,12 +81,14 @@ def divide_into_files(batches: Batches, sink: Sink, key_range: KeyRange, pipelin
     row_group_indexes = itertools.count()
 
     def write_until_full(
-        row_groups: Iterator[list[pa.RecordBatch]], directory: str, written: WrittenRows, assembler: FileAssembler
+        row_groups: Iterator[list[pa.RecordBatch]], directory: str, written: StoredRows, assembler: FileAssembler
     ) -> None:
         encoder.write_schema(assembler)
         for row_group in row_groups:
             check_directory(row_group, keys, directory, cursor)
-            written.add_row_group(row_group, pipeline.is_sampled(next(row_group_indexes), assembler.file.size_bytes))
+            for _, run in itertools.groupby(row_group, lambda batch: batch.schema):  # Only some may have string views.
+                pipeline.ledger.settle_rows(tally_rows(pa.Table.from_batches(run)))
+            written.add_batches(row_group, pipeline.is_sampled(next(row_group_indexes), assembler.file.size_bytes))
             row_group[:] = [batch.select(indexes) for batch in row_group]
             encoder.write_row_group(row_group, assembler)
             if assembler.file.size_bytes >= (options.file_size_bytes or thresholds.OUTPUT_FILE_BYTES):
@@ -95,7 +98,7 @@ def divide_into_files(batches: Batches, sink: Sink, key_range: KeyRange, pipelin
         row_groups = encoder.cut_row_groups(rows)
         for first_row_group in row_groups:  # Resumes at the first row group that the previous file left.
             remaining = itertools.chain([first_row_group], row_groups)
-            written = WrittenRows(columns, pipeline)
+            written = StoredRows(columns, cursor, pipeline)
             yield FileRequest(partial(write_until_full, remaining, directory, written), key_range, directory, written)
 
 

@@ -1,5 +1,6 @@
 """Reads the files of a table's previous version."""
 
+import itertools
 import math
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -10,10 +11,12 @@ import pyarrow.parquet as pq
 from pyroaring import BitMap64
 
 from partita.duckdb_adapter.scan_sql import ROW_INDEX_BITS
-from partita.execution.context import TaskContext
 from partita.execution.parquet.footer import read_footer
+from partita.execution.pipeline import Batches, Pipeline
+from partita.execution.sink.file_check import StoredRows
+from partita.ir.quoting import quote_identifier
 from partita.model.errors import InputFileError, PermanentTaskError, StorageUnavailableError
-from partita.model.plan import POSITION_COLUMN
+from partita.model.plan import POSITION_COLUMN, Column
 from partita.model.table import TableFile
 from partita.model.task import FileSnapshot, FileSplit, RowGroups
 from partita.sources.versions import read_file_version
@@ -27,9 +30,10 @@ _MISMATCH = "its size or row count differs from the log"
 
 
 class TableFileReader:
-    def __init__(self, table_path: str, context: TaskContext) -> None:
+    def __init__(self, table_path: str, pipeline: Pipeline) -> None:
         self._storage = PosixStorage(table_path)
-        self._context = context
+        self._pipeline = pipeline
+        self._batch_indexes = itertools.count()
 
     def read_deleted_rows(self, file: TableFile) -> BitMap64:
         with self.translate_errors(file):
@@ -54,18 +58,35 @@ class TableFileReader:
             table_file=file,
         )
 
-    def scan_files(self, splits: Sequence[FileSplit], schema: pa.Schema) -> Iterator[pa.RecordBatch]:
-        """Yields the position and the other columns of schema for every row, even of a deleted one."""
-        for split in splits:
-            assert split.file.table_file is not None
-            start = split.first_routing_key << ROW_INDEX_BITS
-            for batch in self.read_rows(split.file.table_file, schema.names[1:]):
+    def scan_files(self, splits: Sequence[FileSplit], columns: tuple[Column, ...]) -> Iterator[pa.RecordBatch]:
+        """Yields the position and the other columns for every row, even of a deleted one."""
+        schema = self._pipeline.session.get_cursor("stage").get_transport(columns).schema
+
+        def scan_file(file: TableFile, start: int) -> Batches:
+            for batch in self.read_rows(file, schema.names[1:]):
                 positions = pa.array(np.arange(start, start + len(batch), dtype=np.uint64))
                 yield batch.append_column(POSITION_COLUMN, positions).select(schema.names).cast(schema)
                 start += len(batch)
 
+        for split in splits:
+            file, start = split.file.table_file, split.first_routing_key << ROW_INDEX_BITS
+            assert file is not None
+            expressions = [f"row_number() OVER () - 1 + {start}", *map(quote_identifier, schema.names[1:])]
+            yield from self.check_rows(scan_file(file, start), file, columns, expressions)
+
+    def check_rows(
+        self, batches: Batches, file: TableFile, columns: tuple[Column, ...], expressions: Sequence[str] = ()
+    ) -> Batches:
+        """Yields batches, which are all rows of file, and compares a sample with DuckDB's reader."""
+        rows = StoredRows(columns, self._pipeline.session.get_cursor("check"), self._pipeline, expressions)
+        for batch in batches:
+            rows.add_batches([batch], self._pipeline.is_sampled(next(self._batch_indexes)))
+            yield batch
+        with self.translate_errors(file):
+            rows.check_file(resolve_log_path(self._storage.directory, file.log_path), file.size_bytes, file.row_count)
+
     def read_rows(self, file: TableFile, column_names: Sequence[str] | None = None) -> Iterator[pa.RecordBatch]:
-        counters = self._context.counters
+        counters = self._pipeline.context.counters
         path = resolve_log_path(self._storage.directory, file.log_path)
         with self.translate_errors(file), pa.OSFile(path) as stream:
             # The hidden columns of many row groups are requested concurrently. Whole rows are streamed.

@@ -9,7 +9,6 @@ from collections import defaultdict
 from collections.abc import Mapping
 
 import numpy as np
-import pyarrow as pa
 import xxhash
 from msgspec.structs import replace
 from pyroaring import BitMap64
@@ -32,7 +31,7 @@ from partita.execution.table.file_reader import TableFileReader
 from partita.execution.table.table_sink import select_stored_columns, write_directory
 from partita.execution.write_verifier import WriteVerifier
 from partita.model.ledger import Tally
-from partita.model.plan import FetchInput, KeyRange, TableSink
+from partita.model.plan import Column, FetchInput, KeyRange, TableSink
 from partita.model.table import CHANGES_DIRECTORY, REJECTED_DIRECTORY, REWRITTEN_COLUMN, FileChange, TableFile
 from partita.model.task import OutputFile, TaskResult
 from partita.storage.delta import deletion_vectors
@@ -49,7 +48,7 @@ def update_table_files(pipeline: Pipeline) -> TaskResult:
     sink, task, context = pipeline.plan.sink, pipeline.task, pipeline.context
     (positions,) = pipeline.stage.inputs
     assert isinstance(sink, TableSink) and isinstance(positions, FetchInput)
-    reader, started_at = TableFileReader(sink.path, context), time.monotonic()
+    reader, started_at = TableFileReader(sink.path, pipeline), time.monotonic()
     stale_rows, stale_tally = _read_stale_rows(positions, pipeline)
     files = {
         item.first_routing_key: item.file.table_file
@@ -76,11 +75,9 @@ def update_table_files(pipeline: Pipeline) -> TaskResult:
             vectors += deletion_vectors.frame_bitmap(data)
     output_files: list[OutputFile] = []
     for directory, indexes in rewritten_indexes.items():
-        schema = (
-            pipeline.session.get_cursor("sink").get_transport(select_stored_columns(sink, directory).columns).schema
-        )
+        columns = select_stored_columns(sink, directory).columns
         batches = (
-            batch for i in indexes for batch in _read_live_rows(reader, files[i], stale_rows[i], schema, pipeline)
+            batch for i in indexes for batch in _read_live_rows(reader, files[i], stale_rows[i], columns, pipeline)
         )
         output_files += write_directory(batches, sink, directory, pipeline)
     if changes:
@@ -100,16 +97,14 @@ def update_table_files(pipeline: Pipeline) -> TaskResult:
 
 
 def _read_live_rows(
-    reader: TableFileReader, file: TableFile, stale_rows: BitMap64, schema: pa.Schema, pipeline: Pipeline
+    reader: TableFileReader, file: TableFile, stale_rows: BitMap64, columns: tuple[Column, ...], pipeline: Pipeline
 ) -> Batches:
     stale_indexes, is_live, digests = np.frombuffer(stale_rows.to_array(), np.int64), np.ones(file.row_count, bool), []
     is_live[stale_indexes] = False
-    for batch in reader.read_rows(file):
-        batch, mask, is_live = (
-            batch.rename_columns(schema.names).cast(schema),
-            is_live[: len(batch)],
-            is_live[len(batch) :],
-        )
+    schema = pipeline.session.get_cursor("sink").get_transport(columns).schema
+    batches = (batch.rename_columns(schema.names).cast(schema) for batch in reader.read_rows(file))
+    for batch in reader.check_rows(batches, file, columns):
+        mask, is_live = is_live[: len(batch)], is_live[len(batch) :]
         digests.append(digest_rows(batch))
         yield batch if mask.all() else batch.filter(mask)
     pipeline.ledger.add_result(tally := tally_digests(np.delete(np.concatenate(digests), stale_indexes)))

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from partita.duckdb_adapter.scan_sql import ROW_INDEX_BITS
 from partita.execution.arrow.batches import concatenate_batches
+from partita.execution.ledger import check_equal
 from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.table.file_reader import TableFileReader
 from partita.model.plan import POSITION_COLUMN, FetchInput, KeyRange
@@ -29,7 +30,7 @@ def fetch_table_rows(
     sources[fetch.source_index] = replace(
         source, format="parquet", options=options, generated_column_names=partition_names
     )
-    plan, reader = replace(pipeline.plan, sources=tuple(sources)), TableFileReader(source.description, pipeline.context)
+    plan, reader = replace(pipeline.plan, sources=tuple(sources)), TableFileReader(source.description, pipeline)
     files = {split.first_routing_key: split.file.table_file for split in pipeline.task.file_splits[fetch.relation]}
     for file_index, pieces in itertools.groupby(_cut_at_files(rows), lambda piece: piece.column(0)[0].as_py()):
         file, batch = files[file_index], concatenate_batches(list(pieces))
@@ -47,6 +48,9 @@ def fetch_table_rows(
             for result in fetch_file(
                 iter([batch]), split, dataclasses.replace(pipeline, task=task, plan=plan, stack=stack)
             ):
+                keys, offsets = np.divmod(result[POSITION_COLUMN].to_numpy().view(np.int64), 1 << ROW_INDEX_BITS)
+                is_other = first_rows[keys] + offsets != result[fetch.position_column].to_numpy().astype(np.uint32)
+                check_equal(f"the unrequested rows from {file.log_path} are", int(is_other.sum()), 0)
                 yield result.drop_columns(POSITION_COLUMN)
 
 

@@ -56,6 +56,6 @@ def _attach_filter(operator: Operator, ranking: _Ranking, context: PlanContext) 
         hash_name = hash_attribute.sql
     call = WindowCall(AggregateCall(ranking.function_name, (), BIGINT), ranking.orders)
     rank = call.format_over((*ranking.keys, Literal(f"({ROW_INDEX_COLUMN} >> 32)", BIGINT)))
-    sql = f"SELECT {ROW_INDEX_COLUMN} FROM {HOT_KEY_RELATION} QUALIFY {rank} <= {ranking.limit}"
+    sql = f"SELECT * FROM {HOT_KEY_RELATION} QUALIFY {rank} <= {ranking.limit}"
     column_names = tuple(dict.fromkeys(a.sql for a in (*ranking.keys, *(key.attribute for key in ranking.orders))))
     return replace(operator, child=child, hot_key_filter=HotKeyFilter(column_names, sql, ranking.limit, hash_name))

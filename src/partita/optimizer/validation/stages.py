@@ -90,7 +90,7 @@ def _list_exchange_queries(exchange: Exchange) -> Iterator[_Query]:
     yield f"SELECT {exchange.routing_key} FROM t", {"t": exchange.columns}, [_ROUTING_KEY]
     if hot_key_filter := exchange.hot_key_filter:
         columns = [column for column in exchange.columns if column.name in hot_key_filter.column_names]
-        yield hot_key_filter.sql, {HOT_KEY_RELATION: [*columns, _ROW_INDEX]}, [_ROW_INDEX]
+        yield hot_key_filter.sql, {HOT_KEY_RELATION: [*columns, _ROW_INDEX]}, [*columns, _ROW_INDEX]
 
 
 def _check_query(owner: str, query: _Query, engine: Engine) -> None:

@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from collections import Counter
 from collections.abc import Sequence
 from fractions import Fraction
 
@@ -32,6 +33,10 @@ def verify_task_set(task_set: ResolvedSet, tasks: Sequence[CommittedTask], plan:
     if task_set.kind == "snapshot":
         file_count = sum(len(task.manifest.result.snapshots) for task in tasks)
         _check_equal(f"files in {task_set.name}", file_count, min(end, plan.sources[task_set.plan_index].file_count))
+        files = (file for task in tasks for file in task.manifest.result.snapshots)
+        for file, listed_file in zip(files, task_set.listing, strict=False):
+            if file.path != listed_file.path:
+                raise IntegrityError(f"{task_set.name} describes {file.path} instead of {listed_file.path}")
         return ()
     entries = [_reconcile_input(task_set, tasks, index, plan) for index in range(len(task_set.inputs))]
     return tuple(entry for entry in entries if entry is not None)
@@ -107,8 +112,17 @@ def _check_compaction(task_set: ResolvedSet, tasks: Sequence[CommittedTask]) -> 
         if previous.end > current.start:
             raise IntegrityError(f"two tasks of {task_set.name} replace output file {current.start}")
     for spec, manifest in tasks:
-        expected_count = sum(file.row_count for file in task_set.sink_files[spec.key_range.start : spec.key_range.end])
-        _check_equal(f"rows that task {manifest.task_id} wrote", manifest.result.output_row_count, expected_count)
+        expected = _count_directory_rows(task_set.sink_files[spec.key_range.start : spec.key_range.end])
+        actual = _count_directory_rows(manifest.result.output_files)
+        for key in expected | actual:
+            _check_equal(f"rows that task {manifest.task_id} wrote to ./{key}", actual[key], expected[key])
+
+
+def _count_directory_rows(files: Sequence[OutputFile]) -> Counter[str]:
+    row_counts = Counter[str]()
+    for file in files:
+        row_counts[file.partition_directory] += file.row_count
+    return row_counts
 
 
 def _check_manifest(task_set: ResolvedSet, task: CommittedTask) -> None:

@@ -96,6 +96,11 @@ class SourceIndex:
         first_index, last_index = self.find_files(key_range)
         return (int(self._digest_sums[last_index]) - int(self._digest_sums[first_index])) % (1 << 64)
 
+    def predict_fingerprint(self, end_key: int) -> int:
+        """Return the sum of FileSplit.fingerprint over a scan of the routing keys below end_key."""
+        keys = self.first_keys.clip(0, end_key).astype(np.uint64)
+        return int((self.version_ids * np.diff(keys * (keys + 1) // 2))[self.is_read].sum())
+
     def select_row_groups(self, key_range: KeyRange) -> tuple[FileSplit, ...]:
         first_index, last_index = self.find_files(key_range)
         splits = []

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from partita.model.histogram import decode_bucket_sizes, encode_histogram
 from partita.model.plan import Plan, ScanInput
+from partita.model.position_map import Integers
 from partita.model.state import MapReference, Retention
 from partita.model.task import FileSnapshot, KeyHistogram
 from partita.scheduler.graph.indexes import SourceIndex
@@ -74,7 +75,7 @@ class RetainedScan(NamedTuple):
                 files += [replace(file, position_map=reference) for file in run.exchange_files]
             profiles.append(_build_profile(run, live_row_count))
             row_count += live_row_count
-            fingerprint += int((fingerprints + row_counts * index.first_keys[file_indexes])[is_read].sum())
+            fingerprint += int(_shift_fingerprints(fingerprints, index.first_keys[file_indexes])[is_read].sum())
         return SetResult(
             name,
             compute_digest(files),
@@ -99,7 +100,8 @@ class RetainedScan(NamedTuple):
         scanned_indexes = listed.first_keys.searchsorted(list(scanned.file_tallies), "right") - 1
         tallies[0, scanned_indexes] = [tally.row_count for tally in scanned.file_tallies.values()]
         tallies[1, scanned_indexes] = [tally.fingerprint for tally in scanned.file_tallies.values()]
-        tallies[1] -= tallies[0] * listed.first_keys  # A stored fingerprint counts row groups from its file's first.
+        # A stored fingerprint counts row groups from its file's first.
+        tallies[1] = _shift_fingerprints(tallies[1], -listed.first_keys)
         for run in selection.runs:
             file_indexes, *run_tallies = run.unpack_files()
             is_covered[file_indexes] &= run.is_compacted and final is not scanned
@@ -116,6 +118,11 @@ class RetainedScan(NamedTuple):
             bucket_count,
         )
         return manifest, [listed.files[index] for index in indexes.tolist()]
+
+
+def _shift_fingerprints(fingerprints: Integers, row_group_counts: Integers) -> Integers:
+    """Return the files' fingerprints after their positions have moved. See hash_exchange_rows."""
+    return fingerprints + (fingerprints * row_group_counts << 32)
 
 
 def _hash_deletion_vector(file: FileSnapshot) -> int:

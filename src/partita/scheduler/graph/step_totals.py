@@ -1,4 +1,4 @@
-"""Adds up the step metrics of a stage's tasks, and compares the fingerprint of each exchange with its producers'."""
+"""Adds up the step metrics of a stage's tasks, and compares the fingerprint of each input with its producers'."""
 
 from collections.abc import Sequence
 
@@ -6,7 +6,7 @@ import numpy as np
 
 from partita.model.errors import IntegrityError
 from partita.model.ledger import STEP_METRICS_TYPE, StepStatus
-from partita.model.plan import ExchangeOutput, Plan
+from partita.model.plan import ExchangeOutput, Plan, ScanInput
 from partita.scheduler.graph.results import CommittedTask, ResolvedInput, ResolvedSet
 
 
@@ -21,24 +21,26 @@ def sum_steps(
     own_inputs = np.array([spec.divided_input_index if spec.part_index else -1 for spec, _ in tasks], int)
     inputs = {item.declaration.relation: item for item in task_set.inputs}
     statuses: list[StepStatus] = []
-    fingerprints = []
+    fingerprints, end_key = [], tasks[-1].spec.key_range.end if tasks else 0
     for index, step in enumerate(stage.steps):
         rows = metrics[index :: len(stage.steps)]
         counted = rows[np.isin(own_inputs, (-1, *step.divided_inputs))]
         # Without a divided input, each task has all rows.
         totals = counted.sum(axis=0, keepdims=True) if step.divided_inputs else rows
         if step.relation in inputs:
-            _check_fingerprints(task_set.name, inputs[step.relation], set(totals[:, 3].tolist()))
-        row_count, size_bytes, _, fingerprint = totals.max(axis=0, initial=0).tolist()
+            _check_fingerprints(task_set.name, inputs[step.relation], set(totals[:, 3].tolist()), end_key)
+        row_count, size_bytes = totals[:, :2].max(axis=0, initial=0).tolist()
         input_counts = tuple(statuses[child].output_row_count for child in step.children)
         statuses.append(StepStatus(step.name, input_counts, row_count, size_bytes, int(rows[:, 2].sum()) / 1e6))
-        fingerprints.append(fingerprint)
+        fingerprints.append(max(totals[:, 3].tolist(), default=0))
     written = zip(stage.destinations, fingerprints[-len(stage.destinations) :], strict=True)
     return tuple(statuses), next((value for output, value in written if isinstance(output, ExchangeOutput)), None)
 
 
-def _check_fingerprints(set_name: str, item: ResolvedInput, fingerprints: set[int]) -> None:
+def _check_fingerprints(set_name: str, item: ResolvedInput, fingerprints: set[int], end_key: int) -> None:
     """NumPy's sums wrap around."""
-    if item.fingerprint is not None and any((value - item.fingerprint) % 2**64 for value in fingerprints):
+    is_scan = isinstance(item.declaration, ScanInput)
+    expected = item.source_index.predict_fingerprint(end_key) if is_scan else item.fingerprint
+    if expected is not None and any((value - expected) % 2**64 for value in fingerprints):
         advice = ". Run the job with --no-state or --full-refresh" if "retained" in item.producer_name else ""
         raise IntegrityError(f"the rows that {set_name} read differ from those that {item.producer_name} wrote{advice}")

@@ -20,6 +20,7 @@ from partita.model.table import (
 )
 from partita.model.task import OutputFile
 from partita.storage.delta import deletion_vectors, log
+from partita.storage.delta.entry_check import check_entry
 from partita.storage.delta.entry_format import format_entry
 from partita.storage.delta.identity import format_write_id
 from partita.storage.delta.schema import parse_partition_directory
@@ -34,7 +35,7 @@ def arrange_version(result: JobResult, commit_id: str) -> StagedContent:
         [item.table_file for item in (() if index is None else snapshots[index]) if item.table_file]
         for index in (table.table_source_index, table.removed_source_index)
     )
-    version = _VersionBuilder(table, commit_id, compared_files, removed_files)
+    version = _VersionBuilder(table, commit_id, compared_files, removed_files.copy())
     named_files = {version.add_output_file(file): file for file in output_files if file.row_count}
     if any(stage.strategy == TableUpdate() for stage in plan.stages):
         steps = (step for entry in row_ledger for step in entry.steps if step.name == COMPARISON_STEP_NAME)
@@ -46,6 +47,7 @@ def arrange_version(result: JobResult, commit_id: str) -> StagedContent:
     if spec.settings.table and (limit := spec.settings.table.max_deleted_percent) is not None:
         _check_deleted_rows(spec.output_path, table, change, limit)
     entry = version.format_entry(spec)
+    check_entry(entry, output_files, compared_files, removed_files)
     rejected_files = tuple(file for file in version.list_files() if file.is_rejected)
     return StagedContent(
         named_files,

@@ -18,7 +18,7 @@ from partita.storage.records import frame_payload, unframe_payload
 from partita.storage.state.store import StateEntry, StateStore
 
 RUN_KEY_PREFIX = "run"
-_RUN_FORMAT_VERSION = 1
+_RUN_FORMAT_VERSION = 2
 """Raise it when RunManifest, the exchange file format, the fingerprint or the transport encoding of a type changes."""
 _MANIFEST_NAME = "manifest"
 _INPUTS_NAME = "inputs"
