@@ -11,6 +11,7 @@ from typing import NamedTuple
 import pyarrow as pa
 
 from partita.execution.arrow.fingerprint import tally_rows
+from partita.execution.arrow.string_views import copy_views
 from partita.execution.context import TaskContext
 from partita.execution.file_writer import DurableFileWriter
 from partita.execution.parquet.assembly import FileAssembler
@@ -86,8 +87,9 @@ def divide_into_files(batches: Batches, sink: Sink, key_range: KeyRange, pipelin
         encoder.write_schema(assembler)
         for row_group in row_groups:
             check_directory(row_group, keys, directory, cursor)
-            for _, run in itertools.groupby(row_group, lambda batch: batch.schema):  # Only some may have string views.
-                pipeline.ledger.settle_rows(tally_rows(pa.Table.from_batches(run)))
+            if any(batch.schema != row_group[0].schema for batch in row_group):  # Some key ranges have string views.
+                row_group[:] = map(copy_views, row_group)
+            pipeline.ledger.settle_rows(tally_rows(pa.Table.from_batches(row_group)))
             written.add_batches(row_group, pipeline.is_sampled(next(row_group_indexes), assembler.file.size_bytes))
             row_group[:] = [batch.select(indexes) for batch in row_group]
             encoder.write_row_group(row_group, assembler)
