@@ -24,4 +24,12 @@ Each was compared with default DuckDB on 700 generated queries (`tests/sources/t
 
 In one more query DuckDB raises an internal error, and Partita returns rows. A cast that appears only after DuckDB
 simplifies an expression, such as `(x + 0)::INT`, sees the reader's result cast back to the detected type.
-With `ignore_errors`, DuckDB drops the rows on which a pushed `TRY_CAST` fails. Partita keeps them, with NULL.
+
+## A second reading
+
+DuckDB's reader treats a pushed `TRY_CAST` as a `CAST`. Partita read the text and cast it afterwards, which ignored
+`decimal_separator`, `thousands` and date formats, and so returned NULL. It now does that only for plain text, where it
+replaces DuckDB's error by NULL. With `ignore_errors`, DuckDB drops the rows, so the query is refused.
+
+A filter on a hive key or the file name does not prevent the pushdown, because the reader absorbs it. Partita had assumed
+that it does. Still different: `(CASE WHEN true THEN x END)::VARCHAR` gives `2.5` for DuckDB's `2.50`.

@@ -433,4 +433,4 @@ def test_ledger_finds_a_refresh_fault_that_keeps_the_row_counts(jobs, monkeypatc
     (jobs.directory / "pages-3.parquet").unlink()
     jobs.write_pages(4, 20)
     edit_source(monkeypatch, *REFRESH_SUBSTITUTIONS[name])
-    jobs.expect_failure(query, **LATE, table=TableOptions(purge_deleted=True))
+    jobs.expect_failure(query, **LATE, table=TableOptions(purge_deleted=name == "rewritten values"))

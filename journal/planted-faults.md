@@ -1,0 +1,107 @@
+# Planted faults
+
+## Method
+
+A reader who had not written the ledger planted 60 faults, one at a time, by editing the source of one function in a forked
+process. Each ran through the real scheduler and commit (`InProcessCluster`), on 600 rows in 12 row groups:
+
+1. With every `IntegrityError` disabled. A counter showed that the fault fired, and the output differed from DuckDB's.
+   Faults 32, 42 and 47 fired, but failed the job even so, through a crash or a checksum.
+2. As a small job, in which every row group is checked.
+3. With the sampling of a large job (`VALUE_CHECK_BYTES = 1`).
+
+The goal was that none commits. **It was missed.** At first 20 committed in a small job, and 28 with sampling. Now 3 and 14 do.
+A dash marks a fault whose first form did not fire or changed no row. It was corrected after the changes below.
+
+| | Fault | Committed at first | Commits now |
+|---|---|---|---|
+| 1 | Scan: one task's row range starts and ends one row early | **always** | **if large** |
+| 2 | Scan: files of one size get each other's positions | **if large** | **if large** |
+| 3 | Scan: one task gets the previous row group | no | no |
+| 4 | Scan: one task gets the previous file | **always** | no |
+| 5 | Snapshot: one file lacks its last row group | **always** | no |
+| 6 | Snapshot: one file replaces another | **always** | no |
+| 7 | Scan: statistics wrongly prove that a column has no NULL | **always** | **always** |
+| 8 | Divided scan: a50e757 reverted | no | no |
+| 9 | Divided scan: the last part is omitted | - | no |
+| 10 | Divided scan: a part includes the next one's first file | - | no |
+| 11 | Delta scan: deleted rows are off by one | no | no |
+| 12 | Fetch: one row gets the next row's values | - | **if large** |
+| 13 | Fetch: every batch has rotated values | no | no |
+| 14 | Fetch: one position replaces another | no | no |
+| 15 | Decoder: two texts are swapped in one batch | **if large** | **if large** |
+| 16 | Page selection: indexes after a skipped page are off by one | **if large** | **if large** |
+| 17 | Page selection: the previous page is read, in one chunk | **if large** | **if large** |
+| 18 | Text decoder: NULLs move by one row | **if large** | **if large** |
+| 19 | Column bypass: indexes are off by one in one batch | no | no |
+| 20 | Narrow query: computed values are swapped in one batch | no | no |
+| 21 | Narrow query: the index column is rotated before DuckDB | **if large** | **if large** |
+| 22 | Narrow query: one result row replaces others | - | **if large** |
+| 23 | Narrow query: the result loses a row | - | no |
+| 24 | Into DuckDB: one row replaces another | **always** | **always** |
+| 25 | Out of DuckDB: one row replaces another | **always** | **always** |
+| 26 | Exchange: one block repeats a row | - | no |
+| 27 | Exchange: two texts are swapped in one block | no | no |
+| 28 | Exchange: one task omits a file | - | no |
+| 29 | Merge: one row replaces another | - | no |
+| 30 | Hot key: the indexes are rotated against the rows | **always** | no |
+| 31 | Hot key: the mask is rotated | no | no |
+| 32 | Retained run: a removed file is not masked | no | no |
+| 33 | Retained run: files of one size get each other's positions | **always** | no |
+| 34 | Retained run: row groups are rotated among the rows | - | no |
+| 35 | Sink: a row group is lost at the start of one file | no | no |
+| 36 | Encoder: texts are rotated in one chunk | **if large** | **if large** |
+| 37 | Encoder: texts are rotated in chunks with a NULL | **if large** | **if large** |
+| 38 | Fan-out: one batch has a rotated condition | no | no |
+| 39 | Fan-out: files go to the other output's directory | **always** | no |
+| 40 | Shards: a piece starts one row early | no | no |
+| 41 | PARTITION_BY: directories are reversed in one batch | no | no |
+| 42 | Compaction: one file replaces another | no | no |
+| 43 | Compaction: a file gets another partition | **always** | no |
+| 44 | Compaction: a replaced file is published too | no | no |
+| 45 | Staging: one file replaces another of equal row count | **always** | no |
+| 46 | Staging: a file is named into another partition | **always** | no |
+| 47 | Staging: a name is linked to another file | - | no |
+| 48 | Deletion vector: the rows of one are off by one | no | no |
+| 49 | Deletion vector: one file's change is skipped | no | no |
+| 50 | Deletion vector: the log pairs files with each other's vectors | **always** | no |
+| 51 | Log entry: one remove action is omitted | **always** | no |
+| 52 | Log entry: one add action is omitted | **always** | no |
+| 53 | Log entry: a file has another partition value | **always** | no |
+| 54 | Rewrite: the mask is rotated in one batch | no | no |
+| 55 | Rewrite: two texts are swapped as the old file is read | **always** | no |
+| 56 | Rewrite: one file is omitted | no | no |
+| 57 | Rejected rows: the mask is rotated | no | no |
+| 58 | Copy from the table: the previous row is fetched | **always** | no |
+| 59 | Difference: stored identities are rotated against their positions | **always** | no |
+| 60 | Difference: one stored row is not read | no | no |
+
+## Changes
+
+The first checks followed rows through a task. Most faults that passed them confused files, and kept every count.
+
+| Change | Finds |
+|---|---|
+| The driver predicts the sum of file version times routing key over a scan's splits. | 4 |
+| The snapshot is compared with the listing, and with each opened footer. | 5, 6 |
+| A sampled scan without positions sums them in a second query. | 1, in the sample |
+| A hot-key filter returns the hash of each selected row with its index. | 30 |
+| A position's row group multiplies the row's hash. It had been added, so any permutation kept the sum. The factor 1 + 2**32 * row group lets the driver shift a stored fingerprint without another field. | 33, 34 |
+| Compaction balances by directory, and staging checks names. | 39, 43, 45, 46 |
+| The log entry is decoded, and compared with the tasks' reports. Nothing had checked it. | 50 to 53 |
+| The value check covers the reader of a table's files. | 55, 59, in the sample |
+| A row copied from a table converts its position back. | 58 |
+
+Their cost was not timed. An exchange that is not retained and starts with a `UBIGINT` pays one more digest pass.
+The wider fingerprints first failed correct jobs: the driver took their maximum with 0, and they can now be negative.
+
+## What remains
+
+- **Outside the sample** (1, 2, 12, 15 to 18, 21, 22, 36, 37). Only a second decoding ties a value to its row. Faults 16, 18 and 37
+  are systematic, but spare the first row group. A sparse fetch has a still smaller sample, so page selection is the least
+  checked code. Not built: each executor checks its first row group of each kind, such as one with selected pages or NULLs.
+  That is negligible in a long job, but would add several row groups to the reads of a short refresh.
+- **At DuckDB's boundary** (24, 25). DuckDB's profile has counts only. Not built: running sampled queries twice.
+- **A false premise of the plan** (7). The scan never reads the column.
+
+`tests/execution/test_ledger.py` keeps 15 of the faults.
