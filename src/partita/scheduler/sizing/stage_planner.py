@@ -31,7 +31,7 @@ _MEMORY_PER_TASK_BYTE = 3
 _MAX_SPARSE_FILE_COUNT = 4096
 """The description of a sparse fetch task lists every file in its range, whether or not it reads that file."""
 _FEW_MERGE_TASK_COUNT = 512
-"""Beyond this, idle slots are no reason for a merge level with more tasks than its readers: each adds opens."""
+"""Beyond this, idle slots are no reason for a merge level with more tasks than files or readers: each adds opens."""
 _SORT_BUFFER_FILL = 0.8
 """A producer whose rows fit its sort buffer writes them once. The rest allows for whole row groups and estimates."""
 
@@ -174,7 +174,7 @@ class StagePlanner:
         ]
         # A level's shape is rounded up, and should still fit the slots in one wave.
         min_task_count = max(min(self.capacity.slot_count * 3 // 4, decoded_bytes // self.config.min_task_bytes), 1)
-        min_task_count = min(min_task_count, max(len(specs), _FEW_MERGE_TASK_COUNT))
+        min_task_count = min(min_task_count, max(min(len(specs), len(exchange_index.files)), _FEW_MERGE_TASK_COUNT))
         sub_range_bytes = divide_memory(self.capacity.task_memory_bytes).query_input_bytes
         other_bytes = sum(item.total_bytes for index, item in profiles.items() if index != input_index)
         return plan_merge_levels(
