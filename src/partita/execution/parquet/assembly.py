@@ -178,7 +178,7 @@ class FileAssembler:
 
     def write_footer(self) -> tuple[ParquetFooter, str]:
         """Also returns a hash of all that determines the names and types of the columns."""
-        for index, chunks in self._indexed_chunks.items():  # arrow-rs reads all offset indexes as one range.
+        for index, chunks in self._indexed_chunks.items():  # The format puts all page indexes near the footer.
             columns = [chunk | self._write_offset_index(pages) if pages else chunk for chunk, pages in chunks]
             self._row_groups[index][_GROUP_COLUMNS] = thrift.encode_struct_list(columns)
         schema = {FILE_SCHEMA: self._schema, **_build_key_values(self.geometry_columns)}

@@ -35,7 +35,7 @@ _FILE_SIZES = (32 << 20, 1 << 30)
 _MIN_FILE_COUNT = 256
 """One task rewrites a file, which must take a small share of the time of a full run."""
 _COPIED_PAGE_BYTES = 32 << 10
-"""A refresh reads one such page for each row whose count has changed (journal/refresh.md)."""
+"""A refresh reads one such page for each row whose count has changed (journal/incremental-plan.md)."""
 _TYPICAL_REWRITTEN_SHARE = 0.02
 _PLAIN_PATH = re.compile(r"[\w/.=+:,@~-]+", re.ASCII)
 """If a table's URI has a percent escape, Polars 2.2 silently returns its deleted rows."""
