@@ -65,6 +65,15 @@ def test_ties_follow_the_current_listing(corpus):
     assert counts == [0, 3, 3, 2, 2]
 
 
+def test_zipped_and_nested_unnests_share_no_run(corpus):
+    for rows in (
+        "SELECT url, unnest([id, 1]) AS a, unnest([score, 2]) AS b FROM {pages}",
+        "SELECT url, a, unnest([score, 2]) AS b FROM (SELECT *, unnest([id, 1]) AS a FROM {pages})",
+    ):
+        query = f"SELECT *, count(*) OVER (PARTITION BY url) FROM ({rows})"
+        assert corpus.count_reused_files(query) == 0 < corpus.count_reused_files(query)
+
+
 def test_hot_key_is_reduced_only_within_each_file(corpus):
     for score, name in enumerate("mnop"):
         corpus.write_pages(f"pages/{name}", hot_share=1, score=[score] * 40)

@@ -51,7 +51,7 @@ class _Tracer:
         self._context = context
         self.values: dict[Attribute, str] = {}
         self.steps: list[str | None] = []
-        """The fingerprints of all that decides which rows exist."""
+        """The fingerprints of all that decides which rows exist. Operand counts separate the operators."""
 
     def trace_operator(self, operator: Operator) -> tuple[Operator, Attribute] | None:
         """Returns operator with a position."""
@@ -71,13 +71,15 @@ class _Tracer:
                     position = attribute if value == build_row_group_start(position) else position
                 operator = replace(operator, outputs=tuple(dict.fromkeys((*operator.outputs, position))))
             case Unnest():
+                self.steps.append(f"unnest {len(operator.lists)}")
                 for attribute, value in operator.lists.items():
-                    self.steps += ["unnest", self._fingerprint_value(value)]
+                    self.steps.append(self._fingerprint_value(value))
                     self._record_value(attribute, compute_fingerprint(self.steps))
             case Aggregate():
                 if position not in operator.keys:
                     return None
-                self.steps += ["group", *(self.values.get(key) for key in operator.keys if key != position)]
+                self.steps.append(f"group {len(operator.keys)} {position.name}")
+                self.steps += [self.values.get(key) for key in operator.keys if key != position]
                 for attribute, call in operator.calls.items():
                     self._record_value(attribute, self._fingerprint_aggregate(call))
         return replace(operator, child=child), position
@@ -97,7 +99,7 @@ class _Tracer:
         operands = list(map(self._fingerprint_value, call.operands))
         placeholder = Literal("?", call.type)
         template = replace(call, arguments=(placeholder,) * len(call.arguments), filter=call.filter and placeholder)
-        return None if call.orders or None in operands else compute_fingerprint(template.sql, operands)
+        return None if call.orders or None in operands else compute_fingerprint(self.steps, template.sql, operands)
 
     def _record_value(self, attribute: Attribute, fingerprint: str | None) -> None:
         if fingerprint is None:
