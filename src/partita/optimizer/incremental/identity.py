@@ -42,13 +42,19 @@ def fingerprint_branches(projection: Projection, context: PlanContext) -> list[s
 
 
 def list_comparison_keys(projection: Projection, context: PlanContext) -> dict[str, Keys]:
-    """Returns, by fingerprint, the keys of the core's operators that a row's identity determines. The last is first."""
-    known = {*projection.carried, *(projection.origin.derived if projection.origin else ())}
+    """Returns, by fingerprint, the keys of the core's operators that a row's identity determines. The last is first.
+
+    The table stores their hash, which can be inverted. So its columns must determine them too.
+    """
+    origin, columns = projection.origin, projection.columns
+    known = set(projection.carried).intersection(columns) | (origin.find_disclosed(columns) if origin else set())
+    branches = list(zip(fingerprint_branches(projection, context), projection.branches, strict=True))
     candidates: dict[str, Keys] = {}
     for keys in _iterate_keys(projection.core):
         if keys and known.issuperset(keys):
-            branches = {tuple(projection.fingerprint_values(keys, branch, context)) for branch in projection.branches}
-            candidates.setdefault(compute_fingerprint(branches or list(map(projection.carried.index, keys))), keys)
+            pairs = {(text, tuple(projection.fingerprint_values(keys, branch, context))) for text, branch in branches}
+            if len(dict(pairs)) == len(pairs):  # Branches that give a row one identity must give it one key.
+                candidates.setdefault(compute_fingerprint(pairs or list(map(columns.index, keys))), keys)
     return candidates
 
 
@@ -60,7 +66,7 @@ def add_identity(
     if origin := projection.origin:
         values[ORIGIN_ROW_GROUP_COLUMN] = origin.row_group_id
     if projection.carried:
-        rows, digest = _add_digest(rows, projection.carried, context)
+        rows, digest = _add_digest(rows, projection.carried if origin else projection.columns, context)
         halves = (build_formula(f"{{0}} {text}", [digest], UBIGINT) for text in (">> 64", f"& {2**64 - 1}::UHUGEINT"))
         values.update(zip(VALUE_HASH_COLUMNS, halves, strict=True))
     values[ORIGIN_ROW_COLUMN] = build_integer(0, UBIGINT)

@@ -35,7 +35,11 @@ class LateFilter:
 
 
 def extract_late_filters(
-    core: op.Operator, origin: Origin, stored_fingerprints: Collection[str] | None, context: PlanContext
+    core: op.Operator,
+    columns: tuple[Attribute, ...],
+    origin: Origin,
+    stored_fingerprints: Collection[str] | None,
+    context: PlanContext,
 ) -> tuple[op.Operator, list[LateFilter]]:
     """Returns core without the filters. stored_fingerprints, if given, choose them in place of the column widths."""
 
@@ -44,15 +48,26 @@ def extract_late_filters(
         values = {fingerprint_expression(m, b.fingerprints, context) for b in origin.branches for m in measures}
         return compute_fingerprint(values)
 
+    def was_moved(predicate: Expression) -> bool:
+        return fingerprint_predicate(predicate) in (stored_fingerprints or ())
+
+    def may_store(measure: Expression) -> bool:
+        """A narrow column that the query drops must not reach the table's files."""
+        return measure.type == BOOLEAN or is_summary(measure) or find_attributes(measure) <= disclosed
+
+    def is_movable(predicate: Expression) -> bool:
+        inputs, measures = find_attributes(predicate), list(_list_measures(predicate))
+        is_derived = bool(inputs) and inputs <= origin.derived and all(is_repeatable(m, context) for m in measures)
+        return is_derived and (all(map(may_store, measures)) or was_moved(predicate))
+
+    disclosed, is_summary = origin.find_disclosed(columns), build_cost_test(origin)
     is_costly = build_cost_test(origin, _MIN_COSTLY_WIDTH if stored_fingerprints is None else float("inf"))
     path = [core]
     while isinstance(path[0], op.Filter | op.Project | op.Unnest | op.Join):
         if not (children := [child for child in list_row_inputs(path[0]) if origin.position in child.attributes]):
             break
         path.insert(0, children[0])
-    moved = _choose_predicates(
-        path[1:], origin, lambda p: is_costly(p) or fingerprint_predicate(p) in (stored_fingerprints or ()), context
-    )
+    moved = _choose_predicates(path[1:], origin, lambda p: is_costly(p) or was_moved(p), is_movable)
     operator = path[0]
     for child, step in pairwise(path):
         if isinstance(step, op.Filter):
@@ -83,7 +98,10 @@ def build_cost_test(origin: Origin, min_width: float = _MIN_COSTLY_WIDTH) -> Cal
 
 
 def _choose_predicates(
-    steps: list[op.Operator], origin: Origin, is_costly: Callable[[Expression], bool], context: PlanContext
+    steps: list[op.Operator],
+    origin: Origin,
+    is_costly: Callable[[Expression], bool],
+    is_movable: Callable[[Expression], bool],
 ) -> dict[op.Operator, list[Expression]]:
     """Chooses the costly predicates, and the later ones that could fail on a row that a costly one removes."""
     moved: dict[op.Operator, list[Expression]] = {}
@@ -91,11 +109,6 @@ def _choose_predicates(
 
     def is_fallible(value: Expression) -> bool:
         return can_fail(value) or not fallible.isdisjoint(find_attributes(value))
-
-    def is_movable(predicate: Expression) -> bool:
-        inputs = find_attributes(predicate)
-        is_derived = bool(inputs) and inputs <= origin.derived
-        return is_derived and all(is_repeatable(measure, context) for measure in _list_measures(predicate))
 
     for step in steps:
         remaining = list(step.operands)

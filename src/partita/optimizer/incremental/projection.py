@@ -4,6 +4,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
+from partita.duckdb_adapter.function_properties import can_fail, is_volatile
 from partita.ir import operators as op
 from partita.ir.context import PlanContext
 from partita.ir.expressions import (
@@ -101,7 +102,7 @@ def extract_projection(
     context: PlanContext,
 ) -> Projection:
     """rows and origin are results of trace_origins. See extract_late_filters for filter_fingerprints."""
-    core, filters = extract_late_filters(rows, origin, filter_fingerprints, context)
+    core, filters = extract_late_filters(rows, columns, origin, filter_fingerprints, context)
     with isolate_shared_subplans(context):
         selection = prune_plan(op.Output(core, (origin.position,), ("",)), context)
         projects = [node for node in walk_plan(selection, context) if isinstance(node, op.Project)]
@@ -167,7 +168,10 @@ def unite_rows(results: Sequence[Rows], context: PlanContext) -> Rows:
 
 
 def build_currency_test(projection: Projection, measures: Sequence[Attribute], rejected_by: Attribute) -> Expression:
-    """The test holds if the current filters, given a row's stored measures, decide as the stored rejected_by says."""
+    """The test holds if the current filters, given a row's stored measures, decide as the stored rejected_by says.
+
+    It is NULL if they fail, because the query may no longer pass that row to them. If it does, the projection fails.
+    """
     stored = dict(zip(projection.measures, measures, strict=True))
     cases: list[tuple[Expression, Expression]] = []
     for number, item in enumerate(projection.filters, start=1):
@@ -175,7 +179,8 @@ def build_currency_test(projection: Projection, measures: Sequence[Attribute], r
         predicates = _replace_measures(item, stored)
         cases += [(_build_rejection_test(predicate), was_rejected) for predicate in predicates]
         cases.append((was_rejected, FALSE))  # The later measures were not computed.
-    return build_case(cases, build_infix("=", [rejected_by, build_integer(0)]))
+    test = build_case(cases, build_infix("=", [rejected_by, build_integer(0)]))
+    return Call("TRY", (test,), test.type, ("TRY(", ")")) if can_fail(test) and not is_volatile(test) else test
 
 
 def _replace_measures(item: LateFilter, attributes: Mapping[Expression, Attribute]) -> list[Expression]:

@@ -1,0 +1,26 @@
+"""Edits of a query that change its result while most of its fingerprints stay equal."""
+
+
+def test_column_that_repeats_another_aggregate_is_refreshed(crawl):
+    rows = f"SELECT part, min(id) AS first_id, max(id) AS last_id FROM {crawl.source} GROUP BY part"
+    for name in ("first_id", "last_id"):
+        change = crawl.run_job(f"SELECT *, {name} AS chosen_id FROM ({rows})")
+    assert (change.operation, change.added_row_count) == ("refresh", 3)
+
+
+def test_equal_rows_with_different_keys_survive_a_change_of_the_key(crawl):
+    rows = f"SELECT *, url AS key FROM {crawl.source} UNION ALL SELECT *, id::VARCHAR FROM {crawl.source}"
+    for key in ("key", "upper(key)"):
+        change = crawl.run_job(
+            f"SELECT * EXCLUDE (key) FROM ({rows}) QUALIFY rank() OVER (PARTITION BY {key} ORDER BY id) = 1"
+        )
+    assert change.reused_row_count == 4000
+
+
+def test_changed_filter_does_not_fail_on_the_measure_of_a_former_row(crawl):
+    crawl.run_job()
+    rows = f"FROM ({crawl.newest}) WHERE url NOT LIKE '%0'"
+    change = crawl.run_job(
+        f"FROM ({rows} QUALIFY count(*) OVER (PARTITION BY url) = 1) WHERE (strlen(text) - 33)::UINTEGER > 1"
+    )
+    assert change.reused_row_count == 1800
