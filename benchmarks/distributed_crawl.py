@@ -1,16 +1,21 @@
 """Generates a crawl on many nodes, and computes the digest of the crawl job's result with plain DuckDB."""
 
 import argparse
+import base64
+import json
+import string
+import uuid
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
+from urllib.parse import unquote
 
 import duckdb
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
-from deltalake import DeltaTable
+from pyroaring import BitMap64
 
 from examples.generate_crawl import build_normalized_urls, build_pages, write_page_table
 
@@ -21,6 +26,10 @@ SUMMARY_BATCH_ROW_COUNT = 20_000
 HOT_FRACTION = 0.05
 ROW_HASH = "hash(url_key, page_id, url, epoch_us(fetched_at), status, language, quality, text)"
 KEY_HASHES = "md5_number_upper(url_key) AS high, md5_number_lower(url_key) AS low"
+Z85_TO_BASE85 = str.maketrans(
+    string.digits + string.ascii_letters + ".-:+=^!/*?&<>()[]{}@%$#",
+    string.digits + string.ascii_uppercase + string.ascii_lowercase + "!#$%&()*+-;<=>?@^_`{|}~",
+)
 
 Digest = tuple[int, int]
 """The row count and the sum of the rows' hashes."""
@@ -108,20 +117,31 @@ def compute_output_digest(paths: Sequence[Path]) -> Digest:
 
 
 def compute_table_digest(directory: Path, files: slice) -> Digest:
-    """Covers a slice of the Delta table's files, without the rows that the deltalake package reports as deleted."""
-    table = DeltaTable(directory)
-    vectors = pa.table(table.deletion_vectors())
-    masks = dict(zip((uri.as_py().removeprefix("file://") for uri in vectors[0]), vectors[1], strict=True))
+    """Covers a slice of the table's files. deltalake 1.8 hung on the deletion vectors of a thousand remote files."""
+    vectors = {}
+    for entry_path in sorted(directory.glob("_delta_log/*.json")):
+        actions = list(map(json.loads, entry_path.read_text().splitlines()))
+        for action in actions:
+            vectors.pop(action.get("remove", {}).get("path"), None)
+        vectors |= {action["add"]["path"]: action["add"].get("deletionVector") for action in actions if "add" in action}
 
-    def compute_file_digest(path: str) -> Digest:
+    def compute_file_digest(log_path: str) -> Digest:
+        query = f"SELECT {ROW_HASH} AS h FROM read_parquet(?)"
         with _connect() as connection:
-            hashes = connection.execute(f"SELECT {ROW_HASH} AS h FROM read_parquet(?)", [path]).fetchnumpy()["h"]
-        if path in masks:
-            hashes = np.delete(hashes, np.flatnonzero(~masks[path].values.to_numpy(zero_copy_only=False)))
+            hashes = connection.execute(query, [str(directory / unquote(log_path))]).fetchnumpy()["h"]
+        if vector := vectors[log_path]:
+            hashes = np.delete(hashes, _read_deleted_rows(directory, vector))
         return len(hashes), sum(hashes.tolist())
 
     with ThreadPoolExecutor(4) as pool:
-        return tuple(add_digests([(0, 0), *pool.map(compute_file_digest, sorted(table.file_uris())[files])]))
+        return tuple(add_digests([(0, 0), *pool.map(compute_file_digest, sorted(vectors)[files])]))
+
+
+def _read_deleted_rows(directory: Path, vector: dict[str, Any]) -> list[int]:
+    location = vector["pathOrInlineDv"]
+    file_id = uuid.UUID(bytes=base64.b85decode(location[-20:].translate(Z85_TO_BASE85)))
+    content = (directory / location[:-20] / f"deletion_vector_{file_id}.bin").read_bytes()
+    return list(BitMap64.deserialize(content[vector["offset"] + 8 : vector["offset"] + 4 + vector["sizeInBytes"]]))
 
 
 def add_digests(digests: Iterable[Digest]) -> list[int]:
