@@ -57,3 +57,8 @@ def test_geometry_has_one_type_in_all_files(input_path: Path, tmp_path: Path, ot
     point = f"if(id < 2048, {other_value}, 'POINT (1 2)')::GEOMETRY('OGC:CRS83')"
     paths = run_query(f"SELECT id, {point} AS point FROM '{input_path}' WHERE id < 5000", tmp_path / "output")
     assert [read_output(path)[0][1] for path in paths] == [("point", expected_type)] * 3
+
+
+def test_a_shard_joins_pieces_with_and_without_geometry_values(input_path: Path, tmp_path: Path) -> None:
+    query = f"SELECT id, if(id < 2048, NULL, 'POINT (1 2)')::GEOMETRY AS point FROM '{input_path}' ORDER BY id"
+    assert len(run_query(query, tmp_path / "output", "", "--shards=1", "--buckets=40", is_ordered=True)) == 1

@@ -39,7 +39,7 @@ def compact_files(files: Sequence[OutputFile], context: TaskContext) -> tuple[Ou
     with ExitStack() as stack, ThreadPoolExecutor(_OPEN_THREAD_COUNT) as pool:
         open_files = list(pool.map(partial(_open_file, context=context, stack=stack), files))
         for (directory, _), items in itertools.groupby(
-            open_files, lambda item: (item.file.partition_directory, item.file.schema_hash)
+            open_files, lambda item: (item.file.partition_directory, item.footer.parse_schema())
         ):
             group = list(items)
             key_ranges = [item.file.key_range for item in group]
