@@ -1,30 +1,34 @@
-"""Times the refresh of examples/clean.sql as a Delta table, and checks each mode's last table against DuckDB."""
+"""Refreshes examples/clean.sql for many nights, and compares each night's table with DuckDB's result.
+
+The crawl starts with the files of 50 days. Each night adds a day of newer pages under random file names, and removes
+the oldest day. The blocklist grows by 1% on three nights of four. The fourth reverts the last addition, and removes
+--unblocked-percent of the other entries. One night also blocks a host with --purge-deleted, and vacuums the table.
+"""
 
 import argparse
-import json
-import os
+import math
 import random
 import shutil
 import statistics
-import subprocess
 import sys
-import tempfile
-import time
-from collections import defaultdict
-from collections.abc import Callable
-from contextlib import ExitStack
+from collections import defaultdict, deque
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import duckdb
+import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 from deltalake import DeltaTable
 
-from benchmarks.measurement import format_seconds, measure_command, select_cores
-from examples.compare import fingerprint_script
+from benchmarks.measurement import format_seconds, measure_command
+from benchmarks.refresh_support import DELTA, FULL_RUNS, NightlyJob, format_report, start_cluster, sum_moved_bytes
+from examples import generate_crawl
 
-SCRIPT = Path(__file__).resolve().parents[1] / "examples" / "clean.sql"
-PARTITA = (sys.executable, "-m", "partita")
-DELTA = ("--output-format", "delta", "--overwrite")
+DAY_COUNT = 50
+FILES_PER_DAY = 2
+BLOCKLIST_FILE_COUNT = 100
+PERIOD_NIGHT_COUNT = 10
 READERS = {
     "Polars": "import polars as pl; pl.scan_delta('{}').select(pl.col('text').str.len_bytes().sum())"
     ".collect(engine='streaming')",
@@ -34,128 +38,159 @@ READERS = {
 
 
 class Crawl:
-    """Links to some files of the full crawl. Its blocklist grows in files of 1%."""
-
-    def __init__(self, data_directory: Path, directory: Path, cores: list[int]) -> None:
-        self.directory, self.cores = directory, cores
-        self.table = directory / "table"
-        self.page_paths = sorted((data_directory / "pages").resolve().glob("*.parquet"))
-        random.Random(1).shuffle(self.page_paths)  # New files appear anywhere in the listing.
-        self._blocklist = f"'{data_directory}/blocklist/*.parquet'"
-        self._percent = 0
-        (directory / "blocklist").mkdir()
-
-    def select_pages(self, file_count: int) -> None:
-        shutil.rmtree(self.directory / "pages", ignore_errors=True)
-        (self.directory / "pages").mkdir()
-        for path in self.page_paths[:file_count]:
-            (self.directory / "pages" / path.name).symlink_to(path)
-
-    def extend_blocklist(self, percent: int) -> None:
-        query = f"FROM {self._blocklist} WHERE hash(url_key) % 100 BETWEEN {self._percent} AND {percent - 1}"
-        duckdb.execute(f"COPY ({query}) TO '{self.directory}/blocklist/{percent}.parquet' (COMPRESSION zstd)")
-        self._percent = percent
-
-    def prepare_second_night(self, new_file_count: int, create_table: Callable[[], object]) -> None:
-        self.select_pages(len(self.page_paths) - new_file_count)
-        self.extend_blocklist(99)
-        create_table()
-        self.select_pages(len(self.page_paths))
-        self.extend_blocklist(100)
-
-    def run_job(self, output: Path, *options: str) -> tuple[float, dict]:
-        variables = ("--var", f"data={self.directory}", "--var", f"output={output}")
-        os.sync()
-        started_at = time.perf_counter()
-        result = subprocess.run(
-            [*PARTITA, "run", SCRIPT, *variables, "--json", *options], capture_output=True, text=True
+    def __init__(self, directory: Path, rows_per_file: int, seed: int) -> None:
+        self._directory, self._generator = directory, random.Random(seed)
+        self._options = argparse.Namespace(
+            seed=seed, files=DAY_COUNT * FILES_PER_DAY, rows_per_file=rows_per_file, uneven=False, hot_fraction=0
         )
-        assert result.returncode == 0, result.stderr
-        return time.perf_counter() - started_at, json.loads(result.stdout)
+        self._page_paths: deque[Path] = deque()
+        self._blocklist_paths: list[Path] = []
+        self._file_count = 0
+        self.add_days(DAY_COUNT)
+        self.extend_blocklist(BLOCKLIST_FILE_COUNT)
 
-    def undo_refresh(self) -> None:
-        (self.table / f"_delta_log/{1:020}.json").unlink()
-        shutil.rmtree(next(self.table.glob("_data/1-*")))
+    def add_days(self, day_count: int) -> None:
+        paths = [self._generate_path("pages") for _ in range(day_count * FILES_PER_DAY)]
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(self._write_pages, range(self._file_count, self._file_count + len(paths)), paths))
+        self._page_paths += paths
+        self._file_count += len(paths)
 
-    def check_table(self) -> None:
-        expected = fingerprint_script(SCRIPT.read_text(), self.directory)
-        rows = duckdb.from_arrow(pa.RecordBatchReader.from_stream(DeltaTable(self.table).scan()))
-        actual = rows.aggregate("count(*), sum(hash(*COLUMNS(*)))").fetchall()[0]
-        assert actual == (expected.row_count, expected.hash_sum), (actual, expected)
+    def remove_oldest_day(self) -> None:
+        for _ in range(FILES_PER_DAY):
+            self._page_paths.popleft().unlink()
+
+    def extend_blocklist(self, file_count: int) -> None:
+        page_count = self._options.files * self._options.rows_per_file
+        generator = np.random.default_rng(self._generator.getrandbits(64))
+        for url_ids in generator.integers(1, 8 * page_count, (file_count, page_count // 2 // BLOCKLIST_FILE_COUNT)):
+            rows = pa.table({"url_key": generate_crawl.build_normalized_urls(url_ids)})
+            self._blocklist_paths.append(self._generate_path("blocklist"))
+            pq.write_table(rows, self._blocklist_paths[-1], compression="zstd")
+
+    def shrink_blocklist(self, percent: float) -> None:
+        """Removes the newest file, and percent of the entries from random other files."""
+        self._blocklist_paths.pop().unlink()
+        for path in self._generator.sample(self._blocklist_paths, file_count := math.ceil(percent)):
+            rows = pq.read_table(path)
+            pq.write_table(rows[round(len(rows) * percent / file_count) :], path, compression="zstd")
+
+    def block_host(self, host: str) -> None:
+        key = f"regexp_extract(url, '{host}/articles/[0-9]+/page-[0-9]+')"
+        query = f"SELECT DISTINCT {key} AS url_key FROM '{self._directory}/pages/*.parquet' WHERE url_key <> ''"
+        duckdb.execute(f"COPY ({query}) TO '{self._directory}/blocklist/takedown.parquet'")
+
+    def _generate_path(self, directory_name: str) -> Path:
+        return self._directory / directory_name / f"part-{self._generator.getrandbits(64):016x}.parquet"
+
+    def _write_pages(self, file_index: int, path: Path) -> None:
+        pages = generate_crawl.build_pages(file_index, self._options)
+        times = pages["fetched_at"].to_numpy()
+        times = np.datetime64("2026-01-01") + file_index // FILES_PER_DAY + (times - times.astype("datetime64[D]"))
+        pages = pages.set_column(pages.column_names.index("fetched_at"), "fetched_at", pa.array(times))
+        generate_crawl.write_page_table(pages, path)
 
 
-def measure_second_night(crawl: Crawl, new_file_count: int, repeats: int) -> None:
-    crawl.prepare_second_night(new_file_count, lambda: crawl.run_job(crawl.table, *DELTA))
+def list_file_sizes(table: Path) -> list[int]:
+    return DeltaTable(table).get_add_actions().column("size_bytes").to_pylist()
+
+
+def sum_state_bytes(job: NightlyJob) -> int:
+    """The name of each entry ends in its size."""
+    return sum(int(path.name.rpartition("-")[2]) for path in (job.storage / "state").iterdir())
+
+
+def measure_first_night(job: NightlyJob, repeat_count: int) -> None:
+    """Leaves the table and its retained state."""
     times = defaultdict(list)
-    for index in range(repeats):
-        for name, options in (("Parquet", ("--no-state",)), ("new table", DELTA)):
-            times[name].append(crawl.run_job(crawl.directory / "output", *options)[0])
-            shutil.rmtree(crawl.directory / "output")
-        if index:
-            crawl.undo_refresh()
-        seconds, report = crawl.run_job(crawl.table, *DELTA)
-        times["refresh"].append(seconds)
-    print(f"{new_file_count} of {len(crawl.page_paths)} files are new: {report['table']}")
-    print({name: report[name] for name in ("input_bytes", "shuffle_bytes", "shuffle_read_bytes", "output_bytes")})
-    for name, values in times.items():
-        ratio = statistics.median(values) / statistics.median(times["Parquet"])
-        print(f"{name}: {format_seconds(values)} s, {ratio:.3f} of Parquet", flush=True)
+    for _ in range(repeat_count):
+        for name, options in FULL_RUNS.items():
+            job.remove_table_and_state()
+            times[name].append(job.run_script(job.table, *options)["command_seconds"])
+    print("first night:", "; ".join(f"{name} {format_seconds(values)} s" for name, values in times.items()))
 
 
-def measure_merge(crawl: Crawl, new_file_count: int, repeats: int) -> None:
-    command = [sys.executable, Path(__file__).parent / "peers" / "merge_deltalake.py", crawl.directory, crawl.table]
-    crawl.prepare_second_night(new_file_count, lambda: measure_command(command, crawl.cores))
-    old_paths = set(crawl.table.rglob("*.*"))
-    for _ in range(repeats):
-        for path in set(crawl.table.rglob("*.*")) - old_paths:
-            path.unlink()
-        seconds = measure_command([*command, *crawl.page_paths[-new_file_count:]], crawl.cores).wall_seconds
-        written_bytes = sum(path.stat().st_size for path in set(crawl.table.rglob("*.*")) - old_paths)
-        print(f"deltalake MERGE: {seconds:.2f} s, {written_bytes / 1e6:.0f} MB written", flush=True)
-
-
-def measure_nights(crawl: Crawl, night_count: int, repeats: int) -> None:
-    for remaining_count in reversed(range(night_count)):
-        crawl.select_pages(file_count := len(crawl.page_paths) - remaining_count)
-        crawl.extend_blocklist(100 - remaining_count)
-        seconds, report = crawl.run_job(crawl.table, *DELTA)
-        print(f"{file_count} files: {seconds:.2f} s, {report['output_bytes'] / 1e6:.0f} MB written", flush=True)
-    crawl.run_job(crawl.directory / "fresh", *DELTA)
+def measure_readers(job: NightlyJob, repeat_count: int) -> None:
+    job.run_script(fresh_table := job.directory / "fresh", *DELTA)
     times = defaultdict(list)
-    for _ in range(repeats):
+    for _ in range(repeat_count):
         for reader, program in READERS.items():
-            for name in ("table", "fresh"):
-                command = [sys.executable, "-c", program.format(crawl.directory / name)]
-                times[reader, name].append(measure_command(command, crawl.cores).wall_seconds)
-    for (reader, name), values in times.items():
-        sizes = DeltaTable(crawl.directory / name).get_add_actions().column("size_bytes").to_pylist()
-        print(f"{reader} reads {name} ({len(sizes)} files, {sum(sizes) / 1e6:.0f} MB): {format_seconds(values)} s")
+            for table in (job.table, fresh_table):
+                command = [sys.executable, "-c", program.format(table)]
+                times[reader, table].append(measure_command(command, job.cores).wall_seconds)
+    for (reader, table), values in times.items():
+        sizes = list_file_sizes(table)
+        print(
+            f"{reader} reads {table.name} ({len(sizes)} files, {sum(sizes) / 1e6:.0f} MB): {format_seconds(values)} s"
+        )
+    shutil.rmtree(fresh_table)
+
+
+def measure_nights(job: NightlyJob, crawl: Crawl, arguments: argparse.Namespace) -> None:
+    """Prints each night, and the means of each period. The bytes of full runs are interpolated between periods."""
+    figures, full_bytes = defaultdict(list), {}
+    for night in range(1, arguments.nights + 1):
+        crawl.add_days(1)
+        if not arguments.keep_all:
+            crawl.remove_oldest_day()
+        if night % 4:
+            crawl.extend_blocklist(1)
+        else:
+            crawl.shrink_blocklist(arguments.unblocked_percent)
+        state_bytes = sum_state_bytes(job)
+        if night == arguments.takedown_night:
+            crawl.block_host("site77.example.org")
+            report = job.run_script(job.table, *DELTA, "--purge-deleted")
+            job.run_command("vacuum", job.table, "--retention=0")
+        else:
+            report = job.run_script(job.table, *DELTA)
+        job.check_table()
+        row_count, sizes = report["table"]["row_count"], list_file_sizes(job.table)
+        print(f"night {night}: {format_report(report)}; {row_count} rows in {len(sizes)} files", flush=True)
+        for name, value in {
+            "MB moved": sum_moved_bytes(report) / 1e6,
+            "seconds": report["command_seconds"],
+            "planning seconds": report["planning_seconds"],
+            "million rows": row_count / 1e6,
+            "files": len(sizes),
+            "table bytes per row": sum(sizes) / row_count,
+            "state bytes per row": state_bytes / row_count,
+        }.items():
+            figures[name].append(value)
+        if night % PERIOD_NIGHT_COUNT == 0:
+            report = job.run_script(job.directory / "output", *FULL_RUNS["Parquet"])
+            shutil.rmtree(job.directory / "output")
+            full_bytes[night] = sum_moved_bytes(report)
+            means = (f"{statistics.mean(values[-PERIOD_NIGHT_COUNT:]):.4g} {name}" for name, values in figures.items())
+            print(f"period to night {night}: {', '.join(means)}")
+            print(f"full run: {report['command_seconds']:.2f} s, {format_report(report)}")
+        if night in (arguments.takedown_night - 1, arguments.nights):
+            measure_readers(job, arguments.repeats)
+    nights = np.arange(PERIOD_NIGHT_COUNT, arguments.nights + 1)
+    shares = np.array(figures["MB moved"])[nights - 1] * 1e6 / np.interp(nights, *zip(*full_bytes.items(), strict=True))
+    print(f"share of a full run's bytes from night {nights[0]}: mean {shares.mean():.3f}, maximum {shares.max():.3f}")
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("data_directory", type=Path, help="written by examples/generate_crawl.py")
-    parser.add_argument("--new-files", type=int, default=1, help="files that the second night adds")
-    parser.add_argument("--nights", type=int, help="instead, add one file and 1%% of the blocklist each night")
-    parser.add_argument("--merge", action="store_true", help="instead, time a hand-written MERGE with deltalake")
-    parser.add_argument("--cluster", action="store_true", help="submit to a running cluster, which retains keys")
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--nights", type=int, default=60)
+    parser.add_argument("--keep-all", action="store_true", help="remove no day, so that all deletions are scattered")
+    parser.add_argument("--unblocked-percent", type=float, default=0.1)
+    parser.add_argument("--takedown-night", type=int, default=35, help="0: none")
+    parser.add_argument("--rows-per-file", type=int, default=10_000, help="of 100 files; the default gives 1.9 GB")
+    parser.add_argument("--copy-options", help="for example smaller files and row groups for a small crawl")
+    parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--cores", type=int, default=8)
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory() as directory, ExitStack() as stack:
-        crawl = Crawl(arguments.data_directory, Path(directory), select_cores(arguments.cores))
-        os.sched_setaffinity(0, crawl.cores)
-        if arguments.cluster:
-            os.environ["PARTITA_STORAGE"] = f"{directory}/storage"
-            subprocess.run([*PARTITA, "cluster", "start"], check=True, capture_output=True)
-            stack.callback(subprocess.run, [*PARTITA, "cluster", "stop"], capture_output=True)
-        if arguments.nights:
-            measure_nights(crawl, arguments.nights, arguments.repeats)
-        elif arguments.merge:
-            measure_merge(crawl, arguments.new_files, arguments.repeats)
-        else:
-            measure_second_night(crawl, arguments.new_files, arguments.repeats)
-        crawl.check_table()
+    if arguments.nights < PERIOD_NIGHT_COUNT:
+        parser.error(f"--nights must be at least {PERIOD_NIGHT_COUNT}")
+    with start_cluster(arguments.cores) as job:
+        if arguments.copy_options:
+            job.script = job.script.replace("FORMAT parquet", f"FORMAT parquet, {arguments.copy_options}")
+        crawl = Crawl(job.directory, arguments.rows_per_file, arguments.seed)
+        measure_first_night(job, arguments.repeats)
+        measure_nights(job, crawl, arguments)
 
 
 if __name__ == "__main__":

@@ -51,11 +51,15 @@ def write_padding(schema: pa.Schema, path: Path) -> None:
             writer.write_table(pa.table([pa.repeat(-2, 10_000), pa.repeat("x" * 5000, 10_000)], schema))
 
 
-def sum_page_bytes(path: Path, row_numbers: np.ndarray) -> int:
-    """For the last column of a file with one row group."""
-    content, metadata = pa.py_buffer(path.read_bytes()), pq.read_metadata(path)
-    assert metadata.num_row_groups == 1
-    chunk = metadata.row_group(0).column(metadata.num_columns - 1)
+def sum_page_bytes(path: Path, row_numbers: np.ndarray, column_index: int) -> int:
+    content, metadata, size_bytes = pa.memory_map(str(path)).read_buffer(), pq.read_metadata(path), 0
+    for row_group in map(metadata.row_group, range(metadata.num_row_groups)):
+        size_bytes += _sum_chunk_page_bytes(content, row_group.column(column_index), row_numbers)
+        row_numbers = row_numbers - row_group.num_rows
+    return size_bytes
+
+
+def _sum_chunk_page_bytes(content: pa.Buffer, chunk: pq.ColumnChunkMetaData, row_numbers: np.ndarray) -> int:
     offset = chunk.dictionary_page_offset or chunk.data_page_offset
     end, first_row, bodies, dictionary = offset + chunk.total_compressed_size, 0, set(), range(0)
     while offset < end:
@@ -70,6 +74,12 @@ def sum_page_bytes(path: Path, row_numbers: np.ndarray) -> int:
     return sum(map(len, bodies))
 
 
+def drop_cached_pages(path: Path) -> None:
+    with path.open("rb") as file:
+        os.fsync(file.fileno())
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 def count_disk_bytes(path: Path) -> int:
     """Counts those in the page cache, which includes the kernel's read-ahead."""
     return int(subprocess.check_output(["fincore", "--bytes", "--noheadings", "--output=RES", path]))
@@ -82,9 +92,8 @@ def count_network_bytes(service: MooseFs, _: Path) -> int:
 
 def run_query(padding_path: Path, path: Path, expected: pa.Table, count_bytes: Callable[[Path], int]) -> np.ndarray:
     """Returns the reported and the delivered bytes."""
-    with tempfile.TemporaryDirectory() as directory, path.open("rb") as file:
-        os.fsync(file.fileno())
-        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    with tempfile.TemporaryDirectory() as directory:
+        drop_cached_pages(path)
         columns, ids = ", ".join(expected.column_names), expected["page_id"].to_pylist()
         paths = [str(padding_path), str(path)]
         query = f"SELECT {columns} FROM read_parquet({paths}) WHERE list_contains({[-1, *ids]}, page_id)"
@@ -117,7 +126,7 @@ def main() -> None:
                 write_file(table, path := target_directory / f"{index}.parquet")
                 for row_count in args.row_counts:
                     row_numbers = np.random.default_rng(row_count).choice(len(table), row_count, replace=False)
-                    rows, page_bytes = table.take(np.sort(row_numbers)), sum_page_bytes(path, row_numbers)
+                    rows, page_bytes = table.take(np.sort(row_numbers)), sum_page_bytes(path, row_numbers, 1)
                     sizes = run_query(padding_path, path, rows, count_bytes) - run_query(
                         padding_path, path, rows.select([0]), count_bytes
                     )

@@ -235,6 +235,21 @@ def test_deleted_rows_leave_the_files_when_many_or_purged(crawl):
     assert count_stored_rows(crawl.table_path) == 495
 
 
+def test_deleted_rows_above_the_table_limit_compact_the_sparsest_file(crawl):
+    query, options = f"FROM ({crawl.newest}) WHERE id >= [0, %d, %d][part + 1]", ", PARTITION_BY (part)"
+    crawl.run_job(query % (0, 0), options=options)
+    for limits, expected_counts in (((0, 999), [0, 0]), ((600, 999), [0, 333, 0])):
+        changes = [crawl.run_job(query % limits, options=options) for _ in expected_counts]
+        assert [change.rewritten_row_count for change in changes] == expected_counts
+    assert count_stored_rows(crawl.table_path) == 2000 - 333
+
+
+def test_refresh_that_restores_rows_does_not_compact_their_files(crawl):
+    query = f"FROM ({crawl.newest}) WHERE id % 4 < {{}}"
+    changes = [crawl.run_job(query.format(limit)) for limit in (4, 2, 3, 2)]
+    assert [change.rewritten_row_count > 0 for change in changes] == [False, False, False, True]
+
+
 def test_file_whose_rows_are_all_restored_has_no_deletion_vector(crawl):
     crawl.refresh_with_deletions()
     (crawl.directory / "pages-a.parquet").unlink()

@@ -67,6 +67,8 @@ class TableFile(Record, frozen=True, array_like=True):
     deletion_vector: DeletionVector | None = None
     is_rejected: bool = False
     """The file is not in the log. It has the hidden columns of rows that were fetched and then failed a filter."""
+    is_compacted: bool = False
+    """The refresh that lists the file copies its live rows to a new file, unless it increases their number."""
 
     @property
     def deleted_row_count(self) -> int:

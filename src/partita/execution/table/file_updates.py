@@ -37,8 +37,8 @@ from partita.model.task import OutputFile, TaskResult
 from partita.storage.delta import deletion_vectors
 from partita.storage.delta.schema import format_partition_directory
 
-_DELETED_SHARE_LIMITS = (0.2, 0.45)
-"""Each file has its own limit in this range, so that files of one age are not all rewritten in one night."""
+_MAX_DELETED_SHARE = 0.6
+"""Above it, a file is rewritten even if the planner has not set is_compacted."""
 _MIN_MERGED_FILE_COUNT = 4
 _SMALL_FILE_BYTES = 4 << 20
 
@@ -59,13 +59,15 @@ def update_table_files(pipeline: Pipeline) -> TaskResult:
     merged_indexes = _choose_merged_files(
         files, min(_SMALL_FILE_BYTES, sink.table.file_size_bytes / _MIN_MERGED_FILE_COUNT)
     )
+    max_deleted_share = 0 if sink.table.purge_deleted else _MAX_DELETED_SHARE
     changes: list[FileChange] = []
     rewritten_indexes = defaultdict(list)
     vectors = bytearray(deletion_vectors.FILE_HEADER)
     for (index, file), old_rows in zip(files.items(), old_vectors, strict=True):
         rows = stale_rows[index]
         change = FileChange(index, len(rows), restored_row_count=len(old_rows - rows))
-        if index in merged_indexes or len(rows) > (0 if sink.table.purge_deleted else _get_deleted_row_limit(file)):
+        is_compacted = file.is_compacted and len(rows) >= len(old_rows)
+        if index in merged_indexes or is_compacted or len(rows) > max_deleted_share * file.row_count:
             changes.append(change)
             if len(rows) < file.row_count:
                 rewritten_indexes[_get_directory(file)].append(index)
@@ -136,11 +138,6 @@ def _choose_merged_files(files: Mapping[int, TableFile], max_bytes: float) -> se
 
 def _get_directory(file: TableFile) -> str:
     return REJECTED_DIRECTORY if file.is_rejected else format_partition_directory(file.partition_values)
-
-
-def _get_deleted_row_limit(file: TableFile) -> float:
-    share = np.interp(xxhash.xxh32_intdigest(file.log_path.encode()), (0, 1 << 32), _DELETED_SHARE_LIMITS)
-    return float(share * file.row_count)
 
 
 def _write_vector_file(data: bytes, changes: list[FileChange], key_range: KeyRange, context: TaskContext) -> OutputFile:

@@ -3,6 +3,8 @@
 import itertools
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from partita.model import thresholds
 from partita.model.plan import InputFile, Source
 from partita.model.table import REWRITTEN_COLUMN, TableFile, TableState
@@ -10,6 +12,9 @@ from partita.storage.delta import log
 from partita.storage.delta.snapshot import TableSnapshot
 from partita.storage.interface import list_if_present, translate_storage_errors
 from partita.storage.posix import PosixStorage
+
+_MAX_DELETED_ROWS_PER_LIVE_ROW = 0.25
+"""Readers decode deleted rows too. A lower limit copies more rows each night (journal/table-ageing.md)."""
 
 
 @translate_storage_errors()
@@ -44,11 +49,23 @@ def select_comparable_files(storage: PosixStorage, files: Sequence[TableFile], f
     return [file for file in files if file.log_path in paths]
 
 
+def mark_compacted_files(files: Sequence[TableFile]) -> list[TableFile]:
+    """Sets is_compacted, from the largest share of deleted rows down, until the other files meet the table's limit."""
+    excess_count = sum(file.deleted_row_count - _MAX_DELETED_ROWS_PER_LIVE_ROW * file.live_row_count for file in files)
+    paths = set()
+    for file in sorted(files, key=lambda file: -file.deleted_row_count / max(file.row_count, 1)):
+        if excess_count <= 0:
+            break
+        excess_count -= file.deleted_row_count
+        paths.add(file.log_path)
+    return [replace(file, is_compacted=file.log_path in paths) for file in files]
+
+
 def describe_table_files(
     table_path: str, files: Sequence[TableFile], rewritten_width: float = 0
 ) -> tuple[Source, tuple[InputFile, ...]]:
     """Files that can be merged are adjacent, so that one task gets them."""
-    files = sorted(files, key=lambda file: (file.is_rejected, str(file.partition_values), file.size_tier))
+    files = sorted(files, key=lambda f: (f.is_rejected, str(f.partition_values), -1 if f.is_compacted else f.size_tier))
     size_bytes, row_count = sum(file.size_bytes for file in files), sum(file.row_count for file in files)
     source = Source("table", table_path, {}, (), len(files), size_bytes, row_count, {REWRITTEN_COLUMN: rewritten_width})
     return source, tuple(InputFile(f"{table_path}/{file.log_path}", table_file=file) for file in files)

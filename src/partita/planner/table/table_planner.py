@@ -25,7 +25,12 @@ from partita.model.table import (
 from partita.optimizer.incremental.division import divide_query
 from partita.optimizer.incremental.layout import describe_change, is_compatible
 from partita.optimizer.incremental.rewrite import build_table_plan
-from partita.planner.table.stored_rows import describe_table_files, find_table_state, select_comparable_files
+from partita.planner.table.stored_rows import (
+    describe_table_files,
+    find_table_state,
+    mark_compacted_files,
+    select_comparable_files,
+)
 from partita.storage.delta import features
 from partita.storage.delta.schema import build_fields, check_partition_type
 from partita.storage.delta.snapshot import add_missing_row_counts, read_latest_snapshot
@@ -36,7 +41,6 @@ _MIN_FILE_COUNT = 256
 """One task rewrites a file, which must take a small share of the time of a full run."""
 _COPIED_PAGE_BYTES = 32 << 10
 """A refresh reads one such page for each row whose count has changed (journal/incremental-plan.md)."""
-_TYPICAL_REWRITTEN_SHARE = 0.02
 _PLAIN_PATH = re.compile(r"[\w/.=+:,@~-]+", re.ASCII)
 """If a table's URI has a percent escape, Polars 2.2 silently returns its deleted rows."""
 
@@ -93,9 +97,8 @@ class TablePlanner:
             return build_table_plan(query, None, context)
         self._operation, paths = "refresh", {file.log_path for file in files}
         self._removed_files = tuple(file for file in self._removed_files if file.log_path not in paths)
-        share = 1 if self._options.purge_deleted else _TYPICAL_REWRITTEN_SHARE
         source, listing = describe_table_files(
-            self._storage.directory, files, share * sum(c.width for c in output.columns)
+            self._storage.directory, mark_compacted_files(files), sum(c.width for c in output.columns)
         )
         context.sources.append(source)
         context.listings.append(listing)

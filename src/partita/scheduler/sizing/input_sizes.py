@@ -6,7 +6,8 @@ from collections.abc import Iterator
 import numpy as np
 
 from partita.model import thresholds
-from partita.model.plan import BucketedInput, ExchangeInput, FetchInput, Plan, ScanInput, Source
+from partita.model.plan import BucketedInput, ExchangeInput, FetchInput, Plan, ScanInput, Source, TableSink
+from partita.model.table import REWRITTEN_COLUMN
 from partita.scheduler.graph.indexes import SourceIndex
 from partita.scheduler.graph.results import ResolvedInput, ResolvedSet
 from partita.scheduler.sizing.profile import Keys, SizeProfile, Sizes, build_profile, build_range_profile
@@ -16,22 +17,35 @@ _MAX_UNPACKED_FILE_COUNT = 16_384
 _ROWS_PER_PAGE = 256
 _MAX_SCATTERED_SHARE = 0.03
 """Of a full run's tasks. More would write too many small files."""
+_UNPLANNED_REWRITE_SHARE = 0.02
+"""Allows for the files that a task itself chooses to rewrite, because they are small or mostly deleted."""
 
 
 def build_input_profile(set_input: ResolvedInput, plan: Plan) -> SizeProfile:
     declaration = set_input.declaration
     if isinstance(declaration, ExchangeInput):
         return get_exchange_profile(set_input)
-    index = set_input.source_index
-    expansion = _estimate_expansion(plan.sources[declaration.source_index], index, declaration.column_names)
+    index, source = set_input.source_index, plan.sources[declaration.source_index]
+    expansion = _estimate_expansion(source, index, declaration.column_names)
     if isinstance(declaration, BucketedInput):
         return build_range_profile(index.bucket_ranges, [file.size_bytes * expansion for file in index.files])
+    if source.format == "table" and declaration.column_names == (REWRITTEN_COLUMN,):
+        assert isinstance(plan.sink, TableSink)
+        return _build_rewrite_profile(index, expansion, plan.sink.table.purge_deleted)
     points = itertools.chain.from_iterable(_iterate_segments(index, expansion))
     segments = np.fromiter(points, np.float64).reshape(-1, 2)
     boundaries, sizes = np.concatenate(([0], np.cumsum(segments[:, 0]))).astype(np.int64), segments[:, 1]
     if isinstance(declaration, FetchInput) and declaration.is_sparse:
         sizes = sizes * _estimate_fetched_shares(set_input, boundaries) + 1  # An empty range would get no task.
     return build_profile(boundaries, sizes)
+
+
+def _build_rewrite_profile(index: SourceIndex, expansion: float, purge_deleted: bool) -> SizeProfile:
+    sizes = []
+    for file in filter(None, (item.table_file for item in index.files)):
+        share = file.live_row_count / max(file.row_count, 1) if file.is_compacted or purge_deleted else 0
+        sizes.append(file.size_bytes * expansion * max(share, _UNPLANNED_REWRITE_SHARE))
+    return build_profile(index.first_keys, np.array(sizes) + thresholds.INPUT_FILE_COST_BYTES)
 
 
 def _estimate_fetched_shares(set_input: ResolvedInput, boundaries: Keys) -> Sizes:
