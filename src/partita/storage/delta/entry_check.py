@@ -43,7 +43,8 @@ def _predict_actions(
                 yield file.log_path, file.deletion_vector
                 if change.vector_offset is not None:
                     live_row_count = file.row_count - change.deleted_row_count
-                    yield (file.log_path, change.vector_offset), file.size_bytes, live_row_count, file.partition_values
+                    vector = (file.log_path, change.vector_offset) if change.deleted_row_count else None
+                    yield vector, file.size_bytes, live_row_count, file.partition_values
 
 
 def _hash_actions(actions: _Actions) -> int:
