@@ -9,6 +9,8 @@ from msgspec.structs import replace
 
 from partita.model.errors import StorageUnavailableError
 from partita.model.job import Preconditions
+from partita.sources.errors import ReplacedInputError
+from partita.sources.listing import expand_path
 from partita.storage.committer import publish_output
 from partita.storage.job_store import JobStore
 from partita.storage.reserve import write_reserved_decisions
@@ -39,3 +41,23 @@ def test_failure_on_a_full_file_system_names_the_backup(storage, store, output_p
             publish_output(JobStore(intercept_once(storage, *fault[:2], fail_before(fault[2])), "new"), spec, history)
         (output_path / "other").mkdir(parents=True, exist_ok=True)
     assert read_backup(publish_output(job, spec, history)) == [1]
+
+
+@pytest.mark.parametrize("error_code", [errno.ENOSPC, errno.EDQUOT])
+def test_output_is_not_replaced_without_a_marker(storage, store, output_path, error_code):
+    commit_job(store, [1])
+    job = create_job(storage, "new", output_path, overwrite=True)
+    client = intercept_once(storage, "create_directory", "replacing-", fail_before(error_code))
+    history = publish_output(JobStore(client, "new"), job.read_spec(), commit_intent(job, [2]))
+    assert "Free space" in history.failure_message and read_values(output_path) == [1]
+
+
+def test_output_with_the_longest_name_has_a_marker(storage, output_path):
+    path = output_path.with_name("x" * 255)
+    commit_job(create_job(storage, "old", path), [1])
+    job = create_job(storage, "new", path, overwrite=True)
+    client = intercept_once(storage, "rename", "../", fail_before(errno.EIO))
+    with pytest.raises(StorageUnavailableError):
+        publish_output(JobStore(client, "new"), job.read_spec(), commit_intent(job, [2]))
+    with pytest.raises(ReplacedInputError, match=path.name):
+        expand_path(f"{path.parent}/x*/*.parquet", "parquet", "")

@@ -17,6 +17,7 @@ from partita.duckdb_adapter.functions import PYTHON_VERSION
 from partita.model.status import JobStatus
 from partita.storage.cluster import read_latest_epoch
 from partita.storage.commit_directory import read_commit_directory
+from partita.storage.committer import publish_output
 from partita.storage.job_store import JobStore
 from partita.storage.output_manifest import read_output_manifest
 from partita.storage.posix import PosixStorage
@@ -27,6 +28,7 @@ from partita.storage.verification import verify_output
 from tests.storage.write_fixture import ARCHIVE_NAME, FIXTURES_DIRECTORY, LATEST_ROWS, SCENARIOS, connect_session
 from tests.support.cluster import Cluster
 from tests.support.command import run_command
+from tests.support.jobs import commit_intent, commit_job, create_job, read_values
 
 EXPECTED_ROWS = [(key, 15 + key) for key in range(5)]
 
@@ -157,6 +159,20 @@ def test_job_whose_input_changed_fails(cluster, tmp_path):
     os.utime(tmp_path / "input.parquet", (0, store.read_spec().submitted_at + 1))
     assert "input.parquet has changed" in continue_job(cluster, "resume", store, exit_code=1).stderr
     assert not (tmp_path / "output").exists()
+
+
+@pytest.mark.parametrize(("is_replaced", "expected"), [(False, ("committed", [3])), (True, ("failed", [2]))])
+def test_in_place_update_replaces_only_the_output_that_it_read(cluster, tmp_path, is_replaced, expected):
+    earlier_store, path = reopen_failed_job(cluster, tmp_path), tmp_path / "output"
+    commit_job(create_job(cluster.storage, "first", path), [1])
+    edit_records(tmp_path, "listings", "input.parquet", f"output/{next(path.glob('*.parquet')).name}")
+    if is_replaced:
+        commit_job(create_job(cluster.storage, "other", path, overwrite=True), [2])
+    store = create_job(cluster.storage, "update", path, overwrite=True)
+    history = commit_intent(store, [3])
+    store.has_earlier_format = earlier_store.has_earlier_format
+    store.read_submitted_inputs = earlier_store.read_submitted_inputs
+    assert (publish_output(store, store.read_spec(), history).state, read_values(path)) == expected
 
 
 @pytest.fixture(params=sorted(FIXTURES_DIRECTORY.glob(f"*/{ARCHIVE_NAME}")), ids=lambda path: path.parent.name)

@@ -13,7 +13,14 @@ from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.sources.errors import ReplacedInputError, UnstableListingError, translate_os_error
 from partita.sources.versions import revalidate_entries
 from partita.storage.file_systems import is_on_network_mount
-from partita.storage.layout import HIDDEN_SUFFIX, LOCAL_STORAGE_PREFIX, REPLACEMENT_MARKER_PREFIX, TOMBSTONE_NAME
+from partita.storage.layout import (
+    HIDDEN_SUFFIX,
+    LOCAL_STORAGE_PREFIX,
+    REPLACEMENT_MARKER_PREFIX,
+    TOMBSTONE_NAME,
+    format_marker_suffix,
+)
+from partita.storage.revalidation import revalidate_entry
 
 _FILE_URL_PREFIX = re.compile(r"\Afile:(//(localhost)?)?(?=/[^/])")
 _FILE_EXTENSION = re.compile(r"\.[A-Za-z]\w*\Z")
@@ -131,13 +138,16 @@ def _expand_glob(pattern: str, marker_name: str) -> Expansion:
 
 def _refuse_absent_outputs(glob: str, directory: str, entries: _DirectoryEntries) -> None:
     for marker in entries.replacement_markers:
-        name = marker.removeprefix(REPLACEMENT_MARKER_PREFIX).partition("-")[2]
-        if name not in entries.directory_names:
-            if (members := _open_directory(directory + marker)) is None:
-                raise UnstableListingError(directory + name, "was replaced")
-            for member_name in ("", *(member.name for member in members)):
-                if match_glob(glob, os.path.join(directory + name, member_name, _TYPICAL_OUTPUT_NAME)):
-                    raise ReplacedInputError(directory + name, directory + marker)
+        if marker.endswith(tuple(map(format_marker_suffix, entries.directory_names))):
+            continue
+        outputs = list(_open_directory(directory + marker) or ())
+        members = list(_open_directory(outputs[0].path) or ()) if outputs else []
+        # Once the new output is published, the marker may be partly removed.
+        if not outputs or revalidate_entry(output_path := directory + outputs[0].name):
+            raise UnstableListingError(f"an output beside {directory}{marker}", "was replaced")
+        for member_name in ("", *(member.name for member in members)):
+            if match_glob(glob, os.path.join(output_path, member_name, _TYPICAL_OUTPUT_NAME)):
+                raise ReplacedInputError(output_path, directory + marker)
 
 
 def _filter_file_names(directory: str, entries: _DirectoryEntries, component: str) -> list[str]:

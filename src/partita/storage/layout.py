@@ -4,7 +4,10 @@ Each path component costs a round trip to the metadata service, so a job directo
 and task records, is flat and lies directly in the storage directory.
 """
 
+import os
 import re
+
+import xxhash
 
 from partita.model import job
 from partita.model.errors import UsageError
@@ -34,7 +37,7 @@ LOCAL_STORAGE_PREFIX = ".partita-local-"
 COMMIT_DIRECTORY_PREFIX = f"{LOCAL_STORAGE_PREFIX}commit-"
 
 REPLACEMENT_MARKER_PREFIX = ".partita-replacing-"
-"""Followed by COMMIT_ID-NAME, a directory beside an output that --overwrite replaces. It has one for each member."""
+"""Of a directory beside an output that --overwrite replaces. It has directories for the output and its members."""
 
 # In a job's record directory.
 SPEC_NAME = "spec"
@@ -101,3 +104,8 @@ def format_record_name(subject: str, submission_id: str, generation: int, suffix
 def parse_record_name(name: str) -> tuple[str, int]:
     subject, _, generation, _ = name.rsplit(".", 3)
     return subject, int(generation)
+
+
+def format_marker_suffix(output_name: str) -> str:
+    """Follows the commit id in the name of a replacement marker, which output_name itself could make too long."""
+    return f"-{xxhash.xxh3_64_hexdigest(os.fsencode(output_name))}"

@@ -11,9 +11,12 @@ aborted and followed by a new one, which has its own backup directory.
 
 import errno
 import posixpath
+import re
 import time
 from collections.abc import Callable, Sequence
 from contextlib import nullcontext, suppress
+
+from msgspec.structs import replace
 
 from partita.model.errors import PlanningError
 from partita.model.job import CommitIntent, Failure, JobHistory, JobSpec, Published
@@ -26,7 +29,7 @@ from partita.storage.output_manifest import ManifestHeader, find_manifest_header
 from partita.storage.output_path import check_replaceable, open_output_parent
 from partita.storage.records import create_exclusively, read_recomputable_record
 from partita.storage.replaced_outputs import create_tombstone
-from partita.storage.reserve import BACKUP_NOTICE, ignore_full_storage
+from partita.storage.reserve import BACKUP_NOTICE, NO_SPACE_ERRNOS, ignore_full_storage
 from partita.storage.staging import restage_output
 
 _OCCUPIED_ERRNOS = (errno.EEXIST, errno.ENOTEMPTY)
@@ -34,13 +37,24 @@ _REFUSED_ERRNOS = (
     *(errno.EACCES, errno.EPERM, errno.EXDEV, errno.EINVAL, errno.EDQUOT, errno.EMLINK),
     *(errno.ENAMETOOLONG, errno.ELOOP, errno.EBUSY, errno.ENOTDIR),
 )
+_FORMAT_2_OUTPUT_FILE = re.compile(r"(.*)/[^/]*[-_]([0-9a-f]{16})(_train)?\.parquet")
 
 _Refusal = OSError | PlanningError
 
 
 def publish_directory(store: JobStore, spec: JobSpec, history: JobHistory) -> Published | Failure | CommitIntent:
     """Return the decision that follows the intent at the end of history. Raises OSError."""
+    if spec.overwrite and not spec.request_digest and store.has_earlier_format():
+        spec = replace(spec, preconditions=replace(spec.preconditions, commit_id=_find_read_commit_id(store, spec)))
     return _Publication(store, spec, history).run()
+
+
+def _find_read_commit_id(store: JobStore, spec: JobSpec) -> str | None:
+    """A job of an earlier format has no preconditions, but the names of an output's files contain its commit id."""
+    paths = (file.path for _, listing in store.read_submitted_inputs() for file in listing)
+    prefix = f"{posixpath.realpath(spec.output_path)}/"
+    commit_ids = {match[1]: match[2] for match in map(_FORMAT_2_OUTPUT_FILE.fullmatch, paths) if match}
+    return next((commit_ids[path] for path in commit_ids if f"{posixpath.realpath(path)}/".startswith(prefix)), None)
 
 
 class _Publication:
@@ -60,7 +74,8 @@ class _Publication:
             for index in range(sum(other.commit_id == intent.commit_id for other in history.intents))
         ]
         parent_path, name = posixpath.split(spec.output_path)
-        self._marker_path = posixpath.join(parent_path, f"{layout.REPLACEMENT_MARKER_PREFIX}{intent.commit_id}-{name}")
+        marker_name = layout.REPLACEMENT_MARKER_PREFIX + intent.commit_id + layout.format_marker_suffix(name)
+        self._marker_path = posixpath.join(parent_path, marker_name)
         self._backup_refusal: _Refusal | None = None
 
     def run(self) -> Published | Failure | CommitIntent:
@@ -129,18 +144,22 @@ class _Publication:
 
     def _rename_to_backup(self, parent: Storage, name: str) -> None:
         if manifest := check_replaceable(parent, name, self._spec):
-            _capture_refusal(lambda: self._create_marker(parent, manifest.members))
+            self._create_marker(parent, name, manifest.members)
             reach_crash_point(CrashPoint.REPLACE_BEFORE_RENAME)
             parent.rename(name, self._storage.resolve_path(self._backup_paths[-1]))
             reach_crash_point(CrashPoint.REPLACE_AFTER_RENAME)
 
-    def _create_marker(self, parent: Storage, member_names: Sequence[str]) -> None:
+    def _create_marker(self, parent: Storage, name: str, member_names: Sequence[str]) -> None:
         """Keeps a job that lists the parent between the two renames from omitting the output."""
-        name = posixpath.basename(self._marker_path)
-        with ignore_full_storage():
-            for path in (name, *(f"{name}/{member_name}" for member_name in member_names)):
-                parent.create_directory(path)
+        marker_name = posixpath.basename(self._marker_path)
+        try:
+            for path in ("", f"/{name}", *(f"/{name}/{member_name}" for member_name in member_names)):
+                parent.create_directory(marker_name + path)
             parent.sync_directory("")
+        except OSError as error:
+            if error.errno not in NO_SPACE_ERRNOS:
+                raise
+            raise PlanningError(f"{error.strerror}. Free space, then resume the job.") from error
 
     def _occupy_backup_path(self) -> None:
         """Readers find no output between the renames, so skip the tombstone's fsync if the old output is there."""
