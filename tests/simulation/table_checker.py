@@ -33,6 +33,7 @@ class TableChecker:
         """By commit id: the script, and the version that it read from its own table."""
         self.outcomes: dict[str, str] = {}
         """By commit id."""
+        self.uncertain_commit_ids: set[str] = set()
         self._world, self._file_system = world, world.file_system
         self._logs: dict[Directory, _Log] = {}
 
@@ -41,7 +42,7 @@ class TableChecker:
         commit_ids = [item for name in outputs if not name.startswith(".") for item in self._check_table(outputs[name])]
         # A driver that can reach neither the table nor the entry has no evidence, and its failure message says so.
         renamed_log = self._logs.get(self._file_system.find(f"{TABLE_PATH}-renamed"), _Log())
-        unreachable_ids = set(map(_parse_commit_id, renamed_log.expired_entries))
+        unreachable_ids = self.uncertain_commit_ids.intersection(map(_parse_commit_id, renamed_log.expired_entries))
         for commit_id, state in self.outcomes.items():
             if commit_ids.count(commit_id) != (state == "committed") and commit_id not in unreachable_ids:
                 raise Violation(f"P5: commit {commit_id} is {state}, but the versions are those of {commit_ids}")
