@@ -37,7 +37,8 @@ version 0.4.0 between them.
 This applies above 5,000 files, and only on the storage directory's mount. An unnamed append or in-place update still
 reads every version, because they identify the write. The costs: sizes are estimated from 129 files, a `chmod` between
 submission and snapshot fails the job, and a change during the listing or up to 2 s after it counts as earlier. Version
-0.4.0 had such a window too, between a directory's listing and its `stat` calls.
+0.4.0 had such a window too, between a directory's listing and its `stat` calls. This one was wider and lost rows;
+[a later audit](input-and-write-audit.md) closed it.
 
 ## What identifies a version
 

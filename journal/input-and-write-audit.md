@@ -1,0 +1,61 @@
+# Directed audit of listings, write identities and the log reader
+
+A reader who had not written this code tried to obtain exit code 0 with wrong data.
+
+## A change just after a large listing
+
+**Problem.** On MooseFS with 5,102 files, a file was rewritten as two right after `run --detach` returned. All 3 jobs
+committed 500 of 1,000 rows. The listing's time was read after the names and rounded up, so the rewrite counted as earlier.
+
+| Option | Outcome |
+|---|---|
+| Round the time down | Fails a job whose input was written in the same second as its submission. Not built. |
+| Read every version in recently changed directories | Still fails after a rewrite in place, which leaves the directory unchanged. Not built. |
+| Always list twice | Doubles the cost for idle input too. Not built. |
+| **Read the clock a tick after the listing's start; list again only if a directory may have changed** | Chosen. Files that only the second listing has get versions, so a crawler fails no job. |
+
+All 3 jobs now fail and name the file. Their submission took 2.2 to 2.7 s instead of 1.4 to 1.8 s. Seconds to list 300,000
+local files in 100 directories, in three alternating runs on a busy machine:
+
+| | Before | After |
+|---|---|---|
+| Idle | 1.22, 1.37, 1.56 | 1.40, 1.38, 1.81 |
+| A directory changed just before | 1.18, 1.12, 1.64 | 2.73, 2.85, 3.07 |
+
+A `chmod` still fails such a job: without an earlier version, it looks like `cp -p` over the file. The inode numbers stay
+too, because the files of a directory that is renamed into the path keep their change times.
+
+## Other findings
+
+| Finding | Fix |
+|---|---|
+| Two queued in-place updates of version 0.4.0, `+ 1` and `+ 10`, both exited with 0 after the upgrade, and 1 became 11 | The precondition comes from the commit id in the names of the listed files |
+| A Python program that submits an append without waiting never reported it, so every identical later run wrote nothing | Closing the session detaches the job |
+| No overwrite marker for a name above 219 bytes, or without space | A hash in the marker's name; the job fails and keeps the old output |
+| A marker's members could be removed while a listing read them | The listing looks the output up again. Found by reading; it has no test. |
+| A bad file that was restored between its last read and its `stat` stayed skipped | The first failed attempt's change time counts |
+| No wait for a whole-second modification time if the job directory's time had a fraction | Compare with a margin of a second |
+| `--max-deleted-rows 100` meant 100%, and so no limit | The percent sign is required |
+| An empty checkpoint file, or `NaN` in the statistics, made a table unreadable; deltalake reads both | Both are ignored |
+| The simulator exempted any outcome of an expired entry in a renamed table | Only a failure whose message says to check the log |
+
+Detaching at interpreter exit was rejected: `atexit` cannot see the exit code, so a terminated program's retry would append twice.
+
+## Attempts without a finding
+
+- Hand-made logs gave deltalake's file counts: multi-part, incomplete and V2 checkpoints, one without statistics, a stale
+  `_last_checkpoint`, compaction files, CRLF, encoded partition values, unknown actions, restore and optimize. Both refuse
+  gaps and unknown features. Both compare the paths of `add` and `remove` as text, and accept an empty entry.
+- Polars read a table with deletion vectors from our checkpoint, without the earlier entries.
+- Identical appends, named and unnamed, alternated between local runs and a cluster. Ids of version 0.4.0 were recognized.
+- A refresh and a vacuum after another writer's restore were exact.
+- `verify --storage` failed for a flipped bit and a missing file, in both output formats.
+- By reading only: the catalog is searched after the permission check, its key covers what the content checks use, and
+  retries bypass the read cache.
+
+## Left
+
+- Up to 5,000 files, a rewrite between the names and the `stat` calls is unnoticed, as in version 0.4.0.
+- Only 129 files of a large listing are checked to lie on the mount whose clock was read.
+- A log with a checkpoint and no entry is not recognized as a table.
+- A named append whose rows a restore has removed still counts as applied, as any Delta `txn` does.
