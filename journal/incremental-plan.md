@@ -79,6 +79,28 @@ A narrow table of counts, joined when read, avoids all of it.
 `DISTINCT ON (text)` used the ordinary plan for repeated hashes, which fetched all duplicates again: 1,233 MB of input for
 one new file in twelve. Tables now group by SHA-256. MD5 would be faster, but colliding texts can be published.
 
+## Ten forms
+
+One run each on the reference crawl, a running cluster of 8 cores and the busy machine. The second and third night each add
+one of 64 files, and the blocklist stays. Every last table equalled the Parquet output. Wall seconds, with start-up:
+
+| Form | Parquet | New table | Night 2 | Night 3 | Fewer bytes, night 2 |
+|---|---|---|---|---|---|
+| `clean.sql` | 16.3 | 18.8 | 4.6 | 3.9 | 25 |
+| A count per key | 32.4 | 25.7 | 10.0 | 7.5 | 13 |
+| A cap per host | 22.3 | 21.6 | 4.6 | 4.2 | 16 |
+| A join back to the text | 27.7 | 29.6 | 5.3 | 5.0 | 12 |
+| A joined weight | 22.7 | 26.3 | 4.7 | 4.1 | 23 |
+| The longest text | 39.5 | 41.2 | 4.7 | 3.7 | 33 |
+| `DISTINCT ON` with `ORDER BY` | 42.4 | 25.7 | 3.7 | 3.5 | 53 |
+| Text rules first | 43.5 | 28.6 | 4.3 | 3.6 | 35 |
+| Two crawls and a clock | 25.3 | 26.6 | 3.8 | 4.1 | 26 |
+| URL, then content | 34.7 | 37.3 | 4.3 | 4.5 | 18 |
+
+**The first five are less than 6 times as fast.** A second night of `clean.sql` that took 2.9 s spent 0.7 outside the job, 0.9 in
+the core and 0.65 in the fetch, which gets five tasks because the new file has five row groups. The same full run varied from
+22 to 32 s, so these runs cannot settle whether a new table stays within 1.1 times.
+
 ## Surprises
 
 - DuckDB takes a `BOOLEAN` as one byte in our transport encoding. PyArrow's bits from a table file gave wrong measures
@@ -89,6 +111,7 @@ one new file in twelve. Tables now group by SHA-256. MD5 would be faster, but co
 
 ## Not built
 
+- Rejecting a stored row without a fetch. A stricter threshold on the text reads the page of each row that it deletes.
 - An origin for `unnest` and `map_batches`, whose wide outputs still rewrite the table.
 - Retained results of a Python function between two deduplications.
 - Writing the table's run on the night that writes its rows. The first refresh scans all hidden columns: 0.3 to 0.4 s here.

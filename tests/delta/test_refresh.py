@@ -99,6 +99,7 @@ def test_row_that_the_table_holds_twice_fails_the_refresh(crawl):
     "template",
     [
         "FROM {source} WHERE id >= {}",
+        "FROM ({newest}) WHERE strlen(text) + id >= 288 + {} OR CAST(url[5:] AS INTEGER) < 0",
         "FROM ({newest}) WHERE strlen(text || repeat('x', id)) >= 288 + {}",
         "FROM ({newest}) WHERE py_count_characters(text || repeat('x', id)) >= 288 + {}",
         "FROM {source} WHERE strlen(text) + id >= 288 + {} QUALIFY row_number() OVER (PARTITION BY url) = 1",

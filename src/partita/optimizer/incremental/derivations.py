@@ -161,7 +161,7 @@ class _StepSplitter:
         return (
             find_attributes(value) <= self.derived
             and is_repeatable(value, self._context)
-            and not _has_threshold(value)
+            and not has_threshold(value)
             and not _has_time_constant(value)
         )
 
@@ -169,12 +169,12 @@ class _StepSplitter:
         return can_fail(value) and any(isinstance(step, op.Filter) for step in self.later_steps)
 
 
-def _has_threshold(value: Expression) -> bool:
+def has_threshold(value: Expression) -> bool:
     """An equality or a pattern stays in the derivation. It seldom changes, and may remove most rows."""
     if not isinstance(value, Call) or value.type != BOOLEAN:
         return False
     has_bound = value.name in _RANGE_TESTS and not all(map(find_attributes, value.arguments))
-    return has_bound or any(map(_has_threshold, value.arguments))
+    return has_bound or any(map(has_threshold, value.arguments))
 
 
 def _has_time_constant(value: Expression) -> bool:

@@ -15,6 +15,7 @@ from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, Call, Expression, find_attributes, walk_expression
 from partita.ir.types import BOOLEAN, DATE, DOUBLE, FLOAT, HUGEINT, INTEGER_TYPES, UHUGEINT, ScalarType
 from partita.optimizer.fingerprints import compute_fingerprint, fingerprint_expression, is_repeatable
+from partita.optimizer.incremental.derivations import has_threshold
 from partita.optimizer.incremental.origins import Origin
 from partita.optimizer.late_materialization.row_flow import list_row_inputs, replace_row_input
 
@@ -57,6 +58,8 @@ def extract_late_filters(
 
     def is_movable(predicate: Expression) -> bool:
         inputs, measures = find_attributes(predicate), list(_list_measures(predicate))
+        if any(map(has_threshold, measures)) and not context.function_identities:
+            return False  # Another threshold would invalidate the measure. Only a Python call costs more in the core.
         is_derived = bool(inputs) and inputs <= origin.derived and all(is_repeatable(m, context) for m in measures)
         return is_derived and (all(map(may_store, measures)) or was_moved(predicate))
 
