@@ -68,6 +68,19 @@ The price would be the table's previous listing, the keys of removed files (whic
 rule for each operator, and a rotating full check. All keys are therefore evaluated. The prototype patched the reader in one
 process and was not committed.
 
+## Opens at 200 TB
+
+The first version scanned 2% of the files in 25,600 tasks and merged them in 9,600, because 12,800 slots were idle. A
+retained scan now has about 512 tasks, and a run's files are twice the size of other tasks. Nights 2 to 6 then made 2.18,
+1.60, 1.75, 1.88 and 2.77 million opens, against a target of 2. The merge levels of the two position exchanges still had
+10,000 tasks for about 400 files, so a level now has no more tasks than files.
+With that bound, night 2 made 1.84 million opens; later nights were not repeated.
+
+Three causes remain, by the task counts. Night 2 scans the identities of the whole table, because its files have ids only
+after their commit. The difference includes all rows that earlier nights deleted, so it grows until files are rewritten. And
+in a compaction, five times as many merge tasks each open all new scan files; merging those first would avoid that.
+Night 30 was not reached: each night took about two minutes.
+
 ## What the simulator found
 
 | Finding | Fix |
