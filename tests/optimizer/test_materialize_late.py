@@ -37,6 +37,11 @@ VIEWS = """
 FORCED_EXCHANGES = JobSettings(bucket_count=3, task_size_bytes=50_000, broadcast_limit_bytes=0)
 
 
+@pytest.fixture(autouse=True)
+def sample_small_inputs(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("partita.model.thresholds.MIN_SAMPLED_INPUT_BYTES", 0)
+
+
 @pytest.fixture(scope="module")
 def data_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
     directory = tmp_path_factory.mktemp("crawl")

@@ -1,17 +1,21 @@
 """Asks DuckDB to parse and bind SQL, without running it."""
 
 import json
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
+from contextlib import AbstractContextManager
 from typing import Any
 
 import duckdb
 
 from partita.duckdb_adapter import bound_plan as bound
+from partita.duckdb_adapter.samples import open_sample
 from partita.duckdb_adapter.types import Json, read_type
+from partita.ir.engine import SampleRange
 from partita.ir.expressions import AggregateCall, find_attributes
 from partita.ir.quoting import format_empty_relation, quote_string
 from partita.ir.types import DataType
 from partita.model.errors import PlanningError, UnsupportedQueryError
+from partita.model.plan import Column, Source
 
 LOCATION_FIELDS = ("query_location", "query_location_length")
 
@@ -39,6 +43,11 @@ class Binder:
 
     def evaluate_expression(self, sql: str) -> Any:
         return self.run_statement(f"SELECT {sql}")[0][0]
+
+    def open_sample(
+        self, source: Source, columns: Sequence[Column], ranges: Sequence[SampleRange]
+    ) -> AbstractContextManager[str]:
+        return open_sample(self.connection, source, columns, ranges)
 
     def parse_query(self, sql: str) -> Json:
         """Returns the syntax tree of a SELECT."""

@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 from types import UnionType
 
 from partita.duckdb_adapter.function_properties import can_fail
+from partita.duckdb_adapter.range_search import format_range_search
 from partita.ir.expressions import (
     NULL_SAFE_EQUAL,
     AggregateCall,
@@ -32,6 +33,7 @@ from partita.ir.operators import (
     Window,
 )
 from partita.ir.types import BIGINT, INTERVAL
+from partita.ir.widths import reads_wide_value
 
 _JOIN_KEYWORDS = {"inner": "JOIN", "left": "LEFT JOIN", "full": "FULL JOIN", "semi": "SEMI JOIN", "anti": "ANTI JOIN"}
 
@@ -103,8 +105,9 @@ def build_select(operator: Operator, read_input: InputReader, filtered: frozense
                 # DuckDB would substitute the value into the filter above, and evaluate that before the value's guard.
                 child = child.block_filter_pushdown()
             select = replace(child, values=names | {a: value.sql for a, value in operator.definitions.items()})
-            # DuckDB would repeat a Python call in each filter on its result.
-            return select.block_filter_pushdown() if any(map(contains_python_call, operator.operands)) else select
+            # DuckDB would repeat such a call in each filter on its result.
+            is_costly = any(map(contains_python_call, operator.operands)) or any(map(reads_wide_value, filtered_values))
+            return select.block_filter_pushdown() if is_costly else select
         case Filter():
             if any(map(can_fail, operator.predicates)) and _contains_operator(operator.child, Join, read_input):
                 # DuckDB would move the filter below the join, to rows that the join removes.
@@ -139,6 +142,10 @@ def _contains_operator(root: Operator, kind: type | UnionType, read_input: Input
 
 def _build_join(join: Join, left: Select, right: Select) -> Select:
     names = {attribute: attribute.sql for attribute in join.attributes}
+    if rows := format_range_search(join, left.format_source(), right.format_source()):
+        if join.mark:
+            return Select(names | {join.mark: "is_found"}, rows)
+        return Select(names, rows, ("is_found" if join.kind == "semi" else "(NOT is_found)",))
     equalities = [build_infix(NULL_SAFE_EQUAL if key.is_null_safe else "=", [key.left, key.right]) for key in join.keys]
     conditions = [*equalities, *([join.asof_condition] if join.asof_condition else []), *join.conditions]
     condition = " AND ".join(condition.sql for condition in conditions) or "true"

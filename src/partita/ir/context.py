@@ -1,10 +1,12 @@
 """The state that all passes over one query share."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
 
 from partita.ir.engine import Engine
 from partita.ir.expressions import AggregateCall, Attribute, Expression, WindowCall, find_attributes
 from partita.ir.operators import Operator, extend_operator
+from partita.ir.types import BOOLEAN
 from partita.ir.widths import estimate_aggregate_width, estimate_value_width
 from partita.model.plan import InputFile, Source
 from partita.model.settings import JobSettings
@@ -30,6 +32,8 @@ class PlanContext:
     """Optimizer decisions that explain prints."""
     row_count_cache: dict[Operator, float] = field(default_factory=dict)
     sampled_selectivities: dict[Expression, float] = field(default_factory=dict)
+    costly_keys: set[Attribute] = field(default_factory=set)
+    """Carrying these values through one more exchange costs less than computing them again."""
     min_guessed_selectivity: float = 0.0
     reserved_ids: set[int] = field(default_factory=set)
     """Ids with which an attribute's SQL name could equal the name of a source or output column."""
@@ -45,12 +49,18 @@ class PlanContext:
         """Returns an attribute with a new id and the same name, type and estimates."""
         return replace(attribute, id=self.allocate_id())
 
+    def copy_selectivities(self, predicates: Iterable[Expression], equivalents: Iterable[Expression]) -> None:
+        for predicate, equivalent in zip(predicates, equivalents, strict=True):
+            if predicate in self.sampled_selectivities:
+                self.sampled_selectivities[equivalent] = self.sampled_selectivities[predicate]
+
     def create_attribute(self, name: str, value: Expression | AggregateCall | WindowCall) -> Attribute:
         """Returns a new attribute for the result of value, with estimates derived from the attributes that it reads."""
         if isinstance(value, AggregateCall | WindowCall):
             width = estimate_aggregate_width(value.function if isinstance(value, WindowCall) else value)
             return Attribute(self.allocate_id(), name, value.type, width)
         distinct_count = max((attribute.distinct_count for attribute in find_attributes(value)), default=1.0)
+        distinct_count = min(distinct_count, 2) if value.type == BOOLEAN else distinct_count
         return Attribute(self.allocate_id(), name, value.type, estimate_value_width(value), distinct_count)
 
     def define_attribute(self, child: Operator, name: str, value: Expression) -> tuple[Operator, Attribute]:

@@ -64,7 +64,11 @@ def copy_operator(operator: Operator, context: PlanContext) -> tuple[Operator, M
             mapping[attribute] = context.copy_attribute(attribute)
         return mapping[attribute]
 
-    return replace_expressions(operator, get_copy), mapping
+    copy = replace_expressions(operator, get_copy)
+    for original, node in zip(walk_operators(operator), walk_operators(copy), strict=True):
+        if isinstance(node, Filter):
+            context.copy_selectivities(original.operands, node.predicates)
+    return copy, mapping
 
 
 def has_free_domain(operator: Operator) -> bool:

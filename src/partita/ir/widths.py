@@ -8,12 +8,16 @@ from partita.ir.expressions import (
     Literal,
     find_attributes,
     get_integer_value,
+    walk_expression,
 )
 from partita.ir.types import DataType, get_fixed_width
+from partita.model import thresholds
 
 DEFAULT_VARIABLE_WIDTH = 24.0
 ELEMENTS_PER_LIST = 10
 MIN_ELEMENT_WIDTH = 16.0
+CONSTANT_TIME_FUNCTIONS = {"strlen", "octet_length", "left", "array_slice", "prefix", "starts_with", "struct_extract"}
+CONSTANT_TIME_FUNCTIONS |= {"CASE", "COALESCE", "=", "<>", "IS NULL", "IS NOT NULL"}
 _COLLECTING_AGGREGATES = {"list", "array_agg", "string_agg", "group_concat", "listagg"}
 _WIDTH_LIMITS = {"md5": 36, "sha1": 44, "sha256": 68, "regexp_extract": 64, "array_extract": 64}
 _LENGTH_ARGUMENT_INDEXES = {"left": 1, "right": 1, "substr": 2, "substring": 2, "array_slice": 2}
@@ -47,6 +51,14 @@ def estimate_element_width(list_value: Expression, element_type: DataType) -> fl
 def estimate_aggregate_width(call: AggregateCall) -> float:
     width = get_fixed_width(call.type) or sum(map(estimate_value_width, call.arguments[:1])) or DEFAULT_VARIABLE_WIDTH
     return width * (ELEMENTS_PER_LIST if call.name in _COLLECTING_AGGREGATES else 1)
+
+
+def reads_wide_value(expression: Expression) -> bool:
+    """Whether a call in the expression takes time for each byte of a wide argument."""
+    calls = (node for node in walk_expression(expression) if isinstance(node, Call))
+    arguments = (argument for call in calls if call.name not in CONSTANT_TIME_FUNCTIONS for argument in call.arguments)
+    has_wide_input = any(attribute.width >= thresholds.WIDE_VALUE_BYTES for attribute in find_attributes(expression))
+    return has_wide_input and any(estimate_value_width(item) >= thresholds.WIDE_VALUE_BYTES for item in arguments)
 
 
 def estimate_input_width(expression: Expression) -> float:

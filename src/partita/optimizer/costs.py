@@ -7,14 +7,14 @@ from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, replace
 
 from partita.ir.context import PlanContext
-from partita.ir.expressions import Call, walk_expression
-from partita.ir.operators import Fetch, Join, Operator, Output, Scan, SharedScan, Shuffle
+from partita.ir.expressions import Call, Expression, walk_expression
+from partita.ir.operators import Fetch, Filter, Join, Operator, Output, Scan, SharedScan, Shuffle
 from partita.ir.sharing import isolate_shared_subplans, walk_plan
 from partita.ir.types import ScalarType, contains_type
-from partita.ir.widths import estimate_value_width
+from partita.ir.widths import CONSTANT_TIME_FUNCTIONS, estimate_value_width
 from partita.model.errors import UnsupportedQueryError
 from partita.optimizer.distribution.exchanges import insert_exchanges, insert_shared_exchanges
-from partita.optimizer.estimates import estimate_bytes, estimate_row_count, estimate_width
+from partita.optimizer.estimates import estimate_bytes, estimate_row_count, estimate_width, get_selectivity
 from partita.optimizer.pruning import prune_plan
 
 _SHUFFLE_COST_PER_BYTE = 6
@@ -26,8 +26,6 @@ _MIN_GUESSED_SELECTIVITY = 0.7
 """A plan for too many rows wastes a few bytes on each. One for too few exchanges their text."""
 _ROWS_PER_ROW_GROUP = 20_000
 _MAX_TASK_BYTES = 512 << 20
-_CONSTANT_TIME_FUNCTIONS = {"strlen", "octet_length", "left", "array_slice", "prefix", "starts_with", "struct_extract"}
-_CONSTANT_TIME_FUNCTIONS |= {"CASE", "COALESCE", "=", "<>", "IS NULL", "IS NOT NULL"}
 
 
 @dataclass(frozen=True)
@@ -87,10 +85,11 @@ def _estimate_operator_cost(operator: Operator, context: PlanContext) -> float:
     row_count = estimate_row_count(operator.children[0] if operator.children else operator, context)
     match operator:
         case Scan():
-            return estimate_bytes(operator, context)
+            return row_count * operator.source.estimate_row_width(a.name for a in operator.outputs)
         case Fetch():
             decoded_row_count = min(operator.source.estimated_row_count, row_count * _ROWS_PER_ROW_GROUP)
-            return decoded_row_count * estimate_width(operator.fetched) + row_count * _FETCH_COST_PER_ROW
+            width = operator.source.estimate_row_width(a.name for a in operator.fetched)
+            return decoded_row_count * width + row_count * _FETCH_COST_PER_ROW
         case Shuffle() if any(contains_type(a.type, ScalarType.VARIANT) for a in operator.attributes):
             return float("inf")
         case Shuffle() if operator in context.shared.values():
@@ -99,8 +98,21 @@ def _estimate_operator_cost(operator: Operator, context: PlanContext) -> float:
             return row_count * (estimate_width(operator.attributes) * _SHUFFLE_COST_PER_BYTE + _SHUFFLE_COST_PER_ROW)
         case Join():
             return _estimate_bucket_rereads(operator, context)
-    nodes = (node for operand in operator.operands for node in walk_expression(operand))
-    return row_count * sum(_estimate_call_cost(node) for node in nodes if isinstance(node, Call))
+        case Filter():
+            return row_count * _estimate_filter_cost(operator, context)
+    return row_count * sum(map(_estimate_expression_cost, operator.operands))
+
+
+def _estimate_filter_cost(operator: Filter, context: PlanContext) -> float:
+    """DuckDB evaluates the cheap predicates first, and each further one only for the remaining rows."""
+    cost = 0.0
+    for predicate in sorted(operator.predicates, key=_estimate_expression_cost, reverse=True):
+        cost = _estimate_expression_cost(predicate) + get_selectivity(predicate, context) * cost
+    return cost
+
+
+def _estimate_expression_cost(expression: Expression) -> float:
+    return sum(_estimate_call_cost(node) for node in walk_expression(expression) if isinstance(node, Call))
 
 
 def _estimate_bucket_rereads(join: Join, context: PlanContext) -> float:
@@ -123,7 +135,7 @@ def _iterate_partitioned_inputs(operator: Operator) -> Iterator[Operator]:
 
 
 def _estimate_call_cost(call: Call) -> float:
-    if call.name in _CONSTANT_TIME_FUNCTIONS:
+    if call.name in CONSTANT_TIME_FUNCTIONS:
         return 0
     cost_per_byte = _PYTHON_COST_PER_BYTE if call.is_python else _FUNCTION_COST_PER_BYTE
     return cost_per_byte * sum(map(estimate_value_width, call.arguments))

@@ -31,6 +31,7 @@ from partita.ir.operators import (
     Unary,
     UnionAll,
     Unnest,
+    Window,
     walk_operators,
 )
 from partita.ir.types import BOOLEAN, DATE, INTERVAL, SMALLINT, TINYINT, USMALLINT, UTINYINT, DataType, ScalarType
@@ -44,6 +45,7 @@ _MIN_FILTER_SELECTIVITY = 0.01
 """Limits how far a stack of guesses can shrink an estimate."""
 _MAX_SEMI_JOIN_SELECTIVITY = 0.9
 _CHANGED_SHARE = 0.05
+_RANKS = ("row_number", "rank", "dense_rank")
 _VALUE_COUNTS: dict[DataType, int] = {BOOLEAN: 2, TINYINT: 2**8, UTINYINT: 2**8, SMALLINT: 2**16, USMALLINT: 2**16}
 _YEAR_COUNT = 10_000
 """Dates are assumed to have four-digit years."""
@@ -94,7 +96,7 @@ def estimate_selectivity(predicate: Expression) -> float:
     return _DEFAULT_SELECTIVITY
 
 
-def _get_selectivity(predicate: Expression, context: PlanContext) -> float:
+def get_selectivity(predicate: Expression, context: PlanContext) -> float:
     guess = max(estimate_selectivity(predicate), context.min_guessed_selectivity)
     return context.sampled_selectivities.get(predicate, guess)
 
@@ -119,7 +121,9 @@ def _compute_row_count(operator: Operator, context: PlanContext) -> float:
     row_count = estimate_row_count(operator.child, context)
     match operator:
         case Filter():
-            return row_count * max(_MIN_FILTER_SELECTIVITY, _estimate_filter(operator.predicates, context))
+            rank_shares = _estimate_rank_limits(operator, row_count)
+            selectivity = _estimate_filter([p for p in operator.predicates if p not in rank_shares], context)
+            return row_count * max(_MIN_FILTER_SELECTIVITY, selectivity * math.prod(rank_shares.values()))
         case Aggregate():
             return estimate_group_count(operator.keys, row_count)
         case TopK():
@@ -127,6 +131,21 @@ def _compute_row_count(operator: Operator, context: PlanContext) -> float:
         case Unnest():
             return row_count * _estimate_element_count(operator)
     return row_count
+
+
+def _estimate_rank_limits(operator: Filter, row_count: float) -> dict[Expression, float]:
+    """A predicate such as row_number() <= 3 keeps the same share as the corresponding TopK."""
+    shares: dict[Expression, float] = {}
+    window = operator.child
+    while isinstance(window, Window | Project):
+        calls, keys = (window.calls, window.keys) if isinstance(window, Window) else ({}, ())
+        for predicate in operator.predicates:
+            match predicate:
+                case Call(name="=" | "<=" | "<", arguments=(Attribute() as rank, limit)) if rank in calls:
+                    if calls[rank].function.name in _RANKS and (count := get_integer_value(limit)):
+                        shares[predicate] = min(1.0, estimate_group_count(keys, row_count) * max(count, 0) / row_count)
+        window = window.child
+    return shares
 
 
 def _estimate_element_count(unnest: Unnest) -> int:
@@ -139,19 +158,22 @@ def _estimate_element_count(unnest: Unnest) -> int:
 
 def _estimate_filter(predicates: Sequence[Expression], context: PlanContext) -> float:
     """A lower and an upper bound on a date or an integer keep the share of its distinct values that lies between."""
-    shares = {p: _get_selectivity(p, context) for p in predicates}
+    shares = {p: get_selectivity(p, context) for p in predicates}
     bounds: dict[tuple[Attribute, str], tuple[Expression, int]] = {}
     for predicate in predicates:
         match predicate:
             case Call(name="<" | "<=" | ">" | ">=" as name, arguments=(Attribute() as attribute, bound)):
                 if (value := _get_ordinal(bound)) is not None and predicate not in context.sampled_selectivities:
                     bounds[attribute, name[0]] = (predicate, value)
+    has_range = False
     for (attribute, side), (predicate, lower) in bounds.items():
         if side == ">" and (attribute, "<") in bounds:
             upper_predicate, upper = bounds[attribute, "<"]
             share = (upper - lower + 1) / attribute.distinct_count
             shares |= {predicate: min(1.0, max(_MIN_FILTER_SELECTIVITY, share)), upper_predicate: 1.0}
-    return math.prod(shares.values())
+            has_range = True
+    measured = math.prod(shares.pop(p) for p in list(shares) if p in context.sampled_selectivities)
+    return measured * max(math.prod(shares.values()), 0 if has_range else context.min_guessed_selectivity)
 
 
 def _get_ordinal(expression: Expression) -> int | None:
@@ -174,7 +196,7 @@ def _estimate_join(join: Join, context: PlanContext) -> float:
         if pair := split_equality(condition, left, right):
             pairs.append(pair)
         else:
-            selectivity *= _get_selectivity(condition, context)
+            selectivity *= get_selectivity(condition, context)
     if pairs:
         key_counts = [min(max(a.distinct_count for a in find_attributes(side)) for side in pair) for pair in pairs]
         table_rows = min(_count_largest_source_rows(child, context) for child in join.children)

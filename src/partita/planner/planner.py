@@ -32,15 +32,17 @@ from partita.optimizer.distribution.exchanges import insert_all_exchanges
 from partita.optimizer.distribution.group_output_partitions import group_output_partitions
 from partita.optimizer.distribution.merge_exchanges import merge_exchanges
 from partita.optimizer.distribution.partition_global_windows import partition_global_windows
-from partita.optimizer.distribution.partition_ordered_output import partition_ordered_members, partition_ordered_output
+from partita.optimizer.distribution.partition_ordered_output import (
+    materialize_unranged_output,
+    partition_ordered_members,
+    partition_ordered_output,
+)
 from partita.optimizer.distribution.rank_global_quantiles import rank_global_quantiles
 from partita.optimizer.distribution.reduce_hot_keys import reduce_hot_keys
 from partita.optimizer.distribution.reduce_join_inputs import reduce_join_inputs
 from partita.optimizer.distribution.shard_output import exchange_sharded_output, order_sharded_output
 from partita.optimizer.distribution.use_bucketed_inputs import use_bucketed_inputs
-from partita.optimizer.late_materialization.materialize_late import materialize_late
 from partita.optimizer.late_materialization.push_expressions import unpack_structs
-from partita.optimizer.late_materialization.sampling import sample_narrow_filters
 from partita.optimizer.late_materialization.select_rows import select_rows
 from partita.optimizer.logical.break_ties import break_ties
 from partita.optimizer.logical.decorrelate_subqueries import decorrelate_subqueries
@@ -56,8 +58,10 @@ from partita.optimizer.logical.prune_partitions import prune_partitions
 from partita.optimizer.logical.push_filters import push_filters
 from partita.optimizer.logical.remove_empty_inputs import remove_empty_inputs
 from partita.optimizer.logical.sample_files import sample_files
+from partita.optimizer.logical.share_calls import share_calls
 from partita.optimizer.logical.simplify_aggregates import simplify_aggregates
 from partita.optimizer.logical.split_distinct_aggregates import split_distinct_aggregates
+from partita.optimizer.measurement.measure_plan import measure_plan
 from partita.optimizer.members.insert_tees import insert_tees
 from partita.optimizer.members.merge_readers import merge_readers
 from partita.optimizer.members.share_subplans import share_subplans
@@ -112,16 +116,17 @@ RULES: tuple[Rule, ...] = (
     unpack_structs,
     remove_aliases,
     isolate_python_calls,
-    sample_narrow_filters,
+    measure_plan,
 )
 """Choices that depend on sizes. The plan is pruned before each one, as before each of OUTPUT_RULES."""
 OUTPUT_RULES: tuple[Rule, ...] = (
+    share_calls,
     bucket_output,
     order_sharded_output,
     partition_ordered_members,
     insert_tees,
     use_bucketed_inputs,
-    materialize_late,
+    materialize_unranged_output,
     use_bucketed_inputs,
     partition_ordered_output,
 )

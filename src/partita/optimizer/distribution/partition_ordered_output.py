@@ -20,6 +20,11 @@ from partita.optimizer.late_materialization.lift_filters import apply_steps, lif
 from partita.optimizer.late_materialization.materialize_late import materialize_late
 
 
+def materialize_unranged_output(root: Operator, context: PlanContext) -> Operator:
+    """partition_ordered_output places the other fetches, since the sort keys must reach the sample of its ranges."""
+    return root if isinstance(root, Output) and _needs_ranges(root, context) else materialize_late(root, context)
+
+
 def partition_ordered_output(root: Operator, context: PlanContext) -> Operator:
     """The ranges are spread evenly over the routing keys, and file names sort by routing key."""
     if not isinstance(root, Output) or not _needs_ranges(root, context):

@@ -131,7 +131,7 @@ class _Tracer:
         """A value is computed a second time only if that is cheap, or if it is too wide to carry."""
         inputs = find_attributes(value)
         is_summary = result.width < thresholds.WIDE_VALUE_BYTES <= estimate_input_width(value)
-        if is_used and (is_summary or calls_python(Filter(Operator(), (value,)))):
+        if is_used and (is_summary or result in self.context.costly_keys or calls_python(Filter(Operator(), (value,)))):
             return False
         return inputs <= derived or (
             not self.is_self_contained and estimate_width(inputs & derived) >= thresholds.WIDE_VALUE_BYTES

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from functools import partial
 
 from partita.ir.context import PlanContext
-from partita.ir.operators import Fetch, Filter, Operator, Output, Project, Scan, SharedScan, walk_operators
+from partita.ir.operators import Filter, Operator, Output, Project, SharedScan, walk_operators
 from partita.ir.sharing import replace_in_plan, walk_plan
 from partita.model import thresholds
 from partita.model.units import format_size
@@ -15,7 +15,6 @@ from partita.optimizer.late_materialization.lift_filters import Steps, apply_ste
 from partita.optimizer.late_materialization.lineage import fetch_derived_attributes, trace_lineage
 from partita.optimizer.late_materialization.push_expressions import compute_summaries_early
 from partita.optimizer.late_materialization.row_flow import is_row_wise, list_row_inputs
-from partita.optimizer.late_materialization.sampling import sample_filters
 from partita.optimizer.late_materialization.split_groups import find_wide_groupings, split_groups
 
 
@@ -30,11 +29,6 @@ def materialize_late(root: Operator, context: PlanContext) -> Operator:
         return root
     current = build_alternative(root, context)
     best = _choose_plan(current, context)
-    if context.settings.late_materialization == "auto" and _decodes_wide_column_twice(best, context):
-        # That pays off only if the filters keep many rows, which must not be a guess.
-        sample_filters(current.adopt(context), context)
-        current = build_alternative(current.root, context)
-        best = _choose_plan(current, context)
     if best.has_fetch and not current.has_fetch:
         size = format_size(current.cost.shuffle_bytes)
         context.notes.append(f"Late materialization is used. Without it, the job would exchange about {size}")
@@ -89,14 +83,3 @@ def _fetch_above(operator: Operator, rows: Operator, steps: Steps, root: Operato
     fetched = apply_steps(fetch_derived_attributes(lineage, context), steps)
     root = replace_in_plan(root, operator, Project(fetched, operator.attributes, {}), context)
     return compute_summaries_early(root, context)
-
-
-def _decodes_wide_column_twice(plan: Alternative, context: PlanContext) -> bool:
-    columns = [
-        (node.source_index, attribute.name)
-        for node in walk_plan(plan.adopt(context), context)
-        if isinstance(node, Scan | Fetch)
-        for attribute in (node.outputs if isinstance(node, Scan) else node.fetched)
-        if attribute.width >= thresholds.WIDE_VALUE_BYTES
-    ]
-    return len(set(columns)) < len(columns)

@@ -7,7 +7,7 @@ side with NULL, since it might not map NULL to NULL.
 from collections.abc import Callable
 from dataclasses import replace
 
-from partita.duckdb_adapter.function_properties import can_fail
+from partita.duckdb_adapter.function_properties import can_fail, is_volatile
 from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, Call, Expression, find_attributes, substitute_attributes, walk_expression
 from partita.ir.operators import (
@@ -22,9 +22,8 @@ from partita.ir.operators import (
     Window,
     extend_operator,
     transform_bottom_up,
-    walk_operators,
 )
-from partita.ir.sharing import list_shared_ids, replace_expressions, walk_plan
+from partita.ir.sharing import list_shared_ids, walk_plan
 from partita.ir.structs import MEMBER_FUNCTIONS, PACKING_FUNCTIONS, fold_members
 from partita.ir.widths import estimate_value_width
 from partita.model import thresholds
@@ -35,6 +34,7 @@ from partita.optimizer.late_materialization.row_flow import (
     read_shared_attribute,
     replace_row_input,
 )
+from partita.optimizer.measurement.widths import update_widths
 
 _MAX_INLINED_NODE_COUNT = 100
 _Computed = tuple[Operator, Attribute]
@@ -58,26 +58,7 @@ def unpack_structs(root: Operator, context: PlanContext) -> Operator:
     root = _push_expressions(
         root, lambda call: call.name in MEMBER_FUNCTIONS and call.arguments[0].type in types, context
     )
-    updated: dict[Expression, Attribute] = {}
-    for shared_id in list_shared_ids(root, context):
-        context.shared[shared_id] = _update_estimates(context.shared[shared_id], updated, context)
-    return _update_estimates(root, updated, context)
-
-
-def _update_estimates(root: Operator, updated: dict[Expression, Attribute], context: PlanContext) -> Operator:
-    """A member was estimated to be as wide as its struct."""
-    for operator in reversed(list(walk_operators(root))):
-        definitions = dict(operator.definitions) if isinstance(operator, Project) else {}
-        definitions.update(
-            zip(operator.outputs, operator.origins, strict=True) if isinstance(operator, SharedScan) else ()
-        )
-        for result, value in definitions.items():
-            value = replace_expressions(value, lambda node: updated.get(node, node))
-            estimate = value if isinstance(value, Attribute) else context.create_attribute(result.name, value)
-            if estimate.width < result.width:
-                updated[result] = replace(estimate, id=result.id, name=result.name)
-    result_root: Operator = replace_expressions(root, lambda node: updated.get(node, node))
-    return result_root
+    return update_widths(root, {}, context)  # A member was estimated to be as wide as its struct.
 
 
 def _push_expressions(root: Operator, is_moved: Callable[[Call], bool], context: PlanContext) -> Operator:
@@ -93,7 +74,10 @@ def _push_expressions(root: Operator, is_moved: Callable[[Call], bool], context:
                     return attribute
             return replace(value, arguments=tuple(map(rewrite_value, value.arguments)))
 
-        return map_operands(operator, rewrite_value).replace_children(children)
+        rewritten = map_operands(operator, rewrite_value)
+        if isinstance(operator, Filter):
+            context.copy_selectivities(operator.predicates, rewritten.operands)
+        return rewritten.replace_children(children)
 
     for shared_id in list_shared_ids(root, context):
         context.shared[shared_id] = transform_bottom_up(context.shared[shared_id], rewrite_operator)
@@ -162,6 +146,9 @@ def _move_into(operator: Operator, value: Expression, context: PlanContext) -> _
 
 def _move_into_projection(project: Project, value: Expression, context: PlanContext) -> _Computed | None:
     inlined = substitute_attributes(value, project.definitions)
+    for result, definition in project.definitions.items():
+        if definition == inlined and result in project.outputs and not is_volatile(definition):
+            return project, result
     folded = fold_members(inlined)
     is_simplified = folded != inlined
     if can_fail(folded) or sum(1 for _ in walk_expression(folded)) > _MAX_INLINED_NODE_COUNT:

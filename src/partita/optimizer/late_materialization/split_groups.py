@@ -32,7 +32,6 @@ from partita.model import thresholds
 from partita.optimizer.estimates import estimate_group_count, estimate_row_count, estimate_width
 from partita.optimizer.late_materialization.lineage import fetch_derived_attributes, trace_lineage
 from partita.optimizer.late_materialization.row_flow import select_attributes
-from partita.optimizer.late_materialization.sampling import confirm_width
 
 _MIN_REPEATED_SHARE = 0.2
 """The assumed share of rows whose key repeats, unless the footers suggest more. A small sample cannot measure it."""
@@ -49,8 +48,7 @@ def find_wide_groupings(root: Operator, context: PlanContext) -> list[Grouping]:
         for operator in walk_plan(root, context)
         if isinstance(operator, Grouping)
         and operator.keys
-        and estimate_width(keys := _list_compared_attributes(operator)) >= thresholds.WIDE_VALUE_BYTES
-        and (context.settings.late_materialization == "on" or confirm_width(operator.child, keys, context))
+        and estimate_width(_list_compared_attributes(operator)) >= thresholds.WIDE_VALUE_BYTES
     ]
 
 
@@ -85,7 +83,6 @@ def _split_by_ties(top: TopK, context: PlanContext) -> tuple[Operator, Operator]
     ranked = Window(top.child, top.keys, {rank: ranking})
     counted = Window(Filter(ranked, (build_infix("=", [rank, _ONE]),)), top.keys, {count: counting})
     marked, is_repeated = context.define_attribute(counted, "is_repeated", build_infix(">", [count, _ONE]))
-    context.sampled_selectivities[build_infix("=", [rank, _ONE])] = 1.0
     return _divide_rows(top, share_operator(marked, context), is_repeated, _TIED_SHARE, context)
 
 

@@ -35,7 +35,7 @@ from partita.ir.uniqueness import split_equality
 from partita.model import thresholds
 from partita.optimizer.estimates import estimate_row_count
 from partita.optimizer.late_materialization.lift_filters import Steps, apply_steps, lift_filters
-from partita.optimizer.late_materialization.sampling import sample_narrow_filters
+from partita.optimizer.measurement.measure_plan import measure_narrow_filters
 
 _SELECTIVE_DOMAIN_RATIO = 10
 """A domain this many times smaller than the rows that it is joined with is worth computing, to filter them."""
@@ -47,7 +47,7 @@ def decorrelate_subqueries(root: Operator, context: PlanContext) -> Operator:
     if not isinstance(root, Join) or root.domain_id is None:
         return map_children(root, lambda child: decorrelate_subqueries(child, context))
     join = replace(root, left=decorrelate_subqueries(root.left, context))
-    sample_narrow_filters(join, context)
+    measure_narrow_filters(join, context)
     outer_row_count = estimate_row_count(join.left, context)
 
     def eliminate_domain(operator: Operator) -> Operator:

@@ -1,0 +1,1 @@
+"""Measures a plan's expressions on samples of its sources."""

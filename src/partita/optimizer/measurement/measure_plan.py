@@ -1,0 +1,172 @@
+"""Replaces guessed selectivities, widths and CPU costs by those of a sample. See journal/sampled-estimates.md."""
+
+import math
+import time
+from collections import defaultdict
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from partita.ir.context import PlanContext
+from partita.ir.expressions import Attribute, Expression, SortKey, build_sort_key
+from partita.ir.operators import Operator, Output, Scan, UnionAll
+from partita.ir.quoting import quote_identifier
+from partita.ir.sharing import walk_plan
+from partita.ir.types import VARCHAR, get_fixed_width
+from partita.model import thresholds
+from partita.model.errors import PlanningError
+from partita.optimizer.estimates import estimate_bytes
+from partita.optimizer.late_materialization.row_flow import is_row_wise
+from partita.optimizer.measurement.probes import Probe, collect_probes
+from partita.optimizer.measurement.widths import update_widths
+from partita.sources.samples import choose_sample_ranges
+from partita.storage.file_systems import is_on_network_mount
+
+_OFFSET_BYTES = 4
+_LOCAL_EXCHANGE_NS_PER_BYTE = 3
+_REMOTE_EXCHANGE_NS_PER_BYTE = 25
+"""A cluster waits for its storage more than for its cores."""
+_TIMING_COUNT = 2
+
+
+@dataclass
+class _Mean:
+    total: float = 0
+    weight: float = 0
+
+    def add_value(self, value: float, weight: float) -> None:
+        self.total += value * weight
+        self.weight += weight
+
+
+@dataclass
+class _Measurements:
+    """An expression above a union has a value for each branch, which counts by its rows."""
+
+    selectivities: dict[Expression, _Mean] = field(default_factory=lambda: defaultdict(_Mean))
+    widths: dict[Attribute, _Mean] = field(default_factory=lambda: defaultdict(_Mean))
+
+
+def measure_plan(root: Operator, context: PlanContext) -> Operator:
+    """The narrow columns come first, because the budget allows more row groups of them.
+
+    A Delta table's layout follows from widths, so its plan takes only the selectivities of narrow filters.
+    """
+    if not isinstance(root, Output) or not _is_worth_measuring(root, context):
+        return root
+    if context.settings.table:
+        measure_narrow_filters(root, context)
+        return root
+    widths: dict[Attribute, float] = {}
+    for max_width in (thresholds.WIDE_VALUE_BYTES, math.inf):
+        probes = collect_probes(root, max_width, context)
+        for probe in probes:
+            probe.guards = {a: guard for a, guard in probe.guards.items() if a not in widths}
+            probe.keys = probe.keys if max_width < math.inf else []  # A summary of a wide value is always carried.
+        widths |= _run_probes(probes, context)
+    # A filter may keep the longest texts. The rows before a filter that keeps the shortest are still wide.
+    widths |= {a: max(a.width, widths[a]) for probe in probes for a in probe.scan.outputs if a in widths}
+    return update_widths(root, widths, context)
+
+
+def measure_narrow_filters(root: Operator, context: PlanContext) -> None:
+    if _is_worth_measuring(root, context):
+        probes = collect_probes(root, thresholds.WIDE_VALUE_BYTES, context)
+        for probe in probes:
+            probe.guards, probe.keys = {}, []
+        _run_probes(probes, context)
+
+
+def _is_worth_measuring(root: Operator, context: PlanContext) -> bool:
+    operators = list(walk_plan(root, context))
+    scanned_bytes = sum(estimate_bytes(node, context) for node in operators if isinstance(node, Scan))
+    return scanned_bytes >= thresholds.MIN_SAMPLED_INPUT_BYTES and any(map(_may_exchange_rows, operators))
+
+
+def _may_exchange_rows(operator: Operator) -> bool:
+    if isinstance(operator, Output):
+        return bool(operator.orders)
+    return not is_row_wise(operator) and not isinstance(operator, Scan | UnionAll)
+
+
+def _run_probes(probes: Sequence[Probe], context: PlanContext) -> dict[Attribute, float]:
+    """Records the selectivities and costs in context, and returns the widths."""
+    measurements = _Measurements()
+    probes_by_source = defaultdict(list)
+    for probe in probes:
+        probe.predicates = {p: item for p, item in probe.predicates.items() if p not in context.sampled_selectivities}
+        probe.guards = {a: guard for a, guard in probe.guards.items() if not get_fixed_width(a.type)}
+        if _list_results(probe):
+            probes_by_source[probe.scan.source_index].append(probe)
+    for source_index, source_probes in probes_by_source.items():
+        source = context.sources[source_index]
+        names = {a.name for probe in source_probes for a in probe.find_dependencies(_list_results(probe))[0]}
+        if ranges := choose_sample_ranges(source, context.listings[source_index], sorted(names)):
+            with context.engine.open_sample(source, [c for c in source.columns if c.name in names], ranges) as table:
+                for probe in source_probes:
+                    with suppress(PlanningError):  # After a timeout or without enough memory, the guesses stay.
+                        _measure_probe(probe, table, measurements, context)
+                        _find_costly_keys(probe, table, measurements, context)
+    context.sampled_selectivities |= {p: mean.total / mean.weight for p, mean in measurements.selectivities.items()}
+    context.row_count_cache.clear()
+    return {attribute: mean.total / mean.weight for attribute, mean in measurements.widths.items()}
+
+
+def _list_results(probe: Probe) -> list[Expression]:
+    conditions = (condition for pair in probe.predicates.values() for condition in pair)
+    return [*conditions, *probe.guards, *probe.guards.values(), *probe.keys]
+
+
+def _format_rows(probe: Probe, results: Sequence[Expression], table: str) -> str:
+    columns, computed = probe.find_dependencies(results)
+    sql = f"(SELECT {', '.join(f'{quote_identifier(a.name)} AS {a.sql}' for a in columns)} FROM {table})"
+    for attribute in computed:
+        sql = f"(SELECT *, {probe.definitions[attribute].sql} AS {attribute.sql} FROM {sql})"
+    return sql
+
+
+def _measure_probe(probe: Probe, table: str, measurements: _Measurements, context: PlanContext) -> None:
+    # Half a passing row is added, so that a predicate that no sampled row passes still keeps some.
+    ratios: dict[Expression, tuple[Expression, str]] = {
+        predicate: (guard, f"(count_if({result.sql} IS TRUE) + 0.5) / (count_if({guard.sql}) + 0.5)")
+        for predicate, (guard, result) in probe.predicates.items()
+    }
+    for attribute, guard in probe.guards.items():
+        encoded = build_sort_key([SortKey(attribute)])
+        size = f"strlen({attribute.sql})" if attribute.type == VARCHAR else f"octet_length({encoded.sql})"
+        ratios[attribute] = guard, f"avg(coalesce({size}, 0)) FILTER ({guard.sql}) + {_OFFSET_BYTES}"
+    items = ["count(*)", *(f"[count_if({guard.sql}), {ratio}]::DOUBLE[]" for guard, ratio in ratios.values())]
+    rows = _format_rows(probe, _list_results(probe), table)
+    ((sample_size, *results),) = context.engine.run_statement(f"SELECT {', '.join(items)} FROM {rows}")
+    for value, (row_count, ratio) in zip(ratios, results, strict=True):
+        if row_count:
+            weight = max(probe.scan.source.estimated_row_count, 1) * row_count / sample_size
+            if isinstance(value, Attribute) and value in probe.guards:
+                measurements.widths[value].add_value(ratio, weight)
+            else:
+                measurements.selectivities[value].add_value(ratio, weight)
+
+
+def _find_costly_keys(probe: Probe, table: str, measurements: _Measurements, context: PlanContext) -> None:
+    """No other choice depends on a timing. A key is in its grouping's exchange either way, so no fingerprint does."""
+    is_remote = is_on_network_mount(probe.scan.source.sample_paths[0])
+    ns_per_byte = _REMOTE_EXCHANGE_NS_PER_BYTE if is_remote else _LOCAL_EXCHANGE_NS_PER_BYTE
+    for key in probe.keys:
+        items = f"count({key.sql}), max(hash({key.sql}))"
+        (total_ns, row_count), (fixed_ns, _) = (
+            _time_query(f"SELECT {items} FROM {_format_rows(probe, [key], rows)}", context)
+            for rows in (table, f"(FROM {table} LIMIT 1)")
+        )
+        mean = measurements.widths.get(key, _Mean(key.width, 1))
+        if row_count and (total_ns - fixed_ns) / row_count > ns_per_byte * mean.total / mean.weight:
+            context.costly_keys.add(key)
+
+
+def _time_query(sql: str, context: PlanContext) -> tuple[int, int]:
+    """Returns the CPU nanoseconds and the first value of the result. The engine runs on the calling thread."""
+    durations = []
+    for _ in range(_TIMING_COUNT):
+        start_ns = time.thread_time_ns()
+        rows = context.engine.run_statement(sql)
+        durations.append(time.thread_time_ns() - start_ns)
+    return min(durations), rows[0][0]

@@ -1,0 +1,139 @@
+"""Collects, for each Parquet scan, the predicates and values of the plan that depend on one of its rows alone."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+
+from partita.duckdb_adapter.function_properties import can_fail, is_volatile
+from partita.duckdb_adapter.function_registry import get_properties
+from partita.ir.context import PlanContext
+from partita.ir.expressions import (
+    NULL,
+    TRUE,
+    Attribute,
+    Call,
+    Expression,
+    build_case,
+    contains_python_call,
+    find_attributes,
+    walk_expression,
+)
+from partita.ir.operators import Aggregate, Filter, Operator, Project, Scan, SharedScan, TopK, UnionAll, Window
+from partita.ir.types import BOOLEAN, INTEGER_TYPES, get_fixed_width
+from partita.ir.widths import estimate_input_width
+from partita.model import thresholds
+from partita.optimizer.late_materialization.row_flow import list_row_inputs
+
+
+@dataclass(eq=False)
+class Probe:
+    scan: Scan
+    available: set[Attribute]
+    definitions: dict[Attribute, Expression] = field(default_factory=dict)
+    """Each reads the scan and earlier ones, and cannot fail. It is NULL in a row that an earlier filter removes."""
+    predicates: dict[Expression, tuple[Expression, Attribute]] = field(default_factory=dict)
+    """The conditions that a row reaches each predicate, and that it also passes it."""
+    guards: dict[Attribute, Expression] = field(default_factory=dict)
+    """Selects the rows that give a width: those that reach a call, or pass the filters on a wide column."""
+    keys: list[Attribute] = field(default_factory=list)
+    """The results of calls that a grouping reads."""
+
+    def add_definition(self, result: Attribute, value: Expression, guard: Expression) -> None:
+        if isinstance(value, Call):
+            self.guards[result] = guard
+            value = Call("TRY", (value,), value.type, ("TRY(", ")")) if can_fail(value) else value
+            value = value if guard == TRUE else build_case([(guard, value)], NULL)
+        self.definitions[result] = value
+        self.available.add(result)
+
+    def find_dependencies(self, results: Sequence[Expression]) -> tuple[list[Attribute], list[Attribute]]:
+        """Returns the source columns and the definitions that results need, in the order of their evaluation."""
+        required = find_attributes(*results)
+        for attribute, value in reversed(self.definitions.items()):
+            if attribute in required:
+                required |= find_attributes(value)
+        return [a for a in self.scan.outputs if a in required], [a for a in self.definitions if a in required]
+
+    def add_key(self, key: Expression) -> None:
+        if isinstance(key, Attribute) and key in self.definitions and key not in self.keys:
+            if key in self.guards:
+                self.keys.append(key)
+            else:
+                self.add_key(self.definitions[key])
+
+
+_Guards = dict[Probe, Expression]
+"""The scans whose rows an operator returns, each with the measured conditions that those rows have passed."""
+
+
+def collect_probes(root: Operator, max_width: float, context: PlanContext) -> list[Probe]:
+    """Omits whatever depends on a Python function, a side effect, or a value of max_width or more."""
+    collector = _Collector(context, max_width)
+    collector.visit_operator(root)
+    return collector.probes
+
+
+@dataclass
+class _Collector:
+    context: PlanContext
+    max_width: float
+    probes: list[Probe] = field(default_factory=list)
+    _shared_guards: dict[int, _Guards] = field(default_factory=dict)
+
+    def visit_operator(self, operator: Operator) -> _Guards:
+        inputs = {child: self.visit_operator(child) for child in operator.children}
+        guards = {probe: guard for child in list_row_inputs(operator) for probe, guard in inputs[child].items()}
+        match operator:
+            case Scan(source=source) if source.sample_paths:
+                names = {column.name for column in source.columns} - source.column_expressions.keys()
+                self.probes.append(Probe(operator, {item for item in operator.outputs if item.name in names}))
+                return {self.probes[-1]: TRUE}
+            case SharedScan(shared_id=shared_id):
+                if shared_id not in self._shared_guards:
+                    self._shared_guards[shared_id] = self.visit_operator(self.context.shared[shared_id])
+                guards = self._shared_guards[shared_id]
+                self._add_definitions(dict(zip(operator.outputs, operator.origins, strict=True)), guards)
+            case UnionAll():
+                for branch, origins in zip(operator.branches, operator.origins, strict=True):
+                    self._add_definitions(dict(zip(operator.outputs, origins, strict=True)), inputs[branch])
+                    guards = inputs[branch] | guards
+            case Project():
+                self._add_definitions(operator.definitions, guards)
+            case Filter():
+                return {probe: self._add_filter(operator.predicates, probe, guard) for probe, guard in guards.items()}
+            case Aggregate() | TopK() | Window():
+                for probe in guards:
+                    for operand in operator.operands:
+                        probe.add_key(operand)
+        return guards
+
+    def _add_definitions(self, definitions: Mapping[Attribute, Expression], guards: _Guards) -> None:
+        for probe, guard in guards.items():
+            for result, value in definitions.items():
+                if result not in probe.available and self._is_measurable(value, probe):
+                    probe.add_definition(result, value, guard)
+
+    def _add_filter(self, predicates: Sequence[Expression], probe: Probe, guard: Expression) -> Expression:
+        """Measures each predicate on the rows that pass those before it, so correlated ones multiply correctly."""
+        min_width = thresholds.WIDE_VALUE_BYTES
+        for predicate in sorted(predicates, key=estimate_input_width):
+            if self._is_measurable(predicate, probe):
+                result = Attribute(self.context.allocate_id(), "passes", BOOLEAN, 1)
+                probe.add_definition(result, predicate, guard)
+                probe.predicates.setdefault(predicate, (guard, result))
+                guard = result
+                columns, _ = probe.find_dependencies([predicate])
+                probe.guards |= {column: guard for column in columns if min_width <= column.width < self.max_width}
+        return guard
+
+    def _is_measurable(self, value: Expression, probe: Probe) -> bool:
+        is_row_function = set() < find_attributes(value) <= probe.available
+        has_effects = contains_python_call(value) or is_volatile(value)
+        is_cheap = isinstance(value, Attribute) or estimate_input_width(value) < self.max_width
+        return is_row_function and is_cheap and not has_effects and not any(map(_is_unbounded, walk_expression(value)))
+
+
+def _is_unbounded(call: Expression) -> bool:
+    """Whether a number in the row may set the result's size, as in repeat or range. No timeout interrupts a call."""
+    if not isinstance(call, Call) or get_fixed_width(call.type) or get_properties(call).failure != "any":
+        return False
+    return any(argument.type in INTEGER_TYPES and find_attributes(argument) for argument in call.arguments)
