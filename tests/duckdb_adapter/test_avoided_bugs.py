@@ -4,6 +4,8 @@ import duckdb
 import pytest
 
 from partita.model.errors import UnsupportedQueryError
+from tests.support.inline import run_script
+from tests.support.oracle import read_output
 
 ROWS = """
     CREATE TABLE l AS SELECT i AS id, i % 11 AS a, a + 2 AS b, if(i % 2 = 0, NULL, 1) AS fee FROM range(1500) t(i);
@@ -12,6 +14,7 @@ ROWS = """
 """
 OVERLAP = "l.a < r.b AND l.b > r.a AND abs(l.id - r.id) < 20"
 LAST_OF_STATES = "finalize(combine((SELECT last({1}) EXPORT_STATE), (SELECT last({0}) EXPORT_STATE)))"
+STRUCT_LISTS = "(VALUES ([]), ([{'a': 1}])) t(items)"
 WRONG_AND_AVOIDING_QUERIES = {
     "printer: a semi IEJoin with a predicate loses NULLs": (
         f"SELECT count(fee) FROM l SEMI JOIN r ON {OVERLAP}",
@@ -37,6 +40,11 @@ WRONG_AND_AVOIDING_QUERIES = {
         "SELECT count(constant_or_null({'w': 5}, fee).w) FROM l",
         "SELECT count((CASE WHEN fee IS NOT NULL THEN constant_or_null({'w': 5}, fee) END).w) FROM l",
         750,
+    ),
+    "clear_null_elements: a NULL struct of list_select hashes like another row's struct": (
+        f"SELECT count(DISTINCT hash(list_select(items, [1]))) FROM {STRUCT_LISTS}",
+        f"SELECT count(DISTINCT hash([if(e IS NULL, NULL, e) FOR e IN list_select(items, [1])])) FROM {STRUCT_LISTS}",
+        2,
     ),
     "partition_global_windows: greatest() does not normalize intervals": (
         "SELECT greatest(INTERVAL 1 MONTH, INTERVAL 40 DAY)::VARCHAR",
@@ -71,3 +79,11 @@ def test_a_small_semi_join_cannot_compare_intervals(binder):
 def test_a_reprint_with_another_meaning_is_refused(binder):
     with pytest.raises(UnsupportedQueryError, match="prints it with another meaning"):
         binder.print_query(binder.parse_query("(FROM range(9) LIMIT 5) OFFSET 2"))
+
+
+def test_a_null_struct_of_list_select_joins_an_equal_key(tmp_path):
+    """Plain DuckDB finds no match."""
+    keys = "SELECT list_select(if(range % 2 = 0, [{'a': range}], []), [1]) AS items FROM range(10)"
+    query = f"SELECT count(*) FROM ({keys}) JOIN (SELECT [NULL::STRUCT(a BIGINT)] AS items) USING (items)"
+    run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
+    assert read_output(tmp_path / "output")[1] == [("5",)]

@@ -15,6 +15,7 @@ from partita.duckdb_adapter.functions import register_functions
 from partita.duckdb_adapter.lowering.query import lower_query
 from partita.duckdb_adapter.round_trip import check_round_trip
 from partita.duckdb_adapter.script import Script
+from partita.duckdb_adapter.workarounds.clear_null_elements import clear_null_elements
 from partita.duckdb_adapter.workarounds.index_list_slices import index_list_slices
 from partita.duckdb_adapter.workarounds.propagate_nulls import propagate_nulls
 from partita.duckdb_adapter.workarounds.simplify_trims import simplify_trims
@@ -105,6 +106,7 @@ NORMALIZING_RULES: tuple[Rule, ...] = (
     wrap_last_values,
     simplify_trims,
     index_list_slices,
+    clear_null_elements,
     propagate_nulls,
 )
 RULES: tuple[Rule, ...] = (
