@@ -41,6 +41,13 @@ too, because the files of a directory that is renamed into the path keep their c
 
 Detaching at interpreter exit was rejected: `atexit` cannot see the exit code, so a terminated program's retry would append twice.
 
+## A paused driver deleted a committed version
+
+Table schedule 28901853, one of 16,000: a driver paused before its verdict. Another committed the version, the job's records
+were removed, and its id was reused. The first driver then saw the version as a conflict, won the verdict's name in the new
+job's directory, and deleted the version's files. Version 0.4.0 has the same code. The verdict is now written only in the
+directory of its own submission, and files are deleted only while the staged entry exists and is in no log.
+
 ## Attempts without a finding
 
 - Hand-made logs gave deltalake's file counts: multi-part, incomplete and V2 checkpoints, one without statistics, a stale
@@ -57,5 +64,7 @@ Detaching at interpreter exit was rejected: `atexit` cannot see the exit code, s
 
 - Up to 5,000 files, a rewrite between the names and the `stat` calls is unnoticed, as in version 0.4.0.
 - Only 129 files of a large listing are checked to lie on the mount whose clock was read.
+- By reading: the backup path of an overwrite also lies in the record directory. A driver that pauses just before that rename,
+  while the records are removed by hand and the id is reused, could move the current output there.
 - A log with a checkpoint and no entry is not recognized as a table.
 - A named append whose rows a restore has removed still counts as applied, as any Delta `txn` does.

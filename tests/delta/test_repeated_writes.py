@@ -317,3 +317,17 @@ def test_failed_append_keeps_its_id_until_it_cannot_commit(cluster, session, pat
         assert read_ids(path) == [1]
     collect_garbage(cluster.storage, time.time() + 1e7)
     assert os.listdir(path.parent) == ["table"]
+
+
+def test_paused_driver_keeps_a_committed_version_whose_verdict_was_removed(path, monkeypatch):
+    job, find_refusal = TableJob("SELECT 1 AS id", path), publish._VersionPublication._find_refusal
+
+    def commit_and_find_refusal(publication, table):
+        monkeypatch.undo()
+        job.publish()
+        os.remove(publication._storage.resolve_path(publication._verdict_path))
+        return find_refusal(publication, table)
+
+    monkeypatch.setattr(publish._VersionPublication, "_find_refusal", commit_and_find_refusal)
+    job.commit()
+    assert read_ids(path) == [1]

@@ -189,7 +189,7 @@ class JobStore:
     def read_history(self, known_history: JobHistory | None = None) -> JobHistory:
         """Read the decisions that follow known_history. An unknown job id has an empty history: use read_spec."""
         try:
-            with self._open_record_directory() as directory:
+            with self.open_record_directory() as directory:
                 return self._read_decisions(directory, known_history or JobHistory())
         except FileNotFoundError:
             return known_history or JobHistory()
@@ -227,7 +227,7 @@ class JobStore:
     ) -> JobHistory:
         """commit_decision without the state check, for the outcome of publish_output."""
         name = _format_decision_name(history)
-        with self._open_record_directory() as directory:
+        with self.open_record_directory() as directory:
             try:
                 data = create_exclusively(directory, name, encode_record(decision), crash_points)
             except OSError as error:
@@ -242,14 +242,14 @@ class JobStore:
 
     @translate_storage_errors()
     def _read_submitted_record(self, name: str, record_type: type[Value]) -> Value:
-        with self._open_record_directory() as directory:
+        with self.open_record_directory() as directory:
             return decode_record(f"{self.record_directory}/{name}", directory.read_file(name), record_type)
 
     @translate_storage_errors()
     def _read_current_record(self, name: str) -> tuple[str, bytes]:
         """Return the path and the content."""
         path = f"{self.record_directory}/{name}"
-        with self._open_record_directory() as directory:
+        with self.open_record_directory() as directory:
             data: bytes | None = directory.read_file(name)
         if data and has_earlier_format(data):
             path = self._get_migrated_path(name)
@@ -268,7 +268,7 @@ class JobStore:
         return layout.format_record_name(subject, self._get_submission_id(), generation, suffix)
 
     @contextmanager
-    def _open_record_directory(self) -> Iterator[Storage]:
+    def open_record_directory(self) -> Iterator[Storage]:
         """A record directory belongs to one submission for its lifetime, so one check covers all calls on it."""
         with self.storage.open_directory(self.record_directory) as directory:
             if not (self.submission_id and is_present(directory, layout.SUBMISSION_PREFIX + self.submission_id)):

@@ -80,6 +80,7 @@ def _has_other_files(storage: Storage, table_path: str) -> bool:
 class _VersionPublication:
     def __init__(self, store: JobStore, table_path: str, intent: CommitIntent) -> None:
         assert intent.table is not None
+        self._store = store
         self._storage = store.storage
         self._table_path = table_path
         self._commit_id = intent.commit_id
@@ -100,10 +101,14 @@ class _VersionPublication:
             return ""
         try:
             with open_output_parent(self._storage, f"{self._table_path}/{log.DATA_DIRECTORY}") as table:
-                verdict = create_exclusively(self._storage, self._verdict_path, self._find_refusal(table).encode())
-                if verdict:
-                    remove_entries(table, "", [self._directory])
-                return verdict.decode() or self._commit_entry(table)
+                refusal = self._find_refusal(table).encode()
+                with self._store.open_record_directory() as records:
+                    verdict = create_exclusively(records, posixpath.basename(self._verdict_path), refusal)
+                # The removal of a committed job's records frees the verdict's name for a paused driver.
+                if not verdict or self._is_linked(self._staged_path):
+                    return self._commit_entry(table)
+                remove_entries(table, "", [self._directory])
+                return verdict.decode()
         except (PlanningError, NotADirectoryError):
             return self._withdraw_entry()
 
