@@ -109,9 +109,24 @@ PARTS = {
         "SELECT id % 40 AS id, language, count(*) AS page_count, max(strlen(text)) AS length FROM result GROUP BY ALL",
         "SELECT min(id) AS id, min(language) AS language, text, count(*) AS page_count FROM result GROUP BY text",
         "SELECT id % 3 AS id, language FROM result GROUP BY result.id, language",
+        """SELECT *, COLUMNS(lambda name: name = if({length} < 200, 'id', 'last_id')) AS chosen_id
+        FROM (SELECT min(id) AS id, max(id) AS last_id, language FROM result GROUP BY language)""",
     ),
 }
 THRESHOLDS = {"score": (0.2, 0.25, 0.3, 0.4), "length": (150, 160, 200, 250)}
+_NEWEST_PAGES = "(FROM pages QUALIFY row_number() OVER (PARTITION BY url ORDER BY day DESC, id) = 1)"
+ANALYST_QUERIES = (
+    f"FROM {_NEWEST_PAGES}",
+    f"FROM {_NEWEST_PAGES} ANTI JOIN blocklist ON url = blocked",
+    "SELECT id, url FROM pages QUALIFY rank() OVER (PARTITION BY url ORDER BY day) <= 2",
+    "SELECT id, count(*) OVER (PARTITION BY url) FROM pages WHERE score > 0.9",
+    "SELECT id, weight FROM pages JOIN blocklist ON url = blocked",
+    "SELECT id FROM pages WHERE url NOT IN (SELECT blocked FROM blocklist)",
+    "SELECT url, count(*), max(score) FROM pages GROUP BY url",
+    "SELECT id, n, count(*) OVER (PARTITION BY n) FROM (SELECT id, unnest([day, id % 7]) AS n FROM pages)",
+    f"SELECT a.id, b.id AS other_id FROM {_NEWEST_PAGES} AS a JOIN {_NEWEST_PAGES} AS b USING (code)",
+)
+"""Jobs with a Parquet output, which share the inputs and the state of the nightly job."""
 
 
 class QueryForm:

@@ -1,21 +1,28 @@
 """A property test: after each of a random sequence of nights, the table equals DuckDB's full result.
 
-Run many sequences with: python -m tests.delta.nights FIRST_SEED COUNT
+Inputs, query, table and retained state change between nights, and nodes and state fail during them.
+Run many sequences with: python -m tests.delta.nights FIRST_SEED COUNT [--processes N]
 """
 
+import argparse
+import multiprocessing
 import os
 import random
 import sys
 import tempfile
+import time
 import traceback
 from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from unittest import mock
 from urllib.parse import unquote
 
+import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 from deltalake import DeltaTable
+from msgspec.structs import replace
 
 from partita.client.request import JobRequest
 from partita.model.settings import JobSettings
@@ -25,13 +32,19 @@ from partita.storage.delta.snapshot import read_latest_snapshot
 from partita.storage.delta.vacuum import vacuum_table
 from partita.storage.delta.verification import verify_table
 from partita.storage.posix import PosixStorage
-from tests.delta.forms import FUNCTIONS, FUNCTIONS_AS_MACROS, QueryForm
+from tests.delta.forms import ANALYST_QUERIES, FUNCTIONS, FUNCTIONS_AS_MACROS, QueryForm
+from tests.delta.unreliable_cluster import UnreliableCluster
+from tests.fuzz.scaling import shrink_buffers
 from tests.support.delta import TableJob, assert_table_equals
-from tests.support.in_process_cluster import InProcessCluster
+from tests.support.in_process_cluster import draw_scaled_config
 
 CRASH_POINTS = [
     point for point in CrashPoint if point.startswith(("staging", "decision", "publish", "version", "outc"))
 ]
+
+
+def format_source(paths) -> str:
+    return f"read_parquet({list(map(str, paths))}, filename = true, union_by_name = true)"
 
 
 class NightSequence:
@@ -40,8 +53,13 @@ class NightSequence:
         self.directory = directory
         self.table_path = directory / "table"
         self.counts = Counter()
-        self.cluster = InProcessCluster(directory / "cluster", seed, max_fault_count=seed % 3) if seed % 2 else None
+        self.cluster = UnreliableCluster(directory / "cluster", seed) if seed % 4 else None
         """Has the real scheduler, faults and retained runs. Without it, tasks are cut at random and commits crash."""
+        if seed % 4 == 3:
+            config = draw_scaled_config(self.random)
+            self.cluster.config = replace(config, max_unmerged_run_file_count=self.random.choice((1, 8)))
+        self._hot_share = self.random.choice((0, 0, 0.8))
+        self._damage_probability = 1 if seed % 8 == 1 else 0.5
         self._next_id = self._write_count = 0
         self._paths = []
         self.form = QueryForm(self.random)
@@ -60,16 +78,23 @@ class NightSequence:
             self.form.change_part,
         ]
         changes += [self.form.change_threshold, self.form.change_threshold, self.change_table]
+        buffer_divisor = self.random.choice((1, 1, 1, 8192))
+        analyst_query = self.random.choice(ANALYST_QUERIES) if self.random.random() < 0.5 else None
         for _ in range(self.random.choice((3, 4, 5, 12))):
-            self.run_night()
+            with shrink_buffers(buffer_divisor):
+                self.run_night()
+                if self.cluster and (analyst_query or self.random.random() < 0.3):
+                    self.run_other_job(analyst_query)
+            if self.cluster and self.random.random() < self._damage_probability:
+                self.cluster.damage_state()
             for change in self.random.choices(changes, k=self.random.randint(0, 3)):
                 change()
                 self._is_unchanged = False
-        return self.counts
+        return self.counts + (self.cluster.observations if self.cluster else Counter())
 
     def run_night(self) -> None:
-        choose, blocklist = self.random.choice, self.directory / "blocklist.parquet"
-        source = f"read_parquet({list(map(str, self._paths))}, filename = true, union_by_name = true)"
+        choose, blocklist = self.random.choice, self.directory / "blocklist-*.parquet"
+        source = format_source(self._paths)
         query = expected = self.form.build_query(source, blocklist)
         if self.form.choose("input format", ("parquet",) * 6 + ("delta",)) == "delta":
             rows = f"(FROM {source} WHERE id % 10 <> {self.form.choose_threshold('input', range(10))})"
@@ -87,7 +112,8 @@ class NightSequence:
         assert assert_table_equals(self.table_path, expected, setup=FUNCTIONS_AS_MACROS) == change.row_count
         if self._is_unchanged and change.operation == "refresh":
             assert (change.added_row_count, change.deleted_row_count) == (0, 0), change
-        assert self.form.has_changed_part or not change.note.endswith("has changed"), change
+        if change.row_count:  # The planner replaces an input without rows by a constant.
+            assert self.form.has_changed_part or not change.note.endswith("has changed"), change
         self.form.has_changed_part = False
         self._is_unchanged = len(set(self._paths)) == len(self._paths)  # Either copy of a row may win a tie.
         snapshot = read_latest_snapshot(PosixStorage(self.table_path), str(self.table_path))
@@ -101,15 +127,44 @@ class NightSequence:
         self.counts.update({change.operation: 1, "deletion vectors": vector_count})
         self.counts.update({"reused rows": change.reused_row_count, "rewritten rows": change.rewritten_row_count})
 
-    def run_job(self, query: str, settings: JobSettings, options: str) -> TableChange:
-        functions = FUNCTIONS if "py_" in query else ()
-        if self.cluster:
-            script = f"COPY ({query}) TO '{self.table_path}' (FORMAT parquet{options})"
-            status = self.cluster.run_request(
-                JobRequest(script, settings=settings, overwrite=True, functions=functions)
+    def run_other_job(self, analyst_query: str | None) -> None:
+        """Reads another listing. Without analyst_query, it writes a second table from the runs of the nightly job."""
+        choose, paths, blocklist = self.random.choice, self._paths, self.directory / "blocklist-*.parquet"
+        source, output_path = (
+            format_source(choose((paths, paths, paths[::-2], paths[-1:] + paths))),
+            self.directory / "other",
+        )
+        settings = JobSettings(
+            choose((None, 1, 3)), choose((None, None, 2000)), self.form.choose("broadcast", (None, 0))
+        )
+        if analyst_query is None:
+            query = self.form.build_query(source, blocklist)
+            self.run_on_cluster(query, output_path, replace(settings, table=TableOptions()))
+            assert_table_equals(output_path, query, setup=FUNCTIONS_AS_MACROS)
+            return
+        query = f"WITH pages AS (FROM {source}), blocklist AS (FROM '{blocklist}') {analyst_query}"
+        mode = self.form.choose("late materialization", ("on", "auto"))
+        self.run_on_cluster(query, output_path, replace(settings, late_materialization=mode))
+        with duckdb.connect(config={"threads": 1}) as connection:
+            actual, expected = (
+                connection.sql(f"FROM {rows} ORDER BY ALL").fetchall()
+                for rows in (f"'{output_path}/*.parquet'", f"({query})")
             )
-            self.counts["files in retained runs"] += status.reused_file_count
-            return status.table
+        assert actual == expected, analyst_query
+
+    def run_on_cluster(self, query: str, output_path: Path, settings: JobSettings, options: str = "") -> TableChange:
+        script = f"COPY ({query}) TO '{output_path}' (FORMAT parquet{options})"
+        request = JobRequest(script, settings=settings, overwrite=True, functions=FUNCTIONS if "py_" in query else ())
+        self.cluster.max_fault_count = self.random.choice((0, 1, 3))
+        status = self.cluster.run_request(request)
+        self.counts["files in retained runs"] += status.reused_file_count
+        self.counts.update(f"stage {stage.name.partition('-')[2].rstrip('-0123456789')}" for stage in status.stages)
+        return status.table
+
+    def run_job(self, query: str, settings: JobSettings, options: str) -> TableChange:
+        if self.cluster:
+            return self.run_on_cluster(query, self.table_path, settings, options)
+        functions = FUNCTIONS if "py_" in query else ()
         job = TableJob(query, self.table_path, settings, options, self.random.getrandbits(32), functions=functions)
         change = job.commit(crash_point=self.random.choice(CRASH_POINTS) if self.random.random() < 0.3 else None)
         self.counts["crashes"] += job.has_crashed
@@ -140,21 +195,27 @@ class NightSequence:
     def change_table(self) -> None:
         """Acts as another program, or loses a file."""
         table, paths = DeltaTable(self.table_path), sorted(self.table_path.glob("_data/*/*.data"), key=os.path.getsize)
-        match self.random.choice(("property", "delete", "lose")):
+        match self.random.choice(("property", "delete", "restore", "lose")):
             case "property":
                 table.alter.set_table_properties({"delta.logRetentionDuration": "interval 90 days"})
             case "delete" if all(os.path.exists(unquote(uri)) for uri in table.file_uris()):
                 table.delete("id % 50 = 0")
+            case "restore" if table.version():
+                table.restore(self.random.randrange(table.version()), ignore_missing_files=True)
             case "lose" if paths:
                 paths[-1].unlink()
 
     def change_blocklist(self) -> None:
         numbers = [self.random.randrange(300) for _ in range(self.random.randint(1, 25))]
-        table = pa.table({"blocked": [f"site{n}" for n in numbers], "weight": [n % 11 for n in numbers]})
-        pq.write_table(table, self.directory / "blocklist.parquet")
+        rows = [{"blocked": f"site{number}", "weight": number % 11} for number in numbers]
+        rows += [{"blocked": None, "weight": None}] * (self.random.random() < 0.1)
+        pq.write_table(pa.Table.from_pylist(rows), self.directory / f"blocklist-{self.random.randrange(2)}.parquet")
 
     def _generate_path(self) -> Path:
         return self.directory / f"{self.random.getrandbits(48):x}.parquet"
+
+    def _draw_site_number(self) -> int:
+        return 0 if self.random.random() < self._hot_share else self.random.randrange(300)
 
     def _write_pages(self, path: Path) -> None:
         choose, first_id = self.random.choice, self._next_id
@@ -163,7 +224,7 @@ class NightSequence:
         rows = [
             {
                 "id": row_id,
-                "url": f"{choose(('site', 'SITE'))}{self.random.randrange(300)}",
+                "url": f"{choose(('site', 'SITE'))}{self._draw_site_number()}",
                 "day": self.random.randrange(4),
                 "score": self.random.random(),
                 "code": str(row_id % 50),
@@ -181,15 +242,25 @@ class NightSequence:
         os.utime(path, (self._write_count, self._write_count))
 
 
+def run_seed(seed: int) -> Counter:
+    """Prints a failure, and counts it."""
+    started_at = time.process_time()
+    with tempfile.TemporaryDirectory() as name, mock.patch("os.fsync", int):  # No crash loses the page cache.
+        try:
+            counts = NightSequence(Path(name), seed).run()
+        except Exception as error:
+            counts = Counter(failures=1)
+            print(f"seed {seed}: {error!r:.300}\n{traceback.format_tb(error.__traceback__)[-1]}", flush=True)
+    return counts + Counter({"sequences": 1, "CPU milliseconds": round(1000 * (time.process_time() - started_at))})
+
+
 if __name__ == "__main__":
-    first_seed, sequence_count = map(int, sys.argv[1:])
-    totals = Counter()
-    for seed in range(first_seed, first_seed + sequence_count):
-        with tempfile.TemporaryDirectory() as name, mock.patch("os.fsync", int):  # No crash loses the page cache.
-            try:
-                totals += NightSequence(Path(name), seed).run()
-            except Exception as error:
-                totals["failures"] += 1
-                print(f"seed {seed}: {error!r:.300}\n{traceback.format_tb(error.__traceback__)[-1]}", flush=True)
-    print(dict(totals))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("first_seed", type=int)
+    parser.add_argument("count", type=int)
+    parser.add_argument("--processes", type=int, default=1)
+    args = parser.parse_args()
+    with ProcessPoolExecutor(args.processes, multiprocessing.get_context("spawn")) as pool:
+        totals = sum(pool.map(run_seed, range(args.first_seed, args.first_seed + args.count)), Counter())
+    print(dict(sorted(totals.items())))
     sys.exit(bool(totals["failures"]))

@@ -3,7 +3,6 @@ import inspect
 import os
 import shutil
 import time
-from collections import Counter
 from unittest import mock
 
 import pyarrow.parquet as pq
@@ -20,7 +19,6 @@ from partita.scheduler.config import SchedulerConfig
 from partita.storage.garbage_collection import collect_garbage
 from partita.worker.pipe import FailureRaised
 from tests.state.corpus import CLEAN, NEWEST
-from tests.state.nights import run_nights
 from tests.support.cluster import Cluster
 from tests.support.delta import assert_table_equals
 
@@ -37,11 +35,6 @@ def damage_text(path):
     with path.open("r+b") as file:
         file.seek(pq.read_metadata(path).row_group(0).column(3).dictionary_page_offset)
         file.write(b"\xff" * 200)
-
-
-def test_random_nights_equal_duckdb(tmp_path_factory):
-    counts = sum((run_nights(tmp_path_factory.mktemp("nights"), seed) for seed in range(4)), Counter())
-    assert {"retained", "compacted", "run"} <= counts.keys()
 
 
 def test_job_scans_only_the_file_versions_that_no_run_covers(corpus):

@@ -77,8 +77,7 @@ class InProcessCluster:
         while self._events or self._attempts or not self._is_finished:
             if self._events:
                 self._now += 1e-5
-                for command in self._scheduler.handle(self._events.popleft(), self._now):
-                    self._execute_command(command)
+                self._execute_commands(self._scheduler.handle(self._events.popleft(), self._now))
             elif self._attempts:
                 self._run_attempt(self._attempts.pop(self._generator.randrange(len(self._attempts))))
             else:
@@ -97,6 +96,10 @@ class InProcessCluster:
         self._is_finished = False
         joins = [events.WorkerJoined(name, name, _SLOT_COUNT, DEFAULT_MEMORY_LIMIT_BYTES) for name in _WORKER_IDS]
         self._events = deque([*joins, events.JobChanged(self._job.store.job_id)])
+
+    def _execute_commands(self, pending_commands: list[commands.Command]) -> None:
+        for command in pending_commands:
+            self._execute_command(command)
 
     def _execute_command(self, command: commands.Command) -> None:
         """StopAttempt is ignored, as if it arrived after the attempt's commit."""

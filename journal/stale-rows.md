@@ -1,0 +1,56 @@
+# Directed attempts to get a stale row
+
+A reader who had not written the refresh or the retained runs read both, and then ran 82 directed sequences of about 400
+jobs on an in-process cluster. Each result was compared with plain DuckDB's as text, so that -0.0 differs from 0.0.
+
+## Findings
+
+All came from reading; the random nights had found none. Each of the first four needs two nearly equal queries in a row.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| Stale values: `SELECT lo, hi, lo AS pick`, then `hi AS pick`, over an aggregate changed no row | Without an origin, the identity hashed each distinct attribute once, and no fingerprint said which column holds it | Hash the columns |
+| Lost rows, also in Parquet outputs: two nested `unnest` calls gave 600 of 1,200 rows after a job that zipped the same lists | A derivation's steps were one flat list | Each operator states its operand count |
+| Every refresh failed as corrupt after a key changed, in a self-union whose branches have different keys | Equal rows were numbered per key, so only the key hash told them apart | Such keys are not used for the comparison |
+| A refresh failed where DuckDB succeeds: a changed filter raised an error on the stored measure of a row that the query no longer selects | The test of stored measures ran on all stored rows | It runs under `TRY`. A filter that calls `error()` is the exception. |
+| A leak: the table's files held `hash(account_id)`, or `account_id` itself as a measure, although the query dropped that column | Keys and measures were chosen by cost alone | The output columns must determine both, except for measures of wide columns and of Python calls |
+
+A shorter key hash would not hide a key: routing needs 32 bits, which identify an IPv4 address. A secret salt would make
+the runs specific to one table. A job that drops its key and that key's inputs now pays one more exchange of identities,
+which was not timed. `clean.sql` and the nine benchmarked forms keep their comparison keys and their stage counts.
+
+Wrong guess: `ln(0)` does not raise an error in DuckDB 2.0, so the first test of the fourth finding passed without the fix.
+
+## Left as they are
+
+- An uncompressed Parquet file in which one value is overwritten, and whose size, footer and modification time stay equal,
+  keeps its old row. The guarantees state this limit. Its change time differs, but so does that of every hard-linked file.
+- A `rejected-*` file that is damaged but keeps its size fails the refresh until `--full-refresh`, like a data file.
+- Lengths and Python scores of rejected rows stay in the table's directory.
+- The order of a `dict` is not part of a function's identity (evidence-for-reuse.md).
+
+## Attempts that equalled DuckDB
+
+| Kind | Tried |
+|---|---|
+| Query edits | Null and sort order, integer division, time zone, macro defaults, variables, enum order, lambda parameters, struct member names, aggregate arguments, `COLLATE`, set operations, exchanged join sides, `OFFSET`, thresholds up and down, `NOT IN` with NULL |
+| Carried values | -0.0, map order, NULL against empty at each depth, a zero byte in a list element |
+| Readers | Hive options, a file without the hive key, another first file, `union_by_name`, spellings of `filename`, CSV `nullstr` and `ignore_errors` |
+| Files | Swapped, restored, hard-linked, a retargeted symbolic link, bad and then repaired, ties after each; Delta versions in any order and in unions; a table that reads itself |
+| The table | deltalake's restore, also across a rewrite, optimize, update, append, added column and full vacuum; copied, moved and reverted tables; `rejected-*` files that vanish and return; all rows rejected |
+| Errors | Casts, lambdas, JSON, patterns and scalar subqueries that fail only on removed rows |
+
+Columns with the clock or `random()` were written again each night. Page selection, byte planes and the code digest were
+only read. Jobs that write state at the same time were not tried.
+
+## Random nights
+
+Two property tests became one: the first drew all query forms but never damaged state, and the second damaged state but
+wrote no table. A sequence takes about 15 CPU seconds on a loaded machine. Bugs were planted by patching one function, and
+each seed that failed was then run without the patch.
+
+| Planted bug | Sequences until a table differed from DuckDB's result |
+|---|---|
+| A run covers a file by its path alone | 1 |
+| A stored row stays whatever the thresholds are | 4 |
+| All carried values hash alike | 5 |
