@@ -61,7 +61,11 @@ Snappy. Three jobs ran at once on 8 of 32 cores each and shared one disk, so wal
 | Short, a tenth | 14 | 12 | 0.25 (a 2.2 s job in a 6.1 s command) | 140 | 158 |
 
 The reference differs only by carrying its key, for 28% more exchanged bytes. The content hash job has the same exchanges
-as before, so its 13% shows the noise. The word list job's second run exceeded the survey's time limit.
+as before, so its 13% shows the noise. The word list job's second run exceeded the survey's time limit. On 0.9 GB it takes
+54 CPU s against DuckDB's 120, and exchanges 75 MB where 70 were estimated.
+
+Single runs on 8 reserved cores of a busy machine gave 1.61 for the reference, 1.57 with partitioned output, 2.88 with
+`DISTINCT ON`, 1.81 with `arg_max` of a struct, 1.17 with rules on the text first, and 1.02 for the join back.
 
 ## Why 1.25 is missed
 
