@@ -54,3 +54,4 @@ each seed that failed was then run without the patch.
 | A run covers a file by its path alone | 1 |
 | A stored row stays whatever the thresholds are | 4 |
 | All carried values hash alike | 5 |
+| A file version is identified by its path alone | 10 |
