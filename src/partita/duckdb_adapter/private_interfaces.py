@@ -22,7 +22,6 @@ class StreamSource(ArrowScanSource):
         self.columns = columns
         self.open_batches: BatchOpener = _refuse_scan
         self.estimated_row_count = 1
-        self.view_schema = view_schema
         # Arrow's C interface ends a name at a NUL character, so the fields are named by index.
         types = (schema if view_schema is None else view_schema).types
         self._schema = pa.schema(pa.field(f"c{i}", types[i], True, f.metadata) for i, f in enumerate(schema))

@@ -43,14 +43,14 @@ def build_scan_sql(
 def list_partial_file_boundaries(splits: Sequence[FileSplit]) -> list[int]:
     """Returns the routing keys that separate each partly read file from its neighbours."""
     pairs = itertools.pairwise(splits)
-    return [right.first_routing_key for left, right in pairs if not (_is_whole_file(left) and _is_whole_file(right))]
+    return [right.first_routing_key for left, right in pairs if not (is_whole_file(left) and is_whole_file(right))]
 
 
 def _group_splits(splits: Sequence[FileSplit], can_share_reader: bool) -> list[list[FileSplit]]:
     """Groups consecutive whole files, because the cost of a UNION ALL grows with the square of its branches."""
     groups = [[splits[0]]]
     for previous, split in itertools.pairwise(splits):
-        if can_share_reader and _is_whole_file(previous) and _is_whole_file(split):
+        if can_share_reader and is_whole_file(previous) and is_whole_file(split):
             groups[-1].append(split)
         else:
             groups.append([split])
@@ -63,7 +63,7 @@ def _build_group_sql(
     first = group[0]
     row_starts = list(itertools.accumulate(first.file.row_group_row_counts, initial=0))
     rows_sql = format_reader_call(source, [split.file.path for split in group])
-    if POSITION_COLUMN in column_names or not _is_whole_file(first):
+    if POSITION_COLUMN in column_names or not is_whole_file(first):
         if _has_virtual_columns(source):
             rows_sql = (
                 f"(SELECT *, {_build_file_number_sql(source, group)} AS {_FILE_NUMBER}, "
@@ -89,7 +89,7 @@ def _build_group_sql(
         for name in column_names
     )
     sql = f"SELECT {select_list} FROM {rows_sql}"
-    if not _is_whole_file(first):
+    if not is_whole_file(first):
         start, end = row_starts[first.row_group_start], row_starts[first.row_group_end]
         sql += f" WHERE {_ROW_NUMBER} >= {start} AND {_ROW_NUMBER} < {end}"
     return sql
@@ -163,7 +163,7 @@ def _build_union(selects: Sequence[str]) -> str:
     return f"({_build_union(selects[:middle_index])}) UNION ALL ({_build_union(selects[middle_index:])})"
 
 
-def _is_whole_file(split: FileSplit) -> bool:
+def is_whole_file(split: FileSplit) -> bool:
     return split.row_group_start == 0 and split.row_group_end == len(split.file.row_group_row_counts)
 
 

@@ -98,10 +98,10 @@ class ExchangeSlice:
         self._tally: Tally | None = None
         self.is_view_exhausted = False
 
-    def define_view(self, cursor: Cursor, relation: str, row_weight: float) -> None:
+    def define_view(self, cursor: Cursor, relation: str, row_weight: float, checks_sequence: bool) -> None:
         """DuckDB's estimate of the row count is multiplied by row_weight."""
         row_count, schema = round(self.estimated_row_count * row_weight), self._build_schema(cursor, self.columns)
-        cursor.define_stream_view(relation, self.columns, self._read_view, row_count, schema)
+        cursor.define_stream_view(relation, self.columns, self._read_view, row_count, schema, checks_sequence)
 
     def apply_narrow_query(self, query: NarrowQuery, relation: str, pipeline: Pipeline, batch_row_count: int) -> None:
         """Restricts or extends the rows of read_batches. Its columns are spilled, because they can be of any size."""

@@ -3,9 +3,11 @@
 from partita.duckdb_adapter.error_texts import ErrorCause, find_error_cause, remove_query_excerpt, shorten_message
 from partita.duckdb_adapter.file_system import restore_paths
 from partita.duckdb_adapter.function_calls import call_state
+from partita.execution.arrow.cursor import MISNUMBERED_ROW_MESSAGE
 from partita.execution.context import TaskContext
 from partita.model.errors import (
     InputFileError,
+    IntegrityError,
     LocalDiskError,
     PartitaError,
     PermanentTaskError,
@@ -23,6 +25,8 @@ def classify_error(error: Exception, context: TaskContext) -> PartitaError | Non
     if isinstance(error, MemoryError):
         return TaskMemoryError(f"an allocation failed: {error}")
     message = remove_query_excerpt(restore_paths(str(error)))
+    if message.endswith(MISNUMBERED_ROW_MESSAGE):
+        return IntegrityError(MISNUMBERED_ROW_MESSAGE)
     if cause := find_error_cause(error):
         return _classify_duckdb_error(cause, message, context)
     if isinstance(error, OSError):

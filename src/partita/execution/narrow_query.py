@@ -8,17 +8,15 @@ import numpy as np
 import pyarrow as pa
 
 from partita.duckdb_adapter.private_interfaces import BatchOpener
-from partita.execution.arrow.cursor import Cursor
+from partita.execution.arrow.cursor import ROW_INDEX, Cursor
 from partita.execution.arrow.fingerprint import DIGEST_BITS, DIGEST_MASK, Digests, digest_rows, tally_digests
 from partita.execution.arrow.string_views import take_rows
 from partita.execution.exchange.format import ROUTING_KEY_FIELD
-from partita.execution.ledger import tally_batches
+from partita.execution.ledger import check_equal, tally_batches
 from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.spill import SpillFile
 from partita.model.ledger import Tally
 from partita.model.plan import ROW_INDEX_COLUMN, Column, NarrowQuery
-
-_ROW_INDEX = Column(ROW_INDEX_COLUMN, "BIGINT")
 
 
 class IndexedRelation(NamedTuple):
@@ -55,9 +53,12 @@ class NarrowResult:
         """routing_key projects the query's columns. With spilled_batch_row_count, the result stays on local disk."""
         self._passthrough_names, self._output_names = rows.passthrough_names, rows.output_names
         self._names = [ROUTING_KEY_FIELD.name] * (routing_key is not None) + [column.name for column in query.columns]
-        columns, schema = (*rows.columns, _ROW_INDEX), rows.schema.append(pa.field(ROW_INDEX_COLUMN, pa.int64()))
-        cursor.define_stream_view(rows.name, columns, rows.read_indexed_batches, rows.estimated_row_count, schema)
-        sql = cursor.get_transport((_ROW_INDEX, *query.columns)).build_encode_query(query.sql, routing_key)
+        columns, schema = (*rows.columns, ROW_INDEX), rows.schema.append(pa.field(ROW_INDEX_COLUMN, pa.int64()))
+        cursor.define_stream_view(
+            rows.name, columns, rows.read_indexed_batches, rows.estimated_row_count, schema, checks_sequence=True
+        )
+        sql = cursor.get_transport((ROW_INDEX, *query.columns)).build_encode_query(query.sql, routing_key)
+        self._last_index = -1
         self._open_result: BatchOpener
         self.tally: Tally
         """Of the joined rows."""
@@ -94,4 +95,8 @@ class NarrowResult:
 
     def _tally_result(self, result: pa.Table) -> Tally:
         indexes, computed = result[ROW_INDEX_COLUMN].to_numpy().view(np.uint64), result.drop_columns(ROW_INDEX_COLUMN)
+        if len(row_indexes := indexes.view(np.int64) >> DIGEST_BITS):
+            distinct_count = np.count_nonzero(np.diff(row_indexes, prepend=self._last_index) > 0)
+            check_equal("the distinct rows of a narrow query are", distinct_count, len(result))
+            self._last_index = row_indexes[-1]
         return tally_digests(indexes + digest_rows(computed, list(map(self._output_names.index, self._names))))

@@ -1,6 +1,6 @@
 """A query task is a pipeline: a source yields batches, steps transform them, and a sink writes them."""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Hashable, Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import cached_property
@@ -40,6 +40,8 @@ class Pipeline:
 
     def compute_sample_share(self, size_bytes: int = 0) -> float:
         """Returns the share of the rows whose values are checked. size_bytes is a lower bound on the job's size."""
+        if self.task.checks_all_values:  # Another executor must not commit the rows that one has found wrong.
+            return 1
         for source in self.plan.sources:
             decoded_bytes = source.estimated_row_count * sum(source.estimated_column_widths.values())
             # A trial checks the share that the full job would, or its projections would be too high.
@@ -47,12 +49,26 @@ class Pipeline:
             size_bytes = max(size_bytes, stored_bytes, int(decoded_bytes / _MAX_COMPRESSION_RATIO))
         return max((thresholds.VALUE_CHECK_BYTES / max(size_bytes, 1)) ** 2, 1 / thresholds.MAX_VALUE_CHECK_RATIO)
 
-    def is_sampled(self, index: int, size_bytes: int = 0) -> bool:
-        """Whether to check the values of the task's row group with this index. The stage's first is always checked."""
+    def is_sampled(self, index: int | None, size_bytes: int = 0, kinds: Collection[Hashable] = ()) -> bool:
+        """Whether to check the values of the task's row group with this index. The stage's first is always checked.
+
+        kinds name its code paths. Each executor checks its first row group of each kind, also if index is None.
+        """
         if self.context.memory_failure_count:  # DuckDB's reader may have caused that.
+            return False
+        checked_kinds = self.session.get_checked_kinds(self.context.job_directory, self.task.stage_index)
+        if self.task.checks_all_values or not checked_kinds.issuperset(kinds):
+            checked_kinds.update(kinds)
+            return True
+        if index is None:
             return False
         share = 1 if self.is_first_task and not index else self.compute_sample_share(size_bytes)
         return xxhash.xxh32_intdigest(b"%d" % index, self.task.key_range.start) < share * 2**32
+
+    @cached_property
+    def checks_sequence(self) -> bool:
+        """See Cursor.define_stream_view. It lowers DuckDB's estimate of a join, which can mislead a second join."""
+        return len(self.stage.inputs) <= 2 or self.compute_sample_share() > 1
 
     @cached_property
     def is_first_task(self) -> bool:

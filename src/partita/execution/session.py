@@ -1,5 +1,6 @@
 """The DuckDB database of an executor process. Tasks with equal job settings share one."""
 
+import functools
 import itertools
 from collections import OrderedDict
 from collections.abc import Hashable, Iterator
@@ -41,6 +42,8 @@ class Session:
         self._database.execute(f"SET temp_directory = {quote_string(str(temporary_directory))}")
         register_functions(self._database, plan.functions, context.job_directory)
         self.tail_cache = TailCache()
+        self.get_checked_kinds = functools.lru_cache(lambda job_directory, stage_index: set[Hashable]())
+        """Returns the mutable set of the kinds of row groups that the value check has covered in this executor."""
         self._setup_statements = plan.setup_statements
         self._map_directory = context.spill_directory if context.has_repeated_map_keys else None
         self._memory_limit_bytes = 0

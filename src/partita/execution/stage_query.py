@@ -120,7 +120,9 @@ class StageQuery:
     def _run_range(self, key_range: KeyRange, slices: _Slices, broadcast_slices: _Slices) -> Iterator[pa.RecordBatch]:
         all_slices = slices | broadcast_slices
         for item, rows in all_slices.items():
-            rows.define_view(self._cursor, item.relation, self._compute_row_weight(item))
+            rows.define_view(
+                self._cursor, item.relation, self._compute_row_weight(item), self._pipeline.checks_sequence
+            )
         if isinstance(self._stage.strategy, ColumnBypass):
             first_input = self._stage.inputs[0]
             first_rows = all_slices[first_input] if isinstance(first_input, ExchangeInput) else self._sources[0]
@@ -168,7 +170,8 @@ class StageQuery:
 
     def _run_query(self, sql: str, *leading_columns: Column) -> Iterator[pa.RecordBatch]:
         transport = self._cursor.get_transport((*leading_columns, *self._output_columns))
-        batches = self._cursor.read_batches(transport.build_encode_query(sql, self._routing_key), self._batch_row_count)
+        query = transport.build_encode_query(sql, ", ".join(filter(None, ["row_number() OVER ()", self._routing_key])))
+        batches = _remove_row_numbers(self._cursor.read_batches(query, self._batch_row_count))
         names = [column.name for column in leading_columns] + self._names
         yield from tally_batches(
             (batch.rename_columns(names) for batch in batches), self._ledger.add_result, self._names
@@ -252,3 +255,12 @@ class StageQuery:
     def _estimate_row_bytes(self, exchange_inputs: Iterable[ExchangeInput]) -> float:
         row_bytes = sum(source.max_row_bytes for source in self._sources)
         return max(row_bytes + sum(self._readers[item].row_bytes for item in exchange_inputs), 1)
+
+
+def _remove_row_numbers(batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+    """Checks that the first column counts from 1."""
+    start = 1
+    for batch in batches:
+        is_misnumbered = batch.column(0).to_numpy() != np.arange(start, start := start + len(batch))
+        check_equal("the rows that left DuckDB out of sequence are", np.count_nonzero(is_misnumbered), 0)
+        yield batch.remove_column(0)

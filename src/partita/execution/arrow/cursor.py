@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import IO
 
 import duckdb
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -20,10 +21,20 @@ from partita.duckdb_adapter.private_interfaces import (
     register_source,
 )
 from partita.duckdb_adapter.task_settings import SMALL_SORT_STATEMENTS, VECTOR_FILLING_STATEMENTS
+from partita.execution.arrow.fingerprint import DIGEST_BITS
 from partita.execution.arrow.string_views import copy_views
 from partita.execution.parquet.types import get_parquet_type
 from partita.ir.quoting import quote_identifier, quote_string
-from partita.model.plan import Column
+from partita.model.plan import ROW_INDEX_COLUMN, Column
+
+ROW_INDEX = Column(ROW_INDEX_COLUMN, "BIGINT")
+MISNUMBERED_ROW_MESSAGE = "a row entered DuckDB with the index of another row"
+_ROW_INDEX_FILTER = (
+    f"QUALIFY CASE WHEN ({ROW_INDEX_COLUMN} >> {DIGEST_BITS}) = row_number() OVER () - 1 THEN true "
+    f"ELSE system.main.error('{MISNUMBERED_ROW_MESSAGE}') END"
+)
+_FILTER_ESTIMATE_DIVISOR = 5
+"""DuckDB divides its estimate of the row count by this at _ROW_INDEX_FILTER."""
 
 
 class Cursor:
@@ -36,6 +47,8 @@ class Cursor:
         """Takes a tuple of columns."""
         self._stream_errors = stream_errors
         self._sources: dict[str, StreamSource] = {}
+        self._view_keys: dict[str, object] = {}
+        """The arguments that define the view of each of _sources."""
         self._is_vector_filling_enabled = True
         self._map_directory = map_directory
         self._map_files: dict[str, IO[bytes]] = {}
@@ -52,30 +65,39 @@ class Cursor:
         open_batches: BatchOpener,
         estimated_row_count: int = 1,
         view_schema: pa.Schema | None = None,
+        checks_sequence: bool = False,
     ) -> None:
         """Makes batches that have at least these columns readable as a view. Each scan calls open_batches again.
 
         String views are copied, unless view_schema states the exact schema of the batches.
+        With checks_sequence, DuckDB compares ROW_INDEX with its own row number. It is added unless columns has it.
         """
-        transport = self.get_transport(columns)
+        transport, select_list = self.get_transport(columns), ", ".join(quote_identifier(c.name) for c in columns)
         if self._map_directory and (map_names := [n for n, f in transport.plain_fields.items() if _has_map(f.type)]):
             relations = [self._write_parquet_file(name, [transport.plain_fields[n] for n in map_names], open_batches)]
             if other_columns := tuple(column for column in columns if column.name not in map_names):
                 self.define_stream_view(f"{name}_others", other_columns, open_batches)
                 relations.append(quote_identifier(f"{name}_others"))
-            select_list = ", ".join(quote_identifier(column.name) for column in columns)
             query = f"SELECT {select_list} FROM {' POSITIONAL JOIN '.join(relations)}"
             self.define_view(name, transport.build_typed_query(query))
             return
+        view_key = (columns, view_schema, checks_sequence)
+        if checks_sequence and ROW_INDEX not in columns:
+            transport = self.get_transport(columns := (*columns, ROW_INDEX))
+            view_schema = None if view_schema is None else view_schema.append(transport.schema.field(-1))
+            open_batches = functools.partial(_add_row_indexes, open_batches)
         source = self._sources.get(name)
-        if source is None or (source.columns, source.view_schema) != (columns, view_schema):
+        if source is None or self._view_keys[name] != view_key:
             source = StreamSource(columns, transport.schema, view_schema, self._stream_errors)
             source_name = f"__partita_stream_{name}"
             register_source(self.connection, source_name, source)
-            self.define_view(name, transport.build_decode_query(quote_identifier(source_name)))
-            self._sources[name] = source
+            query = transport.build_decode_query(quote_identifier(source_name))
+            if checks_sequence:
+                query = f"SELECT {select_list} FROM ({query}) {_ROW_INDEX_FILTER}"
+            self.define_view(name, query)
+            self._sources[name], self._view_keys[name] = source, view_key
         source.open_batches = open_batches if view_schema is not None else lambda: map(copy_views, open_batches())
-        source.estimated_row_count = estimated_row_count
+        source.estimated_row_count = estimated_row_count * (_FILTER_ESTIMATE_DIVISOR if checks_sequence else 1)
 
     def set_vector_filling(self, is_enabled: bool) -> None:
         if is_enabled != self._is_vector_filling_enabled:
@@ -113,6 +135,13 @@ class Cursor:
             for batch in open_batches():
                 writer.write_batch(batch.select(schema.names).cast(schema))
         return f"(FROM read_parquet([{{'filename': {quote_string(file.name)}}}], hive_partitioning = false))"
+
+
+def _add_row_indexes(open_batches: BatchOpener) -> Iterator[pa.RecordBatch]:
+    start = 0
+    for batch in open_batches():
+        indexes = np.arange(start, start := start + (len(batch) << DIGEST_BITS), 1 << DIGEST_BITS)
+        yield batch.append_column(ROW_INDEX_COLUMN, pa.array(indexes))
 
 
 def _has_map(data_type: pa.DataType) -> bool:

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from partita.duckdb_adapter.file_system import RangeReader
+from partita.execution.ledger import check_equal
 from partita.execution.parquet import pages, thrift
 from partita.execution.parquet.pages import ColumnChunk, PageHeader
 from partita.model import thresholds
@@ -118,7 +119,17 @@ def _build_selection(
         raise ValueError("the chunk does not start with its dictionary")
     skipped_row_counts = np.cumsum(row_counts * ~is_selected)
     counts = [0] * len(dictionary) + row_counts[selected].tolist()
-    return PageSelection(chunk, dictionary + headers, counts, row_indexes - skipped_row_counts[page_indexes])
+    selection = PageSelection(chunk, dictionary + headers, counts, row_indexes - skipped_row_counts[page_indexes])
+    _check_selection(selection, dict(boundaries), row_indexes)
+    return selection
+
+
+def _check_selection(selection: PageSelection, first_rows: dict[int, int], row_indexes: np.ndarray) -> None:
+    """Converts the selection back to row_indexes, through the file offsets of the pages that the decoder will read."""
+    ends = np.cumsum(selection.row_counts)
+    shifts = np.array([first_rows.get(header.offset, 0) for header in selection.headers]) - ends + selection.row_counts
+    actual = selection.row_indexes + shifts[ends[:-1].searchsorted(selection.row_indexes, "right")]
+    check_equal("the unrequested rows of the selected pages are", np.count_nonzero(actual != row_indexes), 0)
 
 
 def _get_row_count(chunk: ColumnChunk, header: PageHeader) -> int | None:

@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Mapping
 
 import numpy as np
+import pyarrow as pa
 import xxhash
 from msgspec.structs import replace
 
@@ -39,22 +40,38 @@ def check_decoded_rows(
     fetched_count = counts.total if (counts := pipeline.task.exchange_row_counts) else source.estimated_row_count
     is_large = source.estimated_bytes > thresholds.SPARSE_VALUE_CHECK_BYTES
     is_sparse = is_large and fetched_count < _SPARSE_SHARE * source.estimated_row_count
+    is_sparse &= not pipeline.task.checks_all_values
     checks_all = not is_sparse and pipeline.compute_sample_share() >= 1
-    seen_keys, sampled_keys = set[int](), list[int]()
+    seen_keys, end_positions = set[int](), dict[int, int]()
+
+    def choose_row_count(key: int, rows: pa.RecordBatch) -> int:
+        """Returns the length of the row group's checked prefix. rows are the first that were decoded from it."""
+        item = row_groups[key]
+        row_bytes = item.estimate_row_sizes(pipeline.context).max()
+        if not budget.can_hold_vector(row_bytes, item.row_count):
+            return 0
+        is_first = pipeline.is_first_task and not seen_keys
+        share = _SPARSE_CHECK_SHARE * len(rows) / item.row_count if is_sparse else 1
+        if xxhash.xxh32_intdigest(b"", key) < share * 2**32 and pipeline.is_sampled(len(seen_keys) + 1):
+            return item.row_count
+        row_indexes = rows[columns[0].name].to_numpy().astype(np.uint32)
+        row_count = max(int(thresholds.CHECKED_PREFIX_BYTES / row_bytes), int(row_indexes[0]) * is_first + 1)
+        rows = rows[: row_indexes.searchsorted(row_count)]
+        kinds = item.file.list_chunk_kinds(item.index) | {("NULL", c) for c in columns if rows[c.name].null_count}
+        is_sampled = len(rows) and pipeline.is_sampled(0 if is_first else None, 0, kinds)
+        return int(row_indexes[len(rows) - 1]) + 1 if is_sampled else 0
+
     actual, positions, pending, pending_bytes = Tally(), [], [], 0
     for batch in batches:
-        keys = batch[columns[0].name].to_numpy() >> ROW_INDEX_BITS
-        for key in sorted({*np.unique(keys).tolist()} - seen_keys):
-            is_affordable = checks_all or len(sampled_keys) < _MAX_SEPARATE_ROW_GROUP_COUNT
-            if is_sparse:  # The check reads whole row groups, so their probability follows the number of fetched rows.
-                row_count = fetched_count if pipeline.is_first_task and not seen_keys else int((keys == key).sum())
-                share = _SPARSE_CHECK_SHARE * row_count / row_groups[key].row_count
-                is_affordable &= xxhash.xxh32_intdigest(b"", key) < share * 2**32
-            if is_affordable and pipeline.is_sampled(len(seen_keys)):
-                row_bytes = row_groups[key].estimate_row_sizes(pipeline.context).max()
-                sampled_keys += [key] * bool(budget.can_hold_vector(row_bytes, row_groups[key].row_count))
+        batch_positions = batch[columns[0].name].to_numpy()
+        keys, starts, sizes = np.unique(batch_positions >> ROW_INDEX_BITS, return_index=True, return_counts=True)
+        for key, start, count in zip(keys.tolist(), starts, sizes, strict=True):
+            is_affordable = checks_all or len(end_positions) < _MAX_SEPARATE_ROW_GROUP_COUNT
+            if is_affordable and key not in seen_keys and (length := choose_row_count(key, batch.slice(start, count))):
+                end_positions[key] = (key << ROW_INDEX_BITS) + length
             seen_keys.add(key)
-        if sampled_keys and len(indexes := np.flatnonzero(np.isin(keys, sampled_keys))):
+        ends = np.array([end_positions.get(key, 0) for key in keys.tolist()], np.uint64)
+        if len(indexes := np.flatnonzero(batch_positions < ends.repeat(sizes))):
             pending.append(gather_rows(batch, indexes))
             positions.append(pending[-1].select([columns[0].name]))
             if (pending_bytes := pending_bytes + measure_batch(batch)) >= thresholds.TALLIED_GROUP_BYTES:
@@ -62,8 +79,13 @@ def check_decoded_rows(
         yield batch
     if positions:
         actual += hash_batches(cursor, pending, columns)
-        splits = _register_splits([row_groups[key] for key in sampled_keys], checks_all, pipeline)
-        rows = build_scan_sql(source, [POSITION_COLUMN, *(column.name for column in columns[1:])], splits)
+        splits = _register_splits([row_groups[key] for key in end_positions], checks_all, pipeline)
+        names = [POSITION_COLUMN, *(column.name for column in columns[1:])]
+        prefixes = (
+            f"({build_scan_sql(source, names, [split])} LIMIT {end % (1 << ROW_INDEX_BITS)})"
+            for split, end in zip(splits, end_positions.values(), strict=True)
+        )
+        rows = build_scan_sql(source, names, splits) if checks_all else " UNION ALL ".join(prefixes)
         cursor.define_stream_view(_RELATION, columns[:1], positions.copy)
         query = f"SELECT s.* FROM ({rows}) s JOIN {_RELATION} p ON s.{POSITION_COLUMN} = p.{columns[0].name}"
         check_equal(f"decoding a sample of {source.description} gave", actual, hash_query(cursor, query, columns))

@@ -4,7 +4,7 @@ import bisect
 import functools
 import itertools
 from abc import ABC, abstractmethod
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Container, Hashable, Iterator, Sequence
 from contextlib import suppress
 from operator import attrgetter
 
@@ -47,6 +47,7 @@ class ParquetFile(ABC):
         """Set if a query reads the file itself, so that no decoder counts its rows."""
         self._context = context
         self._verified_offsets: dict[bool, dict[ColumnChunk, int]] = {False: {}, True: {}}
+        self._paged_chunks: set[ColumnChunk] = set()
         self._footer_offset = split.file.size_bytes - len(footer.content)
         metadata, row_counts = footer.parse_metadata(), split.file.row_group_row_counts
         check_equal(f"the row groups of {split.file.path} are", metadata.num_row_groups, len(row_counts))
@@ -93,6 +94,13 @@ class ParquetFile(ABC):
 
     def list_text_columns(self, row_group_index: int) -> set[str]:
         return {chunk.column_name for chunk in self._row_groups[row_group_index] if chunk.is_text}
+
+    def list_chunk_kinds(self, row_group_index: int) -> set[Hashable]:
+        """Returns the properties that have chosen the code path of each decoded chunk."""
+        return {
+            (c.leaf_index, c.codec, c.is_text, c.start < c.data_start, c in self._paged_chunks, c.has_offset_index)
+            for c in self._row_groups[row_group_index]
+        }
 
     def decode_text(self, row_group_index: int, column_name: str) -> Iterator[pa.Array]:
         """For a column of list_text_columns that the file stores as a plain string or blob."""
@@ -153,6 +161,7 @@ class ParquetFile(ABC):
         return select_pages(self._read_unscheduled_range, chunk, offset_index, row_indexes)
 
     def open_pages(self, row_group_index: int, selection: PageSelection) -> "SelectedPages":
+        self._paged_chunks.add(selection.chunk)
         footer = self._editor.describe_pages(row_group_index, selection)
         return SelectedPages(self.split, self._read_unverified_range, selection, footer, self._context)
 

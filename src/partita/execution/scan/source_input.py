@@ -11,7 +11,7 @@ import pyarrow as pa
 
 from partita.duckdb_adapter.profile import read_probes
 from partita.duckdb_adapter.reader_sql import format_reader_call
-from partita.duckdb_adapter.scan_sql import ROW_INDEX_BITS, build_scan_sql, list_partial_file_boundaries
+from partita.duckdb_adapter.scan_sql import ROW_INDEX_BITS, build_scan_sql, is_whole_file, list_partial_file_boundaries
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.arrow.fingerprint import tally_exchange_rows
 from partita.execution.arrow.string_views import apply_view_types
@@ -29,6 +29,7 @@ from partita.execution.scan.row_request import RowGroup
 from partita.execution.scan.snapshot import map_concurrently, verify_unchanged
 from partita.execution.table.file_reader import TableFileReader
 from partita.execution.table.row_fetch import fetch_table_rows
+from partita.ir.quoting import quote_identifier
 from partita.model import thresholds
 from partita.model.ledger import Tally
 from partita.model.memory import divide_memory
@@ -133,7 +134,9 @@ class SourceRelation:
         """key_range is the task's, or one of divide_scan."""
         if self.is_streamed:
             schema = apply_view_types(cursor.get_transport(self.columns).schema, self._view_names)
-            cursor.define_stream_view(self.name, self.columns, self.read_batches, self.split_row_count, schema)
+            cursor.define_stream_view(
+                self.name, self.columns, self.read_batches, self.split_row_count, schema, self._pipeline.checks_sequence
+            )
         else:
             self.define_scan_view(cursor, key_range)
 
@@ -161,6 +164,12 @@ class SourceRelation:
             if row_group.routing_key in keys:
                 row_group.file.counts_progress = True
                 row_group.file.schedule_row_group(row_group.index, [*struct_names, *constants])
+        for (
+            name
+        ) in constants:  # DuckDB interprets the statistics itself, and reads each row group that may have a NULL.
+            rows = build_scan_sql(self._source, [name], self._select_splits(keys))
+            null_counts = cursor.read_table(f"SELECT count(*) FROM ({rows}) WHERE {quote_identifier(name)} IS NULL")
+            check_equal(f'the NULLs in column "{name}" of {source.description} are', null_counts[0][0].as_py(), 0)
         query = build_scan_sql(source, self._input.column_names, self._select_splits(keys), self._version_ids)
         if isinstance(self._input, BucketedInput):
             bounds = f"{key_range.start} AND {key_range.end - 1}"
@@ -223,9 +232,13 @@ class SourceRelation:
     def count_view(self, cursor: Cursor, key_range: KeyRange) -> Tally:
         """Counts the rows of define_scan_view. Only a bucketed input has to read a column for that."""
         relation, has_positions = self.name, POSITION_COLUMN in self._input.column_names
-        if not has_positions and isinstance(self._input, ScanInput) and self._pipeline.is_sampled(1):
+        if isinstance(self._input, ScanInput):
             splits = self._select_splits(range(key_range.start, key_range.end))
-            relation, has_positions = f"({build_scan_sql(self._source, [POSITION_COLUMN], splits)})", True
+            if not has_positions and not all(map(is_whole_file, splits)):
+                relation, has_positions = f"({build_scan_sql(self._source, [POSITION_COLUMN], splits)})", True
+            elif has_positions and len(splits) > 1 and self._pipeline.is_sampled(1, 0, ["positions of several files"]):
+                ascends = f"({POSITION_COLUMN} > lag({POSITION_COLUMN}) OVER ()) IS NOT false"
+                relation = f"(SELECT {POSITION_COLUMN} FROM {relation} QUALIFY {ascends})"
         total = f"sum(({POSITION_COLUMN} >> 32) + ({POSITION_COLUMN} & {2**32 - 1}))::BIGINT" if has_positions else "0"
         result = cursor.read_table(f"SELECT count(*), coalesce({total}, 0) FROM {relation}")
         actual = Tally(result[0][0].as_py(), result[1][0].as_py())

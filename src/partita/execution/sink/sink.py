@@ -90,7 +90,9 @@ def divide_into_files(batches: Batches, sink: Sink, key_range: KeyRange, pipelin
             if any(batch.schema != row_group[0].schema for batch in row_group):  # Some key ranges have string views.
                 row_group[:] = map(copy_views, row_group)
             pipeline.ledger.settle_rows(tally_rows(pa.Table.from_batches(row_group)))
-            written.add_batches(row_group, pipeline.is_sampled(next(row_group_indexes), assembler.file.size_bytes))
+            kinds = {("encoded NULL", array.type) for batch in row_group for array in batch.columns if array.null_count}
+            is_sampled = pipeline.is_sampled(next(row_group_indexes), assembler.file.size_bytes, kinds)
+            written.add_batches(row_group, is_sampled)
             row_group[:] = [batch.select(indexes) for batch in row_group]
             encoder.write_row_group(row_group, assembler)
             if assembler.file.size_bytes >= (options.file_size_bytes or thresholds.OUTPUT_FILE_BYTES):
