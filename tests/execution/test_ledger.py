@@ -18,7 +18,7 @@ from partita.execution import runner
 from partita.execution.arrow.string_views import gather_rows
 from partita.execution.pipeline import Pipeline
 from partita.model import thresholds
-from partita.model.errors import PermanentTaskError
+from partita.model.errors import LocalDiskError, PermanentTaskError
 from partita.model.settings import JobSettings
 from partita.model.table import TableOptions
 from partita.scheduler.config import SchedulerConfig
@@ -30,6 +30,7 @@ NEWEST = f"FROM {PAGES} QUALIFY row_number() OVER (PARTITION BY url ORDER BY id 
 CLEAN = f"SELECT * FROM ({NEWEST}) ANTI JOIN '{{directory}}/blocklist.csv' USING (url) WHERE text NOT LIKE '%7'"
 FILTER = f"FROM {PAGES} WHERE part = 1 OR id > 70"
 WINDOW = f"SELECT *, count(*) OVER (PARTITION BY url) AS size FROM {PAGES}"
+TOTALS = f"SELECT url, sum(id) AS total FROM {PAGES} GROUP BY url"
 LATE, EARLY = {"late_materialization": "on"}, {"late_materialization": "off"}
 TABLE = LATE | {"table": TableOptions()}
 
@@ -138,6 +139,8 @@ GROUP = (
         ("narrow_query.NarrowResult.join_rows", None, swap_values, NEWEST, EARLY),
         ("narrow_query.NarrowResult.join_rows", None, replace_row, WINDOW, EARLY),
         ("arrow.cursor.StreamSource._read_batches", None, drop_row, CLEAN, LATE),
+        ("arrow.cursor.StreamSource._read_batches", None, replace_row, TOTALS, {"task_size_bytes": 300_000}),
+        ("arrow.cursor.Cursor.read_batches", None, replace_row, TOTALS, {}),
         ("arrow.cursor.Cursor.read_batches", None, repeat_row, CLEAN, LATE),
         ("arrow.cursor.Cursor.read_batches", None, drop_row, FILTER, {}),
         ("exchange.hot_key_filter._keep_rows", None, drop_row, CLEAN, LATE),
@@ -434,3 +437,92 @@ def test_ledger_finds_a_refresh_fault_that_keeps_the_row_counts(jobs, monkeypatc
     jobs.write_pages(4, 20)
     edit_source(monkeypatch, *REFRESH_SUBSTITUTIONS[name])
     jobs.expect_failure(query, **LATE, table=TableOptions(purge_deleted=name == "rewritten values"))
+
+
+SPARSE = f"FROM ({NEWEST}) WHERE id < 250 OR id % 50 IN (21, 22, 23, 42)"
+SELECTION = "execution.parquet.page_selection._build_selection"
+UNSAMPLED_FAULTS = {
+    "row range": SUBSTITUTIONS["row range"],
+    "positions of files": (
+        "duckdb_adapter.scan_sql._add_positions",
+        "first_routing_key for split in group]",
+        "first_routing_key for split in group][::-1]",
+        NEWEST,
+        LATE | {"task_size_bytes": None},
+    ),
+    "NULL statistics": (
+        "execution.scan.parquet_file.ParquetFile.has_no_nulls",
+        "== 0",
+        ">= 0",
+        f"SELECT id FROM {PAGES} WHERE text IS NOT NULL",
+        {},
+    ),
+    "selected rows": (SELECTION, "row_counts * ~is_selected)", "row_counts * ~is_selected) + 1", SPARSE, LATE),
+    "selected pages": (SELECTION, "offsets[index])) for", "offsets[index - 1])) for", SPARSE, LATE),
+    "decoded pages": ("execution.scan.decoder.Decoder._open_pages", "row_indexes", "row_indexes - 1", SPARSE, LATE),
+    "decoded NULLs": ("execution.parquet.text_reader._decode_data_page", ") > 0", ")[::-1] > 0", NEWEST, LATE),
+    "encoded NULLs": (
+        "execution.parquet.text_writer._list_pages",
+        "valid_indexes + len",
+        "np.roll(valid_indexes, values.null_count) + len",
+        NEWEST,
+        LATE,
+    ),
+    "narrow input": (
+        "execution.narrow_query.IndexedRelation.read_indexed_batches",
+        "array(indexes",
+        "array(np.roll(indexes, 1)",
+        NEWEST,
+        EARLY,
+    ),
+    "narrow result": (
+        "execution.narrow_query.NarrowResult.__init__",
+        "result.combine_chunks()",
+        "result.take(np.arange(len(result)) // (1 + bool(pipeline.task.key_range.start))).combine_chunks()",
+        FILTER,
+        {},
+    ),
+}
+
+
+@pytest.fixture
+def large_jobs(jobs, monkeypatch):
+    """Samples like a large job. The files have small pages, and only the last has NULLs."""
+    for name in ("VALUE_CHECK_BYTES", "MIN_COMPRESSED_PAGE_BYTES", "MIN_TEXT_CHUNK_BYTES"):
+        monkeypatch.setattr(thresholds, name, 1)
+    monkeypatch.setattr(thresholds, "MIN_DECODED_PAGE_BYTES", 2000)
+    for path in jobs.directory.glob("pages-*"):
+        rows = duckdb.sql(f"SELECT * REPLACE (if(id > 400 AND id % 7 = 0, NULL, text) AS text) FROM '{path}'")
+        options = {"use_dictionary": False, "compression": "none", "data_page_size": 1, "write_batch_size": 5}
+        pq.write_table(rows.to_arrow_table(), path, row_group_size=50, **options)
+    return jobs
+
+
+@pytest.mark.parametrize("name", UNSAMPLED_FAULTS)
+def test_large_job_finds_a_fault_outside_the_random_sample(large_jobs, monkeypatch, name):
+    *edit, query, arguments = UNSAMPLED_FAULTS[name]
+    edit_source(monkeypatch, *edit)
+    large_jobs.expect_failure(query, **{"task_size_bytes": 1} | arguments)
+
+
+def test_sample_of_a_sparse_fetch_is_not_empty(large_jobs, monkeypatch):
+    monkeypatch.setattr(thresholds, "SPARSE_VALUE_CHECK_BYTES", 0)
+    plant_fault(monkeypatch, "scan.decoder.Decoder.decode_rows", swap_values)
+    large_jobs.expect_failure(f"FROM ({NEWEST}) WHERE id BETWEEN 541 AND 544", **LATE)
+
+
+def test_attempt_after_a_crash_checks_all_values(large_jobs, monkeypatch):
+    """The fault is in a row group of a kind that the executor has already checked."""
+    run_query_task, crashed_tasks = runner._run_query_task, []
+
+    def run_with_fault(task, *arguments):
+        with monkeypatch.context() as patch:
+            if task.key_range.start == 2 and not crashed_tasks:
+                crashed_tasks.append(task)
+                raise LocalDiskError("injected")  # It counts as a crash, at which InProcessCluster would stop.
+            if task.key_range.start == 2:
+                plant_fault(patch, "scan.decoder.Decoder.decode_rows", swap_values)
+            return run_query_task(task, *arguments)
+
+    monkeypatch.setattr(runner, "_run_query_task", run_with_fault)
+    large_jobs.expect_failure(FILTER, task_size_bytes=1)

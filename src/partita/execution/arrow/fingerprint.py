@@ -113,13 +113,15 @@ def _summarize_values(array: pa.Array) -> Digests:
 def _summarize_strings(array: pa.Array) -> Digests:
     _, offset_buffer, content = array.buffers()
     offsets = np.frombuffer(offset_buffer, np.int64, len(array) + 1, 8 * array.offset)
-    content = content if content and len(content) >= 4 else bytes(content or b"").ljust(4)
-    words = get_unaligned_words(np.frombuffer(content, np.uint8))
-    heads = words[np.minimum(offsets[:-1], len(words) - 1)]
-    last = slice(offsets.searchsorted(len(words)), len(array))  # These values start within the last word.
-    heads[last] >>= (8 * (offsets[last] - len(words) + 1)).astype(np.uint32)
-    lengths = offsets[1:] - offsets[:-1]
-    return _combine_ends(lengths, heads, words[np.maximum(offsets[1:] - 4, 0)] if lengths.max() > 4 else heads)
+    content = content if content and len(content) >= 8 else bytes(content or b"").ljust(8)
+    # The 8 bytes around an offset are the tail of one value and the head of the next.
+    starts, max_start = offsets - 4, len(content) - 8
+    first, last = slice(starts.searchsorted(0)), slice(starts.searchsorted(max_start), None)
+    words = np.ndarray(max_start + 1, "<u8", content, strides=1)[starts.clip(0, max_start)]
+    words[first] <<= (-8 * starts[first]).view(np.uint64)
+    words[last] >>= (8 * (starts[last] - max_start)).view(np.uint64)
+    halves = words.view(np.uint32)
+    return _combine_ends(offsets[1:] - offsets[:-1], halves[1:-1:2], halves[2::2])
 
 
 def _summarize_views(array: pa.Array) -> Digests:
