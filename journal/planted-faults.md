@@ -10,18 +10,19 @@ process. Each ran through the real scheduler and commit (`InProcessCluster`), on
 2. As a small job, in which every row group is checked.
 3. With the sampling of a large job (`VALUE_CHECK_BYTES = 1`).
 
-The goal was that none commits. **It was missed.** At first 20 committed in a small job, and 28 with sampling. Now 3 and 14 do.
+The goal was that none commits. **It was missed.** At first 20 committed in a small job, and 28 with sampling. The first changes left 3 and 14.
+Now none commits in a small job, and 3 do with sampling.
 A dash marks a fault whose first form did not fire or changed no row. It was corrected after the changes below.
 
 | | Fault | Committed at first | Commits now |
 |---|---|---|---|
-| 1 | Scan: one task's row range starts and ends one row early | **always** | **if large** |
-| 2 | Scan: files of one size get each other's positions | **if large** | **if large** |
+| 1 | Scan: one task's row range starts and ends one row early | **always** | no |
+| 2 | Scan: files of one size get each other's positions | **if large** | no |
 | 3 | Scan: one task gets the previous row group | no | no |
 | 4 | Scan: one task gets the previous file | **always** | no |
 | 5 | Snapshot: one file lacks its last row group | **always** | no |
 | 6 | Snapshot: one file replaces another | **always** | no |
-| 7 | Scan: statistics wrongly prove that a column has no NULL | **always** | **always** |
+| 7 | Scan: statistics wrongly prove that a column has no NULL | **always** | no |
 | 8 | Divided scan: a50e757 reverted | no | no |
 | 9 | Divided scan: the last part is omitted | - | no |
 | 10 | Divided scan: a part includes the next one's first file | - | no |
@@ -30,16 +31,16 @@ A dash marks a fault whose first form did not fire or changed no row. It was cor
 | 13 | Fetch: every batch has rotated values | no | no |
 | 14 | Fetch: one position replaces another | no | no |
 | 15 | Decoder: two texts are swapped in one batch | **if large** | **if large** |
-| 16 | Page selection: indexes after a skipped page are off by one | **if large** | **if large** |
-| 17 | Page selection: the previous page is read, in one chunk | **if large** | **if large** |
-| 18 | Text decoder: NULLs move by one row | **if large** | **if large** |
+| 16 | Page selection: indexes after a skipped page are off by one | **if large** | no |
+| 17 | Page selection: the previous page is read, in one chunk | **if large** | no |
+| 18 | Text decoder: NULLs move by one row | **if large** | no |
 | 19 | Column bypass: indexes are off by one in one batch | no | no |
 | 20 | Narrow query: computed values are swapped in one batch | no | no |
-| 21 | Narrow query: the index column is rotated before DuckDB | **if large** | **if large** |
-| 22 | Narrow query: one result row replaces others | - | **if large** |
+| 21 | Narrow query: the index column is rotated before DuckDB | **if large** | no |
+| 22 | Narrow query: one result row replaces others | - | no |
 | 23 | Narrow query: the result loses a row | - | no |
-| 24 | Into DuckDB: one row replaces another | **always** | **always** |
-| 25 | Out of DuckDB: one row replaces another | **always** | **always** |
+| 24 | Into DuckDB: one row replaces another | **always** | no |
+| 25 | Out of DuckDB: one row replaces another | **always** | no |
 | 26 | Exchange: one block repeats a row | - | no |
 | 27 | Exchange: two texts are swapped in one block | no | no |
 | 28 | Exchange: one task omits a file | - | no |
@@ -51,7 +52,7 @@ A dash marks a fault whose first form did not fire or changed no row. It was cor
 | 34 | Retained run: row groups are rotated among the rows | - | no |
 | 35 | Sink: a row group is lost at the start of one file | no | no |
 | 36 | Encoder: texts are rotated in one chunk | **if large** | **if large** |
-| 37 | Encoder: texts are rotated in chunks with a NULL | **if large** | **if large** |
+| 37 | Encoder: texts are rotated in chunks with a NULL | **if large** | no |
 | 38 | Fan-out: one batch has a rotated condition | no | no |
 | 39 | Fan-out: files go to the other output's directory | **always** | no |
 | 40 | Shards: a piece starts one row early | no | no |
@@ -95,13 +96,49 @@ The first checks followed rows through a task. Most faults that passed them conf
 Their cost was not timed. An exchange that is not retained and starts with a `UBIGINT` pays one more digest pass.
 The wider fingerprints first failed correct jobs: the driver took their maximum with 0, and they can now be negative.
 
+## Second changes
+
+| Change | Finds |
+|---|---|
+| Every scan of a partial file sums its positions. | 1 |
+| Each executor checks its first row group of each kind. A scan of several files is a kind, and its positions must ascend. | 2, 18, 37 |
+| DuckDB counts the NULLs of a column that a scan omits. It prunes by its own reading of the statistics. | 7 |
+| Every page selection is converted back to row indexes through the offsets of its headers. It reads nothing. | 16, 17 |
+| A row enters DuckDB with an index that must equal `row_number() OVER ()`, and leaves with such a number. | 21, 24, 25 |
+| The indexes of a narrow query's result must be distinct. | 22 |
+
+- A hash inside DuckDB at both boundaries was not built. It needs a second run, whose result may rightly differ.
+- The input's filter costs 10 ns a row. DuckDB estimates that it keeps a fifth, so the stream reports five times its rows.
+  That restores the input's estimate, but divides a join's by five. Large stages with three inputs therefore omit it.
+- A sample by executor is not repeatable: another executor could commit the retry of a task that failed a check. So a
+  retry checks every row group. A speculative attempt that is already running does not.
+- A whole row group for each kind and executor would be too much for a refresh, so the check reads a prefix of 8 MiB.
+
+## Cost
+
+Thread CPU time inside the checks' functions, with the main job on the reference crawl in one process, on a machine with
+a load of 45 to 75. It omits the probes and sequence numbers inside DuckDB, and the samples of further executors.
+
+| Seconds, of 107 | Two gathers per string | One gather |
+|---|---|---|
+| Digests of the rows given to the encoder | 0.84 | 0.94 |
+| Digests of the columns that pass around DuckDB | 0.63 | 0.74 |
+| Digests of narrow rows: exchanges and retained runs | 1.41 | 1.16 |
+| Tallies of narrow queries | 0.28 | 0.28 |
+| Value check | 0.47 | 0.48 |
+| Counts of scans | 0.33 | 0.33 |
+| DuckDB's profiles | 0.24 | 0.25 |
+| All checks | 4.41 | 4.41 |
+
+**That is 4.1%, and misses the goal of 3%.** Two thirds are digests, and their largest part is the gather of each string's
+ends: 10 ns for a URL, and 80 ns for a text, which misses the cache. One 8-byte gather for a tail and the next head
+helps only strings that are not views; the noise of the other rows hid that gain. Void and byte-string types, aligned
+gathers with shifts, and a prefetching gather were not faster at all widths. Not tried: digesting a text while its page is
+in the cache. Omitting a text's tail would hide a swap of texts with one length and prefix.
+
 ## What remains
 
-- **Outside the sample** (1, 2, 12, 15 to 18, 21, 22, 36, 37). Only a second decoding ties a value to its row. Faults 16, 18 and 37
-  are systematic, but spare the first row group. A sparse fetch has a still smaller sample, so page selection is the least
-  checked code. Not built: each executor checks its first row group of each kind, such as one with selected pages or NULLs.
-  That is negligible in a long job, but would add several row groups to the reads of a short refresh.
-- **At DuckDB's boundary** (24, 25). DuckDB's profile has counts only. Not built: running sampled queries twice.
-- **A false premise of the plan** (7). The scan never reads the column.
+Faults 12, 15 and 36 move a value in one batch of a kind that the executor has already checked. Only a second decoding ties
+a value to its row. Not built: a digest of a narrow column that travels with each position, which would find 12 but not 15.
 
-`tests/execution/test_ledger.py` keeps 15 of the faults.
+`tests/execution/test_ledger.py` keeps variants of 25 of the faults.
