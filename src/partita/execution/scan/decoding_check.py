@@ -66,7 +66,9 @@ def check_decoded_rows(
         batch_positions = batch[columns[0].name].to_numpy()
         keys, starts, sizes = np.unique(batch_positions >> ROW_INDEX_BITS, return_index=True, return_counts=True)
         for key, start, count in zip(keys.tolist(), starts, sizes, strict=True):
-            is_affordable = checks_all or len(end_positions) < _MAX_SEPARATE_ROW_GROUP_COUNT
+            # DuckDB parses the footer again for each sampled row group.
+            footer_count = 1 + thresholds.CHECKED_PREFIX_BYTES // len(row_groups[key].file.footer.content)
+            is_affordable = checks_all or len(end_positions) < min(footer_count, _MAX_SEPARATE_ROW_GROUP_COUNT)
             if is_affordable and key not in seen_keys and (length := choose_row_count(key, batch.slice(start, count))):
                 end_positions[key] = (key << ROW_INDEX_BITS) + length
             seen_keys.add(key)
