@@ -21,6 +21,7 @@ from partita.model.plan import FileVersion, PlannedJob
 from partita.model.status import FINAL_JOB_STATES, JobState, JobStatus, MemberStatus, SampleStatus
 from partita.storage import layout
 from partita.storage.cleanup import remove_tree
+from partita.storage.hot_key_values import add_hot_key_values
 from partita.storage.interface import translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.output_manifest import read_output_manifest
@@ -62,7 +63,7 @@ class JobClient:
         is_local = f"/{layout.LOCAL_STORAGE_PREFIX}" in self.storage.directory  # LocalRun reports after its cleanup.
         if status.state in ("committed", "cancelled") and not is_local:  # A failed job may have been resumed since.
             self.mark_reported(status.state == "committed")
-        return status
+        return add_hot_key_values(self.store, status)
 
     def read_recorded_status(self, live_status: JobStatus | None) -> JobStatus:
         """Combines the job's history with a status that the driver returned earlier."""

@@ -26,6 +26,7 @@ from partita.model.plan import PlannedJob
 from partita.model.status import JobStatus
 from partita.sources.changes import ChangedInputError
 from partita.storage.committer import check_output_path, get_committer
+from partita.storage.hot_key_values import create_value_file
 from partita.storage.posix import PosixStorage
 from partita.storage.submission import list_open_job_ids, submit_job
 from partita.storage.unreported_jobs import add_unreported_job, remove_unreported_job
@@ -91,9 +92,12 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
     if spec.input_digest:
         add_unreported_job(storage, spec)
     try:
-        return Submission(JobClient(storage, submit_job(storage, spec, planned_job)), "submitted")
+        job = JobClient(storage, submit_job(storage, spec, planned_job))
     except StorageUnavailableError as error:
         raise JobClient(storage, spec).build_unknown_outcome_error(str(error)) from error
+    if job.spec.user == spec.user:
+        create_value_file(job.store, storage.shared_group_id)
+    return Submission(job, "submitted")
 
 
 def _find_named_job(storage: PosixStorage, request: JobRequest, script: Script) -> Submission | JobStatus | None:

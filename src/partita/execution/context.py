@@ -48,6 +48,8 @@ class TaskContext:
     """The Parquet file that was decoded last, and so is the first suspect after an error."""
     allocated_paths: list[str] = field(default_factory=list, init=False)
     """Every result of allocate_file_path, so that the files of a failed attempt can be removed."""
+    hot_key_values: dict[int, str] = field(default_factory=dict, init=False)
+    """The value of each key in TaskResult.hot_key_rows."""
     _file_indexes: Iterator[int] = field(default_factory=itertools.count, init=False, repr=False)
 
     @property

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from partita.execution.arrow.fingerprint import tally_row_groups
 from partita.execution.arrow.string_views import copy_views
 from partita.execution.exchange.hot_key_filter import filter_hot_keys
+from partita.execution.exchange.hot_key_report import HotKeyCounter
 from partita.execution.exchange.retained_rows import FileRowCounter
 from partita.execution.exchange.writer import write_exchange
 from partita.execution.ledger import check_equal, tally_batches
@@ -49,14 +50,21 @@ def get_written_exchange(plan: Plan, exchange_index: int, task: QueryTask | Merg
 def _write_exchange_output(batches: Batches, exchange: Exchange, pipeline: Pipeline) -> TaskResult:
     retention = pipeline.stage.retention
     files = FileRowCounter(retention, *pipeline.task.file_splits.values()) if retention else None
+    cursor, hot_keys = pipeline.session.get_cursor("exchange"), HotKeyCounter(exchange)
     batches = filter_hot_keys(
-        map(copy_views, batches), exchange, pipeline.session.get_cursor("exchange"), pipeline.ledger, files
+        map(copy_views, batches), exchange, cursor, pipeline.ledger, files, hot_keys.dropped_row_counts
     )
     report = pipeline.ledger.add_result
     batches = files.count_rows(batches, report) if files else tally_batches(batches, report, measure=tally_row_groups)
-    written = write_exchange(batches, exchange, pipeline.context)
+    written = write_exchange(batches, exchange, pipeline.context, hot_keys)
+    hot_key_rows = hot_keys.get_row_counts(written.row_count)
+    pipeline.context.hot_key_values.update(
+        {key: value for key, value in hot_keys.values.items() if key in hot_key_rows}
+    )
     tallies = files.get_tallies() if files else {}
-    return TaskResult(exchange_file=written.file, histogram=written.histogram, file_tallies=tallies)
+    return TaskResult(
+        exchange_file=written.file, histogram=written.histogram, file_tallies=tallies, hot_key_rows=hot_key_rows or None
+    )
 
 
 def close_ledger(result: TaskResult, pipeline: Pipeline, write_seconds: float) -> TaskResult:

@@ -284,6 +284,8 @@ class Exchange(Record, frozen=True):
     """For the files that become a retained run."""
     key_count: int = ROUTING_KEY_COUNT
     """The buckets divide this many routing keys. Any greater key counts in the last bucket."""
+    key_names: dict[str, str] = {}
+    """For each column that the routing key hashes, its name in the user's SQL."""
 
 
 class PlainSql(Record, frozen=True, tag="plain"):

@@ -12,6 +12,8 @@ from partita.model.table import TableChange
 
 JobState = Literal["pending", "running", "stalled", "committing", "committed", "failed", "cancelled"]
 FINAL_JOB_STATES: frozenset[JobState] = frozenset({"committed", "failed", "cancelled"})
+MIN_HOT_KEY_SHARE = 0.01
+MAX_HOT_KEY_COUNT = 4
 
 
 class SkewAction(Record, frozen=True):
@@ -24,6 +26,19 @@ class SkewAction(Record, frozen=True):
     action: Literal["split_by_key", "divided", "isolated"]
     """isolated: the key cannot be divided, so it has a task of its own that spills to disk."""
     task_count: int
+
+
+class HotKey(Record, frozen=True):
+    """A key with at least MIN_HOT_KEY_SHARE of the rows that a stage routes to a hash exchange."""
+
+    routing_key: int
+    column_names: tuple[str, ...]
+    row_count: int
+    """Over the committed tasks in which the key is hot, so a lower bound."""
+    dropped_row_count: int
+    """Those that the stage did not write, because the consumer would drop them."""
+    value: str | None = None
+    """Only the client of the job's owner sets it. See storage/hot_key_values.py."""
 
 
 class BucketSummary(Record, frozen=True):
@@ -68,6 +83,10 @@ class StageStatus(Record, frozen=True):
     """Wall time, up to the latest start of a task, in which the inputs were complete but no task ran."""
     steps: tuple[StepStatus, ...] = ()
     """Set once a stage of the plan is complete."""
+    hot_keys: tuple[HotKey, ...] = ()
+    """The most frequent first, at most MAX_HOT_KEY_COUNT. Set once the stage is complete."""
+    core_wait_seconds: float | None = None
+    """The part of off_cpu_seconds in which the tasks' main threads were runnable, but had no core."""
 
 
 class LedgerEntry(Record, frozen=True):

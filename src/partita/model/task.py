@@ -246,6 +246,7 @@ class TaskMetrics(Record, frozen=True, omit_defaults=True):
     wall_seconds: float = 0.0
     cpu_seconds: float = 0.0
     function_error_count: int = 0
+    core_wait_seconds: float = 0.0
 
 
 class TaskResult(Record, frozen=True, omit_defaults=True):
@@ -266,3 +267,5 @@ class TaskResult(Record, frozen=True, omit_defaults=True):
     catalog_block: CatalogBlock | None = None
     step_metrics: bytes = b""
     """An array of STEP_METRICS_TYPE, parallel to Stage.steps."""
+    hot_key_rows: dict[int, tuple[int, int]] | None = None
+    """For the most frequent routing keys: their row count, and how many of those the hot key filter dropped."""

@@ -191,7 +191,9 @@ class StageBuilder:
         match shuffle.kind:
             case "hash":
                 routing_key = format_hash_routing_key(key.sql for key in shuffle.keys)
-                return Exchange("hash", columns, routing_key, bucket_count, size_bytes, shuffle.hot_key_filter)
+                exchange = Exchange("hash", columns, routing_key, bucket_count, size_bytes, shuffle.hot_key_filter)
+                key_names = {key.sql: key.name for key in shuffle.keys if key in attributes}
+                return msgspec.structs.replace(exchange, key_names=key_names)
             case "prehashed":
                 return Exchange(
                     "hash", columns, f"CAST({shuffle.keys[0].sql} >> 32 AS UINTEGER)", bucket_count, size_bytes

@@ -24,7 +24,7 @@ from partita.model.plan import InputFile, Plan, PlannedJob
 from partita.model.plan_summary import ListedFile, PlanSummary, SourceSummary
 from partita.storage import layout
 from partita.storage.crash_points import CrashPoint, reach_crash_point
-from partita.storage.interface import Storage, is_present, read_if_present, translate_storage_errors
+from partita.storage.interface import Storage, is_present, list_if_present, read_if_present, translate_storage_errors
 from partita.storage.records import (
     Value,
     create_exclusively,
@@ -155,6 +155,13 @@ class JobStore:
         """Copy committed records into one file, which spares load_saved_work an open for each."""
         name = self._format_name(self.storage.generate_token(), 0, layout.CHECKPOINT_SUFFIX)
         self.storage.write_file(f"{self.job_directory}/{name}", encode_record(records))
+
+    @translate_storage_errors()
+    def count_saved_tasks(self) -> int:
+        """Count the tasks that have a manifest or a split, with one listing."""
+        submission_id = self._get_submission_id()
+        names = (name for name in list_if_present(self.storage, self.job_directory) if submission_id in name)
+        return len({layout.parse_record_name(name)[0] for name in names if name.endswith(layout.TASK_SUFFIX)})
 
     @translate_storage_errors()
     def load_saved_work(self) -> SavedWork:

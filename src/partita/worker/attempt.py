@@ -20,10 +20,11 @@ from partita.model import errors
 from partita.model.assignment import AttemptFailure, FailureKind
 from partita.model.job import TaskManifest, TaskRecord
 from partita.model.plan import Plan
-from partita.model.task import TaskResult
+from partita.model.task import QueryTask, TaskResult
 from partita.sources.defects import append_change_time
 from partita.storage.cleanup import remove_intermediate_files
 from partita.storage.committer import link_output_files
+from partita.storage.hot_key_values import append_hot_key_values
 from partita.storage.job_store import JobStore
 from partita.storage.mount import apply_shared_umask
 from partita.storage.posix import PosixStorage
@@ -88,6 +89,8 @@ class AttemptRunner:
             with contextlib.suppress(errors.StorageUnavailableError):
                 remove_intermediate_files(store, context.allocated_paths)
             raise
+        if isinstance(assignment.task, QueryTask):
+            append_hot_key_values(store, f"stage{assignment.task.stage_index}", context.hot_key_values)
         manifest = TaskManifest(
             attempt.task_id,
             attempt.generation,
@@ -110,7 +113,7 @@ class AttemptRunner:
             raise errors.LocalDiskError(f"cannot create the spill directory: {error}") from error
         _reset_peak_memory()
         call_state.begin_task()
-        self._context = context
+        self._context, initial_wait_seconds = context, _read_core_wait_seconds()
         worker_umask = os.umask(0o077)
         os.umask(worker_umask | plan.sink.umask)
         try:
@@ -123,7 +126,10 @@ class AttemptRunner:
             self._context = None
             os.umask(worker_umask)
         metrics = msgspec.structs.replace(
-            result.metrics, peak_memory_bytes=_read_peak_memory(), function_error_count=call_state.nulled_row_count
+            result.metrics,
+            peak_memory_bytes=_read_peak_memory(),
+            function_error_count=call_state.nulled_row_count,
+            core_wait_seconds=_read_core_wait_seconds() - initial_wait_seconds,
         )
         return msgspec.structs.replace(result, metrics=metrics)
 
@@ -196,6 +202,13 @@ def _make_encodable(text: str) -> str:
     if len(text) > 16_000:
         text = f"{text[:8000]}\n[{len(text) - 16_000} characters omitted]\n{text[-8000:]}"
     return text.encode(errors="backslashreplace").decode()
+
+
+def _read_core_wait_seconds() -> float:
+    """The time that this thread has spent in a run queue. 0 if the kernel lacks CONFIG_SCHED_INFO."""
+    with contextlib.suppress(OSError):
+        return int(Path("/proc/thread-self/schedstat").read_bytes().split()[1]) / 1e9
+    return 0.0
 
 
 def _reset_peak_memory() -> None:

@@ -8,7 +8,7 @@ from partita.cli.watchdog import exit_when_blocked
 from partita.client.discovery import open_storage
 from partita.client.job import JobClient
 from partita.client.overview import ClusterOverview, read_overview
-from partita.model.status import JobStatus
+from partita.model.status import HotKey, JobStatus, StageStatus
 from partita.model.units import format_duration, format_size
 
 
@@ -106,4 +106,22 @@ def _format_job(status: JobStatus) -> str:
     ]
     if step_rows:
         lines += ["", format_table(("STAGE", "ROWS IN", "ROWS OUT", "STEP"), step_rows)]
+    if key_rows := [_format_hot_key(status, stage, key) for stage in status.stages for key in stage.hot_keys]:
+        lines += ["", format_table(("STAGE", "ROWS", "HANDLING", "HOT KEY"), key_rows)]
     return "\n".join(lines)
+
+
+def _format_hot_key(status: JobStatus, stage: StageStatus, key: HotKey) -> tuple[str, ...]:
+    actions = [f"reduced to {key.row_count - key.dropped_row_count:,} before the exchange"] * bool(
+        key.dropped_row_count
+    )
+    actions += [
+        f"divided among {skew.task_count:,} tasks of {other.name}"
+        if skew.action == "divided"
+        else f"isolated in one task of {other.name}"
+        for other in status.stages
+        for skew in (other.buckets.skew_actions if other.buckets else ())
+        if (skew.kind, skew.index) == ("hot_key", key.routing_key)
+    ]
+    value = key.value or f"(hash {key.routing_key:08x}; only the job's owner sees the value)"
+    return stage.name, f"{key.row_count:,}", ", ".join(actions) or "none", f"{', '.join(key.column_names)} = {value}"

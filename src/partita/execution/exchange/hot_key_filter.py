@@ -3,6 +3,7 @@
 Without such keys it costs one sort of the routing keys. Only the key and ordering columns of hot rows enter DuckDB.
 """
 
+from collections import Counter
 from collections.abc import Iterable, Iterator
 
 import numpy as np
@@ -33,6 +34,7 @@ def filter_hot_keys(
     cursor: Cursor,
     ledger: Ledger,
     files: FileRowCounter | None = None,
+    dropped_row_counts: Counter[int] | None = None,
 ) -> Iterator[pa.RecordBatch]:
     """The first column of the batches is the routing key. Their boundaries do not affect the result.
 
@@ -58,6 +60,9 @@ def filter_hot_keys(
         digests = digest_rows(pa.Table.from_batches(segment))
         ledger.settle_rows(tally_digests(digests[row_indexes & _INDEX_MASK]) - tally_digests(digests[winners]))
         is_kept[winners] = True
+        if dropped_row_counts is not None and exchange.key_names:
+            dropped_keys, counts = np.unique(keys[~is_kept], return_counts=True)
+            dropped_row_counts.update(dict(zip(dropped_keys.tolist(), counts.tolist(), strict=True)))
         batch_ends = np.cumsum([batch.num_rows for batch in segment])
         for batch, batch_mask in zip(segment, np.split(is_kept, batch_ends[:-1]), strict=True):
             yield from _keep_rows(batch, batch_mask)

@@ -15,6 +15,7 @@ from partita.execution.arrow.row_sizes import compute_row_sizes
 from partita.execution.context import TaskContext, TaskCounters
 from partita.execution.exchange.format import compute_checksum, encode_block, encode_index
 from partita.execution.exchange.histogram import HistogramBuilder
+from partita.execution.exchange.hot_key_report import HotKeyCounter
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.exchange.sorting import SortedRows, merge_files
 from partita.execution.file_writer import DurableFileWriter
@@ -46,7 +47,9 @@ class WrittenExchange:
         return self.file.row_count if self.file else 0
 
 
-def write_exchange(batches: Iterable[pa.RecordBatch], exchange: Exchange, context: TaskContext) -> WrittenExchange:
+def write_exchange(
+    batches: Iterable[pa.RecordBatch], exchange: Exchange, context: TaskContext, hot_keys: HotKeyCounter | None = None
+) -> WrittenExchange:
     """Sorts and stores batches whose first column is the routing key.
 
     The file's bytes depend only on the sequence of rows, not on the batch boundaries or the memory limit.
@@ -72,14 +75,18 @@ def write_exchange(batches: Iterable[pa.RecordBatch], exchange: Exchange, contex
         if not buffered:
             return WrittenExchange()
         if not runs.files:
-            return write_sorted_rows([SortedRows(buffered)], total_bytes, exchange, context)
+            return write_sorted_rows([SortedRows(buffered)], total_bytes, exchange, context, hot_keys)
         runs.write_run(SortedRows(buffered))
         sorted_rows = runs.merge_runs(batch.schema, budget.sort_bytes // 2, budget.prefetch_bytes)
-        return write_sorted_rows(sorted_rows, total_bytes, exchange, context)
+        return write_sorted_rows(sorted_rows, total_bytes, exchange, context, hot_keys)
 
 
 def write_sorted_rows(
-    sorted_rows: Iterable[SortedRows], total_bytes: int, exchange: Exchange, context: TaskContext
+    sorted_rows: Iterable[SortedRows],
+    total_bytes: int,
+    exchange: Exchange,
+    context: TaskContext,
+    hot_keys: HotKeyCounter | None = None,
 ) -> WrittenExchange:
     """Stores rows that arrive in routing key order. total_bytes, their decoded size, may be an estimate."""
     with ExitStack() as stack:
@@ -95,6 +102,8 @@ def write_sorted_rows(
                 )
             blocks.add_rows(rows)
             histogram.add_rows(rows.keys, rows.row_sizes)
+            if hot_keys is not None:
+                hot_keys.add_rows(rows)
             del rows  # Released before the iterator sorts the next rows.
             release_freed_memory(context.memory_limit_bytes)
         if blocks is None:

@@ -106,7 +106,9 @@ class WorkerPool:
 
     def add_worker(self, worker: Worker) -> None:
         self.workers[worker.worker_id] = worker
-        self.lost_workers.pop(worker.worker_id, None)
+        if previous := self.lost_workers.pop(worker.worker_id, None):
+            worker.committed_attempt_count = previous.committed_attempt_count
+            worker.failed_attempt_count = previous.failed_attempt_count
         self.update_worker(worker)
 
     def remove_worker(self, worker: Worker) -> None:

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from partita.model.job import TaskManifest
 from partita.model.ledger import StepStatus, Tally
 from partita.model.plan import ALL_KEYS, BucketedInput, ExchangeInput, InputFile, KeyRange, StageInput
-from partita.model.status import LedgerEntry
+from partita.model.status import HotKey, LedgerEntry
 from partita.model.task import ExchangeFile, OutputFile, SnapshotTask
 from partita.scheduler.graph.indexes import ExchangeIndex, SourceIndex
 from partita.scheduler.graph.layout import TaskSpec
@@ -46,6 +46,7 @@ class SetResult:
     """In exchange_files, without the masked rows of retained runs."""
     exchange_fingerprint: int | None
     steps: tuple[StepStatus, ...] = ()
+    hot_keys: tuple[HotKey, ...] = ()
     file_tallies: Mapping[int, Tally] = field(default_factory=dict)
     """The sum of TaskResult.file_tallies."""
 

@@ -12,6 +12,7 @@ from partita.model.ledger import Tally
 from partita.model.plan import Plan, ShardedSink, StageInput
 from partita.model.task import OutputFile, merge_geometry_columns
 from partita.scheduler.graph.checks import check_output_schema, check_shards, verify_task_set
+from partita.scheduler.graph.hot_keys import sum_hot_keys
 from partita.scheduler.graph.indexes import ExchangeIndex, SourceIndex
 from partita.scheduler.graph.results import (
     CommittedTask,
@@ -77,6 +78,7 @@ def build_set_result(
         content_digest=compute_content_digest(tasks),
         ledger=ledger,
         steps=steps,
+        hot_keys=sum_hot_keys(results, plan, resolved.plan_index) if resolved.kind == "query" else (),
         exchange_fingerprint=exchange_fingerprint,
         input_row_counts={**input_row_counts, **{entry.relation: entry.read_row_count for entry in ledger}},
         output_row_count=sum(result.output_row_count for result in results),

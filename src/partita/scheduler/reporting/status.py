@@ -73,6 +73,7 @@ def _build_stage_status(task_set: TaskSet, now: float) -> StageStatus:
         state = "running"
     finished_at = statistics.finished_at if state == "complete" else None
     wall_seconds = 0.0 if statistics.started_at is None else (finished_at or now) - statistics.started_at
+    off_cpu_seconds = max(0.0, statistics.metrics.wall_seconds - statistics.metrics.cpu_seconds)
     return StageStatus(
         name=task_set.name,
         kind=task_set.kind,
@@ -92,7 +93,9 @@ def _build_stage_status(task_set: TaskSet, now: float) -> StageStatus:
         input_row_count=statistics.input_row_count,
         output_row_count=statistics.output_row_count,
         buckets=task_set.buckets,
-        off_cpu_seconds=max(0.0, statistics.metrics.wall_seconds - statistics.metrics.cpu_seconds),
+        off_cpu_seconds=off_cpu_seconds,
+        core_wait_seconds=min(statistics.metrics.core_wait_seconds, off_cpu_seconds),
         slot_wait_seconds=statistics.slot_wait_seconds,
         steps=task_set.result.steps if task_set.result else (),
+        hot_keys=task_set.result.hot_keys if task_set.result else (),
     )
