@@ -69,7 +69,10 @@ A fork copies state that `exec` would discard, so each kind was examined:
 | SIGKILL of the command | The workers exit, and a repeated run recovers every committed task. |
 | Equal command lines | `partita cluster` identified a worker by process id and command line, which executors now share. It also requires a session leader. |
 
-`tests/control/test_spawn.py` compares a forked child with a new interpreter.
+**Later removed: every child is a new interpreter again.** The fork ran whole nodes inside `Popen`'s `preexec_fn`, and each
+row above was a rule for maintainers to remember. A local run that copies 1,000 rows took 1.70 s (1.56 to 2.10) with it and
+1.71 s (1.63 to 2.12) without, in nine alternating runs at a load average near 60 on 32 cores. That spread would hide a
+cost of 0.1 s. The other two parts of 0bbcd8c stay.
 
 ## What remains
 

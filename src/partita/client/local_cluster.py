@@ -41,14 +41,13 @@ def format_log_tail(descriptor: int) -> str:
 class LocalCluster:
     """A node reads the storage directory from its standard input, and exits when that pipe closes."""
 
-    def __init__(self, size: ClusterSize, *, may_skip_exec: bool = False) -> None:
-        """may_skip_exec is that of start_module."""
+    def __init__(self, size: ClusterSize) -> None:
         self.size = size
         self._storage_directory: str | None = None
         self._restart_count = 0
         # Workers come first, because their executors take the longest to start.
-        self._nodes = [_Node("worker", size.format_worker_arguments(), may_skip_exec) for _ in range(size.worker_count)]
-        self._nodes.append(_Node("driver", ["--listen", "127.0.0.1:0"], may_skip_exec))
+        self._nodes = [_Node("worker", size.format_worker_arguments()) for _ in range(size.worker_count)]
+        self._nodes.append(_Node("driver", ["--listen", "127.0.0.1:0"]))
 
     def __enter__(self) -> Self:
         return self
@@ -86,7 +85,7 @@ class LocalCluster:
 
 
 class _Node:
-    def __init__(self, role: str, arguments: Sequence[str], may_skip_exec: bool = False) -> None:
+    def __init__(self, role: str, arguments: Sequence[str]) -> None:
         self.role = role
         self.arguments = arguments
         self.log = tempfile.TemporaryFile()  # noqa: SIM115
@@ -95,7 +94,6 @@ class _Node:
             f"partita.{role}",
             ["--storage", "-", *arguments],
             {"OPENBLAS_NUM_THREADS": "1"},
-            may_skip_exec=may_skip_exec,
             stdin=subprocess.PIPE,
             stdout=self.log,
             stderr=self.log,

@@ -44,6 +44,5 @@ class ExecutorLauncher:
                 "partita.worker.fork_server",
                 self._arguments,
                 _EXECUTOR_ENVIRONMENT,
-                may_skip_exec=True,
                 stdin=server_socket.fileno(),
             )

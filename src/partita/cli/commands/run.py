@@ -58,7 +58,7 @@ def run_command(arguments: argparse.Namespace) -> ExitCode:
     if arguments.detach:
         raise UsageError("--detach needs a cluster that keeps running. Use `partita cluster start` and --storage.")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    with LocalCluster(options.get_cluster_size(arguments), may_skip_exec=True) as cluster:
+    with LocalCluster(options.get_cluster_size(arguments)) as cluster:
         return _run_on_local_cluster(cluster, arguments)
 
 
