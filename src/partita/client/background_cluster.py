@@ -38,6 +38,8 @@ class BackgroundCluster:
     def __init__(self, storage: PosixStorage) -> None:
         self._storage = storage
         self.node_directory = Path(storage.directory) / f"nodes-{socket.gethostname()}"
+        self.options_path = self.node_directory / "start-options"
+        """The options of the latest start, until the cluster is stopped."""
 
     def start(self, size: ClusterSize, driver_arguments: Sequence[str]) -> ClusterStatus:
         """Starts the nodes that are not running, and waits until the driver has all workers."""
@@ -68,6 +70,7 @@ class BackgroundCluster:
             raise UsageError(f"process {error.pid} belongs to another user, who must stop the cluster") from error
         for path in self.node_directory.glob("*.json"):
             path.unlink()
+        self.options_path.unlink(missing_ok=True)
         return len(processes)
 
     def find_processes(self) -> dict[str, psutil.Process]:

@@ -76,6 +76,12 @@ class JobClient:
         self.store.read_spec()  # An unmounted storage directory has an empty history too.
         return replace(self._build_empty_status(history.job_state), stall_reason=self._driver_error)
 
+    def add_saved_task_count(self, status: JobStatus) -> JobStatus:
+        """For an unfinished job that no driver has loaded. task_count stays 0, because it is unknown."""
+        if status.task_count or status.state in FINAL_JOB_STATES:
+            return status
+        return replace(status, committed_task_count=self.store.count_saved_tasks())
+
     def wait(
         self,
         on_status: Callable[[JobStatus], None] = lambda status: None,

@@ -43,7 +43,7 @@ def read_overview(storage: PosixStorage, finished_job_limit: int | None) -> Clus
 
     def read_status(spec: JobSpec) -> JobStatus:
         with closing(JobClient(storage, spec)) as job:
-            return job.read_recorded_status(live_statuses.get(spec.job_id))
+            return job.add_saved_task_count(job.read_recorded_status(live_statuses.get(spec.job_id)))
 
     specs = sorted(filter(None, storage.run_parallel(read_spec, list_job_ids(storage))), key=lambda s: s.submitted_at)
     if finished_job_limit is not None:

@@ -1,7 +1,9 @@
 """`partita cluster start|stop`."""
 
 import argparse
+import json
 import socket
+from contextlib import suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -11,9 +13,13 @@ from partita.client.background_cluster import BackgroundCluster
 from partita.client.discovery import open_storage
 from partita.storage.mount import initialize_storage
 
+_SAVED_OPTION_NAMES = ("workers", "slots", "task_memory", "web", "state_limit")
+
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("action", choices=("start", "stop"), help="start also replaces nodes that have exited")
+    parser.add_argument(
+        "action", choices=("start", "stop"), help="start also replaces exited nodes, with their options"
+    )
     options.add_storage_option(parser)
     options.add_json_option(parser)
     parser.add_argument(
@@ -33,10 +39,13 @@ def run_command(arguments: argparse.Namespace) -> None:
         text = f"stopped {process_count} processes. Unfinished jobs continue when a cluster starts again."
     else:
         cluster = BackgroundCluster(initialize_storage(arguments.storage))
+        _restore_options(cluster.options_path, arguments)
         port_path = cluster.node_directory / "web-port"
         web_address = arguments.web or f"127.0.0.1:{_choose_web_port(port_path)}"
         limit_arguments = [] if arguments.state_limit is None else ["--state-limit", str(arguments.state_limit)]
         status = cluster.start(options.get_cluster_size(arguments), ["--web", web_address, *limit_arguments])
+        cluster.options_path.unlink(missing_ok=True)  # Another user may own it.
+        cluster.options_path.write_text(json.dumps({name: getattr(arguments, name) for name in _SAVED_OPTION_NAMES}))
         process_ids = {name: process.pid for name, process in cluster.find_processes().items()}
         result = {"process_ids": process_ids, "web_url": status.driver.web_url}
         slot_count = sum(worker.slot_count for worker in status.workers)
@@ -46,6 +55,15 @@ def run_command(arguments: argparse.Namespace) -> None:
             port_path.write_text(str(urlsplit(status.driver.web_url).port))
             text += f"\nweb UI: {status.driver.web_url}"
     print_result(format_json(result) if arguments.json else text)
+
+
+def _restore_options(options_path: Path, arguments: argparse.Namespace) -> None:
+    """Sets each option that arguments lacks to its value in options_path."""
+    with suppress(OSError, json.JSONDecodeError):
+        saved_options = json.loads(options_path.read_text())
+        for name in _SAVED_OPTION_NAMES:
+            if getattr(arguments, name) is None:
+                setattr(arguments, name, saved_options.get(name))
 
 
 def _choose_web_port(port_path: Path) -> int:

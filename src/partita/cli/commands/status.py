@@ -24,7 +24,8 @@ def run_command(arguments: argparse.Namespace) -> None:
         overview = read_overview(storage, None if arguments.all else 20)
         print_result(format_json(overview) if arguments.json else _format_overview(overview))
     else:
-        status = JobClient.open(storage, arguments.job_id).get_status()
+        job = JobClient.open(storage, arguments.job_id)
+        status = job.add_saved_task_count(job.get_status())
         print_result(format_json(status) if arguments.json else _format_job(status))
 
 
@@ -52,7 +53,7 @@ def _format_overview(overview: ClusterOverview) -> str:
         (
             job.job_id,
             job.state,
-            f"{job.committed_task_count:,}/{job.task_count:,}",
+            f"{job.committed_task_count:,}/" + (f"{job.task_count:,}" if job.task_count else "?"),
             format_time(job.started_at),
             format_duration(job.wall_seconds),
             job.output_path,
@@ -79,6 +80,9 @@ def _format_job(status: JobStatus) -> str:
         "bytes": f"{format_size(status.input_bytes)} in, {format_size(status.shuffle_bytes)} shuffled, "
         f"{format_size(status.output_bytes)} out",
     }
+    if not status.task_count:  # No driver has reported on the job.
+        saved_tasks = status.committed_task_count and f"{status.committed_task_count:,} saved on storage"
+        fields |= {"time": None, "tasks": saved_tasks, "attempts": None, "bytes": None}
     lines = [f"{name + ':':<11}{value}" for name, value in fields.items() if value]
     rows = [
         (
