@@ -210,6 +210,19 @@ def test_run_of_many_files_is_merged_in_levels(corpus):
     assert (corpus.count_reused_files(), len(corpus.list_runs())) == (18, 1)
 
 
+def test_new_files_are_merged_before_the_compaction_of_a_larger_run(corpus, monkeypatch):
+    monkeypatch.setattr("partita.scheduler.planning._AWAITED_MERGE_OPEN_FACTOR", 0)
+    sizes = {"min_task_bytes": 50, "tail_task_bytes": 100, "max_task_bytes": 100}
+    corpus.cluster.config = SchedulerConfig(**sizes, max_unmerged_run_file_count=0)
+    corpus.run_query()
+    for name in "mn":
+        (corpus.directory / f"pages/{name}.parquet").unlink()
+    corpus.write_pages("pages/a", 15)
+    input_names = {stage.name: set(stage.input_names) for stage in corpus.run_query().stages}
+    assert input_names["stage0-run"] == {"stage0-ranges", "stage0-compacted"}
+    assert (corpus.count_reused_files(), len(corpus.list_runs())) == (3, 1)
+
+
 def test_state_is_private_limited_and_collected(corpus):
     corpus.run_query()
     assert corpus.state_directory.stat().st_mode & 0o077 == 0

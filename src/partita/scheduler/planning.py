@@ -18,6 +18,7 @@ from partita.scheduler.graph.topology import PreparedLayout, prepare_layout
 from partita.scheduler.recovery.storage_requests import StorageRequests
 from partita.scheduler.sizing.compaction import plan_compaction_tasks
 from partita.scheduler.sizing.stage_planner import StagePlanner
+from partita.storage.state.selection import SelectedRun
 
 _AWAITED_MERGE_OPEN_FACTOR = 20
 
@@ -74,18 +75,22 @@ class TaskPlanner:
 
     def _commit_layout(self, task_set: TaskSet, layout: StageLayout) -> None:
         if stage := self._graph.find_retained_stage(task_set):
-            layout = replace(layout, run_merge=self._choose_run_merge(len(layout.tasks), bool(stage.compacted_sets)))
+            assert stage.selection is not None
+            compacted_runs = [run for run in stage.selection.runs if run.is_compacted]
+            layout = replace(layout, run_merge=self._choose_run_merge(len(layout.tasks), compacted_runs))
         command = CommitLayout(self._spec.job_id, task_set.name, task_set.next_layout_name, layout)
         self._requests.issue(command, self._context.now)
 
-    def _choose_run_merge(self, file_count: int, has_compacted_runs: bool) -> RunMerge:
+    def _choose_run_merge(self, file_count: int, compacted_runs: list[SelectedRun]) -> RunMerge:
         """Consumers wait for the merge only if they would otherwise need a merge level of their own."""
         config = self._context.config
-        if file_count <= config.max_unmerged_run_file_count and not has_compacted_runs:
+        if file_count <= config.max_unmerged_run_file_count and not compacted_runs:
             return "none"
         open_count = file_count * max(file_count, self.slot_count)
-        is_awaited = open_count > _AWAITED_MERGE_OPEN_FACTOR * config.min_merge_open_count
-        return "before_consumers" if is_awaited else "beside_consumers"
+        if open_count <= _AWAITED_MERGE_OPEN_FACTOR * config.min_merge_open_count:
+            return "beside_consumers"
+        compacted_file_count = sum(len(run.exchange_files) for run in compacted_runs)
+        return "twice_before_consumers" if compacted_file_count > file_count else "before_consumers"
 
     def _apply_layout(self, layout: PreparedLayout) -> None:
         layout.tasks.task_set.is_being_planned = False

@@ -49,7 +49,7 @@ def _should_wait(run: JobRun, stage: RetainedStage, earlier_runs: Sequence[JobRu
 
 
 def _is_advancing(run: JobRun, stage: RetainedStage, context: SchedulerContext) -> bool:
-    statistics = stage.snapshot_set.statistics, stage.scan_set.statistics, stage.final_set.statistics
+    statistics = [item.statistics for item in (stage.snapshot_set, stage.scan_set, *stage.merge_sets)]
     is_running = any(item.running_task_count for item in statistics) or stage.scan_set.is_complete
     timeout_seconds = 2 * context.config.max_task_seconds if is_running else _IDLE_TIMEOUT_SECONDS
     advanced_at = max(run.started_at, stage.requested_at, *(item.finished_at or 0.0 for item in statistics))

@@ -97,7 +97,8 @@ class JobGraph:
             elif selection := find_latest_selection(saved_work, task_set.name):
                 self.apply_selection(stage, selection)
                 self._apply_saved_layouts(task_set, saved_work)
-                self._apply_saved_layouts(stage.final_set, saved_work)
+                for merge_set in stage.merge_sets:
+                    self._apply_saved_layouts(merge_set, saved_work)
         for task_set in self.task_sets:
             task_set.drop_finished_tasks_from_queue()
 
@@ -125,7 +126,7 @@ class JobGraph:
             self.add_tasks(batch)
         stage_set.buckets = layout.buckets
         if (stage := self.find_retained_stage(stage_set)) and layout.run_merge != "none":
-            self._add_sets([topology.insert_run_set(stage, self.plan, layout.run_merge)])
+            self._add_sets(topology.insert_run_sets(stage, self.plan, layout.run_merge))
         self._changed_sets += (task_set for task_set in self.task_sets if stage_set in task_set.awaited_sets)
         self.add_tasks(layout.tasks)
 

@@ -10,8 +10,11 @@ from partita.model.record import Record
 from partita.model.status import BucketSummary
 
 _KEY_RANGE_PATTERN = re.compile(r"-[0-9a-f]{8}-")
-RunMerge = Literal["none", "before_consumers", "beside_consumers"]
-"""When further tasks merge the files of a retained stage and its compacted runs into one run."""
+RunMerge = Literal["none", "before_consumers", "twice_before_consumers", "beside_consumers"]
+"""When further tasks merge the files of a retained stage and its compacted runs into one run.
+
+twice_before_consumers first merges the stage's own files, so that each task of the compaction opens few of them.
+"""
 
 
 class TaskSpec(Record, frozen=True, array_like=True, omit_defaults=True):

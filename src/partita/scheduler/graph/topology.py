@@ -38,6 +38,8 @@ class RetainedStage:
     retained_sets: list[TaskSet] = field(default_factory=list)
     compacted_sets: list[TaskSet] = field(default_factory=list)
     """The one of retained_sets that final_set reads, if any."""
+    merge_sets: list[TaskSet] = field(default_factory=list)
+    """The sets after scan_set, up to final_set, that have a layout of their own."""
     file_sizes: dict[str, int] = field(default_factory=dict)
     """Of the selection's files, by path."""
     lost_paths: set[str] = field(default_factory=set)
@@ -141,30 +143,40 @@ def insert_retained_sets(stage: RetainedStage, selection: RunSelection) -> list[
     return retained_sets
 
 
-def insert_run_set(stage: RetainedStage, plan: Plan, run_merge: RunMerge) -> TaskSet:
-    """Its tasks are planned like those of a stage, once the sizes of the scan tasks' files are known."""
+def insert_run_sets(stage: RetainedStage, plan: Plan, run_merge: RunMerge) -> list[TaskSet]:
+    """Their tasks are planned like those of a stage, once the sizes of their input files are known."""
     scan_set, producers = stage.scan_set, [stage.scan_set, *stage.compacted_sets]
     exchange_index = plan.stages[scan_set.plan_index].output_exchange_index
     assert exchange_index is not None
-    run_set = stage.final_set = TaskSet(
-        f"{scan_set.name}-run",
-        "merge",
-        exchange_index,
-        f"Merge the files of exchange {exchange_index} into a retained run",
-        (1, scan_set.plan_index, 4),
-        [SetInput(ExchangeInput("rows", exchange_index, is_divisible=True), None, producers)],
-        layout_generation=scan_set.layout_generation,
-        file_state="retained",
-    )
+
+    def add_merge_set(suffix: str, target: str, order: tuple[int, ...], file_sets: list[TaskSet]) -> TaskSet:
+        merge_set = TaskSet(
+            f"{scan_set.name}-{suffix}",
+            "merge",
+            exchange_index,
+            f"Merge the files of exchange {exchange_index} into {target}",
+            (1, scan_set.plan_index, *order),
+            [SetInput(ExchangeInput("rows", exchange_index, is_divisible=True), None, file_sets)],
+            layout_generation=scan_set.layout_generation,
+            file_state="retained",
+        )
+        stage.merge_sets.append(merge_set)
+        return merge_set
+
+    if run_merge == "twice_before_consumers":
+        producers[0] = add_merge_set("ranges", "disjoint key ranges", (2, 3), [scan_set])
+        _replace_producers([scan_set], producers[:1])
+        scan_set.consumer_sets = producers[:1]
+    run_set = stage.final_set = add_merge_set("run", "a retained run", (4,), producers)
     scan_set.writes_run, run_set.writes_run = False, True
-    if run_merge == "before_consumers":
+    if run_merge != "beside_consumers":
         _replace_producers(producers, [run_set])
     else:
         run_set.awaited_sets = scan_set.consumer_sets
         run_set.order = (1, max(item.order[1] for item in scan_set.consumer_sets), 5, scan_set.plan_index, 1)
     for producer in producers:
         producer.consumer_sets = [*run_set.awaited_sets, run_set]
-    return run_set
+    return stage.merge_sets
 
 
 def _replace_producers(old_sets: list[TaskSet], new_sets: list[TaskSet]) -> None:
