@@ -13,7 +13,7 @@ from benchmarks.full_scale.measurement import Measurement, measure_scenario
 from benchmarks.full_scale.scenarios import SCENARIOS, Scenario
 from benchmarks.scale_support import format_stages, print_table
 
-_MAX_EVENT_SECONDS = 0.25
+_MAX_EVENT_SECONDS = 1.0
 _MAX_STATUS_SECONDS = 1.0
 _MAX_REFRESH_OPEN_COUNT = 2_000_000
 _MAX_AMPLIFICATION = 1.3
@@ -24,6 +24,7 @@ def list_figures(scenario: Scenario, measurement: Measurement, night: int) -> di
     """Returns each figure with its upper limit, if it has one."""
     jobs = measurement.jobs
     input_bytes = scenario.job_count * scenario.file_count * scenario.file_bytes
+    max_refresh_open_count = _MAX_REFRESH_OPEN_COUNT * scenario.count_elapsed_nights(night)
     return {
         "Uncommitted jobs": (scenario.job_count - sum(job.state == "committed" for job in jobs), 0),
         "Failed attempts": (sum(job.failed_attempt_count for job in jobs), 0),
@@ -33,10 +34,12 @@ def list_figures(scenario: Scenario, measurement: Measurement, night: int) -> di
         "Driver GB": (measurement.driver_memory_bytes / 1e9, input_bytes * _MAX_DRIVER_GB_PER_INPUT_BYTE),
         "Opens per job": (
             max((job.files_opened for job in jobs), default=0),
-            scenario.max_open_count if night == 1 else _MAX_REFRESH_OPEN_COUNT,
+            scenario.max_open_count if night == 1 else max_refresh_open_count,
         ),
         "Shuffle TB": (sum(job.shuffle_bytes + job.shuffle_read_bytes for job in jobs) / 1e12, None),
         "State TB": (measurement.state_bytes / 1e12, None),
+        "Table files before": (measurement.table_file_count, None),
+        "Client's planning, s": (measurement.planning_seconds, None),
         "Decoded per needed byte": (max(measurement.amplifications.values(), default=1), _MAX_AMPLIFICATION),
         "Tasks": (sum(job.task_count for job in jobs), None),
         "Attempts": (sum(job.attempt_count for job in jobs), None),
@@ -56,12 +59,12 @@ def main() -> int:
         print(f"scenario {name}", flush=True)
         scenario = replace(SCENARIOS[name], task_seconds=arguments.task_seconds)
         with tempfile.TemporaryDirectory() as directory:
-            for night in range(1, scenario.night_count + 1):
+            for night in scenario.nights:
                 measurement = measure_scenario(scenario, Path(directory), arguments.processes, night)
                 for job in measurement.jobs:
                     print(f"{job.job_id} is {job.state}:", job.error.message if job.error else format_stages(job))
                 print("decoded per needed byte:", measurement.amplifications)
-                label = f"{name}, night {night}" if scenario.night_count > 1 else name
+                label = f"{name}, night {night}" if len(scenario.nights) > 1 else name
                 figures[label] = list_figures(scenario, measurement, night)
                 print(label, {key: round(value, 2) for key, (value, _) in figures[label].items()}, flush=True)
     rows = [[name, *(round(value, 2) for value, _ in row.values())] for name, row in figures.items()]

@@ -27,7 +27,7 @@ _DRIVER_ARGUMENTS = ("--state-limit", "100TB")
 _TRIM_SECONDS = 5.0
 """The driver removes superseded runs after the job has ended."""
 _PRINT_SECONDS = 10.0
-_TIMEOUT_SECONDS_PER_JOB = 900.0
+_TIMEOUT_SECONDS_PER_JOB = 1800.0
 
 
 class Measurement(NamedTuple):
@@ -40,6 +40,8 @@ class Measurement(NamedTuple):
     driver_cpu_seconds: float
     amplifications: dict[str, float]
     state_bytes: int
+    table_file_count: int
+    planning_seconds: float
 
 
 def measure_scenario(scenario: Scenario, directory: Path, process_count: int, night: int = 1) -> Measurement:
@@ -53,17 +55,20 @@ def measure_scenario(scenario: Scenario, directory: Path, process_count: int, ni
         state_directory = (directory / STATE_DIRECTORY).rename(cluster.storage.resolve_path(STATE_DIRECTORY))
         stack.callback(state_directory.rename, directory / STATE_DIRECTORY)
         stack.enter_context(cluster)
-        cluster.python_command = [sys.executable, timed_driver.__file__]
+        cluster.python_command = [sys.executable, timed_driver.__file__, str(scenario.time_scale)]
         cluster.start_driver(*_DRIVER_ARGUMENTS).wait_for_log("became the active driver")
         cluster.start_driver(*_DRIVER_ARGUMENTS).wait_for_log("standing by")
+        started_at = time.monotonic()
         jobs = [
             plan_scaled_job(scenario, directory / "sample", f"job{index}", night) for index in range(scenario.job_count)
         ]
+        planning_seconds = time.monotonic() - started_at
+        table_file_count = sum(source.file_count for source in jobs[0][1].plan.sources if source.format == "table")
         sampler = ReadSampler(jobs[0][1].plan, scenario.task_memory_bytes, cluster.directory)
         job_directory = Path(cluster.storage.resolve_path(get_job_directory(jobs[0][0].job_id)))
         for index in range(process_count):
             worker_indexes = range(index, scenario.worker_count, process_count)
-            model = build_result_model(jobs[0][1].plan, scenario, night, job_directory)
+            model = build_result_model(jobs[0][1], scenario, night, job_directory)
             arguments = (cluster.storage.directory, model, sampler, scenario, worker_indexes)
             process = multiprocessing.get_context("spawn").Process(target=run_workers, args=arguments)
             process.start()
@@ -73,7 +78,7 @@ def measure_scenario(scenario: Scenario, directory: Path, process_count: int, ni
         while jobs:
             submit_job(cluster.storage, *jobs.pop())
         statuses, max_status_seconds = _poll_status(cluster, scenario)
-        time.sleep(_TRIM_SECONDS * (scenario.night_count > 1))
+        time.sleep(_TRIM_SECONDS * (len(scenario.nights) > 1))
         delays = [entry["seconds"] for node in cluster.drivers for entry in node.read_log(timed_driver.DELAY_MESSAGE)]
         live_drivers = cluster.drivers[scenario.kills_driver :]
         return Measurement(
@@ -86,6 +91,8 @@ def measure_scenario(scenario: Scenario, directory: Path, process_count: int, ni
             sum(sum(psutil.Process(node.process.pid).cpu_times()[:2]) for node in live_drivers),
             measure_amplification(cluster.directory),
             sum(entry.size_bytes for entry in StateStore(cluster.storage).list_entries()),
+            table_file_count,
+            planning_seconds,
         )
 
 

@@ -24,6 +24,7 @@ from partita.model.task import (
     QueryTask,
     RowGroups,
     SnapshotTask,
+    Task,
     TaskMetrics,
     TaskResult,
 )
@@ -69,6 +70,15 @@ class ResultModel:
             return TaskResult(TaskMetrics(files_opened=len(task.output_files)), {}, row_count, output_files=files)
         return self._build_query_result(task, attempt_id)
 
+    def compute_duration(self, task: Task) -> float:
+        scenario = self._scenario
+        is_fetch = isinstance(task, QueryTask) and self._plan.stages[task.stage_index].writes_output
+        if scenario.fetch_stage_seconds is None or not is_fetch:
+            return scenario.task_seconds
+        count = sum(s.row_group_end - s.row_group_start for splits in task.file_splits.values() for s in splits)
+        share = count / (scenario.file_count * scenario.row_groups_per_file)
+        return share * scenario.worker_count * scenario.slot_count * scenario.fetch_stage_seconds / scenario.time_scale
+
     def _count_live_rows(self, files: tuple[ExchangeFile, ...], key_range: KeyRange) -> int:
         for file in files:
             if file.position_map and file.path not in self._live_row_counts:
@@ -91,6 +101,9 @@ class ResultModel:
 
     def _count_output_rows(self, task: QueryTask, input_counts: list[int]) -> int:
         return int(input_counts[0] * (_SURVIVOR_SHARE if len(input_counts) > 1 else 1))
+
+    def _count_min_output_files(self, row_count: int) -> int:
+        return 1
 
     def _count_selected_rows(self, task: QueryTask, input_counts: dict[str, int], row_count: int) -> int:
         return 0
@@ -130,7 +143,8 @@ class ResultModel:
         metrics = replace(metrics, files_opened=metrics.files_opened + open_count)
         if (index := stage.output_exchange_index) is None:
             layout = self._plan.sink.table.row_layout if isinstance(self._plan.sink, TableSink) else None
-            files = build_output_files(attempt_id, row_count, task.key_range, layout.file_tag if layout else "")
+            tag, min_file_count = layout.file_tag if layout else "", self._count_min_output_files(row_count)
+            files = build_output_files(attempt_id, row_count, task.key_range, tag, min_file_count)
             return TaskResult(metrics, input_counts, row_count, output_files=files)
         file = self._build_exchange_file(index, attempt_id, row_count, ALL_KEYS)
         start, end = file.key_range.start, file.key_range.end
@@ -188,8 +202,10 @@ def count_rows(files: Sequence[ExchangeFile], key_range: KeyRange) -> int:
     return row_count
 
 
-def build_output_files(attempt_id: str, row_count: int, key_range: KeyRange, tag: str = "") -> tuple[OutputFile, ...]:
-    file_count = max(math.ceil(row_count * _OUTPUT_ROW_BYTES / _MAX_OUTPUT_FILE_BYTES), 1)
+def build_output_files(
+    attempt_id: str, row_count: int, key_range: KeyRange, tag: str = "", min_file_count: int = 1
+) -> tuple[OutputFile, ...]:
+    file_count = max(math.ceil(row_count * _OUTPUT_ROW_BYTES / _MAX_OUTPUT_FILE_BYTES), min_file_count)
     row_counts = [(row_count + index) // file_count for index in range(file_count)]
     return tuple(
         OutputFile(

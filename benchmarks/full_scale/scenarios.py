@@ -39,10 +39,17 @@ class Scenario:
     task_memory_bytes: int = 3276 << 20
     task_seconds: float = 4.0
     """Real tasks take about a minute, so the driver gets 15 times its real load."""
-    night_count: int = 1
-    """Of jobs with one output path, which share the retained state."""
+    fetch_stage_seconds: float | None = None
+    """If set, a fetch task lasts in proportion to its row groups, so that the stage takes this long in real time."""
+    time_scale: float = 1.0
+    """Divides fetch_stage_seconds, and the durations from which the scheduler splits tasks."""
+    nights: tuple[int, ...] = (1,)
+    """Each has a job with the same output path and retained state. It applies the changes of omitted nights too."""
     new_file_count: int = 12_000
     """Each night adds this many files, and drops as many of the oldest."""
+
+    def count_elapsed_nights(self, night: int) -> int:
+        return night - (0, *self.nights)[self.nights.index(night)]
 
 
 _KEYS = Scenario(max_open_count=15_000_000)
@@ -57,10 +64,11 @@ SCENARIOS = {
         for name, scenario in _PLANS.items()
     },
     "row-groups": replace(_KEYS, row_groups_per_file=167),
+    "disk-bound": replace(_KEYS, fetch_stage_seconds=11_900, time_scale=15),
     "killed-driver": replace(_KEYS, kills_driver=True),
     "five-jobs": replace(_KEYS, job_count=5),
-    "refresh": replace(_TABLE, night_count=2),
-    "30-nights": replace(_TABLE, night_count=30),
+    "refresh": replace(_TABLE, nights=(1, 2)),
+    "night-30": replace(_TABLE, nights=(1, 2, 14, 20, *range(24, 31))),
     "500-tb": Scenario(file_count=1_000_000, file_bytes=500_000_000),
 }
 
@@ -96,7 +104,7 @@ def plan_scaled_job(
     script = script.replace("{output}", str(sample_directory.with_name(f"output-{job_id}")))
     settings = msgspec.structs.replace(scenario.settings, shuffle_compression="zstd")
     planned_job = plan_job(
-        parse_script(script), settings, resolve_scaled_source, has_state_directory=scenario.night_count > 1
+        parse_script(script), settings, resolve_scaled_source, has_state_directory=len(scenario.nights) > 1
     )
     stages = tuple(
         msgspec.structs.replace(stage, steps=() if stage.writes_output else _STEPS) for stage in planned_job.plan.stages

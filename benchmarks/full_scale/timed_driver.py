@@ -10,6 +10,10 @@ import sys
 import time
 from unittest import mock
 
+from msgspec.structs import replace
+
+from partita.scheduler import config, resizing
+
 DELAY_MESSAGE = "event loop delayed"
 _TICK_SECONDS = 0.01
 
@@ -30,8 +34,15 @@ async def _run_with_monitor(coroutine) -> None:
     monitor.cancel()
 
 
+def _scale_split_durations(time_scale: float) -> None:
+    build_config, max_seconds = config.build_config, config.SchedulerConfig().max_task_seconds / time_scale
+    config.build_config = lambda *args, **kwargs: replace(build_config(*args, **kwargs), max_task_seconds=max_seconds)
+    resizing._MIN_OBSERVATION_SECONDS /= time_scale
+
+
 if __name__ == "__main__":
-    _, _, *sys.argv = sys.argv
+    _, time_scale, _, *sys.argv = sys.argv
+    _scale_split_durations(float(time_scale))
     with mock.patch(
         "asyncio.Runner.run", lambda self, main, run=asyncio.Runner.run: run(self, _run_with_monitor(main))
     ):

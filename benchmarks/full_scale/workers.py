@@ -35,17 +35,10 @@ class _RunningAttempt(NamedTuple):
 class SyntheticPool:
     """Has the interface of ExecutorPool."""
 
-    def __init__(
-        self,
-        model: ResultModel,
-        sampler: ReadSampler,
-        task_seconds: float,
-        report_attempt: Callable[[AttemptReport], None],
-    ):
+    def __init__(self, model: ResultModel, sampler: ReadSampler, report_attempt: Callable[[AttemptReport], None]):
         self.blocked_reads = BlockedReads()
         self._model = model
         self._sampler = sampler
-        self._task_seconds = task_seconds
         self._report_attempt = report_attempt
         self._running: dict[str, _RunningAttempt] = {}
 
@@ -67,7 +60,7 @@ class SyntheticPool:
 
     def start_attempt(self, storage_directory: str, worker_id: str, assignment: Assignment) -> None:
         self._sampler.record_reads(assignment)
-        seconds = self._task_seconds * random.uniform(0.7, 1.3)
+        seconds = self._model.compute_duration(assignment.task) * random.uniform(0.7, 1.3)
         arguments = (storage_directory, worker_id, assignment)
         timer = asyncio.get_running_loop().call_later(seconds, self._finish_attempt, *arguments)
         self._running[assignment.attempt.attempt_id] = _RunningAttempt(assignment.attempt, timer, seconds)
@@ -125,7 +118,7 @@ def run_workers(
     def create_supervisor(index: int) -> supervisor.Supervisor:
         with mock.patch.multiple(
             supervisor,
-            ExecutorPool=lambda *arguments: SyntheticPool(model, sampler, scenario.task_seconds, arguments[-1]),
+            ExecutorPool=lambda *arguments: SyntheticPool(model, sampler, arguments[-1]),
             generate_node_id=lambda: f"compute{index:03}.example.org-4242-0a1b",
         ):
             return supervisor.Supervisor(None, storage_directory, scenario.slot_count, scenario.task_memory_bytes)
