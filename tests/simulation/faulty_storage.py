@@ -146,7 +146,7 @@ class FaultyStorage:
         items: Sequence[Item],
         *,
         may_block: bool = False,
-        is_cheap: bool = False,
+        is_latency_bound: bool = False,
     ) -> list[Result]:
         indexes = self._kernel.random.sample(range(len(items)), len(items))
         results = {index: function(items[index]) for index in indexes}

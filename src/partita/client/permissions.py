@@ -45,7 +45,7 @@ def check_permissions(storage: PosixStorage, planned_job: PlannedJob) -> Credent
         sample = paths[:: len(paths) // _SAMPLE_FILE_COUNT]
         if all(storage.run_concurrently(*(partial(_is_readable_by_mode, access, path) for path in sample))):
             return user
-    storage.run_parallel(_check_readable, paths, is_cheap=True)
+    storage.run_parallel(_check_readable, paths, is_latency_bound=True)
     return None
 
 

@@ -25,7 +25,7 @@ from partita.ir.widths import MIN_ELEMENT_WIDTH
 
 def make_repeatable(operator: Operator, context: PlanContext) -> Operator:
     """Returns an operator with the same attributes whose copies return the same rows."""
-    return operator if is_cheap(operator) else share_operator(operator, context)
+    return operator if should_recompute(operator) else share_operator(operator, context)
 
 
 def share_operator(operator: Operator, context: PlanContext) -> SharedScan:
@@ -34,7 +34,7 @@ def share_operator(operator: Operator, context: PlanContext) -> SharedScan:
     return SharedScan(operator.attributes, shared_id, operator.attributes)
 
 
-def is_cheap(operator: Operator) -> bool:
+def should_recompute(operator: Operator) -> bool:
     """Whether running operator again is deterministic, and cheaper than writing its result and reading it back."""
     return not skips_invalid_rows(operator) and all(
         (isinstance(node, Scan | SharedScan | Constant | DomainScan | Filter | Project) or _unnests_text(node))

@@ -82,7 +82,7 @@ def remove_entries(storage: Storage, directory_path: str, names: Sequence[str]) 
 
     try:
         with storage.open_directory(directory_path) as directory:
-            file_count = sum(directory.run_parallel(remove_entry, names, is_cheap=True))
+            file_count = sum(directory.run_parallel(remove_entry, names, is_latency_bound=True))
             return file_count + sum(remove_tree(directory, name) for name in subdirectories)
     except FileNotFoundError:
         return 0

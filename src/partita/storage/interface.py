@@ -95,12 +95,12 @@ class Storage(Protocol):
         items: Sequence[Item],
         *,
         may_block: bool = False,
-        is_cheap: bool = False,
+        is_latency_bound: bool = False,
     ) -> list[Result]:
         """Apply a function that uses storage to each item, and return the results in order.
 
         With may_block, the items are not batched, and so few run at once that the mount stays usable if all block.
-        With is_cheap, the function only waits for round trips, so on a local disk threads would slow it down.
+        With is_latency_bound, the function only waits for round trips, so on a local disk threads would slow it down.
         """
 
 

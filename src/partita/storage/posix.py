@@ -155,7 +155,7 @@ class PosixStorage:
         items: Sequence[Item],
         *,
         may_block: bool = False,
-        is_cheap: bool = False,
+        is_latency_bound: bool = False,
     ) -> list[Result]:
         if may_block:
             futures = [_blocking_pool.submit(function, item) for item in items]
@@ -163,7 +163,7 @@ class PosixStorage:
             wait([future for future in futures if not future.cancel()])  # No call may outlive the caller's descriptor.
             return [future.result() for future in futures]
         thread_count = min(_THREAD_COUNT, len(items) // _MIN_ITEMS_PER_THREAD)
-        if thread_count <= 1 or (is_cheap and not is_on_network_mount(f"{self._root.directory}/")):
+        if thread_count <= 1 or (is_latency_bound and not is_on_network_mount(f"{self._root.directory}/")):
             return [function(item) for item in items]
         # One future per batch: a future per item costs more than a local link or unlink.
         batch_size = -(-len(items) // (thread_count * _MIN_ITEMS_PER_THREAD))

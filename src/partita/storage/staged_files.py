@@ -41,7 +41,7 @@ def link_files(job_directory: Storage, staging_path: str, files: Mapping[str, Ou
     # A cached entry would lead a late attempt into the published output. If the name is current now, the files exist
     # before the driver's rename, after which it removes those of every losing attempt.
     job_directory.revalidate(staging_path)
-    job_directory.run_parallel(link_file, list(files), is_cheap=True)
+    job_directory.run_parallel(link_file, list(files), is_latency_bound=True)
     with suppress(FileNotFoundError):
         job_directory.run_parallel(job_directory.sync_directory, list_directories(staging_path, files))
 
@@ -54,7 +54,7 @@ def complete_directory(
         remove_entries(job_directory, staging_path, list(obsolete_names))
     directories = list_directories("", files)
     listings = job_directory.run_parallel(
-        lambda path: list_if_present(job_directory, staging_path + path), directories, is_cheap=True
+        lambda path: list_if_present(job_directory, staging_path + path), directories, is_latency_bound=True
     )
     listed_names = {f"{path}/{name}"[1:] for path, names in zip(directories, listings, strict=True) for name in names}
     if unexpected_names := listed_names.difference(files, obsolete_names, (path[1:] for path in directories)):
@@ -63,7 +63,7 @@ def complete_directory(
     linked_names = [name for name in files if name in listed_names]
     partitions = {posixpath.dirname(name) for name in new_names} - listed_names
     job_directory.run_parallel(
-        lambda path: _create_partition(job_directory, staging_path, path), sorted(partitions), is_cheap=True
+        lambda path: _create_partition(job_directory, staging_path, path), sorted(partitions), is_latency_bound=True
     )
 
     def find_lost_paths(names: list[str]) -> list[str]:
@@ -72,7 +72,7 @@ def complete_directory(
             is_linked = name in listed_names or _link_or_move_file(job_directory, file.path, target)
             return is_linked and _has_footer(job_directory, target, file)
 
-        results = job_directory.run_parallel(is_intact, names, is_cheap=True)
+        results = job_directory.run_parallel(is_intact, names, is_latency_bound=True)
         return [files[name].path for name, result in zip(names, results, strict=True) if not result]
 
     step = max(1, -(-len(linked_names) // _SAMPLE_FILE_COUNT))

@@ -221,7 +221,9 @@ def _link_staged_file(job_directory: Storage, source: str, target: str) -> None:
 
 
 def _finish_directories(job_directory: Storage, directories: list[str], umask: int) -> None:
-    job_directory.run_parallel(lambda path: job_directory.restrict_mode(path, umask), directories, is_cheap=True)
+    job_directory.run_parallel(
+        lambda path: job_directory.restrict_mode(path, umask), directories, is_latency_bound=True
+    )
     job_directory.run_parallel(job_directory.sync_directory, [*directories, posixpath.dirname(directories[0])])
 
 

@@ -49,7 +49,7 @@ from partita.ir.operators import (
 )
 from partita.ir.positions import add_row_id
 from partita.ir.sampling import sample_scan
-from partita.ir.sharing import copy_operator, has_free_domain, is_cheap, share_operator
+from partita.ir.sharing import copy_operator, has_free_domain, share_operator, should_recompute
 from partita.ir.types import BIGINT, DOUBLE, ArrayType, DataType, ListType, get_fixed_width
 from partita.ir.widths import estimate_element_width
 from partita.model.errors import UnsupportedQueryError
@@ -166,7 +166,7 @@ class _Lowering:
                 "its readers would share the values that DuckDB draws for each of them",
                 "use a view for independent values, or remove NOT MATERIALIZED for shared ones",
             )
-        if reference_count > 1 and (is_forced or not is_cheap(definition.operator)):
+        if reference_count > 1 and (is_forced or not should_recompute(definition.operator)):
             if has_free_domain(definition.operator):
                 raise UnsupportedQueryError(
                     "A correlated CTE that is read twice", "it cannot be computed once", "join with the outer table"

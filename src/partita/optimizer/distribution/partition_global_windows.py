@@ -94,7 +94,7 @@ def _partition(operator: Operator, context: PlanContext) -> Operator:
             groups.setdefault((_join_totals, ()), {})[result] = call
         elif _is_cumulative(call):
             groups.setdefault((_compute_by_ranges, call.orders), {})[result] = call
-        elif call.orders and _measure_reach(call) is not None:
+        elif call.orders and _compute_max_row_offset(call) is not None:
             groups.setdefault((_compute_by_blocks, call.orders), {})[result] = call
         else:
             return operator
@@ -130,7 +130,7 @@ def _is_cumulative(call: WindowCall) -> bool:
     return function.name in _COMBINERS and len(function.arguments) <= 1 and is_running
 
 
-def _measure_reach(call: WindowCall) -> int | None:
+def _compute_max_row_offset(call: WindowCall) -> int | None:
     """Returns how many rows before or after the current one the call can read, if that is a small constant."""
     function, frame = call.function, call.frame
     if function.name in ("lag", "lead") and not function.orders and not function.suffix:
@@ -147,11 +147,13 @@ def _compute_by_blocks(
     child: Operator, orders: tuple[SortKey, ...], calls: Mapping[Attribute, WindowCall], context: PlanContext
 ) -> Operator:
     """Cuts the numbered rows into blocks, and gives each block copies of the neighbouring rows that it reads."""
-    reach = max(_measure_reach(call) or 1 for call in calls.values())
-    size = reach * _BLOCK_SIZE_FACTOR
+    max_offset = max(_compute_max_row_offset(call) or 1 for call in calls.values())
+    size = max_offset * _BLOCK_SIZE_FACTOR
     numbered, number = _number_rows(child, orders, context)
     blocks = build_formula(
-        f"generate_series(({{0}} - {reach}) // {size}, ({{0}} + {reach}) // {size})", [number], ListType(BIGINT)
+        f"generate_series(({{0}} - {max_offset}) // {size}, ({{0}} + {max_offset}) // {size})",
+        [number],
+        ListType(BIGINT),
     )
     block = Attribute(context.allocate_id(), "block", BIGINT, 8)
     block_calls = {result: replace(call, orders=(SortKey(number),)) for result, call in calls.items()}

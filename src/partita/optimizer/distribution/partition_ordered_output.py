@@ -9,7 +9,7 @@ from partita.ir.expressions import Attribute, SortKey, build_formula
 from partita.ir.members import build_member_root, list_member_branches
 from partita.ir.operators import Aggregate, Filter, Operator, Output, Project, Shuffle, TopK, Window
 from partita.ir.positions import add_position
-from partita.ir.sharing import is_cheap
+from partita.ir.sharing import should_recompute
 from partita.ir.types import UINTEGER
 from partita.model import thresholds
 from partita.model.plan import ROUTING_KEY_COUNT
@@ -80,7 +80,7 @@ def _group_within_ranges(output: Output, context: PlanContext) -> Output | None:
         grouping = grouping.child
     if not isinstance(grouping, TopK | Window) or not grouping.keys:
         return None
-    if not is_cheap(grouping.child) or not add_position(grouping.child, context):
+    if not should_recompute(grouping.child) or not add_position(grouping.child, context):
         return None  # The sample would need an exchange of its own, or would miss frequent keys.
     keys = grouping.keys
     orders = tuple(takewhile(lambda key: key.attribute in keys and has_exact_sort_key(key.attribute.type), orders))

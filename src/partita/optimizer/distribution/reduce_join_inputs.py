@@ -58,7 +58,7 @@ def _reduce_side(
         return None
     small_keys = tuple(dict.fromkeys(key.right for key in keys))
     is_selective = _is_selective(Join(large.child, Aggregate(small, small_keys, {}), "semi", keys=keys), small, context)
-    if not is_selective and not _is_worth_a_trial(large, small, context):
+    if not is_selective and not _may_be_selective(large, small, context):
         return None
     shared = share_operator(small if isinstance(small, Shuffle) else Shuffle(small, "hash", routing_keys), context)
     rows = Aggregate(shared, small_keys, {}) if is_selective else Project(shared, small_keys, {})
@@ -78,10 +78,12 @@ def _is_selective(reduction: Join, small: Operator, context: PlanContext) -> boo
     )
 
 
-def _is_worth_a_trial(large: Operator, small: Operator, context: PlanContext) -> bool:
+def _may_be_selective(large: Operator, small: Operator, context: PlanContext) -> bool:
     """No statistic tells how many groups a HAVING clause keeps, and it is often very few."""
-    is_cheap = isinstance(small, Shuffle) or estimate_unfiltered_bytes(small, context) < estimate_bytes(large, context)
-    return context.settings.broadcast_limit_bytes != 0 and is_cheap and _filters_groups(small, context)
+    is_smaller = isinstance(small, Shuffle) or estimate_unfiltered_bytes(small, context) < estimate_bytes(
+        large, context
+    )
+    return context.settings.broadcast_limit_bytes != 0 and is_smaller and _filters_groups(small, context)
 
 
 def _filters_groups(operator: Operator, context: PlanContext) -> bool:

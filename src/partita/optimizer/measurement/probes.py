@@ -128,8 +128,13 @@ class _Collector:
     def _is_measurable(self, value: Expression, probe: Probe) -> bool:
         is_row_function = set() < find_attributes(value) <= probe.available
         has_effects = contains_python_call(value) or is_volatile(value)
-        is_cheap = isinstance(value, Attribute) or estimate_input_width(value) < self.max_width
-        return is_row_function and is_cheap and not has_effects and not any(map(_is_unbounded, walk_expression(value)))
+        has_narrow_input = isinstance(value, Attribute) or estimate_input_width(value) < self.max_width
+        return (
+            is_row_function
+            and has_narrow_input
+            and not has_effects
+            and not any(map(_is_unbounded, walk_expression(value)))
+        )
 
 
 def _is_unbounded(call: Expression) -> bool:

@@ -63,7 +63,7 @@ class StateStore:
             storage.run_parallel(
                 lambda path: storage.link(path, incomplete.get_path(path.rpartition("/")[2])),
                 list(linked_sizes),
-                is_cheap=True,
+                is_latency_bound=True,
             )
             storage.rename(incomplete.get_path(), entry.get_path())
         except OSError:
@@ -118,7 +118,7 @@ class StateStore:
             return None
 
         idle_limits = {_REMOVED_KEY: 0.0, _INCOMPLETE_KEY: min(_ABANDONED_AFTER_SECONDS, max_idle_seconds)}
-        usages = self.storage.run_parallel(read_usage, self.list_entries(), is_cheap=True)
+        usages = self.storage.run_parallel(read_usage, self.list_entries(), is_latency_bound=True)
         kept_bytes = file_count = 0
         for idle_seconds, entry in sorted(filter(None, usages)):
             is_idle = max(idle_seconds, 0.0) >= idle_limits.get(entry.key, max_idle_seconds)
