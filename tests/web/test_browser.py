@@ -10,13 +10,16 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from playwright.sync_api import Browser, Page, expect, sync_playwright
 
+import partita
 from partita.model.job import Cancellation, Failure, Resumption
 from partita.model.status import AttemptStatus, BucketSummary, JobStatus, SkewAction
 from partita.storage.reports import write_status
-from tests.support.cluster import Cluster
+from tests.support.cluster import Cluster, wait_until
 from tests.support.command import Workspace, run_command
 from tests.support.jobs import create_job
 
@@ -199,3 +202,157 @@ def test_stage_table_shows_the_wait_for_a_slot(page: Page, tmp_path: Path) -> No
         assert stage.slot_wait_seconds >= waited_seconds > 0 and 0 <= stage.off_cpu_seconds <= stage.wall_seconds
         cell = page.locator("table", has_text="Slot wait").locator("td").last
         expect(cell).to_have_text(re.compile(r"^[1-9].*s$"))
+
+
+def write_pages(directory, file_count=4):
+    """30% of the rows have one URL, and the others are distinct. A tenth of the rows have status 404."""
+    directory.mkdir(exist_ok=True)
+    for index in range(file_count):
+        if not (path := directory / f"{index}.parquet").exists():
+            ids = range(index * 5000, (index + 1) * 5000)
+            urls = ["<b>hot</b>" if page_id % 10 < 3 else f"site/{page_id}" for page_id in ids]
+            statuses = [404 if page_id % 10 == 9 else 200 for page_id in ids]
+            pq.write_table(pa.table({"page_id": ids, "url": urls, "status": statuses}), path)
+    return f"'{directory}/*.parquet'"
+
+
+def run_script(cluster, directory, script, *arguments):
+    (directory / "job.sql").write_text(script)
+    result = run_command("run", directory / "job.sql", "--storage", cluster.storage.directory, "--json", *arguments)
+    return json.loads(result.stdout)["job_id"]
+
+
+def format_deduplication(directory):
+    newest = (
+        f"FROM {write_pages(directory / 'pages')} QUALIFY row_number() OVER (PARTITION BY url ORDER BY page_id) = 1"
+    )
+    return f"COPY (FROM ({newest}) WHERE status = 200) TO '{directory}/output' (FORMAT parquet)"
+
+
+def find_section(page, title):
+    return page.locator("section", has=page.get_by_role("heading", name=title))
+
+
+@pytest.fixture(scope="module")
+def idle_cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("idle")) as cluster:
+        cluster.start_driver("--web", "127.0.0.1:0")
+        cluster.start_worker()
+        cluster.wait_for_workers(1)
+        yield cluster
+
+
+def open_job(page, cluster, job_id):
+    page.goto(f"{cluster.get_status().driver.web_url}#job/{job_id}")
+
+
+def test_job_page_shows_the_hot_key_and_the_rows_of_each_step(page, idle_cluster, tmp_path):
+    open_job(page, idle_cluster, run_script(idle_cluster, tmp_path, format_deduplication(tmp_path)))
+    handling = re.compile(r"reduced to \d before the exchange")
+    expect(find_section(page, "Hot keys").locator("td")).to_have_text(
+        ["stage0", "url", "'<b>hot</b>'", "6,000", handling]
+    )
+    for name, counts in {"top 1 per key: url": ["14,001"], "filter: ": ["14,001", "12,001", "2,000 (14.3%)"]}.items():
+        expect(find_section(page, "Rows by step").locator("tr", has_text=name).locator("td")).to_contain_text(counts)
+
+
+def test_on_a_shared_cluster_only_the_owner_can_read_a_hot_key_value(page, tmp_path):
+    with Cluster(tmp_path) as cluster:
+        storage = Path(cluster.storage.directory)
+        storage.chmod(0o2770)
+        cluster.start_driver("--web", "127.0.0.1:0", "--state-limit", "0")
+        cluster.start_worker()
+        cluster.wait_for_workers(1)
+        job_id = run_script(cluster, tmp_path, format_deduplication(tmp_path))
+        with page.expect_response("**/records?*") as response:
+            open_job(page, cluster, job_id)
+        expect(find_section(page, "Hot keys").locator("td")).to_contain_text(["url", "hash ", "6,000"])
+        assert "<b>hot" not in response.value.text()
+        assert "url = '<b>hot</b>'" in run_command("status", job_id, "--storage", storage).stdout
+        paths = [path for path in (storage / "jobs" / job_id).iterdir() if b"<b>hot" in path.read_bytes()]
+        assert [(path.name, path.stat().st_mode & 0o777) for path in paths] == [("hot-keys", 0o620)]
+
+
+def test_job_page_shows_a_refresh_and_why_it_reused_nothing(page, idle_cluster, tmp_path):
+    script = f"COPY (FROM {write_pages(tmp_path / 'pages')}) TO '{tmp_path}/table' (FORMAT parquet)"
+    run_script(idle_cluster, tmp_path, script, "--output-format", "delta")
+    write_pages(tmp_path / "pages", file_count=5)
+    open_job(page, idle_cluster, run_script(idle_cluster, tmp_path, script, "--output-format", "delta", "--overwrite"))
+    expect(find_section(page, "Delta table")).to_contain_text("Version1Rows25,000Reused20,000Added5,000Deleted0")
+    job_id = run_script(idle_cluster, tmp_path, script, "--output-format", "delta", "--overwrite", "--full-refresh")
+    open_job(page, idle_cluster, job_id)
+    expect(find_section(page, "Delta table")).to_contain_text("No row was reused, because a full refresh was requested")
+
+
+def test_job_page_warns_of_missing_rows_and_lists_each_output(page, idle_cluster, tmp_path):
+    pages = write_pages(tmp_path / "pages")
+    script = f"COPY (FROM {pages}) TO '{tmp_path}/sample' (FORMAT parquet)"
+    open_job(page, idle_cluster, run_script(idle_cluster, tmp_path, script, "--sample-files", "50%"))
+    expect(find_section(page, "The output is a sample")).to_contain_text(" of the 4 files")
+    (tmp_path / "pages/3.parquet").write_text("truncated")
+    script = ";".join(
+        f"COPY (FROM {pages} WHERE status = {status}) TO '{tmp_path}/output/{name}' (FORMAT parquet)"
+        for name, status in (("kept", 200), ("rejected", 404))
+    )
+    open_job(page, idle_cluster, run_script(idle_cluster, tmp_path, script, "--max-bad-files", 1))
+    expect(find_section(page, "Bad input files skipped: 1")).to_contain_text("pages/3.parquet")
+    expect(find_section(page, "Outputs").locator("td")).to_contain_text(["kept", "13,500", "rejected", "1,500"])
+
+
+def test_job_behind_a_busy_slot_is_waiting_and_function_errors_are_shown(page, idle_cluster, tmp_path):
+    def fail_when_released(value: int) -> int:
+        (tmp_path / "started").touch()
+        while not (tmp_path / "released").exists():
+            time.sleep(0.02)
+        raise ValueError(value)
+
+    with partita.connect(idle_cluster.storage.directory) as session:
+        session.create_function("fail_when_released", fail_when_released, on_error="null")
+        rows = session.sql("SELECT fail_when_released(i) AS value FROM (VALUES (1), (2), (3)) t(i)")
+        rows.write_parquet(tmp_path / "first", job_id="blocking", wait=False)
+        try:
+            wait_until((tmp_path / "started").exists, "the first job has the slot")
+            job = idle_cluster.submit_script(
+                f"COPY (SELECT 1 AS id) TO '{tmp_path}/second' (FORMAT parquet)", priority=-1
+            )
+            open_job(page, idle_cluster, job.job_id)
+            expect(find_section(page, "Waiting for a slot")).to_be_visible()
+            assert idle_cluster.get_job_status(job).stages[0].slot_wait_seconds > 0
+        finally:
+            (tmp_path / "released").touch()
+    expect(find_section(page, "Waiting for a slot")).to_be_hidden()
+    open_job(page, idle_cluster, "blocking")
+    expect(find_section(page, "Function errors")).to_contain_text("3 function calls failed")
+
+
+def test_focus_search_and_the_connection_notice_survive_changes(page, tmp_path):
+    with Cluster(tmp_path) as cluster:
+        driver = cluster.start_driver("--web", "127.0.0.1:0")
+        cluster.wait_for_workers(0)
+        job = cluster.submit_script(f"COPY (SELECT 1 AS id) TO '{tmp_path}/first' (FORMAT parquet)")
+        page.goto(cluster.get_status().driver.web_url)
+        page.get_by_role("searchbox").fill(getpass.getuser())
+        link = page.get_by_role("link", name=job.job_id)
+        link.focus()
+        later_job = cluster.submit_script(f"COPY (SELECT 1 AS id) TO '{tmp_path}/second' (FORMAT parquet)")
+        expect(page.locator("tbody a")).to_have_text([later_job.job_id, job.job_id])
+        expect(link).to_be_focused()
+        link.press("Enter")
+        expect(page.locator("h1")).to_contain_text(job.job_id)
+        page.go_back()
+        expect(page.get_by_role("searchbox")).to_have_value(getpass.getuser())
+        page.set_viewport_size({"width": 1360, "height": 300})
+        link.click()
+        page.locator("#script").scroll_into_view_if_needed()
+        driver.kill()
+        expect(page.get_by_role("alert")).to_be_in_viewport()
+        expect(page.locator("header")).not_to_be_in_viewport()
+
+
+def test_keyboard_reaches_each_attempt_and_panel(page, web_cluster):
+    page.goto(f"{web_cluster.url}#job/{web_cluster.committed_job_id}")
+    page.get_by_text("Attempts as a table").press("Enter")
+    for _ in range(2):
+        page.wait_for_event("requestfinished")
+    expect(page.locator("details tr", has_text="retry")).to_be_visible()
+    assert page.locator("section:has(table):not([tabindex]), pre:not([tabindex]), .graph:not([tabindex])").count() == 0

@@ -80,13 +80,14 @@ class StageStatus(Record, frozen=True):
     off_cpu_seconds: float | None = None
     """Run time minus CPU time, over committed tasks: waits for storage, or for a core on an overloaded machine."""
     slot_wait_seconds: float | None = None
-    """Wall time, up to the latest start of a task, in which the inputs were complete but no task ran."""
+    """Wall time in which the inputs were complete but no task ran."""
     steps: tuple[StepStatus, ...] = ()
     """Set once a stage of the plan is complete."""
     hot_keys: tuple[HotKey, ...] = ()
     """The most frequent first, at most MAX_HOT_KEY_COUNT. Set once the stage is complete."""
     core_wait_seconds: float | None = None
     """The part of off_cpu_seconds in which the tasks' main threads were runnable, but had no core."""
+    is_waiting_for_slot: bool = False
 
 
 class LedgerEntry(Record, frozen=True):

@@ -18,6 +18,7 @@ from partita.driver.web.job_index import JobIndex, count_runs, read_stored_statu
 from partita.driver.web.metrics import format_metrics
 from partita.model.errors import PartitaError, UsageError
 from partita.model.status import FINAL_JOB_STATES
+from partita.storage.hot_key_values import read_hot_key_values
 from partita.storage.job_store import JobStore
 from partita.storage.posix import PosixStorage
 
@@ -26,6 +27,7 @@ _ASSETS = {
     "/style.css": ("style.css", "text/css"),
     "/app.js": ("app.js", "text/javascript"),
     "/charts.js": ("charts.js", "text/javascript"),
+    "/rows.js": ("rows.js", "text/javascript"),
     "/elements.js": ("elements.js", "text/javascript"),
 }
 _SECURITY_HEADERS = {
@@ -149,7 +151,15 @@ def _read_records(storage: PosixStorage, job_id: str) -> dict[str, object]:
         for source in store.read_plan_summary().sources
     ]
     status = read_stored_status(store, history)
-    return {"spec": spec, "inputs": inputs, "status": status, "run_count": count_runs(history)}
+    # Every member of a shared cluster has the token, so a request does not identify the job's owner there.
+    values = read_hot_key_values(store) if storage.shared_group_id is None else {}
+    return {
+        "spec": spec,
+        "inputs": inputs,
+        "status": status,
+        "run_count": count_runs(history),
+        "hot_key_values": values,
+    }
 
 
 async def _add_security_headers(request: web.Request, response: web.StreamResponse) -> None:

@@ -14,7 +14,7 @@ from partita.scheduler.run import JobRun
 def build_job_status(run: JobRun, state: JobState, now: float) -> JobStatus:
     graph = run.graph
     stages = tuple(
-        _build_stage_status(task_set, now)
+        _build_stage_status(task_set, run, now)
         for task_set in graph.task_sets
         if task_set.tasks or task_set.kind != "compaction"
     )
@@ -64,7 +64,7 @@ def build_job_status(run: JobRun, state: JobState, now: float) -> JobStatus:
     )
 
 
-def _build_stage_status(task_set: TaskSet, now: float) -> StageStatus:
+def _build_stage_status(task_set: TaskSet, run: JobRun, now: float) -> StageStatus:
     statistics = task_set.statistics
     state: Literal["waiting", "running", "complete"] = "waiting"
     if not task_set.has_unfinished_tasks:
@@ -74,6 +74,9 @@ def _build_stage_status(task_set: TaskSet, now: float) -> StageStatus:
     finished_at = statistics.finished_at if state == "complete" else None
     wall_seconds = 0.0 if statistics.started_at is None else (finished_at or now) - statistics.started_at
     off_cpu_seconds = max(0.0, statistics.metrics.wall_seconds - statistics.metrics.cpu_seconds)
+    is_waiting_for_slot = state == "running" and not statistics.running_task_count and bool(task_set.queue)
+    input_times = (each.statistics.finished_at or 0.0 for each in task_set.list_upstream_sets())
+    ready_at = max(run.started_at, statistics.attempt_ended_at, *input_times)
     return StageStatus(
         name=task_set.name,
         kind=task_set.kind,
@@ -95,7 +98,8 @@ def _build_stage_status(task_set: TaskSet, now: float) -> StageStatus:
         buckets=task_set.buckets,
         off_cpu_seconds=off_cpu_seconds,
         core_wait_seconds=min(statistics.metrics.core_wait_seconds, off_cpu_seconds),
-        slot_wait_seconds=statistics.slot_wait_seconds,
+        slot_wait_seconds=statistics.slot_wait_seconds + is_waiting_for_slot * (now - ready_at),
+        is_waiting_for_slot=is_waiting_for_slot,
         steps=task_set.result.steps if task_set.result else (),
         hot_keys=task_set.result.hot_keys if task_set.result else (),
     )

@@ -2,19 +2,15 @@
 
 import { createBucketChart, createStageGraph, createTimeline } from "./charts.js";
 import {
-  createBadge, createFigures, createHtml, createNote, createSection, createTable,
+  createBadge, createFigures, createHtml, createNote, createPanel, createSection, createTable,
   formatCount, formatDuration, formatSize, formatTime, updateNode,
 } from "./elements.js";
+import { createHotKeysSection, createOutputSections, createStepsSection, listWarnings, SKEW_ACTIONS } from "./rows.js";
 
 const POLL_MILLISECONDS = 2000;
 const REQUEST_TIMEOUT_MILLISECONDS = 30_000;
 const TOKEN = new URLSearchParams(location.search).get("token");
 const FINAL_STATES = ["committed", "failed", "cancelled"];
-const SKEW_ACTIONS = {
-  split_by_key: "split by key range",
-  divided: "rows divided, other input repeated",
-  isolated: "own task, spills to disk",
-};
 
 function buildUrl(path, parameters = {}) {
   return `${path}?${new URLSearchParams({ ...parameters, ...(TOKEN && { token: TOKEN }) })}`;
@@ -48,7 +44,7 @@ function formatTotalTime(status, submittedAt, now) {
 
 function createJobsPage(cluster, { jobs, now, errors, match_count: matchCount, unfinished_count: unfinishedCount }) {
   const columns = [
-    ["Job", ({ status }) => createHtml("a", { href: `#job/${status.job_id}` }, status.job_id), "text"],
+    ["Job", ({ status }) => createHtml("a", { id: `job-${status.job_id}`, href: `#job/${status.job_id}` }, status.job_id), "text"],
     ["Owner", (job) => job.user],
     ["State", ({ status }) => createBadge(status.state)],
     ["Tasks", ({ status }) => createTaskProgress(status)],
@@ -69,10 +65,8 @@ function createJobsPage(cluster, { jobs, now, errors, match_count: matchCount, u
   return [
     createHeading("Jobs", cluster.storage_directory),
     createHtml("section", {}, createFigures(figures)),
-    createHtml(
-      "section",
-      {},
-      createHtml("input", { id: "search", type: "search", placeholder: searchLabel, "aria-label": searchLabel }),
+    createPanel(
+      createHtml("input", { id: "search", type: "search", value: currentSearch, placeholder: searchLabel, "aria-label": searchLabel }),
       errors.map((error) => createHtml("p", { class: "notice stalled" }, `This list may be incomplete: ${error}`)),
       jobs.length ? createTable(columns, jobs) : createNote("No job was found."),
       matchCount > jobs.length && createNote(`Showing ${jobs.length} of ${formatCount(matchCount)} jobs. Search to find the others.`),
@@ -95,15 +89,22 @@ function createWorkersPage(cluster) {
     ["Reason", (worker) => worker.reason, "text"],
   ];
   const content = workers.length ? createTable(columns, workers) : createNote("No worker is connected.");
-  return [createHeading("Workers", cluster.storage_directory), createHtml("section", {}, content)];
+  return [createHeading("Workers", cluster.storage_directory), createPanel(content)];
 }
 
-function createNotices({ error, stall_reason: stallReason }) {
+function createNotices(status) {
+  const { error, stall_reason: stallReason, stages } = status;
   const createNotice = (state, title, text, ...details) =>
-    createHtml("section", { class: `notice ${state}` }, createHtml("h2", {}, title), createHtml("pre", {}, text), details);
+    createHtml("section", { class: `notice ${state}` }, createHtml("h2", {}, title), createHtml("pre", { tabindex: 0 }, text), details);
   const logHeading = error?.task_id ? `Log of task ${error.task_id} on ${error.worker_id}` : "Log";
-  const log = error?.log ? [createHtml("h3", {}, logHeading), createHtml("pre", {}, error.log)] : null;
-  return [error && createNotice("failed", "Error", error.message, log), stallReason && createNotice("stalled", "Stalled", stallReason)];
+  const log = error?.log ? [createHtml("h3", {}, logHeading), createHtml("pre", { tabindex: 0 }, error.log)] : null;
+  const isWaiting = status.state === "running" && !sumField(stages, "running_task_count") && stages.some((stage) => stage.is_waiting_for_slot);
+  return [
+    error && createNotice("failed", "Error", error.message, log),
+    stallReason && createNotice("stalled", "Stalled", stallReason),
+    isWaiting && createNotice("waiting", "Waiting for a slot", "The job has tasks that are ready, but no slot is free for them."),
+    listWarnings(status).map(([title, text]) => createNotice("warning", title, text)),
+  ];
 }
 
 function createJobFigures(status, records, now) {
@@ -140,10 +141,12 @@ function createStagesSection({ stages: reportedStages, state }) {
     ["Rows out", (stage) => formatCount(stage.output_row_count), "number"],
     ["Time", (stage) => formatDuration(stage.wall_seconds), "number"],
     ["CPU", (stage) => formatDuration(stage.cpu_seconds), "number"],
-    ["Off CPU", (stage) => formatDuration(stage.off_cpu_seconds), "number"],
+    ["Core wait", (stage) => formatDuration(stage.core_wait_seconds), "number"],
+    ["Storage wait", (stage) => formatDuration(stage.core_wait_seconds === null ? null : stage.off_cpu_seconds - stage.core_wait_seconds), "number"],
     ["Slot wait", (stage) => formatDuration(stage.slot_wait_seconds), "number"],
   ];
-  return createSection("Stages", createHtml("div", { class: "graph" }, createStageGraph(stages)), createTable(columns, stages));
+  const note = createNote("CPU, core wait and storage wait are summed over tasks. Storage wait includes any other blocking call, such as a function's.");
+  return createSection("Stages", createHtml("div", { class: "graph", tabindex: 0 }, createStageGraph(stages)), createTable(columns, stages), note);
 }
 
 function createTimelineSection(status, timeline, now) {
@@ -154,10 +157,18 @@ function createTimelineSection(status, timeline, now) {
     ["Failed at", (attempt) => formatTime(attempt.finished_at)],
     ["Message", (attempt) => attempt.message, "text"],
   ];
+  const attemptColumns = [
+    ...columns.slice(0, 2),
+    ["Kind", (attempt) => attempt.kind],
+    ["Outcome", (attempt) => attempt.outcome],
+    ["Start", (attempt) => formatDuration(Math.max(0, attempt.started_at - status.started_at)), "number"],
+    ["Duration", (attempt) => formatDuration((attempt.finished_at ?? now) - attempt.started_at), "number"],
+  ];
   const note = `Showing the latest ${formatCount(timeline.length)} of ${formatCount(status.attempt_count)} attempts. Successes never displace retries, failures and speculative attempts.`;
   return createSection(
     "Task timeline",
     createTimeline(timeline, status.started_at, now),
+    createHtml("details", {}, createHtml("summary", {}, "Attempts as a table"), createTable(attemptColumns, timeline)),
     timeline.length < status.attempt_count && createNote(note),
     failures.length > 0 && [createHtml("h3", {}, "Latest failed attempts"), createTable(columns, failures)],
   );
@@ -197,20 +208,24 @@ function createJobPage(records, { status: liveStatus, timeline, now }) {
   return [
     createHeading([spec.job_id, " ", createBadge(status.state)], `${spec.user}, ${formatTime(spec.submitted_at)}, to ${spec.output_path}`),
     // The containers keep the indices of later sections constant for updateNode.
-    createHtml("div", {}, createNotices(status)),
-    createHtml("div", {}, [
+    [
+      createNotices(status),
       createHtml("section", {}, createJobFigures(status, records, now)),
+      createOutputSections(status),
+      createStepsSection(status),
+      createHotKeysSection(status, records.hot_key_values),
       status.stages.length > 0 && createStagesSection(status),
       timeline.length > 0 && createTimelineSection(status, timeline, now),
       bucketedStages.length > 0 && createSection("Bucket sizes", bucketedStages.map(createBucketsPart)),
       status.ledger.length > 0 && createLedgerSection(status.ledger),
-    ]),
+    ].map((content) => createHtml("div", {}, content)),
     createSection("Inputs", createTable(inputColumns, inputs)),
-    createSection("SQL", createHtml("pre", { id: "script" }, spec.script)),
+    createSection("SQL", createHtml("pre", { id: "script", tabindex: 0 }, spec.script)),
   ];
 }
 
 let recordCache = null;
+let currentSearch = "";
 
 // Returns the title and the content of the fragment's page.
 async function loadPage(fragment, search) {
@@ -221,26 +236,29 @@ async function loadPage(fragment, search) {
   const jobId = decodeURIComponent(fragment.slice("#job/".length));
   const path = `api/jobs/${encodeURIComponent(jobId)}`;
   const job = await fetchJson(path);
-  // The records are constant during a run, and after a commit or a cancellation. A failed job can be resumed.
-  const key = `${jobId} ${job.status?.started_at}`;
+  // During a run, the records change only with a new hot key. Afterwards they change only if a failed job is resumed.
+  const key = `${jobId} ${job.status?.started_at} ${job.status?.stages.map((stage) => stage.hot_keys.length)}`;
   const isCached = recordCache?.key === key && (job.status || ["committed", "cancelled"].includes(recordCache.records.status.state));
   const records = isCached ? recordCache.records : await fetchJson(`${path}/records`);
   recordCache = { key, records };
   return [`${jobId} (${(job.status ?? records.status).state})`, createJobPage(records, job)];
 }
 
-function getSearch() {
-  return document.getElementById("search")?.value ?? "";
+function changeSearch(event) {
+  currentSearch = event.target.value;
+  refreshPage();
 }
 
 async function refreshPage() {
-  const [fragment, search] = [location.hash, getSearch()];
+  const [fragment, search] = [location.hash, currentSearch];
   const connection = document.getElementById("connection");
   try {
     const [title, content] = await loadPage(fragment, search);
-    if (fragment !== location.hash || search !== getSearch()) return;
+    if (fragment !== location.hash || search !== currentSearch) return;
     document.title = `${title} – Partita`;
+    const focusedId = document.activeElement.id;
     updateNode(document.querySelector("main"), createHtml("main", {}, content));
+    document.getElementById(focusedId)?.focus({ preventScroll: true });
     connection.hidden = true;
   } catch (error) {
     connection.textContent = `Cannot update this page: ${error.message}`;
@@ -263,5 +281,5 @@ function changePage() {
 
 document.getElementById("metrics").href = buildUrl("metrics");
 addEventListener("hashchange", changePage);
-addEventListener("input", refreshPage);
+addEventListener("input", changeSearch);
 pollDriver();

@@ -18,7 +18,7 @@ export function createSvg(tag, attributes = {}, ...children) {
 export function updateNode(node, template) {
   if (node.isEqualNode(template)) return;
   if (node.nodeName !== template.nodeName || node.nodeType === Node.TEXT_NODE) return node.replaceWith(template);
-  for (const name of node.getAttributeNames()) if (!template.hasAttribute(name)) node.removeAttribute(name);
+  for (const name of node.getAttributeNames()) if (name !== "open" && !template.hasAttribute(name)) node.removeAttribute(name);
   for (const { name, value } of template.attributes) if (node.getAttribute(name) !== value) node.setAttribute(name, value);
   const children = [...node.childNodes];
   const templateChildren = [...template.childNodes];
@@ -26,8 +26,13 @@ export function updateNode(node, template) {
   for (const child of children.slice(templateChildren.length)) child.remove();
 }
 
+// tabindex lets the keyboard scroll the panel in every browser.
+export function createPanel(...children) {
+  return createHtml("section", { tabindex: 0 }, children);
+}
+
 export function createSection(title, ...children) {
-  return createHtml("section", {}, createHtml("h2", {}, title), children);
+  return createPanel(createHtml("h2", {}, title), children);
 }
 
 export function createNote(text) {
