@@ -83,3 +83,5 @@ Commit 1604760 holds `execution/congestion.py`. Its only comparison showed no ga
 cost 1.6 times the healthy run. It was not timed under that fault with the window off. By its design it cannot help there:
 one window covers all servers, so one slow read halves the requests to the healthy ones. The read-ahead's 32 MiB and the
 exchange reader's memory budget still bound the bytes in flight.
+
+The prefetch now fills [the read cache](shared-reads.md).
