@@ -7,7 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable
 
-from partita.model.errors import CorruptRecordError, PermanentTaskError, UnsupportedQueryError
+from partita.model.errors import CorruptRecordError, PartitaError, PermanentTaskError, UnsupportedQueryError
 from partita.storage.delta.vacuum import vacuum_table
 from tests.delta.forms import FUNCTIONS, FUNCTIONS_AS_MACROS
 from tests.support.delta import assert_table_equals
@@ -220,6 +220,17 @@ def test_damaged_deletion_vector_fails_the_refresh(crawl):
     with pytest.raises(PermanentTaskError, match=r"checksum of its deletion vector.*--full-refresh"):
         crawl.run_job()
     crawl.run_job(full_refresh=True)
+
+
+@pytest.mark.parametrize("damaged_bytes", [b"PAR1", b"__partita_measure_0"])
+def test_damaged_rejected_file_is_replaced_once_it_is_deleted(crawl, damaged_bytes):
+    crawl.run_job()
+    path = next(crawl.table_path.glob("_data/*/rejected-*"))
+    path.write_bytes(path.read_bytes().replace(damaged_bytes, damaged_bytes[:-1] + b"x"))
+    with pytest.raises(PartitaError, match=f"Delete _data/.*{path.name}"):
+        crawl.run_job()
+    path.unlink()
+    assert get_counts(crawl.run_job()) == ("refresh", 1800, 0, 0)
 
 
 def count_stored_rows(table_path):

@@ -15,7 +15,7 @@ from partita.execution.parquet.footer import read_footer
 from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.sink.file_check import StoredRows
 from partita.ir.quoting import quote_identifier
-from partita.model.errors import InputFileError, PermanentTaskError, StorageUnavailableError
+from partita.model.errors import InputFileError, IntegrityError, PermanentTaskError, StorageUnavailableError
 from partita.model.plan import POSITION_COLUMN, Column
 from partita.model.table import TableFile
 from partita.model.task import FileSnapshot, FileSplit, RowGroups
@@ -94,6 +94,8 @@ class TableFileReader:
             reader = pq.ParquetFile(stream, pre_buffer=step > 1, buffer_size=1 << 20, page_checksum_verification=True)
             if (stream.size(), reader.metadata.num_rows) != (file.size_bytes, file.row_count):
                 raise ValueError(_MISMATCH)
+            if missing_names := set(column_names or ()).difference(reader.schema_arrow.names):
+                raise ValueError(f"it lacks the columns {sorted(missing_names)}")
             counters.files_opened += 1
             for start in range(0, reader.num_row_groups, step):
                 indexes = range(start, min(start + step, reader.num_row_groups))
@@ -109,10 +111,15 @@ class TableFileReader:
 
     @contextmanager
     def translate_errors(self, file: TableFile) -> Iterator[None]:
+        remedy = "Run the job again with --full-refresh."
+        if file.is_rejected:
+            remedy = f"Delete {file.log_path}, which holds no row of the table, and submit a new job."
         try:
             yield
+        except IntegrityError as error:
+            raise IntegrityError(f"{error.args[0]}\n{remedy}") from error
         except (OSError, ValueError, InputFileError) as error:
             message = f"the file {file.log_path} of the table {self._storage.directory} is unreadable: {error}"
             if getattr(error, "errno", None) and not isinstance(error, FileNotFoundError | PermissionError):
                 raise StorageUnavailableError(message) from error
-            raise PermanentTaskError(f"{message}. Run the job again with --full-refresh.") from error
+            raise PermanentTaskError(f"{message}. {remedy}") from error
