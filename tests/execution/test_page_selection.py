@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from partita.execution.parquet import page_selection, thrift
-from partita.execution.parquet.pages import DICTIONARY_PAGE, read_page_header
+from partita.execution.parquet.pages import DICTIONARY_PAGE, ColumnChunk, read_page_header
 from partita.execution.pipeline import Pipeline
 from partita.execution.scan import parquet_file
 from partita.model import thresholds
@@ -215,6 +215,18 @@ def test_wrong_offset_index_gives_no_wrong_row(tmp_path, monkeypatch, selections
         check_fetch(SnapshotSource(tmp_path), [[550]])
         check_fetch(SnapshotSource(tmp_path), [[750]])
     assert selections
+
+
+@pytest.mark.parametrize("first_list_length", [1, 2], ids=["repeated run", "bit-packed run"])
+def test_page_that_starts_inside_a_row_prevents_the_selection(tmp_path, first_list_length):
+    path, rows = tmp_path / "a.parquet", [[row] * (first_list_length if row % 100 < 50 else 2) for row in range(500)]
+    pq.write_table(pa.table({"x": rows}), path, max_rows_per_page=100, data_page_version="2.0", use_dictionary=False)
+    headers, content = list_headers(path, 0), bytearray(path.read_bytes())
+    chunk = ColumnChunk("x", 0, 4, 4, headers[-1].body.stop, "SNAPPY", 500, sum(map(len, rows)), 1, 0, False, False)
+    arguments = lambda start, end: pa.py_buffer(content[start:end]), chunk, range(0), np.array([199])
+    assert page_selection.select_pages(*arguments)
+    content[headers[2].body.start + 1] |= 1  # The first repetition level follows the header of its run.
+    assert page_selection.select_pages(*arguments) is None
 
 
 def test_wrong_value_count_of_a_skipped_page_prevents_the_selection(tmp_path, selections):

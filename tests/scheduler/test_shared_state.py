@@ -51,3 +51,16 @@ def test_next_job_scans_if_the_first_fails_or_stalls(cluster, failure_kind, max_
         cluster.submit_job(build_retained_plan(), job_id)
     assert cluster.run_to_commit("third", end_attempt).wall_seconds <= max_seconds
     assert has_scanned(cluster, "second") and not has_scanned(cluster, "third")
+
+
+def test_job_does_not_wait_for_a_lower_priority(cluster):
+    def end_attempt(start):
+        attempt = start.assignment.attempt
+        if attempt.job_id == "first" and attempt.task_id.startswith("stage0"):
+            cluster.fail_attempt(start, "storage")
+        else:
+            cluster.finish_attempt(start)
+
+    cluster.submit_job(build_retained_plan(), "first", priority=-1)
+    cluster.submit_job(build_retained_plan(), "second")
+    assert cluster.run_to_commit("second", end_attempt).wall_seconds == 0
