@@ -26,7 +26,11 @@ class ScheduleResult(NamedTuple):
 @contextmanager
 def create_world(seed: int, is_verbose: bool = False) -> Iterator[World]:
     world = World(seed, is_verbose)
-    with mock.patch("time.time", lambda: world.kernel.now):
+    with (
+        mock.patch("time.time", lambda: world.kernel.now),
+        # No simulated fault causes a ledger mismatch, so a rescan would only hide a bug.
+        mock.patch("partita.scheduler.graph.topology.discard_consumed_runs", return_value=False),
+    ):
         try:
             yield world
         finally:

@@ -5,6 +5,8 @@ import shutil
 import time
 from unittest import mock
 
+import msgspec
+import numpy as np
 import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
@@ -17,17 +19,20 @@ from partita.model.settings import JobSettings
 from partita.model.table import TableOptions
 from partita.scheduler.config import SchedulerConfig
 from partita.storage.garbage_collection import collect_garbage
+from partita.storage.job_store import JobStore
+from partita.storage.records import frame_payload, unframe_payload
+from partita.storage.state.runs import COVERED_FILE, RunManifest
 from partita.worker.pipe import FailureRaised
 from tests.state.corpus import CLEAN, NEWEST
 from tests.support.cluster import Cluster
 from tests.support.delta import assert_table_equals
 
 
-def write_table(corpus, query=NEWEST, pages="pages/*", **flags):
+def write_table(corpus, query=NEWEST, pages="pages/*", expected_query=None, **flags):
     query, table_path = corpus.format_query(query, pages), corpus.directory / "table"
     script = f"COPY ({query}) TO '{table_path}' (FORMAT parquet)"
     status = corpus.cluster.run_request(JobRequest(script, JobSettings(table=TableOptions(**flags)), overwrite=True))
-    assert_table_equals(table_path, query)
+    assert_table_equals(table_path, expected_query or query)
     return status
 
 
@@ -56,6 +61,16 @@ def test_ties_follow_the_current_listing(corpus):
         paths = [f"pages/{name}" for name in names]
         counts.append(corpus.count_reused_files(query, " ".join(paths), corpus.format_query("FROM {pages}", paths[0])))
     assert counts == [0, 3, 3, 2, 2]
+
+
+def test_refresh_breaks_ties_by_the_current_listing(corpus):
+    for name in "mno":
+        corpus.write_pages(f"pages/{name}", url=list(map(str, range(40))))
+    query = "FROM {pages} QUALIFY row_number() OVER (PARTITION BY url) = 1"
+    for names, min_count in (("mno", 0), ("onm", 3), ("nom", 3), ("mo", 2)):
+        paths = [f"pages/{name}" for name in names]
+        status = write_table(corpus, query, " ".join(paths), corpus.format_query("FROM {pages}", paths[0]))
+        assert status.reused_file_count >= min_count
 
 
 def test_zipped_and_nested_unnests_share_no_run(corpus):
@@ -165,6 +180,63 @@ def test_ledger_detects_a_reader_that_does_not_mask(corpus):
         corpus.run_query(query, "pages/[mno]")
 
 
+def falsify_tallies(run_directory, field_name):
+    """Keeps the manifest's checksum valid, so that only the ledger can detect the change."""
+    path = run_directory / "manifest"
+    manifest = msgspec.msgpack.decode(unframe_payload(path.name, path.read_bytes()), type=RunManifest)
+    covered_files = np.frombuffer(manifest.covered_files, COVERED_FILE).copy()
+    covered_files[field_name] += 1
+    path.write_bytes(frame_payload(msgspec.msgpack.encode(replace(manifest, covered_files=covered_files.tobytes()))))
+
+
+@pytest.mark.parametrize("pages", ["pages/*", "pages/[mn]"], ids=["retained", "compacted"])
+@pytest.mark.parametrize("field_name", ["row_count", "fingerprint"])
+def test_run_that_fails_the_ledger_is_discarded(corpus, field_name, pages):
+    corpus.run_query()
+    (run_directory,) = corpus.list_runs()
+    falsify_tallies(run_directory, field_name)
+    query = corpus.format_query(NEWEST, pages)
+    request = JobRequest(f"COPY ({query}) TO '{corpus.directory}/output' (FORMAT parquet)", JobSettings())
+    assert corpus.cluster.run_job(corpus.cluster.submit_request(request), may_discard_runs=True).reused_file_count == 0
+    corpus.assert_output_equals(corpus.directory / "output", query)
+    assert not run_directory.exists() and corpus.count_reused_files(pages="pages/[mn]") == 2
+
+
+def test_real_nodes_refresh_a_table_despite_damaged_runs(corpus, tmp_path_factory):
+    def count_reused_files(**flags):
+        script = f"COPY ({query}) TO '{table_path}' (FORMAT parquet)"
+        status = session.submit(script, output_format="delta", overwrite=True, **flags).wait()
+        assert_table_equals(table_path, query)
+        cluster.wait_for_cleanup(JobStore(cluster.storage, status.job_id))
+        return status.reused_file_count
+
+    query, table_path = corpus.format_query(NEWEST), corpus.directory / "table"
+    with Cluster(tmp_path_factory.mktemp("cluster")) as cluster:
+        cluster.start_driver()
+        cluster.start_worker()
+        state_directory = cluster.directory / "storage/state"
+        with partita.connect(cluster.storage.directory) as session:
+            assert count_reused_files() == 0
+            corpus.write_pages("pages/a")  # It changes the positions of all other files.
+            corpus.write_pages("pages/n")
+            assert count_reused_files() == 3
+            damaged_paths = list(state_directory.glob("run*/*.exchange"))
+            for path in damaged_paths:
+                path.write_bytes(bytes(path.stat().st_size))
+            cluster.workers[0].kill()  # Its executor caches small runs.
+            cluster.start_worker()
+            count_reused_files()  # A later selection may reuse what the same job has published.
+            assert damaged_paths and not any(map(os.path.exists, damaged_paths))
+            damaged_paths = list(state_directory.glob("run*"))
+            for path in damaged_paths:
+                falsify_tallies(path, "fingerprint")
+            count_reused_files()
+            assert damaged_paths and not any(map(os.path.exists, damaged_paths))
+            assert count_reused_files() > 5
+            assert count_reused_files(purge_deleted=True) == 0
+            assert not any(state_directory.glob("run*"))
+
+
 def test_runs_stay_few_and_small_under_a_retention_window(corpus):
     paths, sizes = sorted(corpus.directory.glob("pages/*")), []
     for night in range(24):
@@ -271,6 +343,17 @@ def test_purge_removes_every_run_over_current_and_former_inputs(corpus):
     shutil.rmtree(corpus.directory / "former")
     write_table(corpus, purge_deleted=True)
     assert corpus.list_runs() == unrelated_runs
+
+
+@pytest.mark.parametrize("name", ["table", "link"])
+def test_purge_removes_the_runs_over_earlier_versions_of_the_table(corpus, name):
+    write_table(corpus)
+    (corpus.directory / "link").symlink_to("table")
+    query = NEWEST.format(pages=f"delta_scan('{corpus.directory}/{name}')")
+    corpus.run_query(query, expected_query=corpus.format_query(NEWEST))
+    for purge_deleted in (False, False, True):  # The second refresh removes the table's own run over version 0.
+        write_table(corpus, f"FROM ({NEWEST}) WHERE score > 90", purge_deleted=purge_deleted)
+    assert corpus.list_runs() == []
 
 
 def test_python_api_reuses_only_versioned_functions_and_only_with_state(corpus, tmp_path_factory):

@@ -3,7 +3,9 @@
 import random
 import time
 from collections import Counter, deque
+from contextlib import nullcontext
 from pathlib import Path
+from unittest import mock
 
 import msgspec
 
@@ -16,6 +18,7 @@ from partita.model.errors import PermanentTaskError
 from partita.model.status import JobStatus
 from partita.scheduler import commands, events
 from partita.scheduler.config import SchedulerConfig
+from partita.scheduler.graph import topology
 from partita.scheduler.scheduler import Scheduler
 from partita.storage.mount import initialize_storage
 from partita.worker.attempt import AttemptRunner
@@ -69,8 +72,15 @@ class InProcessCluster:
     def run_request(self, request: JobRequest) -> JobStatus:
         return self.run_job(self.submit_request(request))
 
-    def run_job(self, job: JobClient) -> JobStatus:
-        """Raises PermanentTaskError with the job's message unless it commits."""
+    def run_job(self, job: JobClient, may_discard_runs: bool = False) -> JobStatus:
+        """Raises PermanentTaskError with the job's message unless it commits.
+
+        Without may_discard_runs, a ledger mismatch of a retained run fails the job, so that no rescan hides a bug.
+        """
+        with nullcontext() if may_discard_runs else mock.patch.object(topology, "discard_consumed_runs", lambda *_: 0):
+            return self._process_events(job)
+
+    def _process_events(self, job: JobClient) -> JobStatus:
         self._job, self._remaining_fault_count = job, self.max_fault_count
         self._start_scheduler()
         deadline = self._now + _MAX_VIRTUAL_SECONDS

@@ -373,7 +373,8 @@ class JobGraph:
 
     def _apply_result(self, task_set: TaskSet, result: SetResult | IntegrityError) -> None:
         if isinstance(result, IntegrityError):
-            self.integrity_error = result
+            if not topology.discard_consumed_runs(task_set, self.retained_stages):
+                self.integrity_error = result
         else:
             task_set.result = result
             self.completed_sets.append(task_set)

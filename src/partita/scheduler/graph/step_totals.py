@@ -42,5 +42,4 @@ def _check_fingerprints(set_name: str, item: ResolvedInput, fingerprints: set[in
     is_scan = isinstance(item.declaration, ScanInput)
     expected = item.source_index.predict_fingerprint(end_key) if is_scan else item.fingerprint
     if expected is not None and any((value - expected) % 2**64 for value in fingerprints):
-        advice = ". Run the job with --no-state or --full-refresh" if "retained" in item.producer_name else ""
-        raise IntegrityError(f"the rows that {set_name} read differ from those that {item.producer_name} wrote{advice}")
+        raise IntegrityError(f"the rows that {set_name} read differ from those that {item.producer_name} wrote")

@@ -1,6 +1,7 @@
 """Creates the task sets of a plan and the merge levels of a layout, and links producers with consumers."""
 
 from collections import Counter
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -177,6 +178,18 @@ def insert_run_sets(stage: RetainedStage, plan: Plan, run_merge: RunMerge) -> li
     for producer in producers:
         producer.consumer_sets = [*run_set.awaited_sets, run_set]
     return stage.merge_sets
+
+
+def discard_consumed_runs(task_set: TaskSet, stages: Mapping[int, RetainedStage]) -> bool:
+    """Mark as lost the runs that task_set reads, directly or through merges. Return whether there are any."""
+    has_runs = False
+    for upstream_set in task_set.list_upstream_sets():
+        if upstream_set.kind == "merge":
+            has_runs |= discard_consumed_runs(upstream_set, stages)
+        elif upstream_set.kind == "retained":
+            stage, has_runs = stages[upstream_set.plan_index], True
+            stage.lost_paths.update(stage.file_sizes)
+    return has_runs
 
 
 def _replace_producers(old_sets: list[TaskSet], new_sets: list[TaskSet]) -> None:

@@ -1,5 +1,6 @@
 """Removes the runs that other runs have superseded, and those that hold purged rows."""
 
+import functools
 import posixpath
 from collections.abc import Iterable
 from contextlib import suppress
@@ -27,16 +28,21 @@ def remove_superseded_runs(state: StateStore, job_id: str, fingerprint: str, lis
 
 @translate_storage_errors()
 def purge_runs(storage: Storage, table_path: str, input_paths: Iterable[str]) -> None:
-    """Remove the runs that the table has used, and all runs of any job over the directories of its inputs."""
-    state = StateStore(storage)
-    purged_directories = set(map(posixpath.dirname, input_paths))
+    """Remove the runs that the table has used, and all runs of any job over it or over its inputs' directories."""
+    state, get_real_path = StateStore(storage), functools.cache(storage.get_real_path)
+
+    def resolve_directories(paths: Iterable[str]) -> set[str]:
+        return set(map(get_real_path, map(posixpath.dirname, paths)))
+
+    purged_directories, table_prefix = resolve_directories(input_paths), f"{get_real_path(table_path)}/"
     directories_by_entry = {}
     for entry in state.list_entries(RUN_KEY_PREFIX):
-        directories = directories_by_entry[entry] = set(map(posixpath.dirname, read_input_sizes(state, entry) or ()))
+        directories = directories_by_entry[entry] = resolve_directories(read_input_sizes(state, entry) or ())
         if is_present(storage, entry.get_path(format_table_marker(table_path))):
             purged_directories |= directories
     for entry, directories in directories_by_entry.items():
-        if not directories or directories & purged_directories:
+        covers_table = any(f"{directory}/".startswith(table_prefix) for directory in directories)
+        if covers_table or not directories or directories & purged_directories:
             state.remove_entry(entry)
     state.remove_unpublished_entries()
     for name in storage.list_directory(layout.SCRATCH_DIRECTORY):
