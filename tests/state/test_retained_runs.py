@@ -295,6 +295,22 @@ def test_new_files_are_merged_before_the_compaction_of_a_larger_run(corpus, monk
     assert (corpus.count_reused_files(), len(corpus.list_runs())) == (3, 1)
 
 
+def test_refresh_merges_and_compacts_runs_and_a_rewrite_reuses_them(corpus):
+    corpus.cluster.config = replace(corpus.cluster.config, max_unmerged_run_file_count=1)
+    query = corpus.format_query(NEWEST)
+    script = f"COPY ({query}) TO '{corpus.directory}/table' (FORMAT parquet)"
+    status = corpus.cluster.run_request(JobRequest(script, JobSettings(task_size_bytes=1, table=TableOptions())))
+    assert_table_equals(corpus.directory / "table", query)
+    assert "stage0-run" in {stage.name for stage in status.stages}
+    for name in "mn":
+        corpus.write_pages(f"pages/{name}")
+    status = write_table(corpus)
+    assert status.table.operation == "refresh"
+    assert {"stage0-compacted", "stage0-run"} <= {stage.name for stage in status.stages}
+    status = write_table(corpus, f"SELECT * REPLACE (reverse(text) AS text) FROM ({NEWEST})")
+    assert (status.table.operation, status.reused_file_count) == ("rewrite", 4)
+
+
 def test_state_is_private_limited_and_collected(corpus):
     corpus.run_query()
     assert corpus.state_directory.stat().st_mode & 0o077 == 0
