@@ -24,3 +24,12 @@ def test_changed_filter_does_not_fail_on_the_measure_of_a_former_row(crawl):
         f"FROM ({rows} QUALIFY count(*) OVER (PARTITION BY url) = 1) WHERE (strlen(text) - 33)::UINTEGER > 1"
     )
     assert change.reused_row_count == 1800
+
+
+def test_changed_filter_does_not_call_error_for_a_former_row(crawl):
+    crawl.run_job()
+    rows = f"FROM ({crawl.newest}) WHERE url NOT LIKE '%0' QUALIFY count(*) OVER (PARTITION BY url) = 1"
+    query = f"FROM ({rows}) WHERE if(strlen(text) < 33, error('short text'), strlen(text) > 99)"
+    assert crawl.run_job(query).row_count == 1800
+    crawl.write_pages("a", "range(2000, 2050)")
+    assert crawl.run_job(query).reused_row_count == 1800

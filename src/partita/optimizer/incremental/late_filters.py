@@ -9,10 +9,11 @@ from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, replace
 from itertools import pairwise
 
-from partita.duckdb_adapter.function_properties import can_fail
+from partita.duckdb_adapter.function_properties import can_fail, is_volatile
 from partita.ir import operators as op
 from partita.ir.context import PlanContext
-from partita.ir.expressions import Attribute, Call, Expression, find_attributes, walk_expression
+from partita.ir.expressions import NULL, Attribute, Call, Expression, find_attributes, walk_expression
+from partita.ir.sharing import replace_expressions
 from partita.ir.types import BOOLEAN, DATE, DOUBLE, FLOAT, HUGEINT, INTEGER_TYPES, UHUGEINT, ScalarType
 from partita.optimizer.fingerprints import compute_fingerprint, fingerprint_expression, is_repeatable
 from partita.optimizer.incremental.derivations import has_threshold
@@ -60,6 +61,8 @@ def extract_late_filters(
         inputs, measures = find_attributes(predicate), list(_list_measures(predicate))
         if any(map(has_threshold, measures)) and not context.function_identities:
             return False  # Another threshold would invalidate the measure. Only a Python call costs more in the core.
+        if is_volatile(replace_expressions(predicate, lambda value: NULL if value in measures else value)):
+            return False  # The test of stored measures runs under TRY, which rejects error().
         is_derived = bool(inputs) and inputs <= origin.derived and all(is_repeatable(m, context) for m in measures)
         return is_derived and (all(map(may_store, measures)) or was_moved(predicate))
 

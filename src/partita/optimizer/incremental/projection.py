@@ -4,7 +4,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
-from partita.duckdb_adapter.function_properties import can_fail, is_volatile
+from partita.duckdb_adapter.function_properties import can_fail
 from partita.ir import operators as op
 from partita.ir.context import PlanContext
 from partita.ir.expressions import (
@@ -180,7 +180,7 @@ def build_currency_test(projection: Projection, measures: Sequence[Attribute], r
         cases += [(_build_rejection_test(predicate), was_rejected) for predicate in predicates]
         cases.append((was_rejected, FALSE))  # The later measures were not computed.
     test = build_case(cases, build_infix("=", [rejected_by, build_integer(0)]))
-    return Call("TRY", (test,), test.type, ("TRY(", ")")) if can_fail(test) and not is_volatile(test) else test
+    return Call("TRY", (test,), test.type, ("TRY(", ")")) if can_fail(test) else test
 
 
 def _replace_measures(item: LateFilter, attributes: Mapping[Expression, Attribute]) -> list[Expression]:
