@@ -114,6 +114,13 @@ def test_text_is_split_once_for_filters_and_output(view_sql, tmp_path):
     assert sum(stage.sql.count('"string_split"(') for stage in plan.stages) == 1
 
 
+@pytest.mark.parametrize("test", ["{}::INTEGER IN (1, 3)", "{}::INTEGER > id % 5", "if({} = '', error('empty'), true)"])
+@pytest.mark.parametrize("rows", ["pages", f"(FROM pages {NEWEST})"])
+def test_predicate_on_a_repeated_call_runs_after_its_guard(view_sql, rows, test, tmp_path):
+    digit = "regexp_extract(text, '^[0-9]')"
+    run_query(view_sql, f"SELECT id FROM {rows} WHERE {digit} <> '' AND {test.format(digit)}", tmp_path)
+
+
 def test_call_is_not_shared_across_an_outer_join(view_sql, tmp_path):
     value = "length(concat(text, 'a'))"
     rows = f"FROM pages WHERE {value} > 1000 AND {value} <> 5"

@@ -1,10 +1,10 @@
 """Prints the operators of one stage as a SELECT. Attribute names are unique, so no column needs a qualifier."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from types import UnionType
 
-from partita.duckdb_adapter.function_properties import can_fail
+from partita.duckdb_adapter.function_properties import COMPARISONS, can_fail
 from partita.duckdb_adapter.range_search import format_range_search
 from partita.ir.expressions import (
     NULL_SAFE_EQUAL,
@@ -36,6 +36,8 @@ from partita.ir.types import BIGINT, INTERVAL
 from partita.ir.widths import reads_wide_value
 
 _JOIN_KEYWORDS = {"inner": "JOIN", "left": "LEFT JOIN", "full": "FULL JOIN", "semi": "SEMI JOIN", "anti": "ANTI JOIN"}
+_COLUMN_COMPARISON_CALLS = COMPARISONS | {"BETWEEN", "CAST", "NOT", "+", "-", "*", "len", "length", "strlen"}
+"""DuckDB may simplify a predicate of these cheap calls to a comparison of a column with a constant."""
 
 
 @dataclass(frozen=True)
@@ -112,7 +114,7 @@ def build_select(operator: Operator, read_input: InputReader, filtered: frozense
             if any(map(can_fail, operator.predicates)) and _contains_operator(operator.child, Join, read_input):
                 # DuckDB would move the filter below the join, to rows that the join removes.
                 child = child.block_filter_pushdown()
-            return replace(child, predicates=(*child.predicates, *(predicate.sql for predicate in operator.predicates)))
+            return replace(child, predicates=(*child.predicates, *_format_predicates(operator.predicates)))
         case Unnest():
             elements = {attribute: f"unnest({value.sql})" for attribute, value in operator.lists.items()}
             return replace(child, values=names | elements).expose_attributes()
@@ -131,6 +133,15 @@ def build_select(operator: Operator, read_input: InputReader, filtered: frozense
             rank = WindowCall(AggregateCall("row_number", (), BIGINT), operator.orders).format_over(operator.keys)
             return replace(child, clauses=f" QUALIFY {rank} <= {operator.count}")
     raise AssertionError(f"{type(operator).__name__} is inside a stage")
+
+
+def _format_predicates(predicates: Sequence[Expression]) -> Iterator[str]:
+    """Outside a scan, DuckDB evaluates comparisons of columns last. A copy under COALESCE guards later predicates."""
+    for index, predicate in enumerate(predicates):
+        yield predicate.sql
+        names = {node.name for node in walk_expression(predicate) if isinstance(node, Call)}
+        if names and names <= _COLUMN_COMPARISON_CALLS and any(map(can_fail, predicates[index + 1 :])):
+            yield f"COALESCE({predicate.sql}, false)"
 
 
 def _contains_operator(root: Operator, kind: type | UnionType, read_input: InputReader) -> bool:
