@@ -336,3 +336,11 @@ def test_output_with_many_partitions_is_exchanged_by_them(crawl):
 def test_deduplication_by_an_aggregate_is_refreshed(crawl):
     crawl.query = f"SELECT unnest(arg_max(pages, id)) FROM {crawl.source} AS pages WHERE id % 10 > 0 GROUP BY url"
     crawl.refresh_with_deletions()
+
+
+def test_rows_are_fetched_from_a_union_on_the_right_of_a_left_join(crawl):
+    pages = " UNION ALL ".join(f"FROM '{crawl.directory}/pages-{name}.parquet'" for name in "mn")
+    query = f"SELECT range AS number, text FROM range(2100) LEFT JOIN ({pages}) ON id = range"
+    crawl.run_job(query)
+    crawl.write_pages("n", "range(1500, 2050)")
+    assert crawl.run_job(query).reused_row_count == 1050

@@ -43,9 +43,9 @@ def find_position_sources(
             selected = {result: call.arguments[0] for result, call in calls.items() if call.name == "max"}
             return _follow_values(operator.right, selected, position, shared, {})
         case op.Difference(right=right) | op.Join(kind="left", right=right) if position in right.attributes:
-            return (
-                find_position_sources(right, position, shared, {}) if constants.get(position) == _NOT_NULL else {None}
-            )
+            right_constants = {a: constant for a, constant in constants.items() if a in right.attributes}
+            is_matched = constants.get(position) == _NOT_NULL
+            return find_position_sources(right, position, shared, right_constants) if is_matched else {None}
         case op.Difference(right=right) if all(
             a.name != POSITION_COLUMN or constants.get(a) != NULL for a in right.attributes
         ):
