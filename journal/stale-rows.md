@@ -12,7 +12,7 @@ All came from reading; the random nights had found none. Each of the first four 
 | Stale values: `SELECT lo, hi, lo AS pick`, then `hi AS pick`, over an aggregate changed no row | Without an origin, the identity hashed each distinct attribute once, and no fingerprint said which column holds it | Hash the columns |
 | Lost rows, also in Parquet outputs: two nested `unnest` calls gave 600 of 1,200 rows after a job that zipped the same lists | A derivation's steps were one flat list | Each operator states its operand count |
 | Every refresh failed as corrupt after a key changed, in a self-union whose branches have different keys | Equal rows were numbered per key, so only the key hash told them apart | Such keys are not used for the comparison |
-| A refresh failed where DuckDB succeeds: a changed filter raised an error on the stored measure of a row that the query no longer selects | The test of stored measures ran on all stored rows | It runs under `TRY`. A filter that calls `error()` is the exception. |
+| A refresh failed where DuckDB succeeds: a changed filter raised an error on the stored measure of a row that the query no longer selects | The test of stored measures ran on all stored rows | It runs under `TRY`. For `error()`, see the second reader. |
 | A leak: the table's files held `hash(account_id)`, or `account_id` itself as a measure, although the query dropped that column | Keys and measures were chosen by cost alone | The output columns must determine both, except for measures of wide columns and of Python calls |
 
 A shorter key hash would not hide a key: routing needs 32 bits, which identify an IPv4 address. A secret salt would make
@@ -55,3 +55,29 @@ each seed that failed was then run without the patch.
 | A stored row stays whatever the thresholds are | 4 |
 | All carried values hash alike | 5 |
 | A file version is identified by its path alone | 10 |
+
+## A second reader
+
+Another reader read the fingerprints, `optimizer/incremental`, shared calls, the range search and the sample, and compared
+jobs on an in-process cluster with DuckDB as text. No job committed a wrong row. Three kinds of job failed where DuckDB succeeds.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| `f(text) <> '' AND f(text)::INTEGER IN (1, 3)` raised a conversion error | A shared or moved call makes the guard a comparison of a column. Outside a scan, DuckDB evaluates those last. | The printer repeats such a comparison under `COALESCE` if a later predicate can fail |
+| A changed filter called `error()` for a stored row that the query no longer selects | `TRY` rejects `error()` | Such a filter stays in the core |
+| The plan check refused a table whose wide column comes from a union on the right of a left join | The check dropped the union's branch number at the join | It keeps the constants of the right side |
+
+Wrong guess: sharing no call in a filter that can fail. That split the text three times in a filter with a ratio,
+and left the same failure above a window, where `compute_summaries_early` moves the call. The printer's list of calls comes
+from trials: DuckDB also simplifies `x - 1 > 4` and `length(x) > 0`. A guard that it simplifies from other calls can still run late.
+
+| Attempts that equalled DuckDB | Tried |
+|---|---|
+| Query mutations | 1,510 jobs in 98 sequences on shared state, about 70% into one table. Each step redrew one of 21 parts of a query, reverted it, or replaced a file. The parts were readers, unions, joins, windows, columns, filters and aggregates. One more job gave the third finding. |
+| Shared calls and reused definitions | Left, full and ASOF joins, `ROLLUP`, `lag` defaults, lambdas, `TRY`, collations, unnamed structs, `unnest`, `arg_max`, materialized CTEs |
+| Range search | NULL, NaN and -0.0; overlapping, empty and inverted ranges; strict bounds; strings, `COLLATE`, blobs, UUIDs, decimals, time zones; `ANY` and `ALL`; 16 searches in one query |
+| Samples, forced on small inputs | An empty file, a quote in a path, a stored `file_row_number`, hive keys, `filename`, VARIANT, maps, guarded casts |
+| Copied rows | Floats, structs, lists, maps, blobs, decimals, timestamps and partition columns, while a threshold changes |
+
+Resuming was only read: a job's fingerprint hashes the script, settings and listings, and not the plan. Python functions and
+damaged files under a sample were not tried.
