@@ -150,6 +150,8 @@ def _move_into_projection(project: Project, value: Expression, context: PlanCont
         if definition == inlined and result in project.outputs and not is_volatile(definition):
             return project, result
     folded = fold_members(inlined)
+    if is_volatile(folded) and not is_volatile(value):  # value may have a TRY, which rejects a volatile call.
+        return None
     is_simplified = folded != inlined
     if can_fail(folded) or sum(1 for _ in walk_expression(folded)) > _MAX_INLINED_NODE_COUNT:
         moved = context.define_attribute(project.child, "member", folded) if is_simplified else None
