@@ -233,6 +233,13 @@ def test_damaged_rejected_file_is_replaced_once_it_is_deleted(crawl, damaged_byt
     assert get_counts(crawl.run_job()) == ("refresh", 1800, 0, 0)
 
 
+def test_rows_of_a_file_whose_deletion_vector_is_missing_are_replaced(crawl):
+    crawl.refresh_with_deletions()
+    for path in crawl.table_path.glob("_data/*/deletion_vector_*"):
+        path.unlink()
+    assert crawl.run_job().row_count == 1800
+
+
 def count_stored_rows(table_path):
     vacuum_table(table_path, 0)
     return sum(pq.read_metadata(path).num_rows for path in table_path.glob("_data/*/part-*"))

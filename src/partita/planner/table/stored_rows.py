@@ -7,8 +7,9 @@ from msgspec.structs import replace
 
 from partita.model import thresholds
 from partita.model.plan import InputFile, Source
-from partita.model.table import REWRITTEN_COLUMN, TableFile, TableState
+from partita.model.table import REWRITTEN_COLUMN, DeletionVector, TableFile, TableState
 from partita.storage.delta import log
+from partita.storage.delta.deletion_vectors import get_vector_path
 from partita.storage.delta.snapshot import TableSnapshot
 from partita.storage.interface import list_if_present, translate_storage_errors
 from partita.storage.posix import PosixStorage
@@ -41,12 +42,29 @@ def select_comparable_files(storage: PosixStorage, files: Sequence[TableFile], f
             return False
 
     files = [file for file in files if file.log_path.endswith(f"-{file_tag}{log.DATA_SUFFIX}")]
+    files = _omit_files_with_missing_vectors(storage, files)
     if len(files) <= thresholds.MAX_CHECKED_TABLE_FILE_COUNT:
         return list(itertools.compress(files, storage.run_parallel(is_intact, files)))
     directories = list({file.log_path.rpartition("/")[0] for file in files})
     listings = storage.run_parallel(lambda directory: list_if_present(storage, directory), directories)
     paths = {f"{directory}/{name}" for directory, names in zip(directories, listings, strict=True) for name in names}
     return [file for file in files if file.log_path in paths]
+
+
+def _omit_files_with_missing_vectors(storage: PosixStorage, files: Sequence[TableFile]) -> list[TableFile]:
+    """Another program can restore a version whose deletion vectors a vacuum has removed."""
+
+    def is_missing(vector: DeletionVector) -> bool:
+        try:
+            if path := get_vector_path(storage.directory, vector):
+                storage.get_info(path)
+        except FileNotFoundError:
+            return True
+        return False
+
+    vectors = {file.deletion_vector.path_or_inline_dv: file.deletion_vector for file in files if file.deletion_vector}
+    missing = set(itertools.compress(vectors, storage.run_parallel(is_missing, list(vectors.values()))))
+    return [file for file in files if not file.deletion_vector or file.deletion_vector.path_or_inline_dv not in missing]
 
 
 def mark_compacted_files(files: Sequence[TableFile]) -> list[TableFile]:
