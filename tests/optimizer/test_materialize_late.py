@@ -40,6 +40,8 @@ FORCED_EXCHANGES = JobSettings(bucket_count=3, task_size_bytes=50_000, broadcast
 @pytest.fixture(autouse=True)
 def sample_small_inputs(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("partita.model.thresholds.MIN_SAMPLED_INPUT_BYTES", 0)
+    # A timing of 400 rows is noise, and must not decide whether a key is carried.
+    monkeypatch.setattr("partita.optimizer.measurement.measure_plan._time_query", lambda *_: (0, 1))
 
 
 @pytest.fixture(scope="module")

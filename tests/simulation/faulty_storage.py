@@ -50,6 +50,8 @@ class MountState:
 class FaultyStorage:
     """Like a kernel client, it resolves the parent directories first and applies the operation some time later."""
 
+    shared_group_id = None
+
     def __init__(self, service: FileService, process: Process) -> None:
         self.mount = MountState()
         if service.has_client_caches:

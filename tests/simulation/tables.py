@@ -71,6 +71,7 @@ def run_table_writers(world: World) -> None:
         },
         submission: {
             "check_output_path": lambda *arguments: None,
+            "create_value_file": lambda *arguments: None,
         },
         JobClient: {"notify_driver": lambda job: None, "find_replaced_files": lambda job: {}},
     }
