@@ -227,3 +227,27 @@ def test_wait_survives_an_outage_at_its_start(
     results = [StorageUnavailableError("storage error"), JobClient.open(cluster.storage, "night")]
     monkeypatch.setattr(JobClient, "open", Mock(side_effect=results))
     assert run_command_line(["wait", "night", "--storage", cluster.storage.directory]) == 0
+
+
+def test_cluster_start_replaces_a_worker_with_the_previous_options(tmp_path):
+    storage = ("--storage", tmp_path / "storage")
+    try:
+        result = run_command("cluster", "start", *storage, "--workers", 2, "--slots", 1, "--json")
+        worker = psutil.Process(json.loads(result.stdout)["process_ids"]["worker1"])
+        worker.kill()
+        wait_until(lambda: "was lost" in run_command("status", *storage).stdout, "the worker is lost")
+        assert "2 workers, 2 slots" in run_command("cluster", "start", *storage).stdout
+    finally:
+        run_command("cluster", "stop", *storage)
+
+
+def test_status_without_a_driver_counts_the_saved_tasks(workspace, tmp_path):
+    with Cluster(tmp_path) as cluster:
+        driver = cluster.start_driver()
+        worker = cluster.start_worker(crash_point="task_before_link:stop:2")
+        job = cluster.submit_script(
+            workspace.script.read_text().format(data=workspace.directory, output=workspace.output)
+        )
+        worker.wait_for_crash_point()
+        driver.kill()
+        assert "1 saved on storage" in run_on(cluster, "status", job.job_id).stdout

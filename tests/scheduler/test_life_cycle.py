@@ -251,3 +251,16 @@ def test_replaced_driver_does_not_overwrite_the_final_report(cluster):
     cluster.send_event(events.JobChanged(JOB_ID))
     store = cluster.get_store()
     assert read_status(store, store.read_history(), JobStatus).output_row_count == expected_row_count
+
+
+@pytest.mark.parametrize("compression_level", [1, 12])
+def test_slow_codec_has_no_estimate_until_its_stage_is_measured(cluster, compression_level):
+    plan = next(plan for plan in PLANS.values() if len(plan.stages) == 2)
+    options = msgspec.structs.replace(plan.sink.options, compression="zstd", compression_level=compression_level)
+    cluster.submit_job(
+        msgspec.structs.replace(plan, sink=msgspec.structs.replace(plan.sink, options=options)), file_count=64
+    )
+    cluster.run_to_set("stage0")
+    cluster.advance_time(2)
+    cluster.finish_attempt(cluster.list_running()[0])
+    assert (cluster.get_status().remaining_seconds is None) == (compression_level == 12)
