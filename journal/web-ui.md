@@ -60,4 +60,41 @@ durations. The table has estimated over true remaining time, for one run each on
 | Sort, after | 0.9 | 0.8 | 0.7 | 0.6 | 0.4 | 0.1 | 1.1 |
 
 The remaining error is the rate of a stage that has not finished a task, which is borrowed from another stage: too high for a fetch,
-too low for a sort. A cost per kind of operator from the planner might correct it, and was not tried.
+too low for a sort.
+
+### A cost model for later stages
+
+A stage now costs its decoded input bytes, plus 500 for each row and 1.7 for each written byte. Measured stages give the seconds
+per unit, and a stage without a commit uses the progress of its running tasks. The constants come from the stage times of the
+"borrowed rate" runs; `two_keys`, `token_budget` and `host_quality` were held out, on the same data. One run each of
+`benchmarks/remaining_time.py`, with 4 slots of a busy machine:
+
+| Share of the job's time | Seconds | 0.1 | 0.15 | 0.25 | 0.4 | 0.6 | 0.75 | 0.9 |
+|---|---|---|---|---|---|---|---|---|
+| `clean` at zstd 12, borrowed rate | 356.8 | 0.05 | 0.04 | 0.86 | 0.94 | 0.93 | 0.95 | 1.09 |
+| `clean`, borrowed rate | 25.9 | 3.08 | 2.15 | 2.35 | 0.90 | 1.04 | 1.10 | 1.03 |
+| `clean`, model | 23.0 | 1.10 | 0.75 | 1.25 | 1.08 | 1.12 | 1.15 | 1.00 |
+| `exact_text`, borrowed rate | 35.5 | 0.79 | 0.76 | 0.74 | 0.78 | 1.07 | 1.21 | 1.25 |
+| `exact_text`, model | 34.2 | 1.31 | 1.35 | 1.05 | 1.27 | 1.35 | 1.60 | 2.26 |
+| `global_shuffle`, borrowed rate | 49.0 | 0.88 | 0.88 | 0.81 | 0.76 | 1.02 | 1.15 | 0.98 |
+| `global_shuffle`, model | 52.3 | 0.90 | 0.89 | 0.86 | 0.83 | 1.02 | 1.24 | 0.96 |
+| `host_cap`, borrowed rate | 18.2 | 3.41 | 3.56 | 0.85 | 0.95 | 0.98 | 1.01 | 0.86 |
+| `host_cap`, model | 17.7 | 1.18 | 1.23 | 0.88 | 0.93 | 1.03 | 1.03 | 0.87 |
+| `host_quality`, model | 16.0 | 1.15 | 1.22 | 1.96 | 1.43 | 1.32 | 1.37 | 1.12 |
+| `host_statistics`, borrowed rate | 9.1 | 1.02 | 0.93 | 0.95 | 0.92 | 0.83 | 0.75 | 0.43 |
+| `host_statistics`, model | 7.8 | 1.13 | 1.13 | 1.13 | 1.13 | 1.19 | 1.37 | 1.94 |
+| `narrow_rows`, borrowed rate | 4.4 | 0.29 | 0.31 | 0.63 | 0.64 | 0.70 | 1.31 | 1.01 |
+| `narrow_rows`, model | 4.0 | 0.27 | 0.28 | 0.55 | 0.45 | 0.70 | 1.32 | 0.98 |
+| `token_budget`, model | 23.9 | 1.18 | 1.19 | 1.19 | 1.40 | 0.87 | 0.83 | 0.82 |
+| `two_keys`, model | 36.9 | 0.89 | 0.89 | 0.92 | 1.68 | 0.91 | 0.89 | 1.11 |
+
+`narrow_rows` misses a factor of two in its first two seconds, and `exact_text` near its end; neither was diagnosed. At zstd 12
+the model was watched for a minute only. It gave 56 s after 7 s, 171 s after 36 s and 277 s after 58 s, for a job that had taken
+357 s, probably because a task reports progress before it encodes. The division of slots still uses the borrowed rate, since its
+effect on scheduling was not measured.
+
+### The value of a hot key
+
+Task records and statuses reach every member of a shared cluster, so they hold only the hash and the counts. A file under the
+submitter's umask was rejected: with 022 the group reads it, and with 077 the submitter cannot. The submitter instead creates a
+file with mode 620, to which workers append. Tasks find frequent keys in at most 400 samples of keys that they have sorted anyway.
