@@ -41,6 +41,7 @@ def _scale_split_durations(time_scale: float) -> None:
 
 
 if __name__ == "__main__":
+    mock.patch("partita.driver.node.is_on_network_mount", lambda path: True).start()  # Jobs then share reads.
     _, time_scale, _, *sys.argv = sys.argv
     _scale_split_durations(float(time_scale))
     with mock.patch(

@@ -5,6 +5,7 @@ import sys
 import pytest
 
 from partita.model.settings import JobSettings
+from partita.scheduler import events
 from partita.scheduler.commands import Compute, ContinueWork
 from partita.scheduler.scheduler import Scheduler
 from tests.scheduler import plans
@@ -88,3 +89,21 @@ def test_file_is_lost_during_a_computation(cluster, computation_count):
     assert cluster.get_status().recomputed_task_count == 1
     cluster.release_held_commands()
     assert cluster.run_to_commit().failed_attempt_count == 0
+
+
+def test_heartbeat_from_a_backlog_does_not_restart_attempts(cluster):
+    cluster.submit_job(plans.build_scan_plan())
+    cluster.run_to_set("stage0")
+    attempt_ids = set(cluster.running)
+
+    def send_empty_heartbeats(count, waiting_worker_ids):
+        for _ in range(count):
+            cluster.now += 1
+            cluster.send_event(events.TimerFired(frozenset(waiting_worker_ids)))
+            for worker_id in cluster.slot_counts:
+                cluster.send_event(events.HeartbeatReceived(worker_id, {}, None, ()))
+
+    send_empty_heartbeats(20, cluster.slot_counts)
+    assert set(cluster.running) == attempt_ids
+    send_empty_heartbeats(1, ())
+    assert set(cluster.running) > attempt_ids

@@ -171,7 +171,10 @@ class Scheduler:
                     run.record_attempt_progress()
             if attempt_id in event.stalls and (run := self._find_run(running.attempt)) is not None:
                 run.attempt_stalls.record_stall(running, event.stalls[attempt_id], now)
-            is_absent = now - running.reported_at > self._context.config.heartbeat_timeout_seconds
+            # A heartbeat that waited for a busy driver may be older than the attempt.
+            timeout_seconds = self._context.config.heartbeat_timeout_seconds
+            is_heartbeat_newer = worker.queue_empty_at - running.reported_at > timeout_seconds / 2
+            is_absent = is_heartbeat_newer and now - running.reported_at > timeout_seconds
             if is_absent:
                 self._pool.remove_attempt(worker, running)
             if (is_absent or has_health_changed) and (run := self._find_run(running.attempt)) is not None:
@@ -206,6 +209,8 @@ class Scheduler:
         for worker in list(self._pool.workers.values()):
             if worker.worker_id in event.waiting_worker_ids:
                 self._pool.record_message(worker, now)
+            else:
+                worker.queue_empty_at = now
             worker.last_message_at = min(worker.last_message_at + paused_seconds, now)
             if now - worker.last_message_at > config.heartbeat_timeout_seconds:
                 reason = f"no heartbeat for {config.heartbeat_timeout_seconds:g} seconds"

@@ -15,6 +15,7 @@ from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
+from xxhash import xxh3_64_intdigest
 
 from partita.model.assignment import compute_cache_bytes
 from partita.model.plan import KeyRange
@@ -37,6 +38,7 @@ class ScannedFiles:
     def __init__(self, index: SourceIndex, column_widths: dict[str, float], column_names: Iterable[str]) -> None:
         self.index = index
         self._widths = {name.lower(): column_widths[name] for name in column_names if name in column_widths}
+        self._digest = xxh3_64_intdigest(index.version_ids.tobytes())
         self._id_order = index.version_ids.argsort()
         self._sorted_ids = index.version_ids[self._id_order]
         share = sum(self._widths.values()) / max(sum(column_widths.values()), 1.0)
@@ -57,6 +59,8 @@ class ScannedFiles:
 
     def translate_range(self, other: ScannedFiles, key_range: KeyRange) -> KeyRange | None:
         """Return the routing keys that span the row groups of key_range in other, or None if few of those occur."""
+        if self._digest == other._digest and key_range.end <= self.index.row_group_count:
+            return key_range
         other_keys, keys = other.index.first_keys, self.index.first_keys
         first_index, end_index = other.index.find_files(key_range)
         is_found, indexes = self._find_files(other.index.version_ids[first_index:end_index])

@@ -27,6 +27,8 @@ class Worker:
     last_message_at: float
     attempts: dict[str, RunningAttempt] = field(default_factory=dict)
     busy_slot_count: int = 0
+    queue_empty_at: float = 0.0
+    """When the driver last had no unread message of the worker."""
     is_draining: bool = False
     is_unresponsive: bool = False
     unhealthy_reason: str | None = None
