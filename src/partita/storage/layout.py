@@ -70,7 +70,6 @@ GLOB_GUARD_NAME = "part-00000-exclude-the-partita-storage-directory-from-this-gl
 """A file beside unpublished Parquet files, so that a recursive glob fails instead of returning their rows."""
 GLOB_GUARD_CONTENT = b"guard\n"
 """Polars skips an empty file."""
-OUTPUT_FILE_PATTERN = re.compile(r"part-\d{5,}-\w+\.parquet")
 UNPUBLISHED_DIRECTORY_PATTERN = re.compile(rf"/{RESULT_PREFIX}[0-9a-f]{{16}}\b")
 
 _JOB_ID_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.:+-]{0,127}")
