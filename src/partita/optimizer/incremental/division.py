@@ -1,7 +1,7 @@
 """Chooses the origin, the late filters and the comparison keys of a query that writes a table."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import msgspec
 
@@ -12,6 +12,7 @@ from partita.ir.expressions import (
 )
 from partita.ir.members import split_row_steps
 from partita.ir.sharing import calls_python, isolate_shared_subplans, walk_plan
+from partita.ir.types import get_fixed_width
 from partita.model import thresholds
 from partita.model.plan import POSITION_COLUMN, ParquetOptions
 from partita.model.table import RowLayout
@@ -75,7 +76,11 @@ def divide_query(
     def iterate_projections(filter_fingerprints: tuple[str, ...] | None) -> Iterator[Projection]:
         for origin in origins:
             projection = extract_projection(rows, output.columns, origin, filter_fingerprints, context)
-            if any(map(projection.list_fetched_columns, origin.branches)):
+            if filter_fingerprints is not None and not _has_fetched_columns(projection):
+                # Sampled widths choose the variable-width precomputed values, and must not exclude the stored origin.
+                precomputed = tuple(value for value in projection.precomputed if get_fixed_width(value.type))
+                projection = replace(projection, precomputed=precomputed)
+            if _has_fetched_columns(projection):
                 yield projection
         yield Projection(rows, output.columns, tuple(dict.fromkeys(output.columns)))
 
@@ -87,6 +92,10 @@ def divide_query(
         context.shared = original_subplans
         return reason
     return choose_projection(projection, _choose_keys(projection, context))
+
+
+def _has_fetched_columns(projection: Projection) -> bool:
+    return any(map(projection.list_fetched_columns, projection.branches))
 
 
 def _has_unordered_limit(output: op.Output) -> bool:

@@ -59,7 +59,7 @@ def extract_late_filters(
 
     def is_movable(predicate: Expression) -> bool:
         inputs, measures = find_attributes(predicate), list(_list_measures(predicate))
-        if any(map(has_threshold, measures)) and not context.function_identities:
+        if any(map(has_threshold, measures)) and not has_python_filter:
             return False  # Another threshold would invalidate the measure. Only a Python call costs more in the core.
         if is_volatile(replace_expressions(predicate, lambda value: NULL if value in measures else value)):
             return False  # The test of stored measures runs under TRY, which rejects error().
@@ -73,6 +73,8 @@ def extract_late_filters(
         if not (children := [child for child in list_row_inputs(path[0]) if origin.position in child.attributes]):
             break
         path.insert(0, children[0])
+    predicates = (predicate for step in path if isinstance(step, op.Filter) for predicate in step.predicates)
+    has_python_filter = any(map(build_cost_test(origin, float("inf")), predicates))
     moved = _choose_predicates(path[1:], origin, lambda p: is_costly(p) or was_moved(p), is_movable)
     operator = path[0]
     for child, step in pairwise(path):

@@ -7,7 +7,7 @@ from partita.ir import operators as op
 from partita.ir.context import Definitions, PlanContext
 from partita.ir.expressions import AggregateCall, Attribute, SortKey, build_call
 from partita.ir.positions import add_row_id
-from partita.ir.sharing import list_shared_ids
+from partita.ir.sharing import list_shared_ids, walk_plan
 from partita.ir.types import BLOB, VARCHAR
 from partita.model import thresholds
 from partita.optimizer.late_materialization.row_flow import list_row_inputs, replace_row_input, select_attributes
@@ -18,12 +18,23 @@ _HYSTERESIS_FACTOR = 4
 def digest_wide_keys(
     root: op.Operator, stored_names: Collection[str] | None, context: PlanContext
 ) -> tuple[op.Operator, tuple[str, ...]]:
-    """Also returns the names of those keys. Only a very different width reverses the choice of stored_names."""
+    """Also returns the names of those keys.
+
+    The widest key of each of stored_names is digested at any width, because the stored rows' origin can depend on it.
+    """
     names: set[str] = set()
+    groupings = (node for node in walk_plan(root, context) if isinstance(node, op.Aggregate | op.TopK | op.Window))
+    text_keys = (key for node in groupings for key in node.keys if key.type in (VARCHAR, BLOB))
+    max_widths = {key.name: key.width for key in sorted(text_keys, key=lambda key: key.width)}
 
     def is_wide(key: Attribute) -> bool:
-        factor = 1 if stored_names is None else _HYSTERESIS_FACTOR ** (1 if key.name in stored_names else -1)
-        return key.type in (VARCHAR, BLOB) and key.width * factor >= thresholds.WIDE_VALUE_BYTES
+        if key.type not in (VARCHAR, BLOB):
+            return False
+        if stored_names is None:
+            return key.width >= thresholds.WIDE_VALUE_BYTES
+        if key.name in stored_names:
+            return key.width >= min(max_widths[key.name], thresholds.WIDE_VALUE_BYTES / _HYSTERESIS_FACTOR)
+        return key.width >= thresholds.WIDE_VALUE_BYTES * _HYSTERESIS_FACTOR
 
     def rewrite_grouping(operator: op.Operator) -> op.Operator:
         if not isinstance(operator, op.Aggregate | op.TopK | op.Window) or not any(map(is_wide, operator.keys)):

@@ -1,0 +1,32 @@
+"""Changes of a sampled width or of a threshold after which the stored RowLayout must stay compatible."""
+
+import duckdb
+
+from tests.delta.forms import FUNCTIONS, FUNCTIONS_AS_MACROS
+from tests.delta.nights import NightSequence
+from tests.support.delta import assert_table_equals
+
+
+def test_rows_grouped_by_a_wide_key_are_reused_when_its_sampled_width_drops(crawl):
+    query = f"SELECT upper(text) AS text, min(id) AS id, count(*) AS page_count FROM {crawl.source} GROUP BY 1"
+    crawl.run_job(query)
+    duckdb.execute(
+        f"""COPY (SELECT id, 'site' AS url, id % 3 AS part, 'short' AS text
+        FROM range(2000, 52000) AS t(id)) TO '{crawl.directory}/pages-a.parquet'"""
+    )
+    change = crawl.run_job(query)
+    assert (change.operation, change.reused_row_count, change.added_row_count) == ("refresh", 2000, 1)
+
+
+def test_python_output_column_does_not_move_a_threshold_into_a_measure(crawl):
+    for min_length in (200, 30):
+        query = f"""SELECT id, text, py_count_characters(text) AS character_count FROM ({crawl.newest})
+            WHERE strlen(text) > {min_length} OR CAST(url[5:] AS INTEGER) < 0"""
+        change = crawl.plan_job(query, functions=FUNCTIONS).commit()
+        assert assert_table_equals(crawl.table_path, query, setup=FUNCTIONS_AS_MACROS) == change.row_count
+    assert (change.operation, change.reused_row_count, change.added_row_count) == ("refresh", 1800, 200)
+
+
+def test_stored_origin_is_kept_when_its_only_fetched_column_becomes_narrow(tmp_path):
+    """On the second night of this seed, the sampled width of the grouped text falls below WIDE_VALUE_BYTES."""
+    assert NightSequence(tmp_path, 59500011).run()["refresh"] > 0
