@@ -36,3 +36,7 @@ def test_planted_bug_is_caught(monkeypatch, bug_name):
     monkeypatch.setattr(target, name, lambda *arguments: replacement(original, *arguments))
     violation = next(filter(None, (run_schedule(seed, has_state=True).violation for seed in range(300))))
     assert violation.startswith("P2")
+
+
+def test_a_reloaded_job_inherits_no_attempt_of_its_dropped_run():
+    assert not run_schedule(58300388, has_state=True).violation

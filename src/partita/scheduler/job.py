@@ -200,6 +200,7 @@ class Job:
 
     def _drop_run(self) -> None:
         if self.run is not None:
+            self._stop_attempts(self.run)  # It can have adopted some since its phase changed.
             self._context.outbox.append(
                 commands.Compute(self.job_id, self.run.graph.free_memory, self._requests.is_job_large)
             )
