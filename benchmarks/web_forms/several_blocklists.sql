@@ -10,7 +10,7 @@ COPY (
     GROUP BY 1
     HAVING count(*) > 3000
   )
-  SELECT k.* EXCLUDE (url_key, headers) REPLACE (fetch_time::TIMESTAMP AS fetch_time)
+  SELECT k.* EXCLUDE (url_key, headers) REPLACE (fetch_time::TIMESTAMP AS fetch_time, minhash::BIGINT[] AS minhash)
   FROM keyed k
   LEFT JOIN reported_hosts r ON r.host = split_part(k.url_key, '/', 1)
   WHERE r.host IS NULL
