@@ -4,7 +4,7 @@ The first refresh ([refresh.md](refresh.md)) served only queries whose output de
 independently written jobs rewrote the table each night, as did any changed length threshold. It also postponed a `WHERE`
 past an aggregate, which the plan checker happened to refuse. Its five NumPy stages were added after validation.
 
-All times here come from a shared machine at a load of 30 to 70, where a full run took 15 s instead of 9. Byte counts
+Unless a section says otherwise, times come from a shared machine at a load of 30 to 70, where a full run took 15 s instead of 9. Byte counts
 do not depend on that.
 
 ## What the table's state is
@@ -100,6 +100,52 @@ one of 64 files, and the blocklist stays. Every last table equalled the Parquet 
 **The first five are less than 6 times as fast.** A second night of `clean.sql` that took 2.9 s spent 0.7 outside the job, 0.9 in
 the core and 0.65 in the fetch, which gets five tasks because the new file has five row groups. The same full run varied from
 22 to 32 s, so these runs cannot settle whether a new table stays within 1.1 times.
+
+## Twenty jobs on an idle machine
+
+Commit 3d78680, with the method and columns of [the performance page](../docs/performance.md#beside-duckdb). Each of three
+rounds ran 0.4.0 (11.7, 9.4, 9.0 s), the same local command on this commit (10.3, 9.6, 9.2 s), `clean` alone, and then a third
+of each corpus's jobs. The corpora ran concurrently to save time, on cores 8-15 and 24-31. Only Partita fsyncs its
+output, so the shared disk may cost it more than DuckDB; that was not measured. DuckDB ran only with `parallel-output`.
+
+| Corpus | Job | DuckDB | Local | Cluster | First night | Refresh | Byte ratio | Estimated MB | Exchanged MB |
+|---|---|---|---|---|---|---|---|---|---|
+| crawl | clean | 13.43 | 9.81 | 10.49 | 10.31 | 2.18 | 20.1 | 550 | 554 |
+| crawl | clean | 13.15 | 9.76 | 9.61 | 10.24 | 1.97 | 20.1 | 550 | 554 |
+| crawl | clean | 12.09 | 9.51 | 9.7 | 10.48 | 1.88 | 20.1 | 550 | 554 |
+| crawl | capture_count | 22.9 | 15.41 | 15.59 | 17.3 | 5.56 | 10.6 | 567 | 559 |
+| crawl | host_cap | 17.4 | 13.26 | 13.61 | 13.57 | 2.71 | 17.6 | 870 | 732 |
+| crawl | join_back | 16.26 | 15.95 | 15.33 | 15.63 | 2.58 | 13.4 | 819 | 783 |
+| crawl | joined_weight | 18.72 | 15.79 | 16.54 | 17.55 | 2.55 | 19.5 | 573 | 583 |
+| crawl | longest_text | 25.88 | 25.37 | 25.11 | 23.5 | 2.07 | 25.5 | 541 | 542 |
+| crawl | ordered_distinct_on | 32.53 | 24.46 | 28.68 | 18.95 | 2.42 | 41.0 | 10019 | 4524 |
+| crawl | text_rules_first | 29.09 | 24.22 | 24.01 | 23.67 | 2.48 | 27.5 | 448 | 470 |
+| crawl | two_crawls | 17.77 | 15.08 | 15.82 | 16.13 | 2.41 | 20.7 | 769 | 723 |
+| crawl | url_then_content | 32.47 | 27.72 | 28.79 | 28.37 | 2.94 | 18.9 | 1022 | 958 |
+| web | best_tenth | 20.76 | 8.55 | 8.57 | 8.89 | 2.58 | 12.9 | 1340 | 1028 |
+| web | good_hosts | 17.47 | 16.17 | 16.42 | 15.87 | 5.03 | 1.7 | 144 | 36 |
+| web | heuristic_filters | 22.33 | 20.91 | 19.71 | 26.73 | 3.92 | 16.0 | 0 | 0 |
+| web | host_cap | 12.57 | 12.13 | 12.43 | 11.7 | 2.5 | 21.8 | 172 | 208 |
+| web | host_statistics | 5.68 | 6.98 | 6.14 | 6.7 | 1.81 | 17.6 | 411 | 300 |
+| web | near_duplicates | 18.99 | 20.28 | 21.11 | 23.14 | 4.82 | 10.8 | 476 | 550 |
+| web | short_documents | 11.56 | 5.83 | 5.72 | 21.52 | 2.85 | 12.0 | 1260 | 142 |
+| web | url_history | 29.36 | 19.25 | 19.13 | 19.19 | 5.1 | 9.6 | 816 | 910 |
+| web | url_then_content | 50.71 | 50.48 | 44.32 | 42.76 | 6.2 | 6.1 | 681 | 773 |
+
+The first night of `several_blocklists` was refused, because Delta has no type for `minhash UINTEGER[]`, and its earlier
+timings were not printed. With a cast, on 50 files (3.1 GB) of another web corpus and a machine at a load of 50, its columns
+were 27.02, 19.13, 17.57, 14.8, 3.08, 18.5, 306 and 288, and its rows equalled DuckDB's. The counts omit it.
+
+| Target | Met, of 19 | Median | Largest misses |
+|---|---|---|---|
+| 1.25 times DuckDB | 7 | 1.18 | `host_statistics` 0.81, `near_duplicates` 0.94 |
+| 10 times fewer bytes | 16 | 17.6 | `good_hosts` 1.7, web `url_then_content` 6.1, `url_history` 9.6 |
+| Refresh 6 times as fast | 7 | 5.0 | `short_documents` 2.0, `capture_count` 2.8; `clean` itself has 4.9 |
+| First night within 1.1 times | 16 | 1.02 | `short_documents` 3.76, `heuristic_filters` 1.36, `capture_count` 1.11 |
+| Estimate within 2 times | 16 | | `short_documents` 8.9, `good_hosts` 4.0, `ordered_distinct_on` 2.2, all too high |
+
+The first night has 2% less input than the run that it is compared with. `heuristic_filters` has no exchange, and counts as
+a correct estimate. None of these runs was profiled.
 
 ## Surprises
 
