@@ -14,3 +14,18 @@ The driver removes the files of losing attempts after its rename, but these file
 
 `tests/moosefs/test_late_links.py` shows the fault on MooseFS with default options when the revalidation is removed. The
 two seeds prove nothing about the fix, because the added call changes their schedules.
+
+## Revalidation was not enough
+
+One of a further 100,000 schedules (seed 58702362 at 0c571ce) duplicated rows in the same way. A paused attempt woke during
+the cleanup, reached the renamed job directory through a cached entry, won the name of its removed record, and linked into
+the output although it revalidated. Revalidation cannot bypass a cache in a FUSE daemon, which the simulator models.
+
+| Option | Verdict |
+|---|---|
+| The attempt looks for `_manifest.json` in the directory | A cached failed lookup hides it |
+| A new directory whenever a losing attempt is unreported | Safe, but duplicates of the last tasks make that common |
+| The attempt links a file that the driver removes | A crash can leave a link that keeps the file alive |
+| **The attempt creates a file in a directory that the driver removes** | Chosen. Only the server can answer a create. Two requests instead of one; not timed. |
+
+The seed again proves nothing, so a test emulates the cached entry with a symbolic link. It fails with revalidation alone.

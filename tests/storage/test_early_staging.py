@@ -2,6 +2,7 @@
 
 import errno
 import os
+from pathlib import Path
 
 import pytest
 
@@ -88,3 +89,11 @@ def test_repeated_commit_uses_a_new_directory(storage, store, staging, output_pa
         commit_files(JobStore(client, "job"), [file], output)
     assert commit_files(store, [file], output).commit_id != staging.commit_id
     assert read_values(output_path) == [1]
+
+
+def test_attempt_that_writes_after_the_commit_cannot_follow_a_cached_entry(storage, store, staging, output_path):
+    """The symbolic link stands for a cached entry that no revalidation refreshes."""
+    commit_files(store, [write_attempt(store, "new", 2)[0]], PartialOutput(staging, (), (), {"old"}))
+    os.symlink(output_path, storage.resolve_path(f"{store.job_directory}/{staging.path}"))
+    link_output_files(store, staging, store.read_plan().sink, [write_attempt(store, "old", 1)[1]])
+    assert not list(Path(output_path).glob("*old*"))

@@ -69,6 +69,7 @@ def create_staging_directory(store: JobStore, epoch: int, overwrite: bool) -> St
     directory = read_commit_directory(storage)
     for parent in [directory.path] if directory else [store.job_directory, *[store.record_directory] * overwrite]:
         create_glob_guard(storage, f"{parent}/{layout.GUARD_DIRECTORY}")
+    storage.create_directory(f"{store.job_directory}/{layout.LINK_PERMIT_PREFIX}{commit_id}")
     # Created here, it inherits the group and default ACL of a local run's output parent, and a rename keeps them.
     storage.create_directory(f"{store.job_directory}/{name}")
     if directory is None:

@@ -18,7 +18,7 @@ from partita.model.job import (
 from partita.model.plan import Plan, Sink, TableSink
 from partita.model.settings import JobSettings
 from partita.model.task import FileSnapshot, OutputFile
-from partita.storage.cleanup import remove_entries
+from partita.storage.cleanup import remove_entries, remove_tree
 from partita.storage.commit_directory import create_staging_directory
 from partita.storage.crash_points import CrashPoint
 from partita.storage.delta import publish as delta
@@ -27,6 +27,7 @@ from partita.storage.delta.entry import arrange_version, name_table_file
 from partita.storage.delta.identity import find_applied_write
 from partita.storage.interface import Storage, translate_storage_errors
 from partita.storage.job_store import JobStore
+from partita.storage.layout import LINK_PERMIT_PREFIX
 from partita.storage.output_manifest import find_output_write, read_output_head
 from partita.storage.output_path import check_committed_output, check_existing_output, check_publishable
 from partita.storage.posix import PosixStorage
@@ -124,7 +125,7 @@ def link_output_files(
     files = {name_file(file, staging.commit_id): file for file in _list_files(manifests) if _is_worth_linking(file)}
     if files:
         with store.storage.open_directory(store.job_directory) as job_directory:
-            link_files(job_directory, staging.path, files)
+            link_files(job_directory, staging, files)
 
 
 @translate_storage_errors()
@@ -167,6 +168,7 @@ def _complete_output(store: JobStore, result: JobResult, partial_output: Partial
     except FileNotFoundError:
         return None
     if losing_ids := partial_output.losing_attempt_ids:  # A file that has no name cannot be linked.
+        remove_tree(store.storage, f"{store.job_directory}/{LINK_PERMIT_PREFIX}{staging.commit_id}")
         names = [name for name in store.storage.list_directory(store.job_directory) if name not in paths]
         remove_entries(store.storage, store.job_directory, [n for n in names if n.rpartition("-")[0] in losing_ids])
     return stage_directory(store, claimed, result, content, obsolete_names)

@@ -59,6 +59,8 @@ ADAPTIVE_SUFFIX = ".adaptive"
 CHECKPOINT_SUFFIX = ".checkpoint"
 STAGING_PREFIX = "output-"
 FENCE_SUFFIX = ".fence"
+LINK_PERMIT_PREFIX = "link-permit-"
+"""Followed by a commit id. Attempts may link files into that commit's staging directory while this directory exists."""
 HOT_KEY_MARKER_SUFFIX = ".hot-key"
 
 TEMPORARY_SUFFIX = ".tmp"

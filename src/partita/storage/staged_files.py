@@ -7,6 +7,7 @@ from contextlib import suppress
 
 import xxhash
 
+from partita.model.assignment import StagingDirectory
 from partita.model.errors import PartitaError
 from partita.model.task import OutputFile
 from partita.storage import layout
@@ -27,8 +28,9 @@ class LostOutputFilesError(PartitaError):
         self.paths = paths
 
 
-def link_files(job_directory: Storage, staging_path: str, files: Mapping[str, OutputFile]) -> None:
-    """files are by name. One that is missing is skipped, and so are all if staging_path has been renamed."""
+def link_files(job_directory: Storage, staging: StagingDirectory, files: Mapping[str, OutputFile]) -> None:
+    """files are by name. One that is missing is skipped, and so are all once the commit has claimed staging."""
+    staging_path = staging.path
 
     def link_file(name: str) -> None:
         with suppress(FileExistsError, FileNotFoundError):  # A name identifies its content.
@@ -38,9 +40,14 @@ def link_files(job_directory: Storage, staging_path: str, files: Mapping[str, Ou
                 _create_partition(job_directory, staging_path, posixpath.dirname(name))
                 job_directory.link(files[name].path, f"{staging_path}/{name}")
 
-    # A cached entry would lead a late attempt into the published output. If the name is current now, the files exist
-    # before the driver's rename, after which it removes those of every losing attempt.
-    job_directory.revalidate(staging_path)
+    # A cached entry would lead a late attempt into the published output, but no cache can answer a create. If this one
+    # succeeds, the files exist before the driver removes the permit, after which it removes those of losing attempts.
+    probe_path = f"{layout.LINK_PERMIT_PREFIX}{staging.commit_id}/{job_directory.generate_token()}"
+    try:
+        job_directory.create_empty_file(probe_path)
+        job_directory.remove_file(probe_path)
+    except FileNotFoundError:
+        return
     job_directory.run_parallel(link_file, list(files), is_latency_bound=True)
     with suppress(FileNotFoundError):
         job_directory.run_parallel(job_directory.sync_directory, list_directories(staging_path, files))
