@@ -1,116 +1,198 @@
-"""A model of the crawl job's wall time, fitted to the largest runs of machine_scaling.py and checked on the others.
+"""A model of the wall time of the crawl job and of its refresh. Failures and other jobs are left out.
 
-    seconds = fixed + listing + max(key stages' CPU, opens at the metadata server) + max(last stage's CPU, storage)
+    seconds = fixed + listing + serial + max(key CPU, opens) + max(fetch CPU, reads + writes)
 
-The storage time is that of a plain copy, scaled up by the bytes that exchanges write and read. It is measured for a
-run, and computed from assumed bandwidths for a prediction. Failures and other jobs are left out.
+It is fitted to the runs of machine_scaling.py with the largest input, once for full runs and once for refreshes, and
+checked on the other runs. Their storage bandwidth is that of a plain copy on the same machines. A prediction assumes
+the bandwidths, and takes rows, exchange bytes, opens and the driver's serial time from benchmarks.full_scale.
 """
 
 import argparse
 import json
+from collections.abc import Iterator
 from pathlib import Path
 from statistics import mean, median
 from typing import Any, NamedTuple
 
+from benchmarks.full_scale.scenarios import Scenario
+from benchmarks.scale_support import print_table
 from partita.scheduler.config import SchedulerConfig
 
 RESULTS_PATH = Path(__file__).with_name("machine_scaling_results.jsonl")
-LISTING_SECONDS_PER_FILE = 0.00015
-MEASURED_FILE_BYTES = 92e6
-ASSUMED_STORAGE_MACHINES = {"slow (disks)": (1e9, 0.25e9), "fast (NVMe)": (20e9, 8e9)}
+FULL_SCALE_RESULTS_PATH = Path(__file__).with_name("full_scale_results.jsonl")
+INPUT_ROW_BYTES = 1840
+FULL_RUN_FETCH_STAGES, REFRESH_FETCH_STAGES = ("stage3",), ("stage5", "stage7")
+REWRITTEN_SHARE = 0.013
+"""Of the table's live rows per night, with a retention window (journal/table-ageing.md)."""
+ASSUMED_READ_ROWS_PER_REWRITTEN_ROW = 2.5
+"""A rewrite reads the file's deleted rows too. It happens at the latest when they exceed 60%."""
+ASSUMED_STORAGE_MACHINES = {"disks": (1e9, 0.25e9), "NVMe": (20e9, 8e9)}
 """Bytes read and written per second as clients see them, so after replication."""
 
 Result = dict[str, Any]
 
 
 class Workload(NamedTuple):
-    input_bytes: float
-    file_count: float
+    result: Result
+    """A line of either results file."""
+    file_count: int
+    new_input_bytes: float
+    rewritten_row_count: float
     core_count: int
-    open_count: float
-    shuffle_ratio: float
-    copy_seconds: float
+    read_bytes_per_second: float
+    write_bytes_per_second: float
+
+    @property
+    def exchange_bytes(self) -> int:
+        return self.result["shuffle_bytes"] + self.result["shuffle_read_bytes"]
+
+    @property
+    def written_row_count(self) -> float:
+        if is_refresh(self.result):
+            return self.result["table"]["added_row_count"] + self.rewritten_row_count
+        return self.result["output_row_count"]
+
+    @property
+    def read_bytes(self) -> float:
+        table_bytes = self.rewritten_row_count * ASSUMED_READ_ROWS_PER_REWRITTEN_ROW * INPUT_ROW_BYTES
+        return self.new_input_bytes + self.result["shuffle_read_bytes"] + table_bytes
+
+    @property
+    def written_bytes(self) -> float:
+        return self.written_row_count * INPUT_ROW_BYTES + self.result["shuffle_bytes"]
 
 
 class CapacityModel(NamedTuple):
-    key_core_seconds_per_byte: float
-    fetch_core_seconds_per_byte: float
-    output_ratio: float
+    listing_seconds_per_file: float
+    key_cpu_seconds_per_exchange_byte: float
+    fetch_cpu_seconds_per_row: float
+    read_amplification: float
+    """The bytes that the workers' network interfaces receive, per byte of Workload.read_bytes."""
+    write_amplification: float
     fixed_seconds: float = 0
 
     def compute_terms(self, workload: Workload) -> dict[str, float]:
-        bytes_per_core = workload.input_bytes / workload.core_count
         return {
-            "listing": workload.file_count * LISTING_SECONDS_PER_FILE,
-            "key CPU": self.key_core_seconds_per_byte * bytes_per_core,
-            "opens": workload.open_count / SchedulerConfig().opens_per_second,
-            "fetch CPU": self.fetch_core_seconds_per_byte * bytes_per_core,
-            "storage": workload.copy_seconds * (1 + 2 * workload.shuffle_ratio / (1 + self.output_ratio)),
+            "fixed": self.fixed_seconds,
+            "listing": workload.file_count * self.listing_seconds_per_file,
+            "serial": workload.result.get("serial_seconds", 0),
+            "key CPU": self.key_cpu_seconds_per_exchange_byte * workload.exchange_bytes / workload.core_count,
+            "opens": workload.result["files_opened"] / SchedulerConfig().opens_per_second,
+            "fetch CPU": self.fetch_cpu_seconds_per_row * workload.written_row_count / workload.core_count,
+            "reads": self.read_amplification * workload.read_bytes / workload.read_bytes_per_second,
+            "writes": self.write_amplification * workload.written_bytes / workload.write_bytes_per_second,
         }
 
     def predict_seconds(self, workload: Workload) -> float:
         terms = self.compute_terms(workload)
-        stage_seconds = max(terms["key CPU"], terms["opens"]) + max(terms["fetch CPU"], terms["storage"])
-        return self.fixed_seconds + terms["listing"] + stage_seconds
+        key_seconds = max(terms["key CPU"], terms["opens"])
+        fetch_seconds = max(terms["fetch CPU"], terms["reads"] + terms["writes"])
+        return terms["fixed"] + terms["listing"] + terms["serial"] + key_seconds + fetch_seconds
 
 
-def describe_run(run: Result, results: list[Result]) -> Workload:
-    """Each compute node of the runs has one core."""
-    size_bytes, core_count = run["input_bytes"], run["compute_node_count"]
-    copies = [item for item in results if item["run"] == "copy" and item["compute_node_count"] == core_count]
-    return Workload(
-        size_bytes,
-        size_bytes / MEASURED_FILE_BYTES,
-        core_count,
-        run["files_opened"],
-        run["shuffle_bytes"] / size_bytes,
-        median(copy["wall_seconds"] for copy in copies),
-    )
+def is_refresh(result: Result) -> bool:
+    return bool(result["table"]) and result["table"]["operation"] == "refresh"
 
 
-def fit_model(runs: list[Result], results: list[Result]) -> CapacityModel:
-    stage_costs = [[stage[-1] / run["input_bytes"] for stage in run["stages"].values()] for run in runs]
-    model = CapacityModel(
-        mean(sum(costs[:-1]) for costs in stage_costs),
-        mean(costs[-1] for costs in stage_costs),
-        mean(run["output_bytes"] / run["input_bytes"] for run in runs),
-    )
-    residuals = [run["wall_seconds"] - model.predict_seconds(describe_run(run, results)) for run in runs]
+def read_results(path: Path) -> list[Result]:
+    return [json.loads(line) for line in path.read_text().splitlines()]
+
+
+def describe_runs(results: list[Result], tree: str, cores_per_node: int) -> Iterator[Workload]:
+    """Omits runs with a fault, or with several jobs or outputs. The bandwidths are 0 if no plain copy was timed."""
+    file_count = new_file_count = rows_per_file = 0
+    for result in results:
+        name = result["run"]
+        if "crawl" in result:
+            _, rows_per_file, _, total_count = result["crawl"]
+            file_count, new_file_count = total_count, total_count - file_count
+        elif name.split(":")[0] == tree and result.get("state") == "committed":
+            if "@" in name or "outputs=" in name:
+                continue
+            node_count = result["compute_node_count"]
+            copies = [item for item in results if item["run"] == "copy" and item["compute_node_count"] == node_count]
+            rates = [(copy["compute_received_gb"] + copy["compute_sent_gb"]) / copy["wall_seconds"] for copy in copies]
+            bandwidth = 1e9 * median(rates or [0])
+            size_bytes = (new_file_count if is_refresh(result) else file_count) * rows_per_file * INPUT_ROW_BYTES
+            rewritten_count = result["table"]["rewritten_row_count"] if is_refresh(result) else 0
+            core_count = node_count * cores_per_node
+            yield Workload(result, file_count, size_bytes, rewritten_count, core_count, bandwidth, bandwidth)
+
+
+def fit_model(runs: list[Workload], listing_seconds_per_file: float) -> CapacityModel:
+    def measure_costs(run: Workload) -> tuple[float, ...]:
+        names = REFRESH_FETCH_STAGES if is_refresh(run.result) else FULL_RUN_FETCH_STAGES
+        fetch_seconds = sum(run.result["stages"][name][-1] for name in names)
+        return (
+            (run.result["cpu_seconds"] - fetch_seconds) / run.exchange_bytes,
+            fetch_seconds / run.written_row_count,
+            run.result["compute_received_gb"] * 1e9 / run.read_bytes,
+            run.result["compute_sent_gb"] * 1e9 / run.written_bytes,
+        )
+
+    model = CapacityModel(listing_seconds_per_file, *map(mean, zip(*map(measure_costs, runs), strict=True)))
+    residuals = [run.result["wall_seconds"] - model.predict_seconds(run) for run in runs]
     return model._replace(fixed_seconds=median(residuals))
 
 
-def print_predictions(model: CapacityModel, shuffle_ratio: float, args: argparse.Namespace) -> None:
-    input_bytes = args.terabytes * 1e12
-    for name, (read_bandwidth, write_bandwidth) in ASSUMED_STORAGE_MACHINES.items():
-        copy_seconds = input_bytes * (1 / read_bandwidth + model.output_ratio / write_bandwidth) / args.storage_machines
-        merged_ratio = shuffle_ratio * (1 + args.merge_levels)
-        workload = Workload(input_bytes, args.files, args.cores, args.opens, merged_ratio, copy_seconds)
-        terms = ", ".join(f"{term} {seconds / 60:.1f}" for term, seconds in model.compute_terms(workload).items())
-        print(f"Model, {args.terabytes:g} TB, {name}: {model.predict_seconds(workload) / 60:.0f} minutes ({terms})")
+def measure_listing_cost(runs: list[Workload]) -> float:
+    """Returns the longest time before a first task, per file, among the runs with the most files."""
+    file_count = max(run.file_count for run in runs)
+    return max(run.result["stages"]["snapshot0"][1] for run in runs if run.file_count == file_count) / file_count
+
+
+def print_errors(models: dict[bool, CapacityModel], runs: list[Workload], fitted_runs: list[Workload]) -> None:
+    rows = []
+    for run in runs:
+        actual, predicted = run.result["wall_seconds"], models[is_refresh(run.result)].predict_seconds(run)
+        kind, use = "refresh" if is_refresh(run.result) else "full", "fitted" if run in fitted_runs else "held out"
+        error = f"{predicted / actual - 1:+.0%}"
+        rows.append([kind, run.core_count, run.file_count, use, actual, round(predicted, 1), error])
+    print_table(["Run", "Cores", "Files", "Use", "Measured, s", "Model, s", "Error"], rows)
+
+
+def print_predictions(models: dict[bool, CapacityModel], args: argparse.Namespace) -> None:
+    scenario, rows = Scenario(), []
+    for name, bandwidths in ASSUMED_STORAGE_MACHINES.items():
+        for result in read_results(args.full_scale_results):
+            model, table = models[is_refresh(result)], result["table"]
+            workload = Workload(
+                result,
+                scenario.file_count,
+                (scenario.new_file_count if is_refresh(result) else scenario.file_count) * scenario.file_bytes,
+                args.rewritten_share * table["row_count"] if table and table["rewritten_row_count"] else 0,
+                scenario.worker_count * scenario.slot_count,
+                *(bandwidth * args.storage_machines for bandwidth in bandwidths),
+            )
+            terms = {"Model": model.predict_seconds(workload)} | model.compute_terms(workload)
+            sizes = model.read_amplification * workload.read_bytes, model.write_amplification * workload.written_bytes
+            cells = [*(size / 1e12 for size in sizes), *(seconds / 60 for seconds in terms.values())]
+            rows.append([result["run"], name, *(round(cell, 1) for cell in cells)])
+    print_table(["200 TB, minutes", "Storage", "TB read", "TB written", *terms], rows)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--results", type=Path, default=RESULTS_PATH, help="the output of machine_scaling.py")
     parser.add_argument("--tree", default="new", help="the name of the runs to use")
-    parser.add_argument("--terabytes", type=float, default=200)
-    parser.add_argument("--files", type=int, default=600_000)
-    parser.add_argument("--cores", type=int, default=400 * 32)
+    parser.add_argument("--cores-per-node", type=int, default=4, help="of the compute nodes in --results")
+    parser.add_argument("--full-scale-results", type=Path, default=FULL_SCALE_RESULTS_PATH, help="of single nights")
     parser.add_argument("--storage-machines", type=int, default=60)
-    parser.add_argument("--opens", type=float, default=10e6, help="as benchmarks.full_scale counts them")
-    parser.add_argument("--merge-levels", type=int, default=1)
+    parser.add_argument("--rewritten-share", type=float, default=REWRITTEN_SHARE, help="on nights that rewrite rows")
     args = parser.parse_args()
-    results = [json.loads(line) for line in args.results.read_text().splitlines()]
-    runs = [result for result in results if result["run"] == args.tree]
-    max_node_count = max(run["compute_node_count"] for run in runs)
-    fitted_runs = [run for run in runs if run["compute_node_count"] == max_node_count]
-    model = fit_model(fitted_runs, results)
-    print(f"{model}\n| Workers | Use | Measured seconds | Model seconds | Error |\n|---|---|---|---|---|")
-    for run in runs:
-        seconds = model.predict_seconds(describe_run(run, results))
-        cells = (run["compute_node_count"], "fitted" if run in fitted_runs else "held out", run["wall_seconds"])
-        print(f"| {' | '.join(map(str, cells))} | {seconds:.1f} | {seconds / run['wall_seconds'] - 1:+.0%} |")
-    print_predictions(model, describe_run(fitted_runs[0], results).shuffle_ratio, args)
+    runs = list(describe_runs(read_results(args.results), args.tree, args.cores_per_node))
+    listing_seconds_per_file = measure_listing_cost(runs)
+    runs = [run for run in runs if run.read_bytes_per_second]
+    # The nights of one series differ by a few percent in their row count.
+    min_row_count = 0.8 * max(run.result["output_row_count"] for run in runs)
+    fitted_runs = [run for run in runs if run.result["output_row_count"] >= min_row_count]
+    models = {
+        key: fit_model([run for run in fitted_runs if is_refresh(run.result) == key], listing_seconds_per_file)
+        for key in (False, True)
+    }
+    print(f"Full run: {models[False]}\nRefresh: {models[True]}")
+    print_errors(models, runs, fitted_runs)
+    print_predictions(models, args)
 
 
 if __name__ == "__main__":

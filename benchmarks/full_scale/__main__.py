@@ -4,12 +4,13 @@ The plans, scheduler, sockets, supervisors and commit are real. Tasks only wait 
 """
 
 import argparse
+import json
 import sys
 import tempfile
 from dataclasses import replace
 from pathlib import Path
 
-from benchmarks.full_scale.measurement import Measurement, measure_scenario
+from benchmarks.full_scale.measurement import Measurement, measure_scenario, summarize_job
 from benchmarks.full_scale.scenarios import SCENARIOS, Scenario
 from benchmarks.scale_support import format_stages, print_table
 
@@ -53,6 +54,7 @@ def main() -> int:
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
     parser.add_argument("--task-seconds", type=float, default=Scenario.task_seconds)
     parser.add_argument("--processes", type=int, default=4, help="that host the workers")
+    parser.add_argument("--results", type=Path, help="a file to append JSON lines to, for benchmarks.capacity_model")
     arguments = parser.parse_args()
     figures = {}
     for name in arguments.scenarios:
@@ -67,6 +69,9 @@ def main() -> int:
                 label = f"{name}, night {night}" if len(scenario.nights) > 1 else name
                 figures[label] = list_figures(scenario, measurement, night)
                 print(label, {key: round(value, 2) for key, (value, _) in figures[label].items()}, flush=True)
+                if arguments.results:
+                    with arguments.results.open("a") as stream:
+                        print(json.dumps({"run": label} | summarize_job(measurement)), file=stream)
     rows = [[name, *(round(value, 2) for value, _ in row.values())] for name, row in figures.items()]
     print_table(["Scenario", *figures[label]], rows)
     violations = [

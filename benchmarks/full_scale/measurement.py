@@ -7,8 +7,9 @@ import tempfile
 import time
 from contextlib import ExitStack
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
+import msgspec
 import psutil
 
 from benchmarks.full_scale import timed_driver
@@ -94,6 +95,20 @@ def measure_scenario(scenario: Scenario, directory: Path, process_count: int, ni
             table_file_count,
             planning_seconds,
         )
+
+
+def summarize_job(measurement: Measurement) -> dict[str, Any]:
+    """serial_seconds is the client's planning, and the time in which the first job runs at most snapshot tasks."""
+    job = measurement.jobs[0]
+    stages = [stage for stage in job.stages if stage.finished_at and stage.kind != "snapshot"]
+    serial_seconds, busy_until = measurement.planning_seconds, job.started_at
+    for stage in sorted(stages, key=lambda stage: stage.started_at):
+        serial_seconds += max(stage.started_at - busy_until, 0)
+        busy_until = max(busy_until, stage.finished_at)
+    serial_seconds += (job.finished_at or busy_until) - busy_until
+    names = ("state", "task_count", "files_opened", "shuffle_bytes", "shuffle_read_bytes", "output_row_count", "table")
+    summary = {name: msgspec.to_builtins(getattr(job, name)) for name in names}
+    return summary | {"serial_seconds": round(serial_seconds, 1)}
 
 
 def _poll_status(cluster: Cluster, scenario: Scenario) -> tuple[tuple[JobStatus, ...], float]:

@@ -14,3 +14,14 @@ def test_two_synthetic_jobs_commit(tmp_path, name):
     measurement = measure_scenario(scenario, tmp_path, process_count=1)
     assert [(job.state, job.error) for job in measurement.jobs] == [("committed", None)] * 2
     assert min(job.task_count for job in measurement.jobs) > 2 * 8 * 16
+
+
+def test_synthetic_refresh_rewrites_files_with_many_deleted_rows(tmp_path, monkeypatch):
+    monkeypatch.setattr("benchmarks.full_scale.measurement.measure_amplification", lambda _: {})
+    monkeypatch.setattr("benchmarks.full_scale.measurement._TRIM_SECONDS", 0)
+    sizes = {"file_count": 200, "new_file_count": 4, "worker_count": 1, "slot_count": 16}
+    scenario = replace(SCENARIOS["night-30"], **sizes, task_seconds=0.01, nights=(1, 14, 15))
+    _, aged, refreshed = (measure_scenario(scenario, tmp_path, 1, night).jobs[0].table for night in scenario.nights)
+    assert aged.rewritten_row_count == 0 < refreshed.rewritten_row_count
+    assert refreshed.deleted_row_count == pytest.approx(0.02 * aged.row_count, rel=1e-3)
+    assert refreshed.row_count == pytest.approx(aged.row_count, rel=1e-3)
