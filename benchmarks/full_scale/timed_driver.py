@@ -34,16 +34,17 @@ async def _run_with_monitor(coroutine) -> None:
     monitor.cancel()
 
 
-def _scale_split_durations(time_scale: float) -> None:
+def _configure_scheduler(time_scale: float) -> None:
+    """Storage counts as remote, so that jobs share their reads."""
     build_config, max_seconds = config.build_config, config.SchedulerConfig().max_task_seconds / time_scale
-    config.build_config = lambda *args, **kwargs: replace(build_config(*args, **kwargs), max_task_seconds=max_seconds)
+    config.build_config = lambda seconds, _: replace(build_config(seconds, True), max_task_seconds=max_seconds)
     resizing._MIN_OBSERVATION_SECONDS /= time_scale
 
 
 if __name__ == "__main__":
     mock.patch("partita.driver.node.is_on_network_mount", lambda path: True).start()  # Jobs then share reads.
     _, time_scale, _, *sys.argv = sys.argv
-    _scale_split_durations(float(time_scale))
+    _configure_scheduler(float(time_scale))
     with mock.patch(
         "asyncio.Runner.run", lambda self, main, run=asyncio.Runner.run: run(self, _run_with_monitor(main))
     ):

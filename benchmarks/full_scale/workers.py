@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from benchmarks.full_scale.amplification import ReadSampler
 from benchmarks.full_scale.results import ResultModel
 from benchmarks.full_scale.scenarios import Scenario
-from partita.control.messages import AttemptReport
+from partita.control.messages import AttemptReport, PrefetchOrder
 from partita.model.assignment import Assignment, Attempt, AttemptFailure, StagingDirectory
 from partita.model.job import TaskManifest, TaskRecord
 from partita.model.plan import Sink
@@ -57,6 +57,9 @@ class SyntheticPool:
     def get_progress(self) -> dict[str, float]:
         now = time.monotonic()
         return {key: 1 - max(item.timer.when() - now, 0) / item.duration_seconds for key, item in self._running.items()}
+
+    def start_prefetch(self, order: PrefetchOrder) -> None:
+        """The input files do not exist."""
 
     def start_attempt(self, storage_directory: str, worker_id: str, assignment: Assignment) -> None:
         self._sampler.record_reads(assignment)
