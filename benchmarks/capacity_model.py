@@ -23,7 +23,7 @@ FULL_SCALE_RESULTS_PATH = Path(__file__).with_name("full_scale_results.jsonl")
 INPUT_ROW_BYTES = 1840
 FULL_RUN_FETCH_STAGES, REFRESH_FETCH_STAGES = ("stage3",), ("stage5", "stage7")
 REWRITTEN_SHARE = 0.013
-"""Of the table's live rows per night, with a retention window (journal/table-ageing.md)."""
+"""Of the table's live rows per night, with a retention window (journal/refresh-at-scale.md)."""
 ASSUMED_READ_ROWS_PER_REWRITTEN_ROW = 2.5
 """A rewrite reads the file's deleted rows too. It happens at the latest when they exceed 60%."""
 ASSUMED_STORAGE_MACHINES = {"disks": (1e9, 0.25e9), "NVMe": (20e9, 8e9)}

@@ -148,7 +148,7 @@ of fitted runs changed afterwards.
 | Compute | Up to 16 machines of 4 AMD EPYC cores and 16 GiB, and one for the client and driver |
 | Storage | MooseFS 3.0.117 with two copies, without metadata caches or the durability settings: a master and 48 chunkservers of 2 cores. One was lost, so the third run of each size, the capped runs and the traffic count had 47. |
 | Timing | `partita run` on a running cluster with default settings, after dropping the page cache of every virtual machine |
-| Code | Commit f8c263f. `python -m benchmarks.machine_scaling`; the raw results are in `benchmarks/machine_scaling_results.jsonl`. |
+| Code | Commit f8c263f. `python -m benchmarks.machine_scaling`; the raw results are in `benchmarks/machine_scaling_results.jsonl` of commit 1604760. |
 
 Traffic passes through tunnels with round trips of about 3 ms. The tunnels and the mount take over 40% of the compute
 machines' CPU time, and processor speeds differ by up to a factor of two between machines and over time. A real network is faster.

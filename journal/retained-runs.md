@@ -79,7 +79,7 @@ With that bound, night 2 made 1.84 million opens; later nights were not repeated
 Three causes remain, by the task counts. Night 2 scans the identities of the whole table, because its files have ids only
 after their commit. The difference includes all rows that earlier nights deleted, so it grows until files are rewritten. And
 in a compaction, five times as many merge tasks each open all new scan files; merging those first would avoid that.
-Night 30 was not reached: each night took about two minutes.
+[Night 30](refresh-at-scale.md) was measured later, with that merge.
 
 ## What the simulator found
 

@@ -42,7 +42,6 @@ def _configure_scheduler(time_scale: float) -> None:
 
 
 if __name__ == "__main__":
-    mock.patch("partita.driver.node.is_on_network_mount", lambda path: True).start()  # Jobs then share reads.
     _, time_scale, _, *sys.argv = sys.argv
     _configure_scheduler(float(time_scale))
     with mock.patch(

@@ -68,9 +68,6 @@ class SyntheticPool:
         timer = asyncio.get_running_loop().call_later(seconds, self._finish_attempt, *arguments)
         self._running[assignment.attempt.attempt_id] = _RunningAttempt(assignment.attempt, timer, seconds)
 
-    def start_prefetch(self, order: object) -> None:
-        """No input exists."""
-
     def abort_attempt(self, attempt_id: str, reason: str) -> None:
         if running := self._running.pop(attempt_id, None):
             running.timer.cancel()
