@@ -117,3 +117,25 @@ On 1ae0a97, 3,000 further seeds (from 3,170,000) gave no wrong rows and no inter
 
 Jobs that fail on a row that DuckDB skips fell from 0.14% (16 of 11,100) to 0.09% (47 of 50,000), which is within the noise of the first count.
 None of the second audit's faults was found by the fuzzer, whose results say nothing about constructs that it does not write.
+
+## Fuzzing through the scheduler
+
+The fuzzer had cut tasks by its own rules and patched constants by name, so it never reached a divided scan, and missed
+duplicated rows there. The size thresholds now lie in `model/thresholds.py`, all of which it scales. Two seeds in five run
+through the real submission, scheduler and commit in one process, with scaled limits and injected faults. Real nodes were
+not used, because their thresholds cannot be scaled for one seed.
+
+The first 24,000 seeds after the ledger gave three failures. Two were one DuckDB fault: `list_select` and `list_where`
+leave another row's fields in a NULL struct, which `hash` reads. The value check caught one of them. The third, which only
+the scheduler's path reaches, divided a shard whose pieces differed in their geometry metadata.
+
+The next 50,000 gave no wrong row and five failures: two put `error()` inside `TRY`, two fetched through a union under a
+left join, and one join of three nested subqueries crashed or timed out, which was not diagnosed.
+
+Branch coverage of 1,129 seeds, without the test of random nights:
+
+| Package | Branches | Share |
+|---|---|---|
+| `execution` | 1,071 of 1,356 | 79% |
+| `physical` | 245 of 266 | 92% |
+| `scheduler/sizing` | 116 of 124 | 94% |

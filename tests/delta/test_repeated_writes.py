@@ -18,6 +18,7 @@ from partita.model.errors import UsageError
 from partita.storage.crash_points import CrashPoint
 from partita.storage.delta import publish
 from partita.storage.garbage_collection import collect_garbage
+from partita.storage.interface import is_present
 from partita.storage.job_store import JobStore
 from tests.support.cluster import Cluster, wait_until
 from tests.support.command import run_command
@@ -231,6 +232,18 @@ def test_outcome_after_the_planned_version_has_expired(path, crash_point, expect
     write_deltalake(path, pa.table({"id": [2]}), mode="append")
     expire_log(path)
     assert (job.publish().state, read_ids(path)) == expected
+
+
+def test_cached_entry_of_an_expired_version_does_not_prove_a_commit(path, monkeypatch):
+    TableJob("SELECT 0::BIGINT AS id", path, append=True).commit()
+    interrupt_publication(job := TableJob("SELECT 1::BIGINT AS id", path, append=True), CrashPoint.VERSION_BEFORE_LINK)
+    for _ in range(2):
+        write_deltalake(path, pa.table({"id": [2]}), mode="append")
+    expire_log(path)
+    monkeypatch.setattr(
+        "partita.storage.delta.publish.is_present", lambda table, name: "_delta_log" in name or is_present(table, name)
+    )
+    assert job.publish().state == "failed"
 
 
 def test_retention_starts_at_the_commit_of_a_delayed_version(path):

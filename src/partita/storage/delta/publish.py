@@ -180,9 +180,12 @@ class _VersionPublication:
         Cleanup removes the oldest entries first, and only those before a checkpoint.
         """
         table.revalidate(previous_path := log.get_entry_path("", max(self.version - 1, 0)))
-        if not self._intent.write_id or (self.version and is_present(table, previous_path)):
+        if not self._intent.write_id:
             return None
-        if (checkpoint_version := max(log.list_log(table, "").checkpoints, default=0)) <= self.version:
+        listing = log.list_log(table, "")  # A cached entry can outlive its file, and the cached listing.
+        if self.version - 1 in listing.versions and is_present(table, previous_path):
+            return None
+        if (checkpoint_version := max(listing.checkpoints, default=0)) <= self.version:
             return None
         try:
             snapshot = read_snapshot(table, "", checkpoint_version, includes_files=False)
