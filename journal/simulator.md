@@ -126,4 +126,4 @@ on a copy and 2,029 reused job ids. No cached attribute was ever stale, because 
 | 58702362 | A late attempt linked a file into the published output | [Fixed](late-links.md) |
 | 58300388, `--state` | A driver crashed: a reloaded job met an attempt that its dropped run had adopted | Fixed; the seed is a test |
 | 99601112, `--table` | A paused driver won the name of an expired log entry, and reported a commit because its mount still cached the previous entry | That entry must now be in the log's listing too. With that change applied only to this commit, so that the schedule stays the same, the seed passes. A checkpoint and a log cleanup within the lifetime of a cached listing would still go unnoticed. |
-| 98304582 | An overwrite retries its publication for ever if the old manifest becomes unreadable between its check and its move to the backup | **Open.** The old output is in the backup, and the job neither commits nor fails. |
+| 98304582 | An overwrite of its own input retried its publication for ever if the old manifest became unreadable between its check and its move to the backup | The job now fails, and its message names the backup. The seed is a test. |

@@ -77,3 +77,7 @@ def test_replay_is_exact_in_another_process() -> None:
     digests = [run_schedule(seed).trace_digest for seed in range(20)]
     assert output.decode().split() == digests
     assert len(set(digests)) == 20
+
+
+def test_in_place_update_ends_if_the_replaced_manifest_becomes_unreadable():
+    assert not run_schedule(98304582).violation

@@ -169,8 +169,11 @@ class _Publication:
     def _check_replaced_commit(self) -> None:
         """The path can change between its check and the rename, so only the backup shows what the job replaces."""
         if (commit_id := self._spec.preconditions.commit_id) is not None:
-            with self._storage.open_directory(self._backup_paths[-1]) as backup:
-                manifest = find_manifest_header(backup, "")
+            try:
+                with self._storage.open_directory(self._backup_paths[-1]) as backup:
+                    manifest = find_manifest_header(backup, "")
+            except PermissionError as error:
+                raise PlanningError("the driver may not read the manifest of the output that this job read.") from error
             if manifest is None or manifest.commit_id != commit_id:
                 reason = "the output that this job read was removed or replaced. Run the job again."
                 raise self._backup_refusal or PlanningError(reason)
