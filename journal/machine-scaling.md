@@ -228,3 +228,28 @@ One run on 16 machines, without verification and with reads aligned to 64 KiB, c
 
 The master counted 68,000 metadata requests in that run, among them 900 creates and 11,800 opens. The compute machines'
 network interfaces counted 1.06 times the minimum on 2 to 8 machines, and 1.07 to 1.08 on 16.
+
+## Nights and shared reads on 50 workers
+
+The figures in `docs/performance.md` are of 0c571ce. The machines were slower than those of earlier series: the copy took
+82 to 86 s instead of 56. A lost machine ended the series of 600,000 files before its third refresh and its next full run.
+
+**A refresh is 4.7 times as fast as a full run, against a goal of 7.** It moves 22 times fewer bytes, so round trips bind.
+Night 3 took 16.5 s:
+
+| Part | Seconds |
+|---|---|
+| Start-up, listing and planning | 2.7 |
+| Snapshots, and the selection of runs | 1.4 |
+| Keys of the new files, beside the identities of last night's table files | 1.6 |
+| The core, over all retained keys | 3.3 |
+| The difference | 1.6 |
+| The fetch, beside the deletion vectors | 4.5 |
+| Commit | 1.4 |
+
+Night 2 also scans all identities of the table, which took 5.6 s. At a fifth of the size, taking the merge of new runs off
+the critical path and giving the fetch more tasks were the changes made after a first series (17.1 and 11.7 s against 81.5).
+Not tried: writing the identities' run on the night that writes the rows, and joining the difference with the fetch.
+
+Keeping state costs a full run about 7% here (98.5 against 92 s, in different groups). A plain Parquet job after the table's
+nights took 93.4 s: it reused the blocklist's run but not that of the pages, whose derivation differs from the table's.
