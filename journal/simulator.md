@@ -129,4 +129,4 @@ on a copy and 2,029 reused job ids. No cached attribute was ever stale, because 
 | 98304582 | An overwrite of its own input retried its publication for ever if the old manifest became unreadable between its check and its move to the backup | The job now fails, and its message names the backup. The seed is a test. |
 | 98201100, 98301763, 98601312, `--table` at 04ab5ab | The same trace as 99601112 | As above |
 | 99002646, 99202253, `--table` at 04ab5ab | The table is renamed during a commit. One driver links the entry, and another finds no second link, probably in cached attributes. | **Open.** An applied write is reported as failed, with a message that says to look for its `txn` action. |
-| 99202726, `--table` at 04ab5ab | An append was reported and not applied | DIAG |
+| 99202726, `--table` at 04ab5ab | An append was reported and not applied | **Open.** From the trace, a second, identical append without a job id probably saw the marker of the first in a cached listing, and was taken for its retry. |
