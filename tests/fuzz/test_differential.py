@@ -31,8 +31,15 @@ def test_random_queries_match_duckdb(tmp_path: Path, generator_name: str) -> Non
         assert outcome.status == "matched" or is_known_refusal, f"{seed=}: {outcome.detail}\n{outcome.reproduction}"
 
 
-@pytest.mark.parametrize(("generator_name", "seed"), [("joins", 58500976), ("nesting", 58600010)])
-def test_no_volatile_call_is_moved_into_a_try(tmp_path: Path, generator_name: str, seed: int) -> None:
+@pytest.mark.parametrize(
+    ("generator_name", "seed"),
+    [
+        pytest.param("joins", 58500976, id="a subquery's error() in a TRY"),
+        pytest.param("nesting", 58600010, id="a deferred error in a TRY"),
+        pytest.param("parquet", 79102189, id="selected pages in DuckDB with filename"),
+    ],
+)
+def test_seed_that_found_a_fault_matches_duckdb(tmp_path: Path, generator_name: str, seed: int) -> None:
     outcome = DifferentialCheck(generator_name, seed // SEEDS_PER_DATASET, tmp_path).check_seed(seed)
     assert outcome.status == "matched", outcome.detail
 

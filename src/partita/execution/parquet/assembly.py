@@ -105,7 +105,9 @@ class FooterEditor:
         leaf_index = selection.chunk.leaf_index
         stored = thrift.decode_struct(self._decode_chunks(row_group_index)[leaf_index][_CHUNK_METADATA].content)
         metadata = {key: value for key, value in stored.items() if key < _VALUE_COUNT}
-        chunks = [_build_chunk(metadata | dict.fromkeys(numbers, thrift.encode_int64(0)), 0)] * self._leaf_count
+        # DuckDB can reject a chunk without values although it does not read that column.
+        empty_chunk = metadata | dict.fromkeys(numbers, thrift.encode_int64(0)) | {_VALUE_COUNT: row_count}
+        chunks = [_build_chunk(empty_chunk, 0)] * self._leaf_count
         chunks[leaf_index] = _build_chunk(metadata | {key: thrift.encode_int64(n) for key, n in numbers.items()}, 0)
         row_group = {
             _GROUP_COLUMNS: thrift.encode_struct_list(chunks),
