@@ -139,3 +139,6 @@ Branch coverage of 1,129 seeds, without the test of random nights:
 | `execution` | 1,071 of 1,356 | 79% |
 | `physical` | 245 of 266 | 92% |
 | `scheduler/sizing` | 116 of 124 | 94% |
+
+A further 50,000 seeds at 644b35b gave no wrong row and one failure, 79102189: DuckDB rejected the empty chunks in the
+footer that describes selected pages. They now state the row count. The undiagnosed timeout above is seed 58601870.

@@ -253,3 +253,6 @@ Not tried: writing the identities' run on the night that writes the rows, and jo
 
 Keeping state costs a full run about 7% here (98.5 against 92 s, in different groups). A plain Parquet job after the table's
 nights took 93.4 s: it reused the blocklist's run but not that of the pages, whose derivation differs from the table's.
+
+The plain copy under the slow chunkserver failed with I/O errors on three machines. That ended the second group's series,
+which therefore has one or two runs of each kind instead of three.
