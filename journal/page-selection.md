@@ -19,6 +19,10 @@ skipped page. A list in pages of version 1 has its row count inside the compress
 whole; with one, each selected page's levels are counted, and a mismatch makes the file a bad file. An index whose entries
 are all shifted alike before and after such a page would pass.
 
+**Later:** that gap was closed, at a price in bytes. An index of another writer is now confirmed by the headers of all pages
+outside the longest run of skipped ones, which is about half of the headers for 3 rows. Lists in pages of version 1 are read
+whole, because confirming them would mean decompressing those pages.
+
 ## Bytes
 
 [The figures](../docs/performance.md#scattered-rows) come from `benchmarks.sparse_fetch`. I guessed that the requested bytes

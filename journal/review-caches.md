@@ -7,7 +7,7 @@
 | `--purge-deleted` kept another job's run over `delta_scan` of the table, with the keys of deleted rows, if a refresh had already replaced that version's files. Paths through a symbolic link escaped it too. | Listing `state/` after a purge | Fixed: it compares real paths, and removes every run over the table. |
 | A run that failed the ledger failed every job that selected it. | Changed tallies under a valid manifest checksum | Fixed: the runs that the stage read count as lost. The job's report does not show this. The in-process cluster and the simulator disable the recovery, because a rescan would hide a bug in reuse. |
 | A `rejected-*` file with one flipped bit: of 40 refreshes, 32 were exact, 7 failed and named `--full-refresh`, and 1 failed without a remedy. | Random bit flips | It still fails. The message says to delete that file, after which only its rows are fetched again. Verifying the files during planning would read all of them on the client. |
-| An offset index whose row numbers are shifted over several pages, and correct again afterwards, selects a neighbouring row. For lists in pages of version 1, a shift that lasts to the end does so too, because the last page's header counts no rows. | 8 shifted indexes, of which 5 passed the selection | Open. The sampled comparison caught all 5, but a large job does not sample every batch. A sound check reads every page header, which is the cost that the index avoids. One wrong entry is detected. |
+| An offset index whose row numbers are shifted over several pages, and correct again afterwards, selects a neighbouring row. For lists in pages of version 1, a shift that lasts to the end does so too, because the last page's header counts no rows. | 8 shifted indexes, of which 5 passed the selection | Fixed later ([page selection](page-selection.md)). The sampled comparison caught all 5, but a large job does not sample every batch. A sound check reads every page header, which is the cost that the index avoids. One wrong entry is detected. |
 | A purge does not clear the read caches, and a concurrent job can publish a run after it. | Reading | Open, and stated in the guide. |
 
 ## Attempts that found nothing

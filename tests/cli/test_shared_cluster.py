@@ -143,7 +143,7 @@ def test_failed_job_is_not_repeated_on_changed_input_or_after_gc(cluster: Cluste
     write_pages(workspace.directory / "pages" / "new.parquet", 9000)
     assert "input has changed" in run_on(cluster, *workspace.get_arguments("--job-id", "night"), exit_code=2).stderr
     assert read_json(cluster, "gc", "--retention", "0s")["expired_job_ids"] == ["night"]
-    assert "gc has removed" in run_on(cluster, "resume", "night", exit_code=2).stderr
+    assert "saved work was removed" in run_on(cluster, "resume", "night", exit_code=2).stderr
     assert read_json(cluster, "status", "night")["state"] == "failed"
 
 

@@ -18,7 +18,7 @@ from partita.execution import runner
 from partita.execution.arrow.string_views import gather_rows
 from partita.execution.pipeline import Pipeline
 from partita.model import thresholds
-from partita.model.errors import LocalDiskError, PermanentTaskError
+from partita.model.errors import PermanentTaskError, UsageError
 from partita.model.settings import JobSettings
 from partita.model.table import TableOptions
 from partita.scheduler.config import SchedulerConfig
@@ -511,18 +511,12 @@ def test_sample_of_a_sparse_fetch_is_not_empty(large_jobs, monkeypatch):
     large_jobs.expect_failure(f"FROM ({NEWEST}) WHERE id BETWEEN 541 AND 544", **LATE)
 
 
-def test_attempt_after_a_crash_checks_all_values(large_jobs, monkeypatch):
-    """The fault is in a row group of a kind that the executor has already checked."""
-    run_query_task, crashed_tasks = runner._run_query_task, []
-
-    def run_with_fault(task, *arguments):
-        with monkeypatch.context() as patch:
-            if task.key_range.start == 2 and not crashed_tasks:
-                crashed_tasks.append(task)
-                raise LocalDiskError("injected")  # It counts as a crash, at which InProcessCluster would stop.
-            if task.key_range.start == 2:
-                plant_fault(patch, "scan.decoder.Decoder.decode_rows", swap_values)
-            return run_query_task(task, *arguments)
-
-    monkeypatch.setattr(runner, "_run_query_task", run_with_fault)
-    large_jobs.expect_failure(FILTER, task_size_bytes=1)
+def test_sample_mismatch_ends_the_job_although_no_driver_receives_it(large_jobs, monkeypatch):
+    """A takeover follows each attempt, and a second attempt would pass."""
+    monkeypatch.setattr(large_jobs.cluster, "_draw_fault", lambda: "takeover")
+    plant_fault(monkeypatch, "scan.decoder.Decoder.decode_rows", swap_values)
+    job = large_jobs.cluster.submit_request(JobRequest(large_jobs.format_script(FILTER), JobSettings()))
+    with pytest.raises(PermanentTaskError, match="decoding a sample"):
+        large_jobs.cluster.run_job(job)
+    with pytest.raises(UsageError, match="cannot be resumed"):
+        job.resume()

@@ -174,7 +174,7 @@ def test_scattered_rows_read_little_more_than_their_pages(tmp_path, monkeypatch,
     texts = pa.array(generator.randbytes(2000).hex() for _ in range(1500))
     columns = {"text": texts, "pair": pa.StructArray.from_arrays([texts, texts], ["a", "b"])}
     columns["digest"] = texts.cast(pa.binary(4000))
-    if has_index or version == "2.0":
+    if version == "2.0":
         columns["list"] = pa.ListArray.from_arrays(range(0, 3001, 2), pa.concat_arrays([texts, texts]))
     options = {"data_page_version": version, "write_page_index": has_index, "write_page_checksum": True}
     pq.write_table(
@@ -197,24 +197,21 @@ def test_scattered_rows_read_little_more_than_their_pages(tmp_path, monkeypatch,
 
 @pytest.mark.parametrize("version", ["1.0", "2.0"])
 @pytest.mark.parametrize("is_nested", [False, True])
-@pytest.mark.parametrize("shifted_pages", [range(5, 6), range(6, 10)])
+@pytest.mark.parametrize("shifted_pages", [range(5, 6), range(6, 10), range(2, 9), range(5, 7), range(1, 10)])
 def test_wrong_offset_index_gives_no_wrong_row(tmp_path, monkeypatch, selections, version, is_nested, shifted_pages):
     def parse_shifted_index(content):
         return [(offset, row + (index in shifted_pages)) for index, (offset, row) in enumerate(parse_index(content))]
 
+    monkeypatch.setattr(Pipeline, "is_sampled", lambda *_: False)
     parse_index = page_selection._parse_offset_index
     monkeypatch.setattr(page_selection, "_parse_offset_index", parse_shifted_index)
     table = pa.table({"x": [[row, row] if is_nested else row for row in range(1000)]})
     pq.write_table(
         table, tmp_path / "a.parquet", max_rows_per_page=100, data_page_version=version, write_page_index=True
     )
-    if is_nested and version == "1.0":
-        with pytest.raises(BadFileError, match="offset index"):
-            check_fetch(SnapshotSource(tmp_path), [[550]])
-    else:
-        check_fetch(SnapshotSource(tmp_path), [[550]])
-        check_fetch(SnapshotSource(tmp_path), [[750]])
-    assert selections
+    for rows in ([550], [750], [350], [150, 550, 950]):
+        check_fetch(SnapshotSource(tmp_path), [rows])
+    assert bool(selections) != (is_nested and version == "1.0")
 
 
 @pytest.mark.parametrize("first_list_length", [1, 2], ids=["repeated run", "bit-packed run"])

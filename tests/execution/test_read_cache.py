@@ -98,6 +98,11 @@ def test_concurrent_readers_of_overlapping_ranges_read_each_page_once(split, spi
     assert all(path.stat().st_mode & 0o077 == 0 for path in [spill_root, *spill_root.rglob("*")])
 
 
+def test_value_check_reads_storage_instead_of_the_cache(reader, monkeypatch):
+    monkeypatch.setattr(parquet_input.CachedFile, "read_pages", lambda *_: pa.py_buffer(b"wrong"))
+    assert reader.file.read_stored_range(MIB, 2 * MIB) == pa.py_buffer(reader.content[MIB : 2 * MIB])
+
+
 def test_read_only_use_writes_nothing(split, spill_root, stack):
     Reader(split, spill_root, stack, is_writable=False).check_range()
     assert list_entries(spill_root) == []

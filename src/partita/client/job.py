@@ -153,7 +153,7 @@ class JobClient:
             resumption = Resumption(get_user_name(), time.time(), max_bad_files, replaced_files)
             history = self.store.commit_latest_decision(resumption)
         if history.state in ("cancelled", "expired"):
-            reason = "it was cancelled" if history.state == "cancelled" else "gc has removed its saved work"
+            reason = "it was cancelled" if history.state == "cancelled" else "its saved work was removed"
             raise UsageError(f"job {self.spec.job_id} cannot be resumed because {reason}. Run it as a new job.")
         self.notify_driver()
 

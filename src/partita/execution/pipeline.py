@@ -40,8 +40,6 @@ class Pipeline:
 
     def compute_sample_share(self, size_bytes: int = 0) -> float:
         """Returns the share of the rows whose values are checked. size_bytes is a lower bound on the job's size."""
-        if self.task.checks_all_values:  # Another executor must not commit the rows that one has found wrong.
-            return 1
         for source in self.plan.sources:
             decoded_bytes = source.estimated_row_count * sum(source.estimated_column_widths.values())
             # A trial checks the share that the full job would, or its projections would be too high.
@@ -57,7 +55,7 @@ class Pipeline:
         if self.context.memory_failure_count:  # DuckDB's reader may have caused that.
             return False
         checked_kinds = self.session.get_checked_kinds(self.context.job_directory, self.task.stage_index)
-        if self.task.checks_all_values or not checked_kinds.issuperset(kinds):
+        if not checked_kinds.issuperset(kinds):
             checked_kinds.update(kinds)
             return True
         if index is None:

@@ -24,7 +24,7 @@ from partita.execution.narrow_query import IndexedRelation, NarrowResult
 from partita.execution.pipeline import Pipeline
 from partita.execution.scan.source_input import SourceRelation
 from partita.execution.spill import ValueFile, load_values
-from partita.execution.value_check import hash_batches, hash_query
+from partita.execution.value_check import check_sample, hash_batches, hash_query
 from partita.model import thresholds
 from partita.model.ledger import Tally
 from partita.model.memory import divide_memory
@@ -163,7 +163,7 @@ class StageQuery:
                 self._cursor.define_stream_view(relation, rows.columns, group.copy, len(table), indexed.schema)
                 expected = hash_query(self._cursor, self._stage.sql, columns)
                 actual = hash_batches(self._cursor, batches := list(batches), columns)
-                check_equal("passing columns around DuckDB gave", actual, expected)
+                check_sample("passing columns around DuckDB gave", actual, expected)
                 self._cursor.release_stream(relation)
             del table, parts, indexed
             yield from batches

@@ -6,10 +6,16 @@ import pyarrow as pa
 
 from partita.execution.arrow.cursor import Cursor
 from partita.ir.quoting import quote_identifier
+from partita.model.errors import SampleMismatchError
 from partita.model.ledger import Tally
 from partita.model.plan import Column
 
 _RELATION = "__partita_checked_rows"
+
+
+def check_sample(subject: str, actual: Tally, expected: Tally) -> None:
+    if actual != expected:
+        raise SampleMismatchError(f"{subject} {actual}, expected {expected}")
 
 
 def hash_query(cursor: Cursor, query: str, columns: tuple[Column, ...]) -> Tally:

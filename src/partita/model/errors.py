@@ -57,6 +57,10 @@ class IntegrityError(PartitaError):
         return f"integrity check failed: {super().__str__()}"
 
 
+class SampleMismatchError(IntegrityError):
+    """Sampled values are wrong. Committed tasks may hold more outside the sample, so the job ends without a retry."""
+
+
 class TaskMemoryError(PartitaError):
     """The task exceeded its memory limit and must be split or given more memory."""
 

@@ -201,8 +201,6 @@ class QueryTask(Record, frozen=True, tag="query"):
     """Set if the stage has one input, an exchange or a fetch."""
     writes_run: bool = False
     """The task's exchange file becomes part of a retained run."""
-    checks_all_values: bool = False
-    """An earlier attempt has crashed or failed an integrity check."""
 
 
 class MergeTask(Record, frozen=True, tag="merge"):

@@ -18,7 +18,7 @@ from partita.execution.context import TaskContext
 from partita.execution.runner import execute_task
 from partita.model import errors
 from partita.model.assignment import AttemptFailure, FailureKind
-from partita.model.job import TaskManifest, TaskRecord
+from partita.model.job import Expiration, Failure, TaskManifest, TaskRecord
 from partita.model.plan import Plan
 from partita.model.task import QueryTask, TaskResult
 from partita.sources.defects import append_change_time
@@ -41,6 +41,7 @@ _FAILURE_KINDS: tuple[tuple[type[Exception] | tuple[type[Exception], ...], Failu
     (errors.LocalDiskError, "disk"),
     (errors.StorageUnavailableError, "storage"),
     ((errors.InputFileError, errors.CorruptRecordError), "input"),
+    (errors.SampleMismatchError, "permanent"),
     (errors.IntegrityError, "crash"),  # A faulty machine or mount can cause it too.
     (errors.PartitaError, "permanent"),
 )
@@ -84,7 +85,9 @@ class AttemptRunner:
             context.counts_cache_hits = assignment.is_prefetched
         try:
             result = self._execute_task(request, plan, context)
-        except Exception:
+        except Exception as error:
+            if isinstance(error, errors.SampleMismatchError):
+                _fail_job(store, _make_encodable(str(error)))
             # No manifest names these files, and on a full file system they would leave the retry no room.
             with contextlib.suppress(errors.StorageUnavailableError):
                 remove_intermediate_files(store, context.allocated_paths)
@@ -166,6 +169,13 @@ def _commit_manifest(store: JobStore, manifest: TaskManifest) -> TaskRecord:
     if commit.winner is None:
         raise errors.StorageUnavailableError(f"the outcome of the commit is unknown: {commit.error}")
     return commit.winner
+
+
+def _fail_job(store: JobStore, message: str) -> None:
+    """Another attempt may sample other rows, so the failure must survive a takeover, and prevent a resumption."""
+    with suppress(errors.PartitaError):  # The driver then records the failure.
+        store.commit_latest_decision(Failure(message, time.time()))
+        store.commit_latest_decision(Expiration(time.time()))
 
 
 def _describe_failure(error: Exception, store: JobStore) -> AttemptFailure:

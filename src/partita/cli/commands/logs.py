@@ -44,4 +44,4 @@ def _describe_decision(decision: RunDecision) -> str:
         case Resumption():
             return f"resumed by {decision.user}"
         case Expiration():
-            return "saved work removed by gc"
+            return "saved work removed"

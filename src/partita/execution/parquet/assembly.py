@@ -29,6 +29,7 @@ _VALUE_COUNT, _UNCOMPRESSED_SIZE, _COMPRESSED_SIZE, _DATA_OFFSET, _DICTIONARY_OF
 _PAGE_OFFSETS = (_DATA_OFFSET, _DICTIONARY_OFFSET)
 _PAGE_LOCATIONS = 0
 """No field of the format: a ChunkWriter returns its offset index under this id."""
+WRITER_PREFIX = "partita version "
 CODEC_IDS = {"snappy": 1, "zstd": 6}
 _KEY, _VALUE = 1, 2
 _TYPE_DEFINED_ORDER = thrift.decode_struct(b"\x1c\0\0")
@@ -189,7 +190,7 @@ class FileAssembler:
             _FILE_VERSION: thrift.encode_int32(1),
             _FILE_ROW_COUNT: thrift.encode_int64(self.row_count),
             _FILE_ROW_GROUPS: thrift.encode_struct_list(self._row_groups),
-            _FILE_WRITER: thrift.encode_binary(f"partita version {__version__}".encode()),
+            _FILE_WRITER: thrift.encode_binary(f"{WRITER_PREFIX}{__version__}".encode()),
             _FILE_COLUMN_ORDERS: thrift.encode_struct_list([_TYPE_DEFINED_ORDER] * leaf_count),
         }
         footer = ParquetFooter.from_serialized_metadata(thrift.encode_struct(metadata))

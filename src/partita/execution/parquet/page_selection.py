@@ -1,7 +1,7 @@
 """Finds the pages of a column chunk that hold given rows, from its offset index or else from all its page headers.
 
-A wrong row number would put one row's value into another row. So every row count has a second source: those of the
-headers must add up to the footer's, and those of an offset index must equal those in the selected and the last pages.
+A wrong row number would put one row's value into another row. So every row number has a second source: the headers
+before or after a selected page must agree with the offset index, or else all of them must add up to the footer's count.
 """
 
 import functools
@@ -45,26 +45,21 @@ def can_skip_pages(row_indexes: np.ndarray, row_count: int, page_row_count: floa
 
 
 def select_pages(
-    read_range: RangeReader, chunk: ColumnChunk, offset_index: range, row_indexes: np.ndarray
+    read_range: RangeReader, chunk: ColumnChunk, offset_index: range, row_indexes: np.ndarray, is_own_file: bool = False
 ) -> PageSelection | None:
-    """Returns None if the whole chunk must be read, or costs little more. offset_index may be an empty byte range."""
+    """Returns None if the whole chunk must be read, or costs little more. offset_index may be an empty byte range.
+
+    If Partita has written the file, only the headers of the selected pages are read, which reveals a damaged entry.
+    """
     read_header = functools.cache(lambda offset: pages.read_page_header(read_range, offset, chunk.end))
     if offset_index:
         with suppress(ValueError, LookupError, RecursionError, OverflowError):
             content = read_range(offset_index.start, offset_index.stop).to_pybytes()
-            return _build_selection(read_header, chunk, _parse_offset_index(content), row_indexes)
+            return _build_selection(read_header, chunk, _parse_offset_index(content), row_indexes, is_own_file)
     with suppress(ValueError, LookupError):  # The decoder reports a corrupt chunk.
         if boundaries := _walk_headers(read_range, read_header, chunk, row_indexes):
-            return _build_selection(read_header, chunk, boundaries, row_indexes)
+            return _build_selection(read_header, chunk, boundaries, row_indexes, is_trusted=True)
     return None
-
-
-def verify_row_count(read_range: RangeReader, chunk: ColumnChunk, header: PageHeader, row_count: int) -> None:
-    """Checks an offset index against the repetition levels of a page whose header states no row count."""
-    if _get_row_count(chunk, header) is None:
-        levels = pages.read_repetition_levels(read_range, chunk, header)
-        if levels[:1].any() or np.count_nonzero(levels == 0) != row_count:
-            raise ValueError(f"the page at offset {header.offset} lacks the {row_count} rows of its offset index")
 
 
 def _parse_offset_index(content: bytes) -> _Boundaries:
@@ -95,7 +90,7 @@ def _walk_headers(
 
 
 def _build_selection(
-    read_header: _HeaderReader, chunk: ColumnChunk, boundaries: _Boundaries, row_indexes: np.ndarray
+    read_header: _HeaderReader, chunk: ColumnChunk, boundaries: _Boundaries, row_indexes: np.ndarray, is_trusted: bool
 ) -> PageSelection | None:
     """Raises ValueError if a header contradicts boundaries."""
     offsets, first_rows = np.vstack([boundaries, (chunk.end, chunk.row_count)]).T
@@ -104,14 +99,13 @@ def _build_selection(
         raise ValueError("the page boundaries do not ascend")
     page_indexes = first_rows.searchsorted(row_indexes, "right") - 1
     is_selected = np.bincount(page_indexes, minlength=len(row_counts)) > 0
+    is_verified = is_selected if is_trusted else _exclude_longest_gap(is_selected)
     selected = np.flatnonzero(is_selected).tolist()
-    if is_selected.all() or _exceeds_header_limit(len(selected), chunk.end - chunk.start):
+    if is_selected.all() or _exceeds_header_limit(int(is_verified.sum()), chunk.end - chunk.start):
         return None
-    for index in (*selected, len(row_counts) - 1):
+    for index in np.flatnonzero(is_verified):
         header = read_header(int(offsets[index]))
-        row_count = _get_row_count(chunk, header)
-        is_verifiable = row_count is None and header.type == pages.DATA_PAGE and chunk.codec in pages.CODECS
-        if header.body.stop != offsets[index + 1] or not (row_count == row_counts[index] or is_verifiable):
+        if (header.body.stop, _get_row_count(chunk, header)) != (offsets[index + 1], row_counts[index]):
             raise ValueError("a page header contradicts the page boundaries")
     headers = [read_header(int(offsets[index])) for index in selected]
     dictionary = [read_header(chunk.start)] if any(h.encoding in pages.DICTIONARY_ENCODINGS for h in headers) else []
@@ -122,6 +116,14 @@ def _build_selection(
     selection = PageSelection(chunk, dictionary + headers, counts, row_indexes - skipped_row_counts[page_indexes])
     _check_selection(selection, dict(boundaries), row_indexes)
     return selection
+
+
+def _exclude_longest_gap(is_selected: np.ndarray) -> np.ndarray:
+    """Returns a mask of the fewest pages that connect each selected one to the start or the end of the chunk."""
+    bounds = np.flatnonzero(np.r_[True, is_selected, True])
+    index, mask = np.diff(bounds).argmax(), np.ones_like(is_selected)
+    mask[bounds[index] : bounds[index + 1] - 1] = False
+    return mask
 
 
 def _check_selection(selection: PageSelection, first_rows: dict[int, int], row_indexes: np.ndarray) -> None:

@@ -157,15 +157,6 @@ def starts_with_row(read_range: RangeReader, chunk: ColumnChunk, header: PageHea
     return not first_byte % (1 << chunk.max_repetition_level.bit_length())
 
 
-def read_repetition_levels(read_range: RangeReader, chunk: ColumnChunk, header: PageHeader) -> NDArray[np.int64]:
-    """For a page of version 1, which compresses them with its values."""
-    content = read_range(header.body.start, header.body.stop)
-    if codec := CODECS[chunk.codec]:
-        content = decompress_page(content, header.uncompressed_bytes, codec)
-    runs = content[LENGTH_BYTES : LENGTH_BYTES + int.from_bytes(content[:LENGTH_BYTES], "little")]
-    return decode_runs(runs.to_pybytes(), chunk.max_repetition_level.bit_length(), header.value_count)
-
-
 def decode_runs(content: bytes, bit_width: int, count: int) -> NDArray[np.int64]:
     """Decodes the hybrid of repeated and bit-packed runs."""
     values = np.empty(count, np.int64)

@@ -11,10 +11,9 @@ from msgspec.structs import replace
 from partita.duckdb_adapter.scan_sql import ROW_INDEX_BITS, build_scan_sql
 from partita.execution.arrow.batches import measure_batch
 from partita.execution.arrow.string_views import gather_rows
-from partita.execution.ledger import check_equal
 from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.scan.row_request import RowGroup
-from partita.execution.value_check import hash_batches, hash_query
+from partita.execution.value_check import check_sample, hash_batches, hash_query
 from partita.model import thresholds
 from partita.model.ledger import Tally
 from partita.model.memory import divide_memory
@@ -40,7 +39,6 @@ def check_decoded_rows(
     fetched_count = counts.total if (counts := pipeline.task.exchange_row_counts) else source.estimated_row_count
     is_large = source.estimated_bytes > thresholds.SPARSE_VALUE_CHECK_BYTES
     is_sparse = is_large and fetched_count < _SPARSE_SHARE * source.estimated_row_count
-    is_sparse &= not pipeline.task.checks_all_values
     checks_all = not is_sparse and pipeline.compute_sample_share() >= 1
     seen_keys, end_positions = set[int](), dict[int, int]()
 
@@ -90,11 +88,11 @@ def check_decoded_rows(
         rows = build_scan_sql(source, names, splits) if checks_all else " UNION ALL ".join(prefixes)
         cursor.define_stream_view(_RELATION, columns[:1], positions.copy)
         query = f"SELECT s.* FROM ({rows}) s JOIN {_RELATION} p ON s.{POSITION_COLUMN} = p.{columns[0].name}"
-        check_equal(f"decoding a sample of {source.description} gave", actual, hash_query(cursor, query, columns))
+        check_sample(f"decoding a sample of {source.description} gave", actual, hash_query(cursor, query, columns))
 
 
 def _register_splits(row_groups: list[RowGroup], keeps_whole_splits: bool, pipeline: Pipeline) -> list[FileSplit]:
-    """Their bytes bypass the read-ahead."""
+    """Their bytes bypass the read-ahead and the read cache."""
     splits = []
     for file, items in itertools.groupby(row_groups, lambda item: item.file):
         snapshot = file.split.file

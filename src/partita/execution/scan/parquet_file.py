@@ -17,9 +17,9 @@ from partita.duckdb_adapter.file_system import RangeReader, VirtualFileSystem
 from partita.execution.context import TaskContext
 from partita.execution.ledger import check_equal
 from partita.execution.parquet import text_reader
-from partita.execution.parquet.assembly import FooterEditor
+from partita.execution.parquet.assembly import WRITER_PREFIX, FooterEditor
 from partita.execution.parquet.footer import MAGIC, ParquetFooter
-from partita.execution.parquet.page_selection import PageSelection, can_skip_pages, select_pages, verify_row_count
+from partita.execution.parquet.page_selection import PageSelection, can_skip_pages, select_pages
 from partita.execution.parquet.pages import CODECS, DICTIONARY_PAGE, ColumnChunk, read_page_header, verify_page
 from partita.execution.parquet.schema import BYTE_ARRAY, OPTIONAL, PHYSICAL_TYPE, REPETITION
 from partita.execution.scan.read_ahead import join_buffers
@@ -51,6 +51,7 @@ class ParquetFile(ABC):
         self._footer_offset = split.file.size_bytes - len(footer.content)
         metadata, row_counts = footer.parse_metadata(), split.file.row_group_row_counts
         check_equal(f"the row groups of {split.file.path} are", metadata.num_row_groups, len(row_counts))
+        self._is_own_file = (metadata.created_by or "").startswith(WRITER_PREFIX)
         levels = {i: metadata.schema.column(i).max_repetition_level for _, i in leaves}
         self._row_groups: dict[int, list[ColumnChunk]] = {}
         for index in range(split.row_group_start, split.row_group_end):
@@ -126,7 +127,7 @@ class ParquetFile(ABC):
                 try:
                     offsets[chunk] = verify_page(read_part, chunk, offset, self._footer_offset, checks_gzip)
                 except ValueError as error:
-                    raise self._build_error(chunk, error) from error
+                    raise BadFileError({self.split.file.path: f'column "{chunk.column_name}": {error}'}) from error
             if self.counts_progress and (byte_count := min(end, chunk.end) - max(start, chunk.start)) > 0:
                 self._context.counters.progress_bytes += int(
                     chunk.decoded_bytes * byte_count / (chunk.end - chunk.start)
@@ -158,7 +159,7 @@ class ParquetFile(ABC):
         offset_index = range(0)
         if chunk.has_offset_index:
             offset_index = self._editor.find_offset_index(row_group_index, chunk.leaf_index)
-        return select_pages(self._read_unscheduled_range, chunk, offset_index, row_indexes)
+        return select_pages(self._read_unscheduled_range, chunk, offset_index, row_indexes, self._is_own_file)
 
     def open_pages(self, row_group_index: int, selection: PageSelection) -> "SelectedPages":
         self._paged_chunks.add(selection.chunk)
@@ -193,9 +194,6 @@ class ParquetFile(ABC):
     def _read_unscheduled_range(self, start: int, end: int) -> pa.Buffer:
         """For a small read that should start no read-ahead."""
         return self._read_unverified_range(start, end)
-
-    def _build_error(self, chunk: ColumnChunk, error: Exception) -> BadFileError:
-        return BadFileError({self.split.file.path: f'column "{chunk.column_name}": {error}'})
 
     def _describe_chunk(
         self, column_name: str, leaf_index: int, row_count: int, repetition_level: int, metadata: pq.ColumnChunkMetaData
@@ -249,7 +247,6 @@ class SelectedPages(ParquetFile):
         self._selection = selection
         sizes = (header.body.stop - header.offset for header in selection.headers)
         self._offsets = list(itertools.accumulate(sizes, initial=len(MAGIC)))
-        self._unverified_row_counts = dict(enumerate(selection.row_counts))
         row_groups = RowGroups.pack([sum(selection.row_counts)], self._offsets[-1:])
         file = replace(source.file, size_bytes=self._offsets[-1] + len(footer.content), row_groups=row_groups)
         chunk = selection.chunk
@@ -272,12 +269,6 @@ class SelectedPages(ParquetFile):
         return join_buffers(list(filter(None, pieces)))
 
     def _read_page(self, index: int, part: slice) -> pa.Buffer:
-        chunk, header = self._selection.chunk, self._selection.headers[index]
-        if index in self._unverified_row_counts:
-            try:
-                verify_row_count(self._read_source, chunk, header, self._unverified_row_counts[index])
-            except (ValueError, LookupError, OSError) as error:
-                raise self._build_error(chunk, error) from error
-            del self._unverified_row_counts[index]
+        header = self._selection.headers[index]
         offsets = range(header.offset, header.body.stop)[part]
         return self._read_source(offsets.start, offsets.stop)

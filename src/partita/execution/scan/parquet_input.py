@@ -91,7 +91,8 @@ class ParquetInput(ParquetFile):
         return content
 
     def read_stored_range(self, start: int, end: int) -> pa.Buffer:
-        return self._read_unscheduled_range(start, end)
+        """Bypasses the read-ahead and the read cache."""
+        return self._read_uncached_pages(start, end, allocate_pages(start, end))
 
     def _read_with_retries(self, start: int, end: int, pages: pa.Buffer) -> pa.Buffer:
         return repeat_failed_read(self.split.file.path, lambda: self._read_stored_pages(start, end, pages))

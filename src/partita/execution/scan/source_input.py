@@ -29,6 +29,7 @@ from partita.execution.scan.row_request import RowGroup
 from partita.execution.scan.snapshot import map_concurrently, verify_unchanged
 from partita.execution.table.file_reader import TableFileReader
 from partita.execution.table.row_fetch import fetch_table_rows
+from partita.execution.value_check import check_sample
 from partita.ir.quoting import quote_identifier
 from partita.model import thresholds
 from partita.model.ledger import Tally
@@ -245,7 +246,7 @@ class SourceRelation:
         if isinstance(self._input, ScanInput):
             expected = predict_tally(self._listed_splits, self._source, key_range)
             expected = Tally(expected.row_count, expected.fingerprint * has_positions)
-            check_equal(f"scanning {self._source.description} gave", actual, expected)
+            check_sample(f"scanning {self._source.description} gave", actual, expected)
         return actual
 
     def count_omitted_rows(self) -> int:

@@ -14,8 +14,8 @@ from partita.execution.ledger import check_equal
 from partita.execution.parquet.footer import ParquetFooter
 from partita.execution.parquet.types import can_pyarrow_write
 from partita.execution.pipeline import Pipeline
-from partita.execution.value_check import hash_batches, hash_query
-from partita.model.errors import IntegrityError, PermanentTaskError
+from partita.execution.value_check import check_sample, hash_batches, hash_query
+from partita.model.errors import IntegrityError, PermanentTaskError, SampleMismatchError
 from partita.model.ledger import Tally
 from partita.model.memory import DUCKDB_VECTOR_ROW_COUNT, divide_memory
 from partita.model.plan import Column
@@ -70,7 +70,7 @@ class StoredRows:
         for start, expected in self._samples:
             with open(self._pipeline.context.job_directory / path, "rb") as stream:
                 actual = self._hash_stored_rows(path, size_bytes, stream.fileno(), start, expected.row_count)
-            check_equal(f"reading a sample of {path} gave", actual, expected)
+            check_sample(f"reading a sample of {path} gave", actual, expected)
 
     def _can_read_vector(self, batches: list[pa.RecordBatch]) -> bool:
         sizes = np.sort(np.concatenate(list(map(compute_row_sizes, batches))))[-DUCKDB_VECTOR_ROW_COUNT:]
@@ -90,7 +90,7 @@ class StoredRows:
             return hash_query(self._cursor, query, tuple(self._columns.values()))
         except Exception as error:
             if isinstance(classify_error(error, self._pipeline.context), PermanentTaskError):  # No input is to blame.
-                raise IntegrityError(f"DuckDB cannot read the written file {path}: {error}") from error
+                raise SampleMismatchError(f"DuckDB cannot read the written file {path}: {error}") from error
             raise
 
 

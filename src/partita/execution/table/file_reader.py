@@ -117,7 +117,7 @@ class TableFileReader:
         try:
             yield
         except IntegrityError as error:
-            raise IntegrityError(f"{error.args[0]}\n{remedy}") from error
+            raise type(error)(f"{error.args[0]}\n{remedy}") from error
         except (OSError, ValueError, InputFileError) as error:
             message = f"the file {file.log_path} of the table {self._storage.directory} is unreadable: {error}"
             if getattr(error, "errno", None) and not isinstance(error, FileNotFoundError | PermissionError):

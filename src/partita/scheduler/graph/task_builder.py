@@ -62,7 +62,6 @@ def build_task(task: TaskState) -> Task:
         task.memory_failure_count,
         row_counts,
         task.task_set.writes_run,
-        checks_all_values=task.failure_count > 0,
     )
 
 
