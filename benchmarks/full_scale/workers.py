@@ -58,6 +58,9 @@ class SyntheticPool:
         now = time.monotonic()
         return {key: 1 - max(item.timer.when() - now, 0) / item.duration_seconds for key, item in self._running.items()}
 
+    def clear_read_cache(self) -> None:
+        pass
+
     def start_prefetch(self, order: PrefetchOrder) -> None:
         """The input files do not exist."""
 

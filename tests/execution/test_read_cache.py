@@ -22,7 +22,8 @@ from partita.execution.scan import parquet_input, read_cache
 from partita.execution.scan.read_ahead import ReadAhead
 from partita.model.task import FileSnapshot, FileSplit, RowGroups
 from partita.worker import prefetch
-from partita.worker.spill import CACHE_DIRECTORY_NAME, create_spill_root, trim_read_cache
+from partita.worker.pipe import StartPrefetch
+from partita.worker.spill import create_spill_root, get_cache_directory, replace_read_cache, trim_read_cache
 from tests.support.cluster import wait_until
 
 MIB = 1 << 20
@@ -43,7 +44,7 @@ def write_input(path, seed=1):
 class Reader:
     def __init__(self, split, spill_root, stack, is_writable=True):
         context = TaskContext(spill_root, "test", 1 << 30, spill_root / "reader")
-        context.cache_directory, context.is_cache_writable = spill_root / CACHE_DIRECTORY_NAME, is_writable
+        context.cache_directory, context.is_cache_writable = get_cache_directory(spill_root, 0), is_writable
         self.file = parquet_input.ParquetInput(split, ["text"], ReadAhead(context), context, stack)
         self.counters, self.content = context.counters, Path(split.file.path).read_bytes()
 
@@ -64,7 +65,9 @@ def stack(monkeypatch):
 
 @pytest.fixture
 def spill_root(tmp_path, stack):
-    return stack.enter_context(create_spill_root(tmp_path))
+    spill_root = stack.enter_context(create_spill_root(tmp_path))
+    replace_read_cache(spill_root, 0)
+    return spill_root
 
 
 @pytest.fixture
@@ -78,7 +81,7 @@ def reader(split, spill_root, stack):
 
 
 def list_entries(spill_root):
-    return sorted((spill_root / CACHE_DIRECTORY_NAME).iterdir())
+    return sorted(get_cache_directory(spill_root, 0).iterdir())
 
 
 def count_cached_bytes(spill_root):
@@ -172,15 +175,22 @@ def test_oldest_entry_is_removed(reader, spill_root, monkeypatch, cause):
     paths = list_entries(spill_root)
     os.utime(paths[1], (0, time.time() - (3600 if cause == "age" else 60)))
     monkeypatch.setattr(shutil, "disk_usage", lambda path: mock.Mock(free=(2 if cause == "full disk" else 100) * MIB))
-    trim_read_cache(spill_root, (5 if cause == "size limit" else 100) * MIB)
+    trim_read_cache(paths[0].parent, (5 if cause == "size limit" else 100) * MIB)
     assert list_entries(spill_root) == [paths[0], paths[2]]
     assert reader.check_range() == 4 * MIB
+
+
+def test_reader_of_a_cleared_cache_adds_no_entry(reader, spill_root):
+    reader.check_range()
+    replace_read_cache(spill_root, 1)
+    assert reader.check_range() >= len(reader.content)
+    assert list(spill_root.rglob("*")) == [get_cache_directory(spill_root, 1)]
 
 
 def test_prefetch_waits_for_the_running_attempt_and_caches_a_prefix_of_the_split(split, reader, spill_root):
     prefetcher = prefetch.InputPrefetcher(spill_root / "executor")
     with prefetcher.pause_reads():
-        prefetcher.start_reads("job", [split], 3 * MIB)
+        prefetcher.start_reads(StartPrefetch("job", (split,), 3 * MIB, 0))
         time.sleep(0.2)
         assert count_cached_bytes(spill_root) == 0
     wait_until(lambda: count_cached_bytes(spill_root) >= 3 * MIB, "the limit is reached")

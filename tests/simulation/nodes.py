@@ -102,7 +102,7 @@ class Driver:
             elif isinstance(command, commands.DisconnectWorker):
                 if (connection := self.connections.pop(command.worker_id, None)) is not None:
                     connection.close()
-            elif not isinstance(command, commands.PrefetchInput):
+            elif not isinstance(command, commands.PrefetchInput | commands.ClearReadCache):
                 if isinstance(command, commands.StartAttempt):
                     self._world.counters[f"cache {command.assignment.cache_mode}"] += 1
                     kernel.trace(f"{self.process.name} -> {command.worker_id} {command.assignment.attempt}")

@@ -87,7 +87,11 @@ class PrefetchOrder(Record, frozen=True, tag=True):
     splits: tuple[FileSplit, ...]
 
 
-Order = StartOrder | StopOrder | PrefetchOrder
+class ClearCacheOrder(Record, frozen=True, tag=True):
+    pass
+
+
+Order = StartOrder | StopOrder | PrefetchOrder | ClearCacheOrder
 DriverMessage = HeartbeatReply | Order
 
 

@@ -15,7 +15,7 @@ from functools import partial
 import msgspec
 
 from partita.control.channel import Channel
-from partita.control.messages import Order, PrefetchOrder, StartOrder, StopOrder, WorkerHello
+from partita.control.messages import ClearCacheOrder, Order, PrefetchOrder, StartOrder, StopOrder, WorkerHello
 from partita.control.process import run_in_thread, run_until_first_exits
 from partita.driver.activity import ActivityPublisher
 from partita.driver.call_queue import CallQueue
@@ -25,6 +25,7 @@ from partita.model.errors import StorageUnavailableError, UsageError
 from partita.model.job import EpochRecord
 from partita.model.status import FINAL_JOB_STATES
 from partita.scheduler.commands import (
+    ClearReadCache,
     Command,
     Compute,
     ContinueWork,
@@ -190,6 +191,8 @@ class ActiveDriver:
                 self._send_order(worker_id, StopOrder(attempt_id))
             case PrefetchInput(worker_id, job_id, splits):
                 self._send_order(worker_id, PrefetchOrder(job_id, splits))
+            case ClearReadCache(worker_id):
+                self._send_order(worker_id, ClearCacheOrder())
             case DisconnectWorker(worker_id, reason):
                 _logger.warning("worker disconnected", extra={"worker_id": worker_id, "reason": reason})
                 if channel := self._worker_channels.pop(worker_id, None):

@@ -38,6 +38,10 @@ class PrefetchInput(Record, frozen=True):
     splits: tuple[FileSplit, ...]
 
 
+class ClearReadCache(Record, frozen=True):
+    worker_id: str
+
+
 class DisconnectWorker(Record, frozen=True):
     """Close the worker's connection. The scheduler has forgotten the worker, which may join again."""
 
@@ -208,6 +212,7 @@ Command = (
     StartAttempt
     | StopAttempt
     | PrefetchInput
+    | ClearReadCache
     | DisconnectWorker
     | Compute
     | ContinueWork

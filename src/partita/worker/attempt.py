@@ -30,7 +30,7 @@ from partita.storage.mount import apply_shared_umask
 from partita.storage.posix import PosixStorage
 from partita.worker.function_failures import describe_call
 from partita.worker.pipe import FailureRaised, RecordCommitted, RunAttempt
-from partita.worker.spill import CACHE_DIRECTORY_NAME
+from partita.worker.spill import get_cache_directory
 
 _MAX_DEFECT_LENGTH = 600
 _COMMIT_RETRY_DELAYS = (0.2, 1.0, 5.0)
@@ -80,7 +80,7 @@ class AttemptRunner:
         )
         context = TaskContext(job_directory, attempt.attempt_id, memory_bytes, self._spill_directory)
         if assignment.cache_mode != "bypass":
-            context.cache_directory = self._spill_directory.with_name(CACHE_DIRECTORY_NAME)
+            context.cache_directory = get_cache_directory(self._spill_directory.parent, request.cache_generation)
             context.is_cache_writable = assignment.cache_mode == "read_write"
             context.counts_cache_hits = assignment.is_prefetched
         try:

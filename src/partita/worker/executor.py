@@ -38,7 +38,7 @@ class _Executor:
         threading.Thread(target=self._report_progress, daemon=True).start()
         while (request := receive_request(self._connection)) is not None:
             if isinstance(request, StartPrefetch):
-                self._prefetcher.start_reads(request.job_id, request.splits, request.limit_bytes)
+                self._prefetcher.start_reads(request)
             else:
                 if request.assignment.cache_mode != "bypass":
                     self._prefetcher.stop_reads()  # The tasks for which it was started have begun.

@@ -1,5 +1,6 @@
 """Imports DuckDB and PyArrow once, then forks an executor for each request on the socket at standard input.
 
+A request states the generation of the read cache. One without descriptors forks nothing.
 When that socket closes, which includes SIGKILL of the supervisor, it kills the executors and removes their spill files.
 """
 
@@ -19,8 +20,9 @@ from typing import NoReturn
 
 from partita.control.logs import configure_logging
 from partita.control.start_up import freeze_new_objects, run_during_block
+from partita.worker.launcher import REQUEST_BYTES
 from partita.worker.pipe import ExecutorExited, encode_message
-from partita.worker.spill import create_spill_root, trim_read_cache
+from partita.worker.spill import create_spill_root, get_cache_directory, replace_read_cache, trim_read_cache
 
 _CACHE_TRIM_SECONDS = 1.0
 _PR_SET_PDEATHSIG = 1
@@ -43,11 +45,11 @@ class _ForkServer:
         signal_reader, signal_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.set_wakeup_fd(signal_writer)
         signal.signal(signal.SIGCHLD, lambda *_: None)
-        trimmed_at = time.monotonic()
+        trimmed_at, cache_generation = time.monotonic(), -1
         try:
             while True:
                 if time.monotonic() - trimmed_at >= _CACHE_TRIM_SECONDS:
-                    trim_read_cache(self._spill_root, cache_bytes)
+                    trim_read_cache(get_cache_directory(self._spill_root, cache_generation), cache_bytes)
                     trimmed_at = time.monotonic()
                 readable, _, _ = select.select([signal_reader, self._requests.fileno()], [], [], _CACHE_TRIM_SECONDS)
                 if not readable:
@@ -56,10 +58,14 @@ class _ForkServer:
                     os.read(signal_reader, 4096)
                     self._reap_executors()
                     continue
-                data, descriptors, _, _ = socket.recv_fds(self._requests, 1, 3)
+                data, descriptors, _, _ = socket.recv_fds(self._requests, REQUEST_BYTES, 3)
                 if not data:
                     return
-                self._fork_executor(socket.socket(fileno=descriptors[0]), *descriptors[1:])
+                if (generation := int.from_bytes(data)) != cache_generation:
+                    cache_generation = generation
+                    replace_read_cache(self._spill_root, generation)
+                if descriptors:
+                    self._fork_executor(socket.socket(fileno=descriptors[0]), *descriptors[1:])
         finally:
             # Does not wait: a process that is blocked on a hung mount exits only when its call returns.
             for process_id in self._sockets:

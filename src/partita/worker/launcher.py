@@ -4,6 +4,7 @@ import socket
 
 from partita.control.spawn import start_module
 
+REQUEST_BYTES = 8
 _EXECUTOR_ENVIRONMENT = {
     # An executor owns one core. These also size PyArrow's thread pool and those of libraries that UDFs import.
     "OMP_NUM_THREADS": "1",
@@ -20,22 +21,31 @@ _EXECUTOR_ENVIRONMENT = {
 class ExecutorLauncher:
     def __init__(self, spill_directory: str, cache_bytes: int, log_level: str) -> None:
         self._arguments = (spill_directory, str(cache_bytes), log_level)
+        self.cache_generation = 0
         self._start_fork_server()
 
     def launch_executor(self, executor_socket: socket.socket, log_descriptor: int, state_descriptor: int) -> None:
-        """Asks for an executor that serves executor_socket. Restarts the fork server if it has died."""
-        descriptors = [executor_socket.fileno(), log_descriptor, state_descriptor]
-        try:
-            socket.send_fds(self._socket, [b"\0"], descriptors)
-        except ConnectionError:
-            self.close()
-            self._start_fork_server()
-            socket.send_fds(self._socket, [b"\0"], descriptors)
+        """Asks for an executor that serves executor_socket."""
+        self._send_request([executor_socket.fileno(), log_descriptor, state_descriptor])
+
+    def clear_read_cache(self) -> None:
+        self.cache_generation += 1
+        self._send_request([])
 
     def close(self) -> None:
         """Waits until the fork server has killed its executors and removed their spill files."""
         self._socket.close()
         self._process.wait()
+
+    def _send_request(self, descriptors: list[int]) -> None:
+        """Restarts the fork server if it has died."""
+        request = self.cache_generation.to_bytes(REQUEST_BYTES)
+        try:
+            socket.send_fds(self._socket, [request], descriptors)
+        except ConnectionError:
+            self.close()
+            self._start_fork_server()
+            socket.send_fds(self._socket, [request], descriptors)
 
     def _start_fork_server(self) -> None:
         self._socket, server_socket = socket.socketpair()

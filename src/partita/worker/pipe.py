@@ -18,12 +18,14 @@ class RunAttempt(Record, frozen=True, tag=True):
     worker_id: str
     assignment: Assignment
     memory_limit_bytes: int
+    cache_generation: int = 0
 
 
 class StartPrefetch(Record, frozen=True, tag=True):
     job_id: str
     splits: tuple[FileSplit, ...]
     limit_bytes: int
+    cache_generation: int
 
 
 ExecutorRequest = RunAttempt | StartPrefetch

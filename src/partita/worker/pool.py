@@ -111,7 +111,10 @@ class ExecutorPool:
             self._retire_executor(other_executor)
         monitor = AttemptMonitor(executor, assignment)
         self._running[executor] = _RunningAttempt(assignment.attempt, memory_limit_bytes, max_idle_bytes, monitor)
-        executor.send_request(RunAttempt(storage_directory, worker_id, assignment, memory_limit_bytes))
+        cache_generation = self._launcher.cache_generation
+        executor.send_request(
+            RunAttempt(storage_directory, worker_id, assignment, memory_limit_bytes, cache_generation)
+        )
 
     def start_prefetch(self, order: PrefetchOrder) -> None:
         """An executor works on one order, so each order goes to the one with the oldest."""
@@ -119,7 +122,12 @@ class ExecutorPool:
             executor = min(executors, key=lambda executor: executor.prefetch_started_at)
             executor.prefetch_started_at = time.monotonic()
             limit_bytes = round(PREFETCH_MEMORY_SHARE * self._task_memory_bytes)
-            executor.send_request(StartPrefetch(order.job_id, order.splits, limit_bytes))
+            executor.send_request(
+                StartPrefetch(order.job_id, order.splits, limit_bytes, self._launcher.cache_generation)
+            )
+
+    def clear_read_cache(self) -> None:
+        self._launcher.clear_read_cache()
 
     def abort_attempt(self, attempt_id: str, reason: str) -> None:
         for executor, running in list(self._running.items()):

@@ -1,7 +1,7 @@
 """Reads the input of a later fetch task into the read cache while the executor is idle (journal/shared-reads.md)."""
 
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -15,7 +15,8 @@ from partita.model.errors import PartitaError
 from partita.model.task import FileSplit
 from partita.storage.file_systems import is_on_network_mount
 from partita.storage.layout import get_job_directory
-from partita.worker.spill import CACHE_DIRECTORY_NAME
+from partita.worker.pipe import StartPrefetch
+from partita.worker.spill import get_cache_directory
 
 _REQUEST_BYTES = 1 << 20
 """One such request per slot saturates the servers, and delays the reads of running tasks little."""
@@ -31,10 +32,9 @@ class InputPrefetcher:
         self._is_idle.set()
         self._is_stopped = threading.Event()
 
-    def start_reads(self, job_id: str, splits: Sequence[FileSplit], limit_bytes: int) -> None:
+    def start_reads(self, request: StartPrefetch) -> None:
         self.stop_reads()
-        context = TaskContext(Path(get_job_directory(job_id)), "", limit_bytes, self._spill_directory)
-        threading.Thread(target=self._read_splits, args=(splits, context, self._is_stopped), daemon=True).start()
+        threading.Thread(target=self._read_splits, args=(request, self._is_stopped), daemon=True).start()
 
     def stop_reads(self) -> None:
         self._is_stopped.set()
@@ -46,18 +46,19 @@ class InputPrefetcher:
         yield
         self._is_idle.set()
 
-    def _read_splits(self, splits: Sequence[FileSplit], context: TaskContext, is_stopped: threading.Event) -> None:
-        directory = self._spill_directory.with_name(CACHE_DIRECTORY_NAME)
-        pages, remaining_bytes = allocate_pages(0, _REQUEST_BYTES), context.memory_limit_bytes
+    def _read_splits(self, request: StartPrefetch, is_stopped: threading.Event) -> None:
+        context = TaskContext(Path(get_job_directory(request.job_id)), "", request.limit_bytes, self._spill_directory)
+        directory = get_cache_directory(self._spill_directory.parent, request.cache_generation)
+        pages, remaining_bytes = allocate_pages(0, _REQUEST_BYTES), request.limit_bytes
         with suppress(OSError, PartitaError):
-            for split in (split for split in splits if is_on_network_mount(split.file.path)):
+            for split in (split for split in request.splits if is_on_network_mount(split.file.path)):
                 with open_unchanged(split.file, context) as (descriptor, footer):
                     assert footer is not None
                     bypass_page_cache(descriptor)
                     file = CachedFile(directory, split.file, descriptor, is_writable=True)
                     for start in _find_extent(split, footer)[::_REQUEST_BYTES]:
                         self._is_idle.wait()
-                        if is_stopped.is_set() or remaining_bytes <= 0:
+                        if is_stopped.is_set() or remaining_bytes <= 0 or not directory.exists():
                             return
                         file.read_pages(start, start + _REQUEST_BYTES, pages, partial(read_pages, descriptor))
                         remaining_bytes -= _REQUEST_BYTES

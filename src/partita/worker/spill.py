@@ -9,7 +9,6 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-CACHE_DIRECTORY_NAME = "read-cache"
 _CACHE_RETENTION_SECONDS = 1800
 _CACHE_DISK_SHARE = 0.5
 """Of the space that nothing else uses, so the cache shrinks as spill files grow."""
@@ -30,16 +29,29 @@ def create_spill_root(parent: Path) -> Iterator[Path]:
         tempfile.TemporaryDirectory(prefix=_PREFIX, dir=parent, ignore_cleanup_errors=True) as name,
         _lock_directory(Path(name), wait=True),
     ):
-        Path(name, CACHE_DIRECTORY_NAME).mkdir(0o700)
         yield Path(name)
 
 
-def trim_read_cache(spill_root: Path, limit_bytes: int) -> None:
+def get_cache_directory(spill_root: Path, generation: int) -> Path:
+    """Each clearing of the cache begins a generation, so a read that began earlier cannot add an entry."""
+    return spill_root / f"read-cache-{generation}"
+
+
+def replace_read_cache(spill_root: Path, generation: int) -> None:
+    for path in list(spill_root.glob("read-cache-*")):
+        with contextlib.suppress(OSError):
+            path = path.rename(spill_root / f"removed-{path.name}")
+        shutil.rmtree(path, ignore_errors=True)
+    with contextlib.suppress(OSError):  # Without the directory, every read is a miss.
+        get_cache_directory(spill_root, generation).mkdir(0o700)
+
+
+def trim_read_cache(directory: Path, limit_bytes: int) -> None:
     """Removes the entries that were written first. An executor that has one open is not affected."""
-    with contextlib.suppress(OSError), os.scandir(spill_root / CACHE_DIRECTORY_NAME) as iterator:
+    with contextlib.suppress(OSError), os.scandir(directory) as iterator:
         entries = sorted((entry.stat().st_mtime, entry.stat().st_blocks * 512, entry.path) for entry in iterator)
         total_bytes = sum(size_bytes for _, size_bytes, _ in entries)
-        max_bytes = min(limit_bytes, _CACHE_DISK_SHARE * (shutil.disk_usage(spill_root).free + total_bytes))
+        max_bytes = min(limit_bytes, _CACHE_DISK_SHARE * (shutil.disk_usage(directory).free + total_bytes))
         for modified_at, size_bytes, path in entries:
             if total_bytes <= max_bytes and time.time() - modified_at < _CACHE_RETENTION_SECONDS:
                 break

@@ -13,6 +13,7 @@ from partita.control.errors import VersionMismatchError
 from partita.control.messages import (
     HEARTBEAT_SECONDS,
     AttemptReport,
+    ClearCacheOrder,
     DrainNotice,
     DriverMessage,
     Heartbeat,
@@ -147,6 +148,8 @@ class Supervisor:
                     _logger.info("no connection to the driver", extra=fields | {"reason": repr(error)})
                 is_failure_logged = True
             finally:
+                if self._channel is not None and not self._stopped.is_set():
+                    self._pool.clear_read_cache()  # A ClearCacheOrder may be missed while no driver is connected.
                 self._channel = None
             await asyncio.sleep(self._get_retry_delay())
 
@@ -181,6 +184,8 @@ class Supervisor:
                 self._pool.abort_attempt(message.attempt_id, "the driver stopped the attempt")
             elif isinstance(message, PrefetchOrder):
                 self._pool.start_prefetch(message)
+            elif isinstance(message, ClearCacheOrder):
+                self._pool.clear_read_cache()
             elif isinstance(message, StartOrder) and self._is_draining:
                 failure = AttemptFailure("aborted", "the worker is draining")
                 self._report_attempt(AttemptReport(message.assignment.attempt, failure=failure))

@@ -8,8 +8,9 @@ from collections.abc import Container, Iterable, Sequence
 from functools import partial
 from typing import NamedTuple
 
-from partita.model.assignment import CacheMode
+from partita.model.assignment import CacheMode, compute_cache_bytes
 from partita.model.plan import FetchInput, KeyRange, ScanInput
+from partita.scheduler.commands import ClearReadCache
 from partita.scheduler.context import SchedulerContext
 from partita.scheduler.dispatch.scans import CachedRead, Scan, ScannedFiles
 from partita.scheduler.dispatch.workers import Worker
@@ -47,6 +48,9 @@ class ReadSharing:
     def update_scans(self, runs: Sequence[JobRun]) -> None:
         if not self._context.config.is_storage_remote:
             return
+        ended_runs = self._unindexed_sets.keys() - runs
+        if any(not runs or run.graph.plan.state_policy == "purge" for run in ended_runs):
+            self._clear_caches()
         for scan, run in list(self.runs.items()):
             if run not in runs or not scan.task_set.has_unfinished_tasks:
                 self._remove_scan(scan)
@@ -148,6 +152,11 @@ class ReadSharing:
             reads.popleft()
         for item in (scan, *scan.peers):
             item.add_read(read)
+
+    def _clear_caches(self) -> None:
+        for worker in self._context.pool.workers.values():
+            worker.cached_bytes += compute_cache_bytes(worker.slot_count, worker.task_memory_bytes)
+            self._context.outbox.append(ClearReadCache(worker.worker_id))
 
     def _propose_tasks(self, scan: Scan, worker: Worker) -> list[TaskState]:
         """Return large queued tasks: the one after the worker's last read, then some that are far apart.
