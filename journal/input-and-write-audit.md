@@ -25,6 +25,14 @@ local files in 100 directories, in three alternating runs on a busy machine:
 A `chmod` still fails such a job: without an earlier version, it looks like `cp -p` over the file. The inode numbers stay
 too, because the files of a directory that is renamed into the path keep their change times.
 
+## A rewrite between the names and their `stat` calls
+
+Up to 5,000 files, and on other mounts, a file that was split in that interval was recorded in its new version, without the
+file that got its other rows. Version 0.4.0 has the same interval. Comparing change times would need the clock of every mount,
+and a wait of a second on MooseFS. So the names are listed again after the `stat` calls, until no file is new. Tasks check the
+versions later, so each held throughout that last listing. Failing after four repetitions would fail every job beside a fast
+crawler, so the files that only the fifth listing has are accepted unconfirmed.
+
 ## Other findings
 
 | Finding | Fix |
@@ -62,7 +70,6 @@ directory of its own submission, and files are deleted only while the staged ent
 
 ## Left
 
-- Up to 5,000 files, a rewrite between the names and the `stat` calls is unnoticed, as in version 0.4.0.
 - Only 129 files of a large listing are checked to lie on the mount whose clock was read.
 - By reading: the backup path of an overwrite also lies in the record directory. A driver that pauses just before that rename,
   while the records are removed by hand and the id is reused, could move the current output there.

@@ -1,5 +1,6 @@
 """A listing holds each committed file of the input and nothing else, or the job is refused."""
 
+import itertools
 import os
 from pathlib import Path
 
@@ -10,6 +11,7 @@ from partita.duckdb_adapter.reader_options import FILE_OPTIONS, LISTING_OPTIONS,
 from partita.model.errors import PlanningError, StorageUnavailableError
 from partita.sources import input_files
 from partita.sources.input_files import list_input_files
+from partita.sources.versions import read_file_statuses, read_file_version
 from partita.storage.layout import TOMBSTONE_NAME
 
 
@@ -93,6 +95,39 @@ def test_directory_that_disappears_is_not_taken_for_empty(monkeypatch, pattern, 
         else:
             with pytest.raises(StorageUnavailableError, match="in/b/ disappeared"):
                 list_paths(pattern)
+
+
+def call_before_each_stat(monkeypatch, function):
+    def read_statuses(paths, *arguments, **options):
+        function()
+        return read_file_statuses(paths, *arguments, **options)
+
+    monkeypatch.setattr(input_files, "read_file_statuses", read_statuses)
+
+
+@pytest.mark.parametrize("rewrite_count", [1, 3])
+@pytest.mark.parametrize("path_format", ["in/day=0/{}.parquet", "in/day={}/0.parquet"])
+def test_rewrite_before_the_stat_calls_loses_no_rows(monkeypatch, rewrite_count, path_format):
+    def split_newest_file():
+        for index in itertools.islice(indexes, 1):
+            old_path, new_path = Path(path_format.format(index)), Path(path_format.format(index + 1))
+            create_files(new_path)
+            new_path.write_text(old_path.read_text()[1:])
+            old_path.write_text(old_path.read_text()[:1])
+
+    create_files(path_format.format(0))
+    indexes = iter(range(rewrite_count))
+    call_before_each_stat(monkeypatch, split_newest_file)
+    files = list_input_files("parquet", ["in/*/*.parquet"]).files
+    assert "".join(Path(file.path).read_text() for file in files) == "content"
+    assert [file.planned_version for file in files] == [read_file_version(file.path) for file in files]
+
+
+def test_continually_added_files_fail_no_listing(monkeypatch):
+    create_files("in/0.parquet")
+    indexes = itertools.count(1)
+    call_before_each_stat(monkeypatch, lambda: create_files(f"in/{next(indexes)}.parquet"))
+    assert list_paths("in")[:2] == ["in/0.parquet", "in/1.parquet"]
 
 
 def test_stale_view_of_a_replaced_output_is_not_taken_for_empty():

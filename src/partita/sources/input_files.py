@@ -28,6 +28,7 @@ from partita.storage.layout import OUTPUT_MANIFEST_NAME
 
 _RETRY_DELAYS_SECONDS = (0.1, 0.5, 1.5)
 _SAMPLE_FILE_COUNT = 128
+_MAX_RELISTING_COUNT = 4
 _MAX_TIMESTAMP_RESOLUTION_SECONDS = 2
 
 ListingClock = Callable[[Sequence[str], float], int]
@@ -58,6 +59,7 @@ class _Matches:
     """Those that were listed or hold a path. Each is absolute and ends in a slash."""
     committed_by_path: dict[str, CommittedFile] = field(default_factory=dict)
     max_entry_count: int = 0
+    has_globs: bool = False
     has_only_globs: bool = True
 
     def read_statuses(self, paths: Sequence[str]) -> dict[str, FileStatus]:
@@ -114,6 +116,7 @@ def _match_patterns(file_format: str, patterns: Sequence[str], allows_empty_patt
         if not expansion.paths and not allows_empty_pattern:
             raise _build_no_match_error(pattern)
         matches.spelled_paths += expansion.paths
+        matches.has_globs |= expansion.glob is not None
         matches.has_only_globs &= expansion.glob is not None
         for path in (*expansion.names_by_directory, *expansion.listed_directories):
             matches.directories.add(os.path.join(directory, path))
@@ -126,26 +129,29 @@ def _match_patterns(file_format: str, patterns: Sequence[str], allows_empty_patt
 
 
 def _build_listing(match_patterns: Callable[[], _Matches], read_clock: ListingClock | None) -> Listing:
-    """The names must still be current after listed_ns, because tasks accept every change up to then."""
+    """The names must still be current after the versions and listed_ns, because tasks accept every earlier change."""
     started_at, matches, ended_at = time.monotonic(), match_patterns(), time.monotonic()
-    listed_ns, directories, new_paths = 0, {}, []
+    listed_ns, directories, may_have_changed = 0, {}, matches.has_globs
     if len(matches.paths) > thresholds.MAX_VERSIONED_FILE_COUNT:
         listed_ns = read_clock(_sample_paths(matches.paths), started_at) if read_clock else time.time_ns()
     if listed_ns:
         started_ns = listed_ns - (time.monotonic() - started_at + _MAX_TIMESTAMP_RESOLUTION_SECONDS) * 10**9
         directories = matches.read_statuses(sorted(matches.directories, key=lambda path: (path.count("/"), path)))
-        if read_clock and any(status.changed_ns >= started_ns for status in directories.values()):
-            listed_ns, earlier_paths = read_clock(matches.paths[:1], ended_at), set(matches.paths)
-            matches = match_patterns()
-            new_paths = [path for path in matches.paths if path not in earlier_paths]
-    statuses = matches.read_statuses(_sample_paths(matches.paths) + new_paths if listed_ns else matches.paths)
-    for path in statuses.keys() - new_paths if listed_ns and read_clock else ():
-        if min(statuses[path].modified_ns, statuses[path].changed_ns) > listed_ns:
+        may_have_changed = bool(read_clock) and any(status.changed_ns >= started_ns for status in directories.values())
+        if read_clock and may_have_changed:
+            listed_ns = read_clock(matches.paths[:1], ended_at)
+    statuses = {} if listed_ns else matches.read_statuses(matches.paths)
+    if may_have_changed:
+        matches = _relist_until_stable(match_patterns, matches, statuses)
+    sampled_paths = [path for path in _sample_paths(matches.paths) if path not in statuses]
+    for path, status in matches.read_statuses(sampled_paths).items():
+        if read_clock and min(status.modified_ns, status.changed_ns) > listed_ns:
             raise UnstableListingError(path, "was rewritten")
+        statuses[path] = status
     committed_files = list(map(matches.committed_by_path.get, matches.spelled_paths))
     files = [
-        InputFile(path, planned_version=status.version)
-        if (status := statuses.get(path))
+        InputFile(path, planned_version=statuses[path].version)
+        if path in statuses
         else InputFile(path, directory_inode=directories[get_directory_prefix(path)].inode)
         for path in matches.paths
     ]
@@ -154,6 +160,22 @@ def _build_listing(match_patterns: Callable[[], _Matches], read_clock: ListingCl
     if len(set(matches.paths)) < len(files):
         files = list(_add_occurrences(files))
     return Listing(matches.spelled_paths, tuple(files), committed_files, listed_ns, matches.max_entry_count)
+
+
+def _relist_until_stable(
+    match_patterns: Callable[[], _Matches], matches: _Matches, statuses: dict[str, FileStatus]
+) -> _Matches:
+    """Repeats the listing until it finds no new file, and adds each new file to statuses.
+
+    A rewrite between the listing of a file and its stat call may have moved rows to such a file. The number of
+    repetitions is limited, because a crawler may add files continually.
+    """
+    for _ in range(_MAX_RELISTING_COUNT):
+        earlier_paths, matches = set(matches.paths), match_patterns()
+        if not (new_paths := [path for path in matches.paths if path not in earlier_paths]):
+            break
+        statuses.update(matches.read_statuses(new_paths))
+    return matches
 
 
 def _sample_paths(paths: Sequence[str]) -> list[str]:
