@@ -2,13 +2,15 @@
 
 import random
 from pathlib import Path
+from unittest.mock import Mock
 
 import duckdb
 import pytest
 
+from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.reader_sql import format_reader_call
 from partita.model import thresholds
-from partita.model.errors import UnsupportedQueryError
+from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.sources.resolve import resolve_source
 from tests.support.inline import run_script
 from tests.support.oracle import assert_matches_duckdb, read_output
@@ -137,6 +139,31 @@ def test_only_a_filter_on_files_lets_a_cast_reach_the_csv_reader(tmp_path, claus
     query = f"SELECT k, x::INT AS y FROM read_csv('{tmp_path}/*/input.csv', filename = true) {clause}"
     run_script(script := f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
     assert_matches_duckdb(script, tmp_path / "output")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        *(f"SELECT ({x})::VARCHAR FROM ROWS" for x in ("CASE WHEN true THEN x END", "k + 0")),
+        "SELECT x::VARCHAR, ({'a': x}).a::VARCHAR FROM ROWS",
+        "WITH t AS MATERIALIZED (SELECT if(1 = 1, x, 0)::VARCHAR FROM ROWS) FROM t UNION ALL FROM t",
+    ],
+)
+def test_cast_that_cannot_be_traced_to_the_csv_reader_is_refused(tmp_path, query):
+    (tmp_path / "input.csv").write_text("k,x\n1,2.50\n")
+    query = query.replace("ROWS", f"'{tmp_path}/input.csv'")
+    with pytest.raises(UnsupportedQueryError, match="This cast of the CSV column"):
+        run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
+
+
+def test_only_a_cast_is_refused_if_the_optimized_plan_is_unavailable(tmp_path, monkeypatch):
+    monkeypatch.setattr(Binder, "optimize_query", Mock(side_effect=PlanningError("not serializable")))
+    (tmp_path / "input.csv").write_text("k,x\n1,2.50\n")
+    script = f"COPY (SELECT ITEM FROM '{tmp_path}/input.csv') TO '{tmp_path}/output' (FORMAT parquet)"
+    with pytest.raises(UnsupportedQueryError, match="This cast of a CSV column"):
+        run_script(script.replace("ITEM", "x::VARCHAR"))
+    run_script(script.replace("ITEM", "x + k"))
+    assert read_output(tmp_path / "output")[1] == [("3.5",)]
 
 
 CAST_READERS = (

@@ -5,6 +5,7 @@ runs after most others, so its rule is applied to DuckDB's optimized plan over t
 """
 
 import re
+from collections import Counter
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -13,7 +14,7 @@ from partita.duckdb_adapter import bound_plan as bound
 from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.types import Json, read_type
 from partita.ir.types import DataType
-from partita.model.errors import PlanningError
+from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.model.plan import Source
 
 _TABLE_ONLY_OPTIMIZERS = (
@@ -52,10 +53,12 @@ def find_reader_casts(
     try:
         optimized = binder.optimize_query(query, (*_TABLE_ONLY_OPTIMIZERS, *["cte_inlining"] * has_shared_reader))
     except PlanningError:
+        optimized = {}
+    # The optimized plan is unavailable, or has copies of a scan, each of which may have other casts.
+    if not optimized or not Counter(list_scan_indexes(optimized)) <= Counter(scan_indexes):
+        if any(_casts_scanned_column(node, scan_indexes) for node in nodes):
+            raise refuse_cast("a CSV column", "DuckDB's plan does not show whether it casts the file's text")
         return {}
-    optimized_indexes = list_scan_indexes(optimized)
-    if len(set(optimized_indexes) & set(scan_indexes)) < len(optimized_indexes):
-        return {}  # A copy of a scan may use the column without its cast.
     subquery_indexes = {
         node["table_index"]
         for node in nodes
@@ -72,10 +75,25 @@ def find_reader_casts(
     return casts
 
 
+def refuse_cast(operand: str, reason: str) -> UnsupportedQueryError:
+    advice = "cast the bare column, or state its type in the reader, as in types = {'price': 'DECIMAL(9, 2)'}"
+    return UnsupportedQueryError(f"This cast of {operand}", reason, advice)
+
+
 def _walk_plan(node: Json) -> Iterator[Json]:
     yield node
     for child in node["children"]:
         yield from _walk_plan(child)
+
+
+def _casts_scanned_column(node: Json, scan_indexes: Collection[int]) -> bool:
+    """Whether node is a projection with a cast, and reads no scan outside scan_indexes."""
+    scans = [item for item in _walk_plan(node) if item["type"] == "LOGICAL_GET"]
+    return (
+        node["type"] == "LOGICAL_PROJECTION"
+        and {scan["table_index"] in scan_indexes for scan in scans} == {True}
+        and any(item["type"] == "OPERATOR_CAST" and _find_references(item) for item in node["expressions"])
+    )
 
 
 def _find_sole_casts(select_list: Sequence[Json]) -> dict[int, ReaderCast | None]:

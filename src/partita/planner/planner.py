@@ -13,6 +13,7 @@ from partita.duckdb_adapter.databases import borrow_database
 from partita.duckdb_adapter.front_end import BoundScript, SourceResolver, bind_script
 from partita.duckdb_adapter.functions import register_functions
 from partita.duckdb_adapter.lowering.query import lower_query
+from partita.duckdb_adapter.lowering.reader_casts import refuse_uncast_values
 from partita.duckdb_adapter.round_trip import check_round_trip
 from partita.duckdb_adapter.script import Script
 from partita.duckdb_adapter.workarounds.clear_null_elements import clear_null_elements
@@ -110,6 +111,7 @@ NORMALIZING_RULES: tuple[Rule, ...] = (
     propagate_nulls,
 )
 RULES: tuple[Rule, ...] = (
+    refuse_uncast_values,
     remove_empty_inputs,
     rank_global_quantiles,
     partition_global_windows,

@@ -6,12 +6,12 @@ from dataclasses import replace
 import msgspec
 
 from partita.duckdb_adapter.bound_expressions import ExpressionReader
-from partita.duckdb_adapter.csv_casts import ReaderCast
+from partita.duckdb_adapter.csv_casts import ReaderCast, refuse_cast
 from partita.duckdb_adapter.lowering.relation import Relation
 from partita.duckdb_adapter.reader_sql import format_schema_map, format_type_struct
 from partita.ir.context import PlanContext
-from partita.ir.expressions import Attribute, build_cast
-from partita.ir.operators import Scan, extend_operator
+from partita.ir.expressions import Attribute, Call, build_cast, walk_expression
+from partita.ir.operators import Operator, Scan, extend_operator, walk_operators
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import UnsupportedQueryError
 from partita.model.plan import Column, Source
@@ -19,12 +19,14 @@ from partita.model.plan import Column, Source
 _TYPE_OPTIONS = ("types", "dtypes", "column_types")
 _FORMAT_OPTIONS = ("decimal_separator", "thousands", "dateformat", "date_format", "timestampformat", "timestamp_format")
 _FORMATTED_TYPES = ("DATE", "TIMESTAMP")
+_UNCAST_VALUE = "UNCAST_VALUE"
+"""Stands for a column of the detected type, which the reader does not return. Pruning must remove it."""
 
 
 def apply_reader_casts(
     relation: Relation, casts: Mapping[int, ReaderCast], reader: ExpressionReader, context: PlanContext
 ) -> Relation:
-    """Gives the scan a source of its own. Only expressions that DuckDB prunes still read a column without its cast."""
+    """Gives the scan a source of its own, which returns the cast columns instead of the detected ones."""
     scan = relation.operator
     assert isinstance(scan, Scan)
     source, outputs, columns = scan.source, list(scan.outputs), list(scan.source.columns)
@@ -37,7 +39,7 @@ def apply_reader_casts(
         reader_types[column.name] = "VARCHAR" if _is_cast_after_reader(cast, column, source) else columns[index].type
         expressions[column.name] = f"{cast.keyword}({quote_identifier(column.name)} AS {cast.type})"
         reader.cast_results[build_cast(column, cast.type, cast.keyword)] = outputs[index]
-        definitions[column] = build_cast(outputs[index], column.type, "TRY_CAST")
+        definitions[column] = Call(_UNCAST_VALUE, (outputs[index],), column.type, ("TRY_CAST(", f" AS {column.type})"))
     if not definitions:
         return relation
     options = _state_types(source, reader_types)
@@ -46,6 +48,18 @@ def apply_reader_casts(
     context.listings.append(context.listings[scan.source_index])
     scan = Scan(tuple(outputs), len(context.sources) - 1, source)
     return replace(relation, operator=extend_operator(scan, definitions))
+
+
+def refuse_uncast_values(root: Operator, context: PlanContext) -> Operator:
+    """root is pruned. It still reads such a value if DuckDB found the cast by simplifying, as in (x + 0)::INT."""
+    operands = (operand for operator in walk_operators(root) for operand in operator.operands)
+    for value in (node for operand in operands for node in walk_expression(operand)):
+        if isinstance(value, Call) and value.name == _UNCAST_VALUE:
+            names = ", ".join(attribute.name for attribute in value.attributes)
+            raise refuse_cast(
+                f"the CSV column {names}", "DuckDB simplifies its operand, and then casts the file's text"
+            )
+    return root
 
 
 def _is_cast_after_reader(cast: ReaderCast, column: Attribute, source: Source) -> bool:
