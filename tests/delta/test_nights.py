@@ -2,9 +2,15 @@ from collections import Counter
 
 from tests.delta.nights import NightSequence
 
+EXPECTED_EVENTS = {"refresh", "crashes", "deletion vectors", "rewritten rows", "files in retained runs"}
+MIN_SEQUENCE_COUNT, MAX_SEQUENCE_COUNT = 2, 13
+
 
 def test_table_equals_the_full_result_after_every_night(tmp_path_factory):
-    counts = sum((NightSequence(tmp_path_factory.mktemp("nights"), seed).run() for seed in range(2)), Counter())
-    assert {"refresh", "crashes", "deletion vectors", "rewritten rows"} <= counts.keys()
-    assert counts["files in retained runs"] > 0
+    """Every sequence checks its own results. Which events it reaches also depends on hashes of its temporary paths."""
+    counts = Counter()
+    for seed in range(MAX_SEQUENCE_COUNT):
+        if seed < MIN_SEQUENCE_COUNT or EXPECTED_EVENTS - counts.keys():
+            counts += NightSequence(tmp_path_factory.mktemp("nights"), seed).run()
+    assert not EXPECTED_EVENTS - counts.keys()
     assert any(name.startswith("state: ") for name in counts)
