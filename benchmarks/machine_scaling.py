@@ -201,9 +201,13 @@ class Run:
         def copy_files() -> dict[str, Any]:
             started_at = time.monotonic()
             with ThreadPoolExecutor(COPY_THREAD_COUNT) as pool:
-                list(pool.map(copy_file, paths))
+                copies = [pool.submit(copy_file, path) for path in paths]
             durations = self.gather_values(round(time.monotonic() - started_at, 2) if paths else None) or [0]
-            return {"wall_seconds": max(durations), "median_node_seconds": np.median(durations)}
+            return {
+                "wall_seconds": max(durations),
+                "median_node_seconds": np.median(durations),
+                "failed_file_count": sum(self.gather_values(sum(copy.exception() is not None for copy in copies))),
+            }
 
         return copy_files
 
