@@ -72,6 +72,6 @@ directory of its own submission, and files are deleted only while the staged ent
 
 - Only 129 files of a large listing are checked to lie on the mount whose clock was read.
 - By reading: the backup path of an overwrite also lies in the record directory. A driver that pauses just before that rename,
-  while the records are removed by hand and the id is reused, could move the current output there.
-- A log with a checkpoint and no entry is not recognized as a table.
+  while the records are removed by hand and the id is reused, could move the current output there. Since [fixed](late-drivers.md).
+- A log with a checkpoint and no entry is not recognized as a table. Since [fixed](late-drivers.md).
 - A named append whose rows a restore has removed still counts as applied, as any Delta `txn` does.

@@ -128,7 +128,7 @@ on a copy and 2,029 reused job ids. No cached attribute was ever stale, because 
 | 99601112, `--table` | A paused driver won the name of an expired log entry, and reported a commit because its mount still cached the previous entry | That entry must now be in the log's listing too. With that change applied only to this commit, so that the schedule stays the same, the seed passes. A checkpoint and a log cleanup within the lifetime of a cached listing would still go unnoticed. |
 | 98304582 | An overwrite of its own input retried its publication for ever if the old manifest became unreadable between its check and its move to the backup | The job now fails, and its message names the backup. The seed is a test. |
 | 98201100, 98301763, 98601312, `--table` at 04ab5ab | The same trace as 99601112 | As above |
-| 99002646, 99202253, `--table` at 04ab5ab | The table is renamed during a commit. One driver links the entry, and another finds no second link, probably in cached attributes. | **Open.** An applied write is reported as failed, with a message that says to look for its `txn` action. |
+| 99002646, 99202253, `--table` at 04ab5ab | The table is renamed during a commit. One driver links the entry, and another finds no second link, probably in cached attributes. | An applied write was reported as failed. [Fixed](late-drivers.md). |
 | 99202726, `--table` at 04ab5ab | An append was reported and not applied | **Open.** From the trace, a second, identical append without a job id probably saw the marker of the first in a cached listing, and was taken for its retry. |
 
 At 5a9a8e8, 100,000 job schedules and 8,000 with shared state gave no violation. Of 50,000 table schedules, three reported an

@@ -15,6 +15,7 @@ from deltalake import DeltaTable, write_deltalake
 from partita.model.errors import PartitaError, PlanningError, UsageError
 from partita.storage.delta.snapshot import read_latest_snapshot
 from partita.storage.delta.vacuum import vacuum_table
+from partita.storage.delta.verification import verify_table
 from partita.storage.posix import PosixStorage
 from tests.support.delta import TableJob, read_with_deltalake
 
@@ -187,3 +188,17 @@ def test_invalid_statistics_are_ignored(path):
     write_deltalake(path, pa.table({"score": [0.625]}))
     edit_first_entry(path, "0.625", "NaN")
     assert copy_table(path, "") == [{"score": 0.625}]
+
+
+@pytest.mark.parametrize(("version_count", "kept_entry_count"), [(1, 0), (3, 0), (3, 1)])
+def test_latest_version_may_have_only_a_checkpoint(path, version_count, kept_entry_count):
+    for value in range(version_count):
+        TableJob(f"SELECT {value} AS id", path, append=True).commit()
+    DeltaTable(path).create_checkpoint()
+    for version in range(kept_entry_count, version_count):
+        (path / f"_delta_log/{version:020}.json").unlink()
+    assert vacuum_table(path, 0).latest_version == version_count - 1
+    assert not verify_table(read_snapshot(path)).problems
+    assert sorted(row["id"] for row in copy_table(path, "")) == list(range(version_count))
+    TableJob(f"SELECT {version_count} AS id", path, append=True).commit()
+    assert sorted(read_with_deltalake(path)["id"].to_pylist()) == list(range(version_count + 1))

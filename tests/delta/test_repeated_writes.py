@@ -14,12 +14,13 @@ from deltalake import DeltaTable, write_deltalake
 import partita
 from partita.client import planning
 from partita.client.job import JobClient
-from partita.model.errors import UsageError
+from partita.model.errors import StorageUnavailableError, UsageError
 from partita.storage.crash_points import CrashPoint
 from partita.storage.delta import publish
 from partita.storage.garbage_collection import collect_garbage
 from partita.storage.interface import is_present
 from partita.storage.job_store import JobStore
+from partita.storage.posix import PosixStorage
 from tests.support.cluster import Cluster, wait_until
 from tests.support.command import run_command
 from tests.support.delta import SimulatedCrash, TableJob, read_with_deltalake
@@ -215,6 +216,23 @@ def test_outcome_follows_a_renamed_table(path, crash_point, expected, is_recreat
         TableJob("SELECT 3 AS id", path).commit()
     assert (job.publish().state, read_ids(renamed_path)) == expected
     assert not is_recreated or read_ids(path) == [3]
+
+
+@pytest.mark.parametrize(
+    ("crash_point", "expected"),
+    [(CrashPoint.VERSION_BEFORE_LINK, "failed"), (CrashPoint.VERSION_AFTER_LINK, "committed")],
+)
+def test_cached_link_count_decides_no_outcome(path, crash_point, expected):
+    interrupt_publication(job := TableJob("SELECT 1 AS id", path), CrashPoint.VERSION_BEFORE_LINK)
+    link_count, get_info = next(path.parent.rglob("*_log_entry")).stat().st_nlink, PosixStorage.get_info
+    interrupt_publication(job, crash_point)
+    path.rename(path.with_name("renamed"))
+    with (
+        mock.patch.object(PosixStorage, "get_info", lambda *call: get_info(*call)._replace(link_count=link_count)),
+        pytest.raises(StorageUnavailableError),
+    ):
+        job.publish()
+    assert job.publish().state == expected
 
 
 @pytest.mark.parametrize(

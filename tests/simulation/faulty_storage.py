@@ -116,8 +116,8 @@ class FaultyStorage:
     def link(self, source: str, target: str) -> None:
         self._call("link", self._file_system.link, source, target)
 
-    def rename(self, source: str, target: str) -> None:
-        self._call("rename", self._file_system.rename, source, target)
+    def rename(self, source: str, target: str, target_directory: "FaultyStorage | None" = None) -> None:
+        self._call("rename", self._file_system.rename, source, target, target_directory=target_directory)
 
     def restrict_mode(self, path: str, umask: int) -> None:
         """The simulated file system has no modes."""
@@ -181,9 +181,12 @@ class FaultyStorage:
                     return Directory(0.0, {path or ".": node}), path or "."
         raise build_error(errno.ENOENT, path)
 
-    def _call(self, name: str, operation: Callable[..., Result], *paths: str) -> Result:
+    def _call(
+        self, name: str, operation: Callable[..., Result], *paths: str, target_directory: "FaultyStorage | None" = None
+    ) -> Result:
         kernel, mount, cache = self._kernel, self.mount, self.mount.cache
-        absolute_paths = tuple(map(self.resolve_path, paths))
+        locations = list(zip((self, target_directory or self), paths, strict=False))
+        absolute_paths = tuple(base.resolve_path(path) for base, path in locations)
         if kernel.now < max(self._service.unavailable_until, mount.unavailable_until):
             kernel.sleep(kernel.random.uniform(0.01, 3.0))
             raise self._inject("outage error", name, absolute_paths, errno.ENOTCONN)
@@ -193,7 +196,9 @@ class FaultyStorage:
             kernel.sleep(kernel.random.uniform(0.001, 0.02))
             raise self._inject("unmounted", name, absolute_paths, errno.ENOTCONN if is_broken else errno.ENOENT)
         if cache is None:
-            return self._send_request(name, operation, list(map(self._resolve, paths)), absolute_paths)
+            return self._send_request(
+                name, operation, [base._resolve(path) for base, path in locations], absolute_paths
+            )
         if name in _LOOKUP_OPERATIONS:
             try:
                 entries = [self._look_up(paths[0])]
@@ -201,7 +206,7 @@ class FaultyStorage:
                 kernel.sleep(0.0001)  # Otherwise a caller that retries would stop the clock.
                 raise
             return self._send_request(name, operation, entries, absolute_paths)
-        entries = list(map(self._resolve, paths))
+        entries = [base._resolve(path) for base, path in locations]
         nodes = [cache.look_up(*entry) for entry in entries]
         if nodes[0] is None and name not in ("write", "mkdir"):
             raise build_error(errno.ENOENT, paths[0])

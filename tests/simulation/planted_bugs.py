@@ -22,7 +22,7 @@ from partita.storage import (
     staged_files,
     unreported_jobs,
 )
-from partita.storage.delta import identity, vacuum
+from partita.storage.delta import identity, staged_entry, vacuum
 from partita.storage.delta.publish import _VersionPublication
 from partita.storage.interface import is_present
 from partita.storage.job_store import JobStore, SavedWork
@@ -100,8 +100,8 @@ def publish_despite_lost_decision() -> Patch:
 
 
 def abort_without_rename() -> Patch:
-    def rename(original, storage, source, target):
-        storage.create_directory(target) if target.endswith(".aborted") else original(storage, source, target)
+    def rename(original, storage, source, target, *rest):
+        storage.create_directory(target) if target.endswith(".aborted") else original(storage, source, target, *rest)
 
     return _wrap(FaultyStorage, "rename", rename)
 
@@ -219,7 +219,7 @@ def trust_name_of_expired_entry() -> Patch:
 
 
 def fail_if_table_was_renamed() -> Patch:
-    return _wrap(_VersionPublication, "_is_linked", lambda *arguments: False)
+    return _wrap(staged_entry, "_read_link_count", lambda *arguments: 1)
 
 
 def date_entry_by_its_staging() -> Patch:

@@ -28,10 +28,10 @@ def refuse_renames_out_of(storage, directory: Path) -> None:
     """Imitates a quota tree."""
 
     class QuotaTreeStorage(type(storage)):
-        def rename(self, source: str, target: str) -> None:
-            if not Path(self.resolve_path(target)).is_relative_to(directory):
+        def rename(self, source: str, target: str, target_directory=None) -> None:
+            if not Path((target_directory or self).resolve_path(target)).is_relative_to(directory):
                 raise OSError(errno.EXDEV, os.strerror(errno.EXDEV))
-            super().rename(source, target)
+            super().rename(source, target, target_directory)
 
     storage.__class__ = QuotaTreeStorage
 

@@ -7,7 +7,9 @@ from pathlib import Path
 
 import pytest
 
-from partita.model.errors import StorageUnavailableError
+from partita.model.errors import JobNotFoundError, StorageUnavailableError
+from partita.storage.cleanup import clean_up_job
+from partita.storage.commit_directory import prepare_commit_directory, remove_commit_directory
 from partita.storage.job_store import JobStore
 from partita.storage.posix import PosixStorage
 from partita.storage.staging import restage_output
@@ -95,3 +97,26 @@ def test_staging_fails_while_a_resent_link_leaves_the_manifest_cached_as_absent(
         else:
             commit_intent(caching_store, [1])
     assert store.read_history().intents == intents
+
+
+@pytest.mark.parametrize("is_local_run", [False, True])
+@pytest.mark.parametrize("paused_call", [("create_directory", "replacing-"), ("rename", "replaced-")])
+def test_paused_driver_cannot_move_the_output_once_its_job_id_is_reused(
+    storage, output_path, paused_call, is_local_run
+):
+    def finish_job_and_reuse_id():
+        clean_up_job(job, history := roll_forward(job))
+        shutil.rmtree(storage.resolve_path(job.record_directory))
+        if is_local_run:
+            remove_commit_directory(storage, [history.published_commit_id])
+            prepare_commit_directory(storage)
+        create_job(storage, "new", output_path, overwrite=True)
+
+    commit_job(create_job(storage, "old", output_path), [1])
+    if is_local_run:
+        prepare_commit_directory(storage)
+    commit_intent(job := create_job(storage, "new", output_path, overwrite=True), [2])
+    with pytest.raises((JobNotFoundError, StorageUnavailableError)):
+        roll_forward(JobStore(intercept_once(storage, *paused_call, run_before(finish_job_and_reuse_id)), "new"))
+    remove_commit_directory(storage)
+    assert os.listdir(output_path.parent) == [output_path.name] and read_values(output_path) == [2]

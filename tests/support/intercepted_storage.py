@@ -15,7 +15,8 @@ def intercept_once(storage: PosixStorage, method_name: str, path_part: str, inte
     pending_interceptors = [interceptor]
 
     def call_method(client: PosixStorage, *arguments: object, **options: object) -> object:
-        last_path = client.resolve_path([argument for argument in arguments if isinstance(argument, str)][-1])
+        directory = arguments[-1] if isinstance(arguments[-1], PosixStorage) else client
+        last_path = directory.resolve_path([argument for argument in arguments if isinstance(argument, str)][-1])
         if pending_interceptors and path_part in os.path.relpath(last_path, storage.directory):
             return pending_interceptors.pop()(lambda: method(client, *arguments, **options))
         return method(client, *arguments, **options)

@@ -28,7 +28,7 @@ from partita.storage.job_store import JobStore
 from partita.storage.mount import create_directories
 from partita.storage.posix import PosixStorage
 from partita.storage.records import decode_record, encode_record, replace_file
-from partita.storage.replaced_outputs import GRACE_SECONDS, holds_backup, is_disposable
+from partita.storage.replaced_outputs import GRACE_SECONDS, create_tombstone, holds_backup, is_disposable
 
 _EXPIRY_INFIX = "-expires-"
 
@@ -99,8 +99,10 @@ def remove_commit_directory(storage: PosixStorage, published_commit_ids: Collect
     kept_names = {n for n in backup_names if not is_disposable(storage, f"{directory.path}/{n}", published_commit_ids)}
     for name in names - kept_names - ({layout.GUARD_DIRECTORY} if kept_names else set()):
         storage.rename(f"{directory.path}/{name}", f"{trash_path}/{name}")
+        if kept_names and name.startswith(layout.REPLACED_PREFIX):
+            create_tombstone(storage, f"{directory.path}/{name}")
     if not kept_names:
-        remove_tree(storage, directory.path)
+        storage.remove_directory(directory.path)  # Fails if such a driver has just moved the output here.
     if backup_names - kept_names and is_network_mounted(trash_path):
         script = f'(sleep {GRACE_SECONDS:.0f}; rm -rf -- "$0") </dev/null >/dev/null 2>&1 &'
         subprocess.run(["sh", "-c", script, trash_path], cwd="/", start_new_session=True)

@@ -164,7 +164,8 @@ def _complete_output(store: JobStore, result: JobResult, partial_output: Partial
     # A repeated command must not change a directory that an intent may name, so the first one renames it.
     claimed = StagingDirectory(staging.commit_id, generate_sibling_path(store.storage, staging))
     try:
-        store.storage.rename(*(posixpath.join(store.job_directory, item.path) for item in (staging, claimed)))
+        source, target = (posixpath.join(store.job_directory, item.path) for item in (staging, claimed))
+        store.storage.rename(source, target)
     except FileNotFoundError:
         return None
     if losing_ids := partial_output.losing_attempt_ids:  # A file that has no name cannot be linked.

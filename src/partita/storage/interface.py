@@ -4,7 +4,7 @@ import errno
 import sys
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
-from typing import Any, NamedTuple, Protocol, TypeVar
+from typing import Any, NamedTuple, Protocol, Self, TypeVar
 
 from partita.model.errors import StorageUnavailableError
 
@@ -66,8 +66,11 @@ class Storage(Protocol):
     def link(self, source: str, target: str) -> None:
         """Give a file a second name. Of several calls with one target, at most one takes effect."""
 
-    def rename(self, source: str, target: str) -> None:
-        """Move a path atomically. A directory never replaces a non-empty directory or a file."""
+    def rename(self, source: str, target: str, target_directory: Self | None = None) -> None:
+        """Move a path atomically. A directory never replaces a non-empty directory or a file.
+
+        target is relative to target_directory, if that is given.
+        """
 
     def restrict_mode(self, path: str, umask: int) -> None:
         """Clear the mode bits in umask."""

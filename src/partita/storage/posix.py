@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from contextlib import contextmanager, suppress
 from functools import cached_property
-from typing import Any
+from typing import Any, Self
 
 from partita.storage.file_systems import is_on_network_mount
 from partita.storage.interface import FileInfo, Item, Result
@@ -119,10 +119,10 @@ class PosixStorage:
                 _share_with_group(descriptor, group_id, stat.S_IRWXG | stat.S_ISGID)
 
     def link(self, source: str, target: str) -> None:
-        self._call_with_target(os.link, source, target)
+        self._call_with_target(os.link, source, target, self)
 
-    def rename(self, source: str, target: str) -> None:
-        self._call_with_target(os.rename, source, target)
+    def rename(self, source: str, target: str, target_directory: Self | None = None) -> None:
+        self._call_with_target(os.rename, source, target, target_directory or self)
 
     def restrict_mode(self, path: str, umask: int) -> None:
         if (mode := self._call(os.stat, path).st_mode) & umask:
@@ -181,10 +181,12 @@ class PosixStorage:
                     raise
             return function(relative_path, *arguments, dir_fd=descriptor)
 
-    def _call_with_target(self, function: Callable[..., None], source: str, target: str) -> None:
+    def _call_with_target(
+        self, function: Callable[..., None], source: str, target: str, target_directory: Self
+    ) -> None:
         with (
             self._locate(source) as (source_descriptor, source_path),
-            self._locate(target) as (target_descriptor, target_path),
+            target_directory._locate(target) as (target_descriptor, target_path),
         ):
             function(source_path, target_path, src_dir_fd=source_descriptor, dst_dir_fd=target_descriptor)
 

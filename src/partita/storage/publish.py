@@ -13,8 +13,8 @@ import errno
 import posixpath
 import re
 import time
-from collections.abc import Callable, Sequence
-from contextlib import nullcontext, suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, nullcontext, suppress
 
 from msgspec.structs import replace
 
@@ -88,10 +88,11 @@ class _Publication:
             # Either the outcome is already recorded, or someone removed the staged files by hand.
             manifest = self._find_manifest()
             if manifest is None or manifest.commit_id != self._intent.commit_id:
+                if manifest is not None:
+                    self._remove_marker()
                 return self._build_failure("the directory that held its staged files was removed from storage")
             is_published = True
-        if self._spec.overwrite:
-            _capture_refusal(lambda: remove_tree(self._storage, self._marker_path))
+        self._remove_marker()
         if is_published:  # Even if the output has since been replaced or removed.
             with suppress(FileNotFoundError):
                 _capture_refusal(lambda: self._storage.sync_directory(posixpath.dirname(self._spec.output_path)))
@@ -144,10 +145,22 @@ class _Publication:
 
     def _rename_to_backup(self, parent: Storage, name: str) -> None:
         if manifest := check_replaceable(parent, name, self._spec):
-            self._create_marker(parent, name, manifest.members)
-            reach_crash_point(CrashPoint.REPLACE_BEFORE_RENAME)
-            parent.rename(name, self._storage.resolve_path(self._backup_paths[-1]))
-            reach_crash_point(CrashPoint.REPLACE_AFTER_RENAME)
+            with self._open_backup_parent() as backup_parent:
+                self._create_marker(parent, name, manifest.members)
+                reach_crash_point(CrashPoint.REPLACE_BEFORE_RENAME)
+                parent.rename(name, posixpath.basename(self._backup_paths[-1]), backup_parent)
+                reach_crash_point(CrashPoint.REPLACE_AFTER_RENAME)
+
+    @contextmanager
+    def _open_backup_parent(self) -> Iterator[Storage]:
+        """A later job with this id, or a later local run, has a new directory at its path, without the tombstone."""
+        if self._staging_parent == self._store.job_directory:
+            with self._store.open_record_directory() as directory:
+                yield directory
+        else:
+            with self._storage.open_directory(self._staging_parent) as directory:
+                directory.get_info(posixpath.basename(self._staged_path))
+                yield directory
 
     def _create_marker(self, parent: Storage, name: str, member_names: Sequence[str]) -> None:
         """Keeps a job that lists the parent between the two renames from omitting the output."""
@@ -160,6 +173,10 @@ class _Publication:
             if error.errno not in NO_SPACE_ERRNOS:
                 raise
             raise PlanningError(f"{error.strerror}. Free space, then resume the job.") from error
+
+    def _remove_marker(self) -> None:
+        if self._spec.overwrite:
+            _capture_refusal(lambda: remove_tree(self._storage, self._marker_path))
 
     def _occupy_backup_path(self) -> None:
         """Readers find no output between the renames, so skip the tombstone's fsync if the old output is there."""

@@ -65,7 +65,7 @@ class StagedContent(NamedTuple):
     files: Mapping[str, OutputFile]
     """By relative path."""
     private_files: Mapping[str, bytes] = {}
-    """They stay in the job directory, under get_private_path."""
+    """They stay in the job directory, under get_private_path and a second link."""
     table_state: TableState | None = None
     table_intent: TableIntent | None = None
 
@@ -156,6 +156,8 @@ def stage_directory(
             job_directory.restrict_mode(path, plan.sink.umask)
         for name in generated_files:
             _link_staged_file(job_directory, paths[name], f"{staging.path}/{name}")
+        for name in content.private_files:
+            _link_staged_file(job_directory, paths[name], paths[name] + layout.SECOND_LINK_SUFFIX)
         _finish_directories(job_directory, list_directories(staging.path, content.files), plan.sink.umask)
         if content.private_files:
             job_directory.sync_directory("")

@@ -2,6 +2,7 @@
 
 import posixpath
 import re
+import sys
 from collections import defaultdict
 from contextlib import suppress
 from typing import NamedTuple
@@ -68,8 +69,8 @@ def compute_entry_hash(entry: bytes) -> str:
 
 
 def read_entry_hash(storage: Storage, table_path: str, version: int) -> str:
-    storage.revalidate(path := get_entry_path(table_path, version))
-    return compute_entry_hash(storage.read_file(path))
+    storage.revalidate(get_entry_path(table_path, version))
+    return compute_entry_hash(_read_entry(storage, table_path, version))
 
 
 def list_log(storage: Storage, table_path: str) -> LogListing:
@@ -94,8 +95,12 @@ def find_checkpoint_version(table: Storage, listing: LogListing, max_version: in
 
 
 def list_versions(storage: Storage, table_path: str) -> list[int]:
-    """Return the versions that have an entry, in ascending order."""
-    versions = list_log(storage, table_path).versions
+    """Return the versions that have an entry, in ascending order. The latest may have only a checkpoint."""
+    versions, checkpoints = listing = list_log(storage, table_path)
+    if max(checkpoints, default=-1) > (last_entry_version := max(versions, default=-1)):
+        with storage.open_directory(table_path) as table:
+            if (version := find_checkpoint_version(table, listing, max(checkpoints))) > last_entry_version:
+                versions.append(version)
     while is_present(storage, get_entry_path(table_path, version := versions[-1] + 1 if versions else 0)):
         versions.append(version)
     return versions
@@ -103,11 +108,11 @@ def list_versions(storage: Storage, table_path: str) -> list[int]:
 
 def read_entry_start(storage: Storage, table_path: str, version: int) -> bytes:
     """It has the commit's time or id, or else the unique name of a data file."""
-    return storage.read_file(get_entry_path(table_path, version), 0, _MAX_COMMIT_INFO_BYTES)
+    return _read_entry(storage, table_path, version, _MAX_COMMIT_INFO_BYTES)
 
 
 def read_commit_marker(storage: Storage, table_path: str, version: int) -> CommitMarker | None:
-    """Return None if another program wrote the entry. Raises FileNotFoundError if there is no entry."""
+    """Return None if another program wrote the entry. Raises FileNotFoundError if there is no such version."""
     first_line = read_entry_start(storage, table_path, version).partition(b"\n")[0]
     with suppress(msgspec.DecodeError, KeyError, TypeError):
         return msgspec.convert(msgspec.json.decode(first_line)["commitInfo"]["partita"], CommitMarker)
@@ -122,3 +127,14 @@ def read_version_manifest(storage: Storage, table_path: str, version: int) -> Ou
     with suppress(CorruptRecordError, FormatVersionError):
         return read_output_manifest(storage, directory)
     return None
+
+
+def _read_entry(storage: Storage, table_path: str, version: int, max_bytes: int = sys.maxsize) -> bytes:
+    """If another program has removed the entry, the version's checkpoint identifies it instead."""
+    try:
+        return storage.read_file(get_entry_path(table_path, version), 0, max_bytes)
+    except FileNotFoundError:
+        listing = list_log(storage, table_path)
+        if version in listing.versions or version not in listing.checkpoints:
+            raise
+        return storage.read_file(posixpath.join(table_path, listing.checkpoints[version][0]), 0, max_bytes)

@@ -19,12 +19,12 @@ from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.delta import log
 from partita.storage.delta.identity import find_applied_write
 from partita.storage.delta.snapshot import read_snapshot
+from partita.storage.delta.staged_entry import StagedEntry
 from partita.storage.interface import Storage, is_present, list_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.output_path import open_output_parent
 from partita.storage.publish import publish_directory
 from partita.storage.records import create_exclusively
-from partita.storage.staging import get_private_path
 
 _REPLACED_REASON = "the table was removed or replaced while the job ran. Run the job again."
 _MOVED_REASON = (
@@ -86,8 +86,7 @@ class _VersionPublication:
         self._commit_id = intent.commit_id
         self._intent = intent.table
         self._verdict_path = f"{store.record_directory}/verdict-{intent.commit_id}"
-        self._staged_path = f"{store.job_directory}/{get_private_path(intent.staging_directory, log.STAGED_ENTRY_NAME)}"
-        self._withdrawn_path = f"{self._staged_path}.withdrawn"
+        self._staged_entry = StagedEntry(store, intent)
         self.version = intent.table.change.version
         self._entry_path = log.get_entry_path("", self.version)
         self._directory = log.get_commit_directory(self.version, intent.commit_id)
@@ -95,9 +94,9 @@ class _VersionPublication:
 
     def run(self) -> str:
         """Return why the version can never be published, or "" once it is. Raises OSError if that is unknown."""
-        if is_present(self._storage, self._withdrawn_path):
+        if self._staged_entry.is_withdrawn():
             return self._withdraw_entry()
-        if not is_present(self._storage, self._table_path) and self._is_linked(self._staged_path):
+        if not is_present(self._storage, self._table_path) and self._staged_entry.is_linked():
             return ""
         try:
             with open_output_parent(self._storage, f"{self._table_path}/{log.DATA_DIRECTORY}") as table:
@@ -105,7 +104,7 @@ class _VersionPublication:
                 with self._store.open_record_directory() as records:
                     verdict = create_exclusively(records, posixpath.basename(self._verdict_path), refusal)
                 # The removal of a committed job's records frees the verdict's name for a paused driver.
-                if not verdict or self._is_linked(self._staged_path):
+                if not verdict or self._staged_entry.is_linked():
                     return self._commit_entry(table)
                 remove_entries(table, "", [self._directory])
                 return verdict.decode()
@@ -138,8 +137,8 @@ class _VersionPublication:
         reach_crash_point(CrashPoint.VERSION_BEFORE_LINK)
         with suppress(FileExistsError, FileNotFoundError):
             with suppress(PermissionError):  # Vacuum and time travel take the modification time for the commit's.
-                self._storage.update_modification_time(self._staged_path)
-            table.link(self._storage.resolve_path(self._staged_path), self._entry_path)
+                self._storage.update_modification_time(self._staged_entry.path)
+            table.link(self._storage.resolve_path(self._staged_entry.path), self._entry_path)
         reach_crash_point(CrashPoint.VERSION_AFTER_LINK)
         has_entry = self._holds_own_entry(table)
         table.sync_directory(log.LOG_DIRECTORY)
@@ -185,7 +184,7 @@ class _VersionPublication:
         listing = log.list_log(table, "")  # A cached entry can outlive its file, and the cached listing.
         if self.version - 1 in listing.versions and is_present(table, previous_path):
             return None
-        if (checkpoint_version := max(listing.checkpoints, default=0)) <= self.version:
+        if (checkpoint_version := max(listing.checkpoints, default=-1)) < self.version:
             return None
         try:
             snapshot = read_snapshot(table, "", checkpoint_version, includes_files=False)
@@ -203,12 +202,5 @@ class _VersionPublication:
         return not table.get_info(self._directory).is_directory
 
     def _withdraw_entry(self) -> str:
-        """For a table that has left its path. After the rename, no driver can link the entry."""
-        with suppress(FileNotFoundError):
-            self._storage.rename(self._staged_path, self._withdrawn_path)
-        return "" if self._is_linked(self._withdrawn_path) else _MOVED_REASON
-
-    def _is_linked(self, path: str) -> bool:
-        """Return whether the entry has a name in a log. Format version 2 has another in the version's directory."""
-        self._storage.revalidate(path)
-        return self._storage.get_info(path).link_count > (1 if self._intent.write_id else 2)
+        """For a table that has left its path."""
+        return _MOVED_REASON if self._staged_entry.withdraw() else ""

@@ -21,7 +21,7 @@ from partita.storage.delta.actions import FileAction, decode_removed_files
 from partita.storage.delta.deletion_vectors import get_vector_path
 from partita.storage.delta.features import check_writable
 from partita.storage.delta.snapshot import read_latest_snapshot, read_snapshot
-from partita.storage.interface import Storage, list_if_present, translate_storage_errors
+from partita.storage.interface import Storage, is_present, list_if_present, translate_storage_errors
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
 from partita.storage.posix import PosixStorage
 
@@ -69,11 +69,13 @@ def remove_unneeded_files(table: Storage, cutoff_time: float) -> VacuumReport:
     check_writable(latest, is_append=True)
     table.sync_directory(log.LOG_DIRECTORY)  # The writer of the latest entry may not have made it durable yet.
     entry_paths, index = [log.get_entry_path("", version) for version in versions], len(versions) - 1
+    checkpoints = log.list_log(table, "").checkpoints
+    if latest.version in checkpoints and not is_present(table, entry_paths[-1]):
+        entry_paths[-1:] = checkpoints[latest.version]
     while index >= 0 and table.get_info(entry_paths[index]).modified_at > cutoff_time:
         index -= 1
     recent_paths = entry_paths[index + 1 :]
     if index < 0 and versions[0]:  # The entry of cutoff_time has expired, and the first checkpoint has its tombstones.
-        checkpoints = log.list_log(table, "").checkpoints
         recent_paths += checkpoints.get(min(checkpoints, default=0), ())
     # A file of a retained version is either in the latest one, or was removed since.
     manifest = log.read_version_manifest(table, "", latest.version)

@@ -1,0 +1,31 @@
+# Outcomes that rested on a cache or a reusable path
+
+## A cached link count
+
+Table schedules 118201948, 118400254 and 119700073 at 5a9a8e8 have one trace. Driver A holds the table open while it is renamed.
+Driver B finds no table and reads a link count of 1. A links the entry. B withdraws it, reads the cached 1 again, and fails the job.
+
+| Option | Verdict |
+|---|---|
+| Omit B's first read | It would pass the simulator, but on a real mount every lookup fills the attribute cache |
+| Trust that an own link or rename refreshes the attributes | Probably true of MooseFS and NFS, but no proof |
+| Accept only attributes whose modification time follows the withdrawal | Needs a clock and write permission, and moves the commit time |
+| Add links, and accept only a count that includes them | A cached count between two links is ambiguous |
+| **Stage the entry with two names, and accept only the counts 1 and 3** | Chosen. Each can arise in one way only, so its age is irrelevant. One more link per commit. |
+
+An entry that 0.4.0 staged has its second name inside the table, so its count of 2 still means failure.
+
+## The backup directory's parent
+
+A driver paused before it moved the old output. Another finished the job, and the backup's parent was removed and created again,
+without the tombstone. The first driver then moved the *new* output there. The audit had thought this needs records removed by
+hand, but a local run's commit directory has a repeatable name, so a stopped driver that outlives its command is enough. The
+rename now targets an open directory that was checked to be the job's own; the kernel refuses a rename into a removed one.
+
+Left: if that driver wakes between a local run's removal of the backup and its `rmdir` of the commit directory, the output moves
+there. The `rmdir` then fails and the run reports it. Before, the removal was recursive and deleted that output.
+
+## A checkpoint without its entry
+
+deltalake reads such a log, and refuses to append to it. Partita found no table, or, if an earlier entry remained, silently
+read that version. The checkpoint now stands in for the entry, also in the commit's precondition.
