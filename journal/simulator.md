@@ -129,7 +129,7 @@ on a copy and 2,029 reused job ids. No cached attribute was ever stale, because 
 | 98304582 | An overwrite of its own input retried its publication for ever if the old manifest became unreadable between its check and its move to the backup | The job now fails, and its message names the backup. The seed is a test. |
 | 98201100, 98301763, 98601312, `--table` at 04ab5ab | The same trace as 99601112 | As above |
 | 99002646, 99202253, `--table` at 04ab5ab | The table is renamed during a commit. One driver links the entry, and another finds no second link, probably in cached attributes. | An applied write was reported as failed. [Fixed](late-drivers.md). |
-| 99202726, `--table` at 04ab5ab | An append was reported and not applied | **Open.** From the trace, a second, identical append without a job id probably saw the marker of the first in a cached listing, and was taken for its retry. |
+| 99202726, `--table` at 04ab5ab | An append was reported and not applied | A second, identical append saw the removed entry of the first in a cached listing. [Fixed](write-identity.md#retry-or-second-write). |
 
 At 5a9a8e8, 100,000 job schedules and 8,000 with shared state gave no violation. Of 50,000 table schedules, three reported an
 applied write as failed after a rename of the table: 118201948, 118400254 and 119700073.

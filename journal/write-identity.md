@@ -19,6 +19,24 @@ since planning.
 Whether a user has been told cannot be derived from the table, so one piece of client state remains. It only turns an unnamed
 retry into a named one. A kill between its removal and the exit is not covered; `--job-id` is.
 
+## Retry or second write
+
+The presence of an entry was taken to prove a retry. The simulator found one exception: a cached listing showed a removed entry
+(seed 99202726). Reading the code gave four more ways to lose an append with exit code 0: `wait` on another machine missed the
+entry in its cached listing and left it; a Python program ended without waiting or closing; the first command was still waiting;
+the first job was detached or named, and its fingerprint matched. A cached listing without the entry doubled an append. So did
+Ctrl-C in a local Python session during the commit, which removed the entry although the program never saw the outcome.
+
+| Option | Result |
+|---|---|
+| `stat` the entry after revalidation | A FUSE daemon's cache ignores revalidation, and a missing entry stays missing |
+| One name per request, created exclusively | The service decides existence, but the job id is then read through the same caches |
+| **Create a probe entry, and require it in the listing** | Chosen. It covers both directions, for five more calls per unnamed write. |
+| Detach a program's jobs in `atexit` | It cannot see `sys.exit(1)`, whose retry would be doubled |
+| **Record whether the submitter waits, hold a lock while it runs, and otherwise refuse** | Chosen. The message gives the job id for a retry. |
+
+The new calls change every schedule, so the seed no longer replays the fault. `test_repeated_writes.py` scripts it.
+
 ## A table that has left its path
 
 The entry used to be linked from the version's directory, so a rename took all evidence along. It is now linked from the job

@@ -2,8 +2,9 @@
 
 import os
 import shutil
+import subprocess
+import sys
 import time
-from contextlib import suppress
 from unittest import mock
 
 import duckdb
@@ -67,6 +68,17 @@ def interrupt_publication(job, crash_point):
         job.publish()
 
 
+def append_row(session, path, **options):
+    return session.sql("SELECT 1 AS id").write_delta(path, append=True, **options)
+
+
+def interrupt_wait(job, should_close=True):
+    with mock.patch.object(JobClient, "wait", side_effect=SimulatedCrash), pytest.raises(SimulatedCrash):
+        job.wait()
+    if should_close:
+        job.close()
+
+
 def test_reported_write_is_applied_again(session, path):
     rows = session.sql("SELECT 1 AS id")
     rows.write_delta(path)
@@ -80,7 +92,7 @@ def test_reported_write_is_applied_again(session, path):
 
 @pytest.mark.parametrize("is_retry_local", [False, True])
 def test_unreported_append_is_applied_once(cluster, session, path, is_retry_local):
-    job = session.sql("SELECT 1 AS id").write_delta(path, append=True, wait=False)
+    interrupt_wait(job := append_row(session, path, wait=False))
     assert cluster.wait_for_job(JobStore(cluster.storage, job.job_id)).state == "committed"
     session.sql("SELECT 2 AS id").write_delta(path, append=True)
     collect_garbage(cluster.storage, time.time() + 1e7)
@@ -92,18 +104,79 @@ def test_unreported_append_is_applied_once(cluster, session, path, is_retry_loca
     assert read_ids(path) == [1, 1, 2]
 
 
-@pytest.mark.parametrize(("ending", "expected"), [("detach", [1, 1]), ("exception", [1]), ("interrupted wait", [1])])
-def test_closing_a_session_detaches_its_jobs(cluster, session, path, ending, expected):
-    with suppress(SimulatedCrash), partita.connect(cluster.storage.directory) as earlier_session:
-        job = earlier_session.sql("SELECT 1 AS id").write_delta(path, append=True, wait=False)
-        if ending == "exception":
-            raise SimulatedCrash
-        if ending == "interrupted wait":
-            with mock.patch.object(JobClient, "wait", side_effect=TimeoutError), pytest.raises(TimeoutError):
-                job.wait()
-    assert cluster.wait_for_job(JobStore(cluster.storage, job.job_id)).state == "committed"
-    session.sql("SELECT 1 AS id").write_delta(path, append=True)
-    assert read_ids(path) == expected
+def test_closing_a_session_detaches_its_jobs(cluster, session, path):
+    with partita.connect(cluster.storage.directory) as earlier_session:
+        job = append_row(earlier_session, path, wait=False)
+    cluster.wait_for_job(JobStore(cluster.storage, job.job_id))
+    append_row(session, path)
+    assert read_ids(path) == [1, 1]
+
+
+@pytest.mark.parametrize("ending", ["pass", "with session: raise SystemExit"])
+def test_append_after_a_program_that_did_not_wait_is_refused(cluster, session, path, ending):
+    program = (
+        "import partita, sys\nsession = partita.connect(sys.argv[1])\n"
+        f"print(session.sql('SELECT 1 AS id').write_delta(sys.argv[2], append=True, wait=False).job_id)\n{ending}"
+    )
+    job_id = subprocess.check_output(
+        [sys.executable, "-c", program, cluster.storage.directory, path], text=True
+    ).strip()
+    cluster.wait_for_job(JobStore(cluster.storage, job_id))
+    with pytest.raises(UsageError, match=f"For a retry, pass --job-id {job_id} "):
+        append_row(session, path)
+    for next_job_id, row_count in [(path.parent.name, 2), (job_id, 2), (None, 3)]:
+        append_row(session, path, job_id=next_job_id)
+        assert read_ids(path) == [1] * row_count
+
+
+@pytest.mark.parametrize("submitter", ["waiting", "not waiting", "detached", "named", "interrupted"])
+def test_unfinished_append_is_continued_only_after_an_interrupted_wait(tmp_path, path, submitter):
+    with Cluster(tmp_path) as cluster:
+        cluster.start_driver()
+        with partita.connect(cluster.storage.directory) as first, partita.connect(cluster.storage.directory) as second:
+            job = append_row(first, path, wait=False, job_id="monday" if submitter == "named" else None)
+            if submitter in ("waiting", "interrupted"):
+                interrupt_wait(job, should_close=submitter == "interrupted")
+            elif submitter == "detached":
+                first.close()
+            if submitter == "interrupted":
+                assert append_row(second, path, wait=False).job_id == job.job_id
+            else:
+                with pytest.raises(UsageError, match=f"job {job.job_id} is an identical write"):
+                    append_row(second, path, wait=False)
+
+
+def test_local_append_that_commits_during_an_interrupt_is_not_repeated(path):
+    def wait_and_interrupt(*arguments, **options):
+        wait(*arguments, **options)
+        raise KeyboardInterrupt
+
+    wait = JobClient.wait
+    with partita.connect(slots=1) as session:
+        with mock.patch.object(JobClient, "wait", wait_and_interrupt), pytest.raises(KeyboardInterrupt):
+            append_row(session, path)
+        with pytest.raises(UsageError, match="is an identical write"):
+            append_row(session, path)
+    assert read_ids(path) == [1]
+
+
+@pytest.mark.parametrize("is_reported", [False, True])
+def test_cached_listing_of_unreported_jobs_decides_nothing(cluster, session, path, is_reported):
+    def list_directory(storage, directory):
+        return cached_names if ".partita-unreported-" in directory else list_current_names(storage, directory)
+
+    interrupt_wait(job := append_row(session, path, wait=False))
+    cluster.wait_for_job(JobStore(cluster.storage, job.job_id))
+    cached_names = [entry.name for entry in path.parent.glob(".partita-unreported-*/*") if is_reported]
+    list_current_names = PosixStorage.list_directory
+    with mock.patch.object(PosixStorage, "list_directory", list_directory):
+        if is_reported:
+            job.wait()
+        with pytest.raises(StorageUnavailableError, match="outdated listing"):
+            append_row(session, path)
+        job.wait()
+    append_row(session, path)
+    assert read_ids(path) == [1, 1]
 
 
 def test_unreported_append_of_other_input_is_another_write(cluster, session, path):
@@ -117,7 +190,8 @@ def test_unreported_append_of_other_input_is_another_write(cluster, session, pat
 def test_unreported_update_of_an_empty_table_is_applied_once(cluster, session, path):
     session.sql("SELECT 1 AS id WHERE false").write_delta(path)
     rows = session.sql(f"FROM delta_scan('{path}') UNION ALL SELECT 5")
-    cluster.wait_for_job(JobStore(cluster.storage, rows.write_delta(path, overwrite=True, wait=False).job_id))
+    interrupt_wait(job := rows.write_delta(path, overwrite=True, wait=False))
+    cluster.wait_for_job(JobStore(cluster.storage, job.job_id))
     for expected in ([5], [5, 5]):
         rows.write_delta(path, overwrite=True)
         assert read_ids(path) == expected

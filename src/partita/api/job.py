@@ -18,7 +18,7 @@ from partita.client.local_run import LocalRun
 from partita.client.request import JobRequest
 from partita.client.submission import submit_to_cluster
 from partita.client.watchdog import call_unless_blocked
-from partita.model.errors import PartitaError, UsageError
+from partita.model.errors import PartitaError, StorageUnavailableError, UsageError
 from partita.model.status import JobStatus
 from partita.storage import layout
 from partita.storage.cleanup import remove_tree
@@ -55,6 +55,8 @@ class Job:
         self._logged_stall_reason: str | None = None
         self._running_at = time.monotonic()
         self._is_awaited = False
+        self._is_submitter = False
+        """True for the handle that submitted an unnamed write and returned without waiting."""
 
     def __repr__(self) -> str:
         return f"Job({self.job_id!r})"
@@ -68,6 +70,10 @@ class Job:
         self._is_awaited = True
         status = self._get_known_outcome()
         if status is None:
+            if timeout is None and self._is_submitter:
+                with contextlib.suppress(StorageUnavailableError):  # The wait outlasts an outage.
+                    client = self._require_client()
+                    call_unless_blocked(partial(client.set_awaited, True), client.spec.stall_timeout_seconds)
             waiter = self._local_run or self._require_client()
             timeout_seconds = float("inf") if timeout is None else timeout
             status = waiter.wait(on_progress or self._log_stall, timeout_seconds=timeout_seconds)
@@ -107,7 +113,7 @@ class Job:
     def close(self) -> None:
         """Stops the job's local cluster. A job on a shared cluster continues."""
         if self._local_run is not None:
-            self._local_run.close()
+            self._local_run.close(will_report_outcome=False)
             self._client = None
         elif self._client is not None:
             self._client.close()
@@ -116,6 +122,11 @@ class Job:
         """Like `run --detach`: repeating a request whose outcome the program never asked for is a new write."""
         if self._client is not None and not self._is_awaited:
             call_unless_blocked(self._client.mark_reported)
+
+    def _mark_not_awaited(self) -> None:
+        if self._client is not None and self._client.spec.input_digest:
+            self._is_submitter = True
+            call_unless_blocked(partial(self._client.set_awaited, False), self._client.spec.stall_timeout_seconds)
 
     def _log_stall(self, status: JobStatus) -> None:
         if status.stall_reason is None:
@@ -161,10 +172,13 @@ class JobLauncher:
         """Of the shared cluster."""
         return None if isinstance(self._target, ClusterSize) else self._target
 
-    def submit(self, request: JobRequest) -> Job:
+    def submit(self, request: JobRequest, *, will_wait: bool = False) -> Job:
         if self._stall_timeout_seconds is not None:
             request = replace(request, stall_timeout_seconds=self._stall_timeout_seconds)
-        return call_unless_blocked(partial(self._submit_request, request), request.stall_timeout_seconds)
+        job = call_unless_blocked(partial(self._submit_request, request), request.stall_timeout_seconds)
+        if not will_wait and request.job_id is None:
+            job._mark_not_awaited()
+        return job
 
     def _submit_request(self, request: JobRequest) -> Job:
         if not isinstance(self._target, ClusterSize):
@@ -214,6 +228,7 @@ class JobLauncher:
             self._idle_cluster.stop()
             self._idle_cluster = None
         jobs, self._unnamed_updates = self._unnamed_updates, []
-        if sys.exception() is None:  # A program that fails is retried.
-            for job in jobs:
+        for job in jobs:
+            if sys.exception() is None:  # A program that fails may be retried.
                 job._detach()
+            job.close()

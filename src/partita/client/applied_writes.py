@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 
+from partita.client.errors import AmbiguousWriteError
 from partita.client.job import JobClient, add_output_size
 from partita.client.request import JobRequest
 from partita.model.errors import JobNotFoundError, UsageError
@@ -10,7 +11,10 @@ from partita.model.status import JobStatus
 from partita.storage.committer import get_committer
 from partita.storage.output_path import open_mount
 from partita.storage.posix import PosixStorage
+from partita.storage.submission import get_user_name
 from partita.storage.unreported_jobs import list_unreported_jobs
+
+_NOT_AWAITED_REASON = "no command of this user was interrupted while waiting for it"
 
 
 def find_applied_request(storage: PosixStorage, request: JobRequest, output_path: str, job_id: str) -> JobStatus | None:
@@ -36,7 +40,10 @@ def find_applied_request(storage: PosixStorage, request: JobRequest, output_path
 def find_unreported_write(
     storage: PosixStorage, request: JobRequest, output_path: str, input_digest: str | None
 ) -> JobClient | JobStatus | None:
-    """Returns the job of an identical, unnamed request whose commit is decided. None matches any input_digest."""
+    """Returns the job of an identical, unnamed request whose commit is decided. None matches any input_digest.
+
+    Raises UsageError if the submitter of that job may have ended successfully.
+    """
     request_digest = request.compute_digest()
     for entry in list_unreported_jobs(storage, output_path):
         if entry.request_digest != request_digest or input_digest not in (None, entry.input_digest):
@@ -44,11 +51,23 @@ def find_unreported_write(
         job = None
         with suppress(JobNotFoundError):
             job = JobClient.open(storage, entry.job_id)
-            if job.store.read_history().state == "publishing":
-                return job
-        if status := find_applied_request(storage, request, output_path, entry.job_id):
+        is_publishing = job is not None and job.store.read_history().state == "publishing"
+        status = None if is_publishing else find_applied_request(storage, request, output_path, entry.job_id)
+        if is_publishing or status:
+            if request.may_accumulate and not entry.is_awaited:
+                raise AmbiguousWriteError(entry.job_id, _NOT_AWAITED_REASON)
             return job or status
     return None
+
+
+def is_retry_of(job: JobClient, request: JobRequest) -> bool:
+    """For an unnamed append or in-place update that equals an unfinished job. Raises UsageError if it is unknown."""
+    if job.is_local or job.store.read_history().state == "failed":  # Only this request would make the job commit.
+        return bool(job.spec.input_digest) and job.spec.user == get_user_name()
+    entries = list_unreported_jobs(job.storage, job.spec.output_path)
+    if not any(entry.job_id == job.spec.job_id and entry.is_awaited for entry in entries):
+        raise AmbiguousWriteError(job.spec.job_id, _NOT_AWAITED_REASON)
+    return True
 
 
 def _is_same_write(write: AppliedWrite, request: JobRequest) -> bool:

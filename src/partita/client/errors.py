@@ -1,6 +1,17 @@
 """Errors that only a client sees."""
 
-from partita.model.errors import PartitaError
+from partita.model.errors import PartitaError, UsageError
+
+
+class AmbiguousWriteError(UsageError):
+    """An unnamed append or in-place update may be the retry of an earlier job, or a second write."""
+
+    def __init__(self, job_id: str, reason: str) -> None:
+        super().__init__(
+            f"job {job_id} is an identical write, and {reason}, so it is unknown whether this request is its retry. "
+            f"Nothing was submitted. For a retry, pass --job-id {job_id} (job_id= in Python). "
+            "To write the rows a second time, pass a new job id."
+        )
 
 
 class ClusterStartError(PartitaError):

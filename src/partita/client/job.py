@@ -1,12 +1,13 @@
 """Follows and controls one submitted job. The driver supplies progress; only storage supplies the outcome."""
 
+import fcntl
 import shlex
 import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
-from typing import Self
+from typing import BinaryIO, Self
 
 from msgspec.structs import replace
 
@@ -28,7 +29,7 @@ from partita.storage.output_manifest import read_output_manifest
 from partita.storage.posix import PosixStorage
 from partita.storage.reports import read_status
 from partita.storage.submission import get_user_name
-from partita.storage.unreported_jobs import add_unreported_job, remove_unreported_job
+from partita.storage.unreported_jobs import list_unreported_jobs, remove_unreported_job, set_job_awaited
 
 _FINAL_STATUS_WAIT_SECONDS = 2.0
 _MIN_RETRY_SECONDS = 0.002
@@ -48,20 +49,29 @@ class JobClient:
         self._driver_error: str | None = None
         self._history: JobHistory | None = None
         """From the last call, if the job was unfinished then."""
+        self._lock_file: BinaryIO | None = None
 
     @classmethod
     def open(cls, storage: PosixStorage, job_id: str) -> Self:
         return cls(storage, JobStore(storage, job_id).read_spec())
 
+    @property
+    def is_local(self) -> bool:
+        return f"/{layout.LOCAL_STORAGE_PREFIX}" in self.storage.directory
+
     def close(self) -> None:
         self._driver.close()
+        lock_file, self._lock_file = self._lock_file, None
+        if lock_file is not None:
+            with suppress(OSError, StorageUnavailableError):
+                _call_with_deadline(lock_file.close, time.monotonic() + _MAX_RETRY_SECONDS)
 
     def get_status(self, wait_seconds: float = 0.0) -> JobStatus:
         """Returns when the job finishes, after wait_seconds, or at once if no driver holds the job."""
         is_finished = (self._history or self.store.read_history()).has_outcome
         status = self.read_recorded_status(None if is_finished else self._request_status(wait_seconds))
-        is_local = f"/{layout.LOCAL_STORAGE_PREFIX}" in self.storage.directory  # LocalRun reports after its cleanup.
-        if status.state in ("committed", "cancelled") and not is_local:  # A failed job may have been resumed since.
+        # A failed job may have been resumed since, and LocalRun reports after its cleanup.
+        if status.state in ("committed", "cancelled") and not self.is_local:
             self.mark_reported(status.state == "committed")
         return add_hot_key_values(self.store, status)
 
@@ -164,15 +174,32 @@ class JobClient:
             return {}
         return find_replaced_files(PlannedJob(self.store.read_plan(), self.store.read_listings()))
 
-    def mark_unreported(self) -> None:
+    def acquire_submitter_lock(self) -> bool:
+        """Returns False if another client holds the lock. close releases it, as does the end of the process."""
+        path = self.storage.resolve_path(f"{self.store.record_directory}/{layout.SUBMITTER_LOCK_NAME}")
+        try:
+            self._lock_file = open(path, "ab")  # noqa: SIM115
+            fcntl.flock(self._lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except OSError as error:  # Locks are not among the requirements on the file system.
+            return not isinstance(error, BlockingIOError)
+        return True
+
+    def is_unreported(self) -> bool:
+        return any(job.job_id == self.spec.job_id for job in list_unreported_jobs(self.storage, self.spec.output_path))
+
+    def set_awaited(self, is_awaited: bool) -> None:
+        """Records whether the caller can end successfully only after it has learned the outcome."""
         if self.spec.input_digest and self.spec.user == get_user_name():
-            add_unreported_job(self.storage, self.spec)
+            set_job_awaited(self.storage, self.spec, is_awaited)
 
     def mark_reported(self, is_committed: bool = False) -> None:
         """From now on, repeating the job's command is a new write."""
-        if self.spec.input_digest:
-            remove_unreported_job(self.storage, self.spec.output_path, self.spec.job_id, is_committed=is_committed)
-        elif is_committed and not self.spec.request_digest and self.spec.user == get_user_name():
+        spec = self.spec
+        if spec.user != get_user_name():
+            return
+        if spec.input_digest:
+            remove_unreported_job(self.storage, spec.output_path, spec.job_id, is_committed=is_committed, spec=spec)
+        elif is_committed and not spec.request_digest:
             with translate_storage_errors():
                 remove_tree(self.storage, layout.FORMAT_2_UNREPORTED_PREFIX + self.spec.job_id)
 

@@ -70,8 +70,12 @@ class LocalRun:
         self.final_status = status
         return status
 
-    def close(self) -> None:
-        """Stops the cluster. A commit that was already decided is completed, unless storage is unreachable."""
+    def close(self, will_report_outcome: bool = True) -> None:
+        """Stops the cluster. A commit that was already decided is completed, unless storage is unreachable.
+
+        will_report_outcome says whether the user learns an outcome that only this call finds.
+        """
+        is_reported = will_report_outcome or self.final_status is not None
         self._cluster.stop()
         local_storage, self._local_storage = self._local_storage, None
         if local_storage is None:
@@ -87,7 +91,9 @@ class LocalRun:
                 self.final_status = status if status.state in FINAL_JOB_STATES else None
             if self.final_status is not None and _has_failed_without_saved_work(self.final_status):
                 local_storage.cancel_job(self.final_status.job_id)
-        if local_storage.close(self.final_status):
+            if self.final_status is not None and not is_reported:
+                self._job.set_awaited(False)
+        if local_storage.close(self.final_status if is_reported else None):
             self.kept_directory = local_storage.storage.directory
 
     def _supervise_cluster(self) -> None:

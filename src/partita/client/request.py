@@ -59,6 +59,11 @@ class JobRequest(Record, frozen=True):
     def may_reuse_saved_work(self) -> bool:
         return self.resume or not self.functions
 
+    @property
+    def may_accumulate(self) -> bool:
+        """False if a second write would be refused, because the output exists."""
+        return self.overwrite or (self.settings.table is not None and self.settings.table.append)
+
     def compute_digest(self) -> str:
         """Identifies what the request writes. Outputs store it, so it must not change between releases."""
         settings, functions = self.settings, sorted(function.identity for function in self.functions)

@@ -5,9 +5,10 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from partita.client.applied_writes import find_applied_request, find_unreported_write
+from partita.client.applied_writes import find_applied_request, find_unreported_write, is_retry_of
 from partita.client.discovery import wait_for_cluster
 from partita.client.earlier_format import is_continued_by, list_continuable_job_ids
+from partita.client.errors import AmbiguousWriteError
 from partita.client.job import JobClient
 from partita.client.planning import plan_request, read_output_head
 from partita.client.request import JobRequest
@@ -28,7 +29,7 @@ from partita.sources.changes import ChangedInputError
 from partita.storage.committer import check_output_path, get_committer
 from partita.storage.hot_key_values import create_value_file
 from partita.storage.posix import PosixStorage
-from partita.storage.submission import list_open_job_ids, submit_job
+from partita.storage.submission import get_user_name, list_open_job_ids, submit_job
 from partita.storage.unreported_jobs import add_unreported_job, remove_unreported_job
 
 _MAX_PLANNING_COUNT = 3
@@ -49,8 +50,14 @@ def submit_to_cluster(storage_directory: str, request: JobRequest) -> Submission
     submission = submit_request(storage, request, script)
     if isinstance(submission, JobStatus):
         remove_unreported_job(storage, script.output_path, submission.job_id, is_committed=True)
-    else:
-        submission.job.notify_driver()
+        return submission
+    job = submission.job
+    job.notify_driver()
+    needs_lock = request.job_id is None and request.may_accumulate and job.spec.input_digest
+    # The previous holder of the lock may have reported the commit since this process found the job.
+    if needs_lock and not (job.acquire_submitter_lock() and (submission.action == "submitted" or job.is_unreported())):
+        job.close()
+        raise AmbiguousWriteError(job.spec.job_id, "its submitter is still running")
     return submission
 
 
@@ -81,7 +88,7 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
         raise PlanningError(f"other jobs kept changing {script.output_path} during planning. Repeat the command.")
     if request.job_id is None and (submission := _find_repeated_job(storage, request, script, spec, planned_job)):
         return submission
-    if request.job_id is None and request.may_reuse_saved_work and (job := _find_resumable_job(storage, spec)):
+    if request.job_id is None and request.may_reuse_saved_work and (job := _find_resumable_job(storage, request, spec)):
         return _continue_job(job, request)
     try:
         check_output_path(storage, spec)
@@ -180,13 +187,17 @@ def _build_job_id_error(spec: JobSpec, reason: str) -> UsageError:
     return UsageError(f"job id {spec.job_id} {reason}. Choose another --job-id.")
 
 
-def _find_resumable_job(storage: PosixStorage, spec: JobSpec) -> JobClient | None:
+def _find_resumable_job(storage: PosixStorage, request: JobRequest, spec: JobSpec) -> JobClient | None:
     if spec.pins_clock:
         return None
     for job_id in reversed(list_open_job_ids(storage)):
         with suppress(ChangedInputError, CorruptRecordError, FormatVersionError):
             job = JobClient.open(storage, job_id)
-            if job.spec.fingerprint == spec.fingerprint and _can_continue(job, spec.max_bad_files):
+            if (
+                job.spec.fingerprint == spec.fingerprint
+                and _can_continue(job, spec.max_bad_files)
+                and (not (spec.input_digest and request.may_accumulate) or is_retry_of(job, request))
+            ):
                 return job
     return None
 
@@ -194,8 +205,10 @@ def _find_resumable_job(storage: PosixStorage, spec: JobSpec) -> JobClient | Non
 def _continue_job(job: JobClient, request: JobRequest) -> Submission:
     if job.store.read_history().state == "failed":
         check_output_path(job.storage, job.spec)
+        if request.job_id is None and job.spec.input_digest and job.spec.user == get_user_name():
+            add_unreported_job(job.storage, job.spec)
+            job.set_awaited(True)
         job.resume(request.force, request.max_bad_files)
-    job.mark_unreported()
     return Submission(job, "resumed")
 
 

@@ -73,7 +73,7 @@ def _collect_job(store: JobStore, now: float, retention_seconds: float, force: b
             report.expired_job_ids.append(store.job_id)
             if (spec := store.read_spec()).input_digest:
                 with suppress(StorageUnavailableError):  # This user may lack the permission.
-                    remove_unreported_job(store.storage, spec.output_path, spec.job_id, user=spec.user)
+                    remove_unreported_job(store.storage, spec.output_path, spec.job_id, spec=spec)
     elif history.state == "failed":
         report.resumable_job_ids.append(store.job_id)
     report.removed_file_count += clean_up_job(store, history)

@@ -30,6 +30,7 @@ JOB_DIRECTORY_PREFIX = "work-"
 COMMIT_DIRECTORY_PATH = "commit-directory"
 
 # Beside an output.
+SUBMITTER_LOCK_NAME = "submitter-lock"
 UNREPORTED_PREFIX = ".partita-unreported-"
 
 # The directories of a local run.
