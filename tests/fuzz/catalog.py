@@ -18,7 +18,7 @@ _ROW_ORDER_COUNT = 64
 _MAX_RESULT_LENGTH = 100_000
 _SKIPPED_FUNCTIONS = re.compile("__.*|pg_sleep|sleep_ms|write_log")
 _AGGREGATE_MACROS = re.compile("geomean|geometric_mean|wavg|weighted_avg|(json|variant)_group_.*")
-# docs/guide/sql.md leaves the results of these open: approximations, and the choice among tied rows.
+# docs/reference/sql.md leaves the results of these open: approximations, and the choice among tied rows.
 _APPROXIMATE_AGGREGATES = re.compile("approx_quantile|approx_top_k|reservoir_quantile")
 _TIE_BREAKING_AGGREGATES = re.compile("arg_?m(in|ax).*|m(in|ax)_by|mode")
 _FIRST_ROW_PARAMETERS = ("bins", "k", "n", "N")

@@ -1,4 +1,4 @@
-"""Plans each case of fixtures/*.sql and docs/guide/sql.md, and runs every accepted one against DuckDB.
+"""Plans each case of fixtures/*.sql and docs/reference/sql.md, and runs every accepted one against DuckDB.
 
 A case is a `-- title` line, optional directive lines, and SQL over the tables of tables.py:
 
@@ -48,9 +48,9 @@ def read_cases() -> list[Case]:
 
 
 def read_documented_cases() -> list[Case]:
-    """Each table row of docs/guide/sql.md whose second cell is a query. It assumes that pages and hosts are large."""
+    """Each table row of docs/reference/sql.md whose second cell is a query. pages and hosts count as large."""
     cases = []
-    for section in (Path(__file__).parents[2] / "docs" / "guide" / "sql.md").read_text().split("\n## "):
+    for section in (Path(__file__).parents[2] / "docs" / "reference" / "sql.md").read_text().split("\n## "):
         for name, sql in re.findall(r"^\| (.+?) \| `((?:SELECT|FROM|WITH|SET|PIVOT) .+?)` \|", section, re.MULTILINE):
             refusal = {"refused": "is not supported"} if section.startswith("What is refused") else {}
             cases.append(Case(f"documentation: {name}", {"huge": "pages hosts", **refusal}, sql.replace("; ", ";\n")))

@@ -1,4 +1,4 @@
 """Checks Partita's guarantees from the outside: records what clients send and see during faults, then checks it.
 
-Nothing here imports partita. See docs/guide/guarantees.md.
+Nothing here imports partita. See docs/reference/guarantees.md.
 """

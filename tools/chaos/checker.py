@@ -1,4 +1,4 @@
-"""Checks a recorded history against each guarantee in docs/guide/guarantees.md."""
+"""Checks a recorded history against each guarantee in docs/reference/guarantees.md."""
 
 import itertools
 import math

@@ -1,4 +1,4 @@
-"""Delta tables: their files, what a job plans to do with one, and what it changed. See docs/guide/delta-tables.md."""
+"""Delta tables: their files, the planned write, and what it changed. See docs/reference/delta-tables.md."""
 
 from typing import Literal
 
