@@ -29,3 +29,19 @@ there. The `rmdir` then fails and the run reports it. Before, the removal was re
 
 deltalake reads such a log, and refuses to append to it. Partita found no table, or, if an earlier entry remained, silently
 read that version. The checkpoint now stands in for the entry, also in the commit's precondition.
+
+## A second reading of the link permit and of expired names
+
+Each finding was reproduced by a scripted test. The simulator had reached none in 150,000 schedules.
+
+| Attempt | Result | Fix |
+|---|---|---|
+| A remount while the driver removes the permit and the losers' files | `ENOENT` counted as removed, and a paused loser added its rows to the output | Work in the open job directory |
+| A cached failed lookup hides a superseded file from `unlink` | The listing showed it, but superseded names were exempt: duplicate rows | No exemption; the commit takes a new directory |
+| Log cleanup removes an entry before its predecessor | The job won the free name, and reported a write that no reader sees | Any checkpoint that covers the version decides |
+| A driver links an expired name and dies, and the table is renamed | The link count reported that write | Read the checkpoint before the link too. A pause between the two remains. |
+| A loser passes the permit, and links after its file is removed, on MooseFS with caches | The server refuses the link | None; now a test |
+| One driver cannot read the backup's manifest, and another can | One rename still decides | None |
+
+An entry of 0.4.0 has no `txn` action, so winning its name still counts as a commit. With `delta.setTransactionRetentionDuration`,
+a job whose outcome is unrecorded until both its `txn` action and the previous entry expire is reported as failed.

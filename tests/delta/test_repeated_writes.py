@@ -9,6 +9,7 @@ from unittest import mock
 
 import duckdb
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
@@ -336,6 +337,33 @@ def test_cached_entry_of_an_expired_version_does_not_prove_a_commit(path, monkey
         "partita.storage.delta.publish.is_present", lambda table, name: "_delta_log" in name or is_present(table, name)
     )
     assert job.publish().state == "failed"
+
+
+@pytest.mark.parametrize("fault", ["unordered cleanup", "renamed table"])
+def test_free_name_of_an_expired_version_does_not_prove_a_commit(path, fault):
+    TableJob("SELECT 0::BIGINT AS id", path, append=True).commit()
+    first_entry = (first_entry_path := path / f"_delta_log/{0:020}.json").read_bytes()
+    interrupt_publication(job := TableJob("SELECT 1::BIGINT AS id", path, append=True), CrashPoint.VERSION_BEFORE_LINK)
+    write_deltalake(path, pa.table({"id": [2]}), mode="append")
+    expire_log(path)
+    if fault == "unordered cleanup":
+        first_entry_path.write_bytes(first_entry)
+    else:
+        crash = mock.patch.object(publish._VersionPublication, "_holds_own_entry", side_effect=SimulatedCrash)
+        with crash, pytest.raises(SimulatedCrash):
+            job.publish()
+        path = path.rename(path.with_name("renamed"))
+    assert (job.publish().state, read_ids(path)) == ("failed", [0, 2])
+
+
+def test_commit_is_recognized_after_its_txn_action_has_expired(path):
+    configuration = {"delta.setTransactionRetentionDuration": "interval 0 days"}
+    write_deltalake(path, pa.table({"id": [0]}), configuration=configuration)
+    interrupt_publication(job := TableJob("SELECT 1::BIGINT AS id", path, append=True), CrashPoint.VERSION_AFTER_LINK)
+    DeltaTable(path).create_checkpoint()
+    actions = pq.read_table(checkpoint_path := path / f"_delta_log/{1:020}.checkpoint.parquet")
+    pq.write_table(actions.filter(actions["txn"].is_null()), checkpoint_path)
+    assert (job.publish().state, read_ids(path)) == ("committed", [0, 1])
 
 
 def test_retention_starts_at_the_commit_of_a_delayed_version(path):

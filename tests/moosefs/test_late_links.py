@@ -1,30 +1,36 @@
 """An attempt that ends after the commit must not reach the output through its mount's cached entry."""
 
-import os
-
 import pytest
 
-from partita.model.assignment import StagingDirectory
-from partita.model.plan import ALL_KEYS
-from partita.model.task import OutputFile
-from partita.storage.layout import LINK_PERMIT_PREFIX
+from partita.storage.commit_directory import create_staging_directory
+from partita.storage.committer import link_output_files
+from partita.storage.job_store import JobStore
+from partita.storage.mount import initialize_storage
 from partita.storage.posix import PosixStorage
-from partita.storage.staged_files import link_files
+from partita.storage.staging import PartialOutput
+from tests.storage.test_early_staging import commit_files, write_attempt
+from tests.support.intercepted_storage import intercept_once, run_before
+from tests.support.jobs import create_job, read_values
 from tools.moosefs import get_skip_reason, run_local_moosefs
 
 
-def test_late_attempt_links_nothing_into_the_published_output(tmp_path):
+@pytest.fixture(scope="module")
+def mount_paths(tmp_path_factory):
     if reason := get_skip_reason():
         pytest.skip(reason)
-    with run_local_moosefs(tmp_path, mount_count=2, has_client_caches=True) as (_, (driver_root, worker_root)):
-        (driver_root / "work/staging").mkdir(parents=True)
-        (permit_path := driver_root / f"work/{LINK_PERMIT_PREFIX}commit").mkdir()
-        staging = StagingDirectory("commit", "staging")
-        (worker_root / "work/late.part").write_bytes(b"rows")
-        file = OutputFile("late.part", 4, "", "", 1, ALL_KEYS, footer_bytes=4)
-        with PosixStorage(str(worker_root)).open_directory("work") as job_directory:
-            link_files(job_directory, staging, {"early.parquet": file})
-            permit_path.rmdir()
-            (driver_root / "work/staging").rename(driver_root / "output")
-            link_files(job_directory, staging, {"late.parquet": file})
-        assert os.listdir(driver_root / "output") == ["early.parquet"]
+    with run_local_moosefs(tmp_path_factory.mktemp("moosefs"), mount_count=2, has_client_caches=True) as (_, paths):
+        yield paths
+
+
+@pytest.mark.parametrize("paused_method", ["create_empty_file", "link"])
+def test_late_attempt_links_nothing_into_the_published_output(mount_paths, paused_method):
+    driver_root, worker_root = (path / paused_method for path in mount_paths)
+    store = create_job(initialize_storage(driver_root / "storage"), "job", driver_root / "output")
+    staging, sink = create_staging_directory(store, 1, overwrite=False), store.read_plan().sink
+    worker = JobStore(PosixStorage(worker_root / "storage"), "job")
+    (file, manifest), (_, late_manifest) = write_attempt(worker, "early", 1), write_attempt(worker, "late", 2)
+    link_output_files(worker, staging, sink, [manifest])
+    commit = run_before(lambda: commit_files(store, [file], PartialOutput(staging, [file], (), {"late"})))
+    paused = JobStore(intercept_once(worker.storage, paused_method, "", commit), "job")
+    link_output_files(paused, staging, sink, [late_manifest])
+    assert len(list(driver_root.glob("output/*.parquet"))) == 1 and read_values(driver_root / "output") == [1]

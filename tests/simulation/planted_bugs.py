@@ -19,7 +19,7 @@ from partita.storage import (
     publish,
     replaced_outputs,
     reserve,
-    staged_files,
+    staging,
     unreported_jobs,
 )
 from partita.storage.delta import identity, staged_entry, vacuum
@@ -139,7 +139,13 @@ def retry_unreadable_output_path() -> Patch:
 
 
 def keep_obsolete_links() -> Patch:
-    return _wrap(staged_files, "remove_entries", lambda *arguments: 0)
+    def complete_directory(original, directory, path, files, obsolete_names):
+        entries = getattr(directory._file_system.find(directory.resolve_path(path)), "entries", {})
+        obsolete_entries = {name: entries[name] for name in obsolete_names if name in entries}
+        original(directory, path, files, obsolete_names)
+        entries.update(obsolete_entries)
+
+    return _wrap(staging, "complete_directory", complete_directory)
 
 
 def collect_garbage_without_decision() -> Patch:

@@ -9,6 +9,7 @@ import pytest
 from partita.model.errors import StorageUnavailableError
 from partita.model.job import JobHistory
 from partita.model.plan import KeyRange
+from partita.storage.cleanup import remove_entries
 from partita.storage.commit_directory import create_staging_directory
 from partita.storage.committer import link_output_files, publish_output, stage_output
 from partita.storage.job_store import JobStore
@@ -97,3 +98,31 @@ def test_attempt_that_writes_after_the_commit_cannot_follow_a_cached_entry(stora
     os.symlink(output_path, storage.resolve_path(f"{store.job_directory}/{staging.path}"))
     link_output_files(store, staging, store.read_plan().sink, [write_attempt(store, "old", 1)[1]])
     assert not list(Path(output_path).glob("*old*"))
+
+
+def test_cached_failed_lookup_does_not_keep_a_superseded_file(storage, store, staging, output_path):
+    """A resent link of the driver leaves such a lookup."""
+    old_file, old_manifest = write_attempt(store, "old", 1)
+    link_output_files(store, staging, store.read_plan().sink, [old_manifest])
+    files, output = [write_attempt(store, "new", 2)[0]], PartialOutput(staging, [old_file], ())
+    client = intercept_once(storage, "remove_file", "part-", fail_before(errno.ENOENT))
+    with pytest.raises(StorageUnavailableError):
+        commit_files(JobStore(client, "job"), files, output)
+    commit_files(store, files, output)
+    assert read_values(output_path) == [2]
+
+
+def test_remount_does_not_hide_the_files_of_a_losing_attempt(storage, store, staging, output_path, monkeypatch):
+    def remove_entries_while_unmounted(*arguments):
+        os.rename(storage.directory, f"{storage.directory}.hidden")
+        remove_entries(*arguments)
+        os.rename(f"{storage.directory}.hidden", storage.directory)
+
+    def commit_and_cache_entry():
+        commit_files(store, [write_attempt(store, "new", 2)[0]], PartialOutput(staging, (), (), {"old"}))
+        os.symlink(output_path, storage.resolve_path(f"{store.job_directory}/{staging.path}"))
+
+    monkeypatch.setattr("partita.storage.committer.remove_entries", remove_entries_while_unmounted)
+    paused = JobStore(intercept_once(storage, "link", "part-", run_before(commit_and_cache_entry)), "job")
+    link_output_files(paused, staging, store.read_plan().sink, [write_attempt(store, "old", 1)[1]])
+    assert not list(output_path.glob("*old*"))

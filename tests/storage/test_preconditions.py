@@ -61,3 +61,11 @@ def test_output_with_the_longest_name_has_a_marker(storage, output_path):
         publish_output(JobStore(client, "new"), job.read_spec(), commit_intent(job, [2]))
     with pytest.raises(ReplacedInputError, match=path.name):
         expand_path(f"{path.parent}/x*/*.parquet", "parquet", "")
+
+
+def test_update_fails_if_the_replaced_manifest_becomes_unreadable(storage, store, output_path):
+    preconditions = Preconditions(commit_job(store, [1]).published_commit_id)
+    update = create_job(storage, "update", output_path, overwrite=True)
+    client = intercept_once(storage, "read_file", "replaced-", fail_before(errno.EACCES))
+    spec = replace(update.read_spec(), preconditions=preconditions)
+    assert read_backup(publish_output(JobStore(client, "update"), spec, commit_intent(update, [3]))) == [1]

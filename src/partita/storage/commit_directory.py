@@ -63,13 +63,16 @@ def prepare_commit_directory(storage: PosixStorage) -> None:
 
 
 @translate_storage_errors()
-def create_staging_directory(store: JobStore, epoch: int, overwrite: bool) -> StagingDirectory:
+def create_staging_directory(
+    store: JobStore, epoch: int, overwrite: bool, *, has_link_permit: bool = True
+) -> StagingDirectory:
     storage, commit_id = store.storage, store.storage.generate_token()
     name = f"{layout.STAGING_PREFIX}{epoch}-{commit_id}{layout.HIDDEN_SUFFIX}"
     directory = read_commit_directory(storage)
     for parent in [directory.path] if directory else [store.job_directory, *[store.record_directory] * overwrite]:
         create_glob_guard(storage, f"{parent}/{layout.GUARD_DIRECTORY}")
-    storage.create_directory(f"{store.job_directory}/{layout.LINK_PERMIT_PREFIX}{commit_id}")
+    if has_link_permit:
+        storage.create_directory(f"{store.job_directory}/{layout.format_link_permit_name(commit_id)}")
     # Created here, it inherits the group and default ACL of a local run's output parent, and a rename keeps them.
     storage.create_directory(f"{store.job_directory}/{name}")
     if directory is None:

@@ -27,7 +27,7 @@ from partita.storage.delta.entry import arrange_version, name_table_file
 from partita.storage.delta.identity import find_applied_write
 from partita.storage.interface import Storage, translate_storage_errors
 from partita.storage.job_store import JobStore
-from partita.storage.layout import LINK_PERMIT_PREFIX
+from partita.storage.layout import format_link_permit_name
 from partita.storage.output_manifest import find_output_write, read_output_head
 from partita.storage.output_path import check_committed_output, check_existing_output, check_publishable
 from partita.storage.posix import PosixStorage
@@ -111,7 +111,7 @@ def stage_output(
     result = JobResult(spec, plan, output_files, row_ledger, snapshots)
     if partial_output is not None and (intent := _complete_output(store, result, partial_output)):
         return intent
-    staging = create_staging_directory(store, epoch, spec.overwrite)
+    staging = create_staging_directory(store, epoch, spec.overwrite, has_link_permit=False)
     content = get_committer(spec.settings).arrange_files(result, staging.commit_id)
     return stage_directory(store, staging, result, content, ())
 
@@ -169,9 +169,10 @@ def _complete_output(store: JobStore, result: JobResult, partial_output: Partial
     except FileNotFoundError:
         return None
     if losing_ids := partial_output.losing_attempt_ids:  # A file that has no name cannot be linked.
-        remove_tree(store.storage, f"{store.job_directory}/{LINK_PERMIT_PREFIX}{staging.commit_id}")
-        names = [name for name in store.storage.list_directory(store.job_directory) if name not in paths]
-        remove_entries(store.storage, store.job_directory, [n for n in names if n.rpartition("-")[0] in losing_ids])
+        with store.storage.open_directory(store.job_directory) as directory:  # So that ENOENT is not from a remount.
+            remove_tree(directory, format_link_permit_name(staging.commit_id))
+            names = [name for name in directory.list_directory("") if name.rpartition("-")[0] in losing_ids]
+            remove_entries(directory, "", [name for name in names if name not in paths])
     return stage_directory(store, claimed, result, content, obsolete_names)
 
 

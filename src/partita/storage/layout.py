@@ -62,8 +62,6 @@ STAGING_PREFIX = "output-"
 FENCE_SUFFIX = ".fence"
 SECOND_LINK_SUFFIX = ".link"
 """Of another name of a staged log entry, through which drivers read its link count."""
-LINK_PERMIT_PREFIX = "link-permit-"
-"""Followed by a commit id. Attempts may link files into that commit's staging directory while this directory exists."""
 HOT_KEY_MARKER_SUFFIX = ".hot-key"
 
 TEMPORARY_SUFFIX = ".tmp"
@@ -110,6 +108,11 @@ def format_record_name(subject: str, submission_id: str, generation: int, suffix
 def parse_record_name(name: str) -> tuple[str, int]:
     subject, _, generation, _ = name.rsplit(".", 3)
     return subject, int(generation)
+
+
+def format_link_permit_name(commit_id: str) -> str:
+    """Attempts may link files into the commit's staging directory while the job directory has this subdirectory."""
+    return f"link-permit-{commit_id}"
 
 
 def format_marker_suffix(output_name: str) -> str:

@@ -42,7 +42,7 @@ def link_files(job_directory: Storage, staging: StagingDirectory, files: Mapping
 
     # A cached entry would lead a late attempt into the published output, but no cache can answer a create. If this one
     # succeeds, the files exist before the driver removes the permit, after which it removes those of losing attempts.
-    probe_path = f"{layout.LINK_PERMIT_PREFIX}{staging.commit_id}/{job_directory.generate_token()}"
+    probe_path = f"{layout.format_link_permit_name(staging.commit_id)}/{job_directory.generate_token()}"
     try:
         job_directory.create_empty_file(probe_path)
         job_directory.remove_file(probe_path)
@@ -64,7 +64,7 @@ def complete_directory(
         lambda path: list_if_present(job_directory, staging_path + path), directories, is_latency_bound=True
     )
     listed_names = {f"{path}/{name}"[1:] for path, names in zip(directories, listings, strict=True) for name in names}
-    if unexpected_names := listed_names.difference(files, obsolete_names, (path[1:] for path in directories)):
+    if unexpected_names := listed_names.difference(files, (path[1:] for path in directories)):
         raise OSError(errno.ENOTEMPTY, "the staging directory holds an unexpected entry", min(unexpected_names))
     new_names = [name for name in files if name not in listed_names]
     linked_names = [name for name in files if name in listed_names]

@@ -33,6 +33,7 @@ _MOVED_REASON = (
 )
 """The entry loses its link if the table is copied to another file system, or if the entry expires."""
 _CONFLICT_REASON = "another writer committed it first. Run the job again."
+_TXN_RETENTION_PROPERTY = "delta.setTransactionRetentionDuration"
 
 
 def publish_version(store: JobStore, spec: JobSpec, history: JobHistory) -> Published | Failure | CommitIntent:
@@ -134,15 +135,16 @@ class _VersionPublication:
         if self._is_directory_removed(table):
             return self._withdraw_entry()
         self._prepare_table(table)
-        reach_crash_point(CrashPoint.VERSION_BEFORE_LINK)
-        with suppress(FileExistsError, FileNotFoundError):
-            with suppress(PermissionError):  # Vacuum and time travel take the modification time for the commit's.
-                self._storage.update_modification_time(self._staged_entry.path)
-            table.link(self._storage.resolve_path(self._staged_entry.path), self._entry_path)
-        reach_crash_point(CrashPoint.VERSION_AFTER_LINK)
-        has_entry = self._holds_own_entry(table)
+        has_entry = False
+        if (is_applied := self._read_checkpointed_outcome(table)) is None:
+            self._link_entry(table)
+            has_entry = self._holds_own_entry(table)
+            is_applied = self._read_checkpointed_outcome(table)
+        else:
+            with suppress(FileNotFoundError):
+                has_entry = self._holds_own_entry(table)
         table.sync_directory(log.LOG_DIRECTORY)
-        if (is_applied := self._read_checkpointed_outcome(table)) is not None:
+        if is_applied is not None:
             if has_entry and not is_applied:
                 remove_entries(table, "", [self._entry_path])
             return "" if is_applied else _CONFLICT_REASON
@@ -152,6 +154,14 @@ class _VersionPublication:
             return ""
         remove_entries(table, "", [self._directory])
         return _CONFLICT_REASON
+
+    def _link_entry(self, table: Storage) -> None:
+        reach_crash_point(CrashPoint.VERSION_BEFORE_LINK)
+        with suppress(FileExistsError, FileNotFoundError):
+            with suppress(PermissionError):  # Vacuum and time travel take the modification time for the commit's.
+                self._storage.update_modification_time(self._staged_entry.path)
+            table.link(self._storage.resolve_path(self._staged_entry.path), self._entry_path)
+        reach_crash_point(CrashPoint.VERSION_AFTER_LINK)
 
     def _prepare_table(self, table: Storage) -> None:
         new_paths: list[str] = []
@@ -174,23 +184,17 @@ class _VersionPublication:
         return marker is not None and marker.commit_id == self._commit_id
 
     def _read_checkpointed_outcome(self, table: Storage) -> bool | None:
-        """Return None unless log cleanup may have freed the version's name, so that winning it proves nothing.
-
-        Cleanup removes the oldest entries first, and only those before a checkpoint.
-        """
-        table.revalidate(previous_path := log.get_entry_path("", max(self.version - 1, 0)))
-        if not self._intent.write_id:
-            return None
-        listing = log.list_log(table, "")  # A cached entry can outlive its file, and the cached listing.
-        if self.version - 1 in listing.versions and is_present(table, previous_path):
-            return None
-        if (checkpoint_version := max(listing.checkpoints, default=-1)) < self.version:
+        """Return None unless a checkpoint covers the version. Log cleanup may then have freed the version's name."""
+        listing, write_id = log.list_log(table, ""), self._intent.write_id
+        if not write_id or (checkpoint_version := max(listing.checkpoints, default=-1)) < self.version:
             return None
         try:
             snapshot = read_snapshot(table, "", checkpoint_version, includes_files=False)
         except PlanningError as error:
             raise OSError(str(error)) from error
-        return snapshot.transactions.get(self._intent.write_id) == self.version
+        if snapshot.get_property(_TXN_RETENTION_PROPERTY) and self.version - 1 in listing.versions:
+            return None  # The txn action may have expired, and cleanup starts with the oldest entries.
+        return snapshot.transactions.get(write_id) == self.version
 
     def _is_directory_removed(self, table: Storage) -> bool:
         """Only a link that takes the directory's name proves it. Vacuum keeps the directory of every version."""
