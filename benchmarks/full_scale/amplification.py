@@ -86,12 +86,11 @@ def _repeat_read(sample: ReadSample) -> float:
     width = math.ceil(ROUTING_KEY_COUNT * min(sample.sub_range_row_count / row_count, 1))
     starts = range(0, ROUTING_KEY_COUNT - width + 1, width)[:_SUB_RANGE_COUNT]
     with tempfile.TemporaryDirectory() as name:
-        directory, counters = Path(name), TaskCounters()
+        context = TaskContext(Path(name), "sample", 16 << 30, Path(name))
         exchange = Exchange("hash", (), "", 1, sample.exchange_bytes, compression="zstd")
-        file = write_exchange([batch], exchange, TaskContext(directory, "sample", 16 << 30, directory)).file
-        with ExchangeReader(
-            directory, [file], KeyRange(0, starts[-1] + width), batch.schema, 64 << 20, counters
-        ) as reader:
+        file = write_exchange([batch], exchange, context).exchange_file
+        context.counters = counters = TaskCounters()
+        with ExchangeReader([file], KeyRange(0, starts[-1] + width), batch.schema, context) as reader:
             batches = (batch for start in starts for batch in reader.read_batches(KeyRange(start, start + width)))
             needed_bytes = sum(map(len, batches)) * sample.row_bytes
     return round(counters.progress_bytes / max(needed_bytes, 1), 2)

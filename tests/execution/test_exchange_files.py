@@ -21,12 +21,12 @@ from partita.execution.exchange import writer as exchange_writer
 from partita.execution.exchange.format import ROUTING_KEY_FIELD
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.exchange.sorting import divide_key_range, merge_files
-from partita.execution.exchange.writer import WrittenExchange, write_exchange
+from partita.execution.exchange.writer import write_exchange
 from partita.model.errors import IntermediateFileError, LocalDiskError, StorageUnavailableError, UnreadableFileError
 from partita.model.histogram import decode_bucket_sizes
 from partita.model.memory import MemoryBudget
 from partita.model.plan import ALL_KEYS, ROUTING_KEY_COUNT, Exchange, KeyRange
-from partita.model.task import ExchangeFile
+from partita.model.task import ExchangeFile, TaskResult
 from tests.support.tasks import create_context
 
 SCHEMA = pa.schema(
@@ -51,13 +51,13 @@ def generate_rows(seed: int, row_count: int = 6000, hot_fraction: float = 0.3, t
 
 
 def write_rows(rows: pa.Table, context: TaskContext, batch_row_count: int = 500) -> ExchangeFile:
-    file = write_exchange(rows.to_batches(batch_row_count), EXCHANGE, context).file
+    file = write_exchange(rows.to_batches(batch_row_count), EXCHANGE, context).exchange_file
     assert file is not None
     return file
 
 
 def open_reader(files: Sequence[ExchangeFile], key_range: KeyRange, context: TaskContext) -> ExchangeReader:
-    return ExchangeReader(context.job_directory, files, key_range, SCHEMA, 1 << 20, context.counters)
+    return ExchangeReader(files, key_range, SCHEMA, context)
 
 
 def read_rows(files: Sequence[ExchangeFile], key_range: KeyRange, context: TaskContext) -> pa.Table:
@@ -71,11 +71,12 @@ def select_rows(rows: pa.Table, key_range: KeyRange) -> pa.Table:
 
 
 def force_spilling(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(exchange_writer, "divide_memory", lambda _: MemoryBudget(0, 200_000, 0, 100_000, 0))
+    monkeypatch.setattr(TaskContext, "budget", MemoryBudget(0, 200_000, 0, 100_000, 0))
 
 
 @pytest.fixture
-def context(tmp_path: Path) -> TaskContext:
+def context(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> TaskContext:
+    monkeypatch.setattr(TaskContext, "budget", MemoryBudget(0, 1 << 30, 0, 1 << 20, 0))
     return create_context(tmp_path)
 
 
@@ -122,12 +123,12 @@ def test_bytes_depend_on_neither_batch_size_nor_spilling(
     results = [write_exchange(rows.to_batches(size), exchange, context) for size in (77, 6000)]
     force_spilling(monkeypatch)
     results.append(write_exchange(rows.to_batches(50), exchange, context))
-    assert (results[0].file.size_bytes < rows.nbytes * 0.8) == (
+    assert (results[0].exchange_file.size_bytes < rows.nbytes * 0.8) == (
         compression == "zstd" or (compression == "fast" and text_bytes > 512)
     )
     key_range = KeyRange(5, 1 << 31)
-    assert read_rows([results[0].file], key_range, context).equals(select_rows(rows, key_range))
-    assert len({(context.job_directory / result.file.path).read_bytes() for result in results}) == 1
+    assert read_rows([results[0].exchange_file], key_range, context).equals(select_rows(rows, key_range))
+    assert len({(context.job_directory / result.exchange_file.path).read_bytes() for result in results}) == 1
     assert results[0].histogram == results[1].histogram == results[2].histogram
     assert not list(context.spill_directory.iterdir())
 
@@ -139,7 +140,7 @@ def test_checksum_depends_on_rows(context: TaskContext) -> None:
 
 
 def test_no_rows_create_no_file(context: TaskContext) -> None:
-    assert write_exchange([pa.RecordBatch.from_pylist([], SCHEMA)], EXCHANGE, context) == WrittenExchange()
+    assert write_exchange([pa.RecordBatch.from_pylist([], SCHEMA)], EXCHANGE, context) == TaskResult()
     assert not list(context.job_directory.iterdir())
 
 
@@ -248,7 +249,7 @@ def test_cached_indexes_and_concurrent_reads_return_the_same_rows(
     tables = [generate_rows(seed, 5000 if seed % 2 else 50) for seed in range(10)]
     files, cache = [write_rows(rows, context) for rows in tables], exchange_reader.TailCache()
     for keys in (KeyRange(0, 1 << 31), KeyRange(1 << 31, ROUTING_KEY_COUNT)):
-        with ExchangeReader(context.job_directory, files, keys, SCHEMA, 1 << 20, context.counters, cache) as reader:
+        with ExchangeReader(files, keys, SCHEMA, context, cache) as reader:
             actual = pa.Table.from_batches(reader.read_batches(keys))
         assert actual.equals(pa.concat_tables(select_rows(rows, keys) for rows in tables))
     assert context.counters.files_opened == 15
@@ -259,3 +260,15 @@ def test_spill_failure_is_a_local_disk_error(context: TaskContext, monkeypatch: 
     context.spill_directory.rmdir()
     with pytest.raises(LocalDiskError):
         write_rows(generate_rows(9), context)
+
+
+def test_damaged_run_is_a_local_disk_error(context: TaskContext, monkeypatch: pytest.MonkeyPatch) -> None:
+    def generate_batches_and_damage_run():
+        yield from generate_rows(9).to_batches(500)
+        with next(context.spill_directory.iterdir()).open("r+b") as run:
+            run.seek(50_000)
+            run.write(b"damage")
+
+    force_spilling(monkeypatch)
+    with pytest.raises(LocalDiskError, match="checksum"):
+        write_exchange(generate_batches_and_damage_run(), EXCHANGE, context)

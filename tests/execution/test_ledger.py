@@ -207,7 +207,7 @@ def test_value_check_finds_text_in_another_row(jobs, monkeypatch, target, argume
             {},
         ),
         (
-            "execution.sink.partitions._cut_at_directories",
+            "execution.arrow.batches.group_by_first_column",
             "runs.values.to_pylist()",
             "runs.values.to_pylist()[::-1]",
             FILTER,

@@ -8,8 +8,10 @@ import pyarrow as pa
 import pytest
 
 from partita.execution import stage_query
+from partita.execution.context import TaskContext
 from partita.execution.external_sort import sort_batches
 from partita.execution.spill import ValueFile
+from partita.model.memory import MemoryBudget
 from partita.model.plan import ColumnBypass, ExchangeInput
 from partita.model.settings import JobSettings
 from tests.fuzz.scaling import shrink_buffers
@@ -142,7 +144,9 @@ def test_external_sort(row_count: int, key_count: int, tmp_path: Path) -> None:
     rows = [{"key": str(generator.randrange(key_count)).encode(), "id": index} for index in range(row_count)]
     schema = pa.schema({"key": pa.large_binary(), "id": pa.int64()})
     batches = [pa.RecordBatch.from_pylist(rows[start : start + 30], schema) for start in range(0, row_count, 30)]
-    result = [row for batch in sort_batches(batches, 2000, tmp_path) for row in batch.to_pylist()]
+    context = TaskContext(tmp_path, "attempt", 1 << 30, tmp_path)
+    with mock.patch.object(TaskContext, "budget", MemoryBudget(0, 4000, 0, 0, 0)):
+        result = [row for batch in sort_batches(batches, context) for row in batch.to_pylist()]
     assert result == sorted(rows, key=lambda row: row["key"])
     assert not any(tmp_path.iterdir())
 

@@ -10,7 +10,6 @@ import uuid
 from pathlib import Path
 
 from partita.execution.file_writer import DurableFileWriter
-from partita.execution.write_verifier import WriteVerifier
 from tests.support.tasks import create_context
 
 
@@ -28,9 +27,7 @@ def write_content(file):
 
 if __name__ == "__main__":
     path = create_context(Path(sys.argv[1])).job_directory / uuid.uuid4().hex
-    verifier = WriteVerifier(path)
-    with DurableFileWriter(path, verifier.observe_buffer) as output_file:
+    with DurableFileWriter(path) as output_file:
         write_content(output_file)
-        checksum = output_file.finish()
-    verifier.verify_file(output_file.size_bytes, checksum)
+        output_file.finish()
     print(path, end="")

@@ -1,9 +1,9 @@
 """The resources, file names and counters of one task attempt."""
 
-import itertools
-from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
+
+from partita.model.memory import MemoryBudget, divide_memory
 
 
 @dataclass(slots=True)
@@ -50,7 +50,10 @@ class TaskContext:
     """Every result of allocate_file_path, so that the files of a failed attempt can be removed."""
     hot_key_values: dict[int, str] = field(default_factory=dict, init=False)
     """The value of each key in TaskResult.hot_key_rows."""
-    _file_indexes: Iterator[int] = field(default_factory=itertools.count, init=False, repr=False)
+
+    @property
+    def budget(self) -> MemoryBudget:
+        return divide_memory(self.memory_limit_bytes)
 
     @property
     def progress(self) -> float:
@@ -67,6 +70,6 @@ class TaskContext:
         late attempt cannot undo the job's cleanup.
         """
         self.counters.files_created += 1
-        path = f"{self.file_prefix}-{next(self._file_indexes)}{suffix}"
+        path = f"{self.file_prefix}-{len(self.allocated_paths)}{suffix}"
         self.allocated_paths.append(path)
         return path

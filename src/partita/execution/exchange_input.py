@@ -1,8 +1,7 @@
 """An exchange as the input relation of a stage."""
 
 from collections import deque
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import ExitStack
+from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
 
 import pyarrow as pa
@@ -10,7 +9,7 @@ import pyarrow as pa
 from partita.execution.arrow.batches import concatenate_batches, group_batches
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.arrow.fingerprint import Digests, digest_rows, tally_exchange_rows
-from partita.execution.arrow.string_views import VIEW_TYPES, is_text_field
+from partita.execution.arrow.string_views import apply_view_types
 from partita.execution.context import TaskContext
 from partita.execution.exchange.format import ROUTING_KEY_FIELD
 from partita.execution.exchange.reader import ExchangeReader
@@ -21,7 +20,6 @@ from partita.execution.session import Session
 from partita.execution.spill import ValueFile
 from partita.model import thresholds
 from partita.model.ledger import Tally
-from partita.model.memory import divide_memory
 from partita.model.plan import ALL_KEYS, Column, Exchange, ExchangeInput, FetchInput, KeyRange, NarrowQuery
 from partita.model.task import ExchangeFile
 
@@ -32,30 +30,17 @@ def open_exchange(
     key_range: KeyRange,
     session: Session,
     context: TaskContext,
-    stack: ExitStack,
     reader_count: int = 1,
 ) -> ExchangeReader:
     schema = session.get_cursor("stage").get_transport(exchange.columns).schema.insert(0, ROUTING_KEY_FIELD)
-    prefetch_bytes = divide_memory(context.memory_limit_bytes).prefetch_bytes
-    return stack.enter_context(
-        ExchangeReader(
-            context.job_directory,
-            files,
-            key_range,
-            schema,
-            prefetch_bytes,
-            context.counters,
-            session.tail_cache,
-            reader_count,
-        )
-    )
+    return ExchangeReader(files, key_range, schema, context, session.tail_cache, reader_count)
 
 
 def open_input(item: ExchangeInput | FetchInput, pipeline: Pipeline) -> ExchangeReader:
     exchange, files = pipeline.plan.exchanges[item.exchange_index], pipeline.task.exchange_files[item.relation]
     key_range = ALL_KEYS if isinstance(item, ExchangeInput) and item.is_broadcast else pipeline.task.key_range
-    reader_count = len(pipeline.stage.inputs)
-    return open_exchange(exchange, files, key_range, pipeline.session, pipeline.context, pipeline.stack, reader_count)
+    reader = open_exchange(exchange, files, key_range, pipeline.session, pipeline.context, len(pipeline.stage.inputs))
+    return pipeline.stack.enter_context(reader)
 
 
 class ExchangeSlice:
@@ -78,20 +63,11 @@ class ExchangeSlice:
         self.estimated_row_count = reader.estimate_row_count(key_range)
         self.size_bytes = reader.estimate_size(key_range)
         is_narrow = self.size_bytes <= thresholds.NARROW_ROW_BYTES * self.estimated_row_count
-        fields = list(reader.schema)[1:]
-        self._view_fields = {
-            index: field.with_type(VIEW_TYPES[field.type])
-            for index, field in enumerate(fields)
-            if is_text_field(field) and not is_narrow and not value_files
-        }
+        self._view_names = [] if is_narrow or value_files else reader.schema.names
         """String views are combined and selected without a copy of their text."""
-        self._group_bytes = thresholds.NARROW_BLOCK_GROUP_BYTES
-        if not is_narrow:
-            self._group_bytes = (
-                0
-                if value_files or any(pa.types.is_nested(field.type) for field in fields)
-                else thresholds.WIDE_BLOCK_GROUP_BYTES
-            )
+        self._group_bytes = thresholds.NARROW_BLOCK_GROUP_BYTES if is_narrow else thresholds.WIDE_BLOCK_GROUP_BYTES
+        if not is_narrow and (value_files or any(map(pa.types.is_nested, reader.schema.types))):
+            self._group_bytes = 0
         self._should_cache = self.size_bytes <= cache_limit_bytes
         self._cached_batches: list[pa.RecordBatch] | None = None
         self._narrow_result: NarrowResult | None = None
@@ -153,7 +129,7 @@ class ExchangeSlice:
             yield from self._cached_batches
             return
         groups = group_batches(self._reader.read_batches(self._key_range), self._group_bytes)
-        batches: Batches = map(self._combine_batches, groups)
+        batches: Batches = (concatenate_batches(group, self._view_names) for group in groups)
         if should_tally:
             batches = tally_batches(batches, self._record_scan, measure=tally_exchange_rows)
         for column_name, file in self.value_files.items():
@@ -167,11 +143,4 @@ class ExchangeSlice:
             self._cached_batches = cached_batches
 
     def _build_schema(self, cursor: Cursor, columns: tuple[Column, ...]) -> pa.Schema:
-        fields = cursor.get_transport(columns).schema
-        return pa.schema(self._view_fields.get(index, field) for index, field in enumerate(fields))
-
-    def _combine_batches(self, batches: Iterable[pa.RecordBatch]) -> pa.RecordBatch:
-        table = pa.Table.from_batches(batches)
-        for index, field in self._view_fields.items():
-            table = table.set_column(index + 1, field, table[index + 1].cast(field.type))  # After the routing key.
-        return concatenate_batches(table.to_batches())
+        return apply_view_types(cursor.get_transport(columns).schema, self._view_names)

@@ -3,8 +3,6 @@
 When a bad file is skipped, rows in many other files take over the keys that it had won.
 """
 
-from contextlib import ExitStack
-
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
@@ -15,7 +13,6 @@ from partita.execution.exchange_input import open_exchange
 from partita.execution.session import Session
 from partita.model.errors import IntermediateFileError, UnreadableFileError
 from partita.model.ledger import STEP_METRICS_TYPE
-from partita.model.memory import divide_memory
 from partita.model.plan import FetchInput, Plan
 from partita.model.task import ExchangeFile, QueryTask, SupersededResult, TaskResult
 
@@ -28,11 +25,10 @@ def find_written_positions(task: QueryTask, plan: Plan, session: Session, contex
         return None
     (fetch,) = plan.stages[task.stage_index].inputs
     assert isinstance(fetch, FetchInput)
-    max_bytes = divide_memory(context.memory_limit_bytes).sort_bytes // _COPY_COUNT
+    max_bytes = context.budget.sort_bytes // _COPY_COUNT
 
     def read_rows(files: tuple[ExchangeFile, ...]) -> pa.RecordBatch | None:
-        with ExitStack() as stack:
-            reader = open_exchange(plan.exchanges[fetch.exchange_index], files, task.key_range, session, context, stack)
+        with open_exchange(plan.exchanges[fetch.exchange_index], files, task.key_range, session, context) as reader:
             if reader.estimate_size(task.key_range) > max_bytes:
                 return None
             batches = [rows.gather_rows(0, len(rows)) for rows in merge_files(reader, max_bytes)]

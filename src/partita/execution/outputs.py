@@ -56,15 +56,10 @@ def _write_exchange_output(batches: Batches, exchange: Exchange, pipeline: Pipel
     )
     report = pipeline.ledger.add_result
     batches = files.count_rows(batches, report) if files else tally_batches(batches, report, measure=tally_row_groups)
-    written = write_exchange(batches, exchange, pipeline.context, hot_keys)
-    hot_key_rows = hot_keys.get_row_counts(written.row_count)
-    pipeline.context.hot_key_values.update(
-        {key: value for key, value in hot_keys.values.items() if key in hot_key_rows}
-    )
-    tallies = files.get_tallies() if files else {}
-    return TaskResult(
-        exchange_file=written.file, histogram=written.histogram, file_tallies=tallies, hot_key_rows=hot_key_rows or None
-    )
+    result = write_exchange(batches, exchange, pipeline.context, hot_keys)
+    hot_key_rows = hot_keys.get_row_counts(result.exchange_file.row_count if result.exchange_file else 0)
+    pipeline.context.hot_key_values.update(item for item in hot_keys.values.items() if item[0] in hot_key_rows)
+    return replace(result, file_tallies=files.get_tallies() if files else {}, hot_key_rows=hot_key_rows or None)
 
 
 def close_ledger(result: TaskResult, pipeline: Pipeline, write_seconds: float) -> TaskResult:

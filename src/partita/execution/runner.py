@@ -24,7 +24,6 @@ from partita.execution.sink.compaction import compact_files
 from partita.execution.stage_query import StageQuery
 from partita.execution.table.file_updates import update_table_files
 from partita.model.errors import IntegrityError, PermanentTaskError
-from partita.model.memory import divide_memory
 from partita.model.plan import FetchInput, Plan, ScanInput, TableUpdate
 from partita.model.task import (
     CompactionTask,
@@ -111,12 +110,12 @@ def _run_merge_task(task: MergeTask, plan: Plan, context: TaskContext) -> TaskRe
     exchange = get_written_exchange(plan, task.exchange_index, task)
     with ExitStack() as stack:
         session = stack.enter_context(open_session(plan, context))
-        reader = open_exchange(exchange, task.exchange_files, task.key_range, session, context, stack)
+        reader = stack.enter_context(open_exchange(exchange, task.exchange_files, task.key_range, session, context))
         total_bytes = reader.estimate_size(task.key_range)
         context.counters.expected_progress_bytes = 2 * total_bytes
-        sorted_rows = merge_files(reader, divide_memory(context.memory_limit_bytes).sort_bytes)
+        sorted_rows = merge_files(reader, context.budget.sort_bytes)
         written = write_sorted_rows(sorted_rows, total_bytes, exchange, context)
-    return TaskResult(exchange_file=written.file)
+    return TaskResult(exchange_file=written.exchange_file)
 
 
 def _verify_input_files(task: Task, plan: Plan, context: TaskContext) -> None:

@@ -19,7 +19,6 @@ from partita.execution.arrow.cursor import Cursor
 from partita.execution.context import TaskContext
 from partita.execution.exchange.reader import TailCache
 from partita.ir.quoting import quote_string
-from partita.model.memory import divide_memory
 from partita.model.plan import Plan
 
 CursorRole = Literal["stage", "narrow", "check", "positions", "scan", "exchange", "sink"]
@@ -66,7 +65,7 @@ class Session:
         return self._cursors[role, index]
 
     def begin_task(self, context: TaskContext) -> None:
-        limit_bytes = divide_memory(context.memory_limit_bytes).duckdb_bytes
+        limit_bytes = context.budget.duckdb_bytes
         if limit_bytes != self._memory_limit_bytes:
             self._database.execute(f"SET memory_limit = '{limit_bytes} bytes'")
             self._memory_limit_bytes = limit_bytes

@@ -7,15 +7,16 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pyarrow as pa
+import xxhash
 
-from partita.model.errors import IntermediateFileError, LocalDiskError, UnreadableFileError
+from partita.model.errors import LocalDiskError
 
 
 @contextmanager
-def translate_spill_errors(spill_directory: Path) -> Iterator[None]:
+def _translate_errors(spill_directory: Path) -> Iterator[None]:
     try:
         yield
-    except (OSError, IntermediateFileError, UnreadableFileError) as error:
+    except OSError as error:
         raise LocalDiskError(f"cannot spill to {spill_directory}: {error}") from error
 
 
@@ -24,20 +25,23 @@ class SpillFile:
 
     def __init__(self, batches: Iterable[pa.RecordBatch], spill_directory: Path) -> None:
         self._directory = spill_directory
-        with translate_spill_errors(spill_directory):
-            self._file = tempfile.NamedTemporaryFile(dir=spill_directory, suffix=".arrows")  # noqa: SIM115
+        with _translate_errors(spill_directory):
+            self._file = tempfile.NamedTemporaryFile(dir=spill_directory)  # noqa: SIM115
+        self._messages: list[tuple[pa.Schema, int, int]] = []
+        """The schema, size and checksum of each batch."""
         # An error of the iterator is not one of the local disk.
         for batch in batches:
-            with translate_spill_errors(spill_directory):
-                if not self._file.tell():
-                    self._file.write(batch.schema.serialize())
-                self._file.write(batch.serialize())
+            with _translate_errors(spill_directory):
+                self._file.write(message := batch.serialize())
                 self._file.flush()
+            self._messages.append((batch.schema, len(message), xxhash.xxh3_64_intdigest(message)))
 
     def read_batches(self) -> Iterator[pa.RecordBatch]:
-        if self._file.tell():
-            with translate_spill_errors(self._directory), pa.OSFile(self._file.name) as source:
-                yield from pa.ipc.open_stream(source)
+        with _translate_errors(self._directory), pa.OSFile(self._file.name) as source:
+            for schema, size_bytes, checksum in self._messages:
+                if xxhash.xxh3_64_intdigest(message := source.read_buffer(size_bytes)) != checksum:
+                    raise OSError("a spilled batch does not match its checksum")
+                yield pa.ipc.read_record_batch(message, schema)
 
 
 class ValueFile:
@@ -45,7 +49,7 @@ class ValueFile:
 
     def __init__(self, spill_directory: Path) -> None:
         self._directory = spill_directory
-        with translate_spill_errors(spill_directory):
+        with _translate_errors(spill_directory):
             self._file = tempfile.TemporaryFile(dir=spill_directory)  # noqa: SIM115
         self._size_bytes = 0
 
@@ -54,7 +58,7 @@ class ValueFile:
         offset = 0
         for batch in batches:
             references: list[bytes | None] = []
-            with translate_spill_errors(self._directory):
+            with _translate_errors(self._directory):
                 for value in batch[column_name].view(pa.large_binary()).to_pylist():
                     references.append(None if value is None else b"%d %d" % (offset, len(value)))
                     if value and offset == self._size_bytes:  # Otherwise an earlier scan has written it.
@@ -66,7 +70,7 @@ class ValueFile:
 
     def load_values(self, batch: pa.RecordBatch, column_index: int) -> pa.RecordBatch:
         """Replaces the references in one column by their values."""
-        with translate_spill_errors(self._directory):
+        with _translate_errors(self._directory):
             values = [reference and self._read_value(reference) for reference in batch.column(column_index).to_pylist()]
         return _replace_column(batch, column_index, values)
 

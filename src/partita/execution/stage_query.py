@@ -27,7 +27,6 @@ from partita.execution.spill import ValueFile, load_values
 from partita.execution.value_check import check_sample, hash_batches, hash_query
 from partita.model import thresholds
 from partita.model.ledger import Tally
-from partita.model.memory import divide_memory
 from partita.model.plan import (
     ALL_KEYS,
     Column,
@@ -56,7 +55,7 @@ class StageQuery:
         self._is_bypass = isinstance(self._stage.strategy, ColumnBypass)
         self._cursor = pipeline.session.get_cursor("stage")
         self._context = context
-        self._budget = divide_memory(context.memory_limit_bytes)
+        self._budget = context.budget
         self._readers: dict[ExchangeInput, ExchangeReader] = {}
         self._sources: list[SourceRelation] = []
         self.seconds = 0.0
@@ -190,7 +189,7 @@ class StageQuery:
                 yield from batches
         else:
             rows = self._run_query(self._stage.strategy.unsorted_sql, _SORT_KEY)
-            for batch in sort_batches(rows, self._budget.sort_bytes, self._context.spill_directory):
+            for batch in sort_batches(rows, self._context):
                 self._context.counters.progress_bytes += batch.nbytes
                 yield batch.remove_column(0)
 

@@ -29,6 +29,7 @@ class WriteVerifier:
         self._block_checksums = BlockChecksums() if self._is_remote and has_moosefs_client() else None
 
     def observe_buffer(self, data: memoryview) -> None:
+        """Receives the file's content in order, in full buffers and a final remainder."""
         if self._block_checksums:
             self._block_checksums.update(data)
 

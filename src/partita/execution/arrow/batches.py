@@ -1,13 +1,16 @@
 """Groups small Arrow batches, because each call into PyArrow or DuckDB has a fixed cost."""
 
+import itertools
 from collections import deque
-from collections.abc import Iterable, Iterator, MutableSequence, Sized
-from typing import TypeVar
+from collections.abc import Collection, Iterable, Iterator, MutableSequence, Sized
+from operator import itemgetter
+from typing import Any, TypeVar
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
-from partita.execution.arrow.string_views import get_view_lengths, is_view_type
+from partita.execution.arrow.string_views import apply_view_types, get_view_lengths, is_view_type
 
 _Part = TypeVar("_Part", bound=Sized)
 
@@ -33,11 +36,27 @@ def group_batches(batches: Iterable[pa.RecordBatch], group_bytes: int) -> Iterat
         yield group
 
 
-def concatenate_batches(batches: MutableSequence[pa.RecordBatch]) -> pa.RecordBatch:
-    """Empties batches, to release their memory. Does not copy a single batch."""
+def concatenate_batches(batches: MutableSequence[pa.RecordBatch], view_names: Collection[str] = ()) -> pa.RecordBatch:
+    """Empties batches, to release their memory. Copies neither a single batch nor the text columns in view_names."""
+    if view_names:
+        table = pa.Table.from_batches(batches)
+        batches.clear()
+        batches = table.cast(apply_view_types(table.schema, view_names)).to_batches()
     result = pa.concat_batches(batches) if len(batches) > 1 else batches[0]
     batches.clear()
     return result
+
+
+def group_by_first_column(batches: Iterable[pa.RecordBatch]) -> Iterator[tuple[Any, Iterator[pa.RecordBatch]]]:
+    """Like itertools.groupby, yields each run of equal values with its rows."""
+
+    def cut_batch(batch: pa.RecordBatch) -> Iterator[tuple[Any, pa.RecordBatch]]:
+        runs = pc.run_end_encode(batch.column(0))
+        pieces = (batch[start:end] for start, end in itertools.pairwise([0, *runs.run_ends.to_pylist()]))
+        return zip(runs.values.to_pylist(), pieces, strict=True)
+
+    for value, pieces in itertools.groupby(itertools.chain.from_iterable(map(cut_batch, batches)), itemgetter(0)):
+        yield value, map(itemgetter(1), pieces)
 
 
 def distribute_indexes(parts: Iterable[_Part], row_indexes: np.ndarray) -> Iterator[tuple[_Part, np.ndarray]]:

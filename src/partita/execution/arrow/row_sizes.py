@@ -1,6 +1,8 @@
 """Measures the decoded size of each row of an Arrow batch from its offsets, without reading values."""
 
 import itertools
+import sys
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 import pyarrow as pa
@@ -26,6 +28,29 @@ def cut_by_size(sizes: Sizes, size_bytes: int) -> list[slice]:
     slice_indexes = (np.cumsum(sizes) - sizes) // max(size_bytes, 1)
     boundaries = [0, *(np.flatnonzero(np.diff(slice_indexes)) + 1).tolist(), len(sizes)]
     return list(itertools.starmap(slice, itertools.pairwise(boundaries)))
+
+
+def cut_batches(
+    batches: Iterable[pa.RecordBatch], size_bytes: int, row_limit: int = sys.maxsize
+) -> Iterator[list[pa.RecordBatch]]:
+    """A group ends at row_limit, or with the row that takes it to size_bytes, whatever the boundaries of batches."""
+    pending: list[pa.RecordBatch] = []
+    row_count = byte_count = 0
+    for batch in batches:
+        offsets = np.concatenate([[0], np.cumsum(compute_row_sizes(batch))])
+        start = 0
+        while start < len(batch):
+            end = int(offsets.searchsorted(offsets[start] + size_bytes - byte_count))
+            end = min(end, start + row_limit - row_count, len(batch))
+            pending.append(batch[start:end])
+            row_count += end - start
+            byte_count += offsets[end] - offsets[start]
+            start = end
+            if row_count >= row_limit or byte_count >= size_bytes:
+                yield pending
+                pending, row_count, byte_count = [], 0, 0
+    if pending:
+        yield pending
 
 
 def _sum_value_sizes(arrays: list[pa.Array], row_count: int) -> Sizes:

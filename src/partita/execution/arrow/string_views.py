@@ -50,7 +50,7 @@ def take_views(array: pa.Array, indexes: np.ndarray, is_valid: np.ndarray | None
     """is_valid, for an array without NULLs, tells which results keep their value."""
     views = get_views(array).take(indexes, axis=0)
     if array.null_count:
-        is_valid = array.is_valid().to_numpy(zero_copy_only=False)[indexes]
+        is_valid = array.is_valid().take(indexes).to_numpy(zero_copy_only=False)
     validity = None
     if is_valid is not None:
         views[~is_valid] = 0

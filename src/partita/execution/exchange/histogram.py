@@ -6,17 +6,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from partita.model.histogram import encode_histogram
-from partita.model.plan import ROUTING_KEY_COUNT
 from partita.model.task import KeyHistogram
 
 _HOT_KEY_SHARE = 1 / 512
 _MAX_HOT_KEY_COUNT = 16
-
-
-def compute_bucket_indexes(
-    keys: NDArray[np.uint32], bucket_count: int, key_count: int = ROUTING_KEY_COUNT
-) -> NDArray[np.int64]:
-    return np.minimum(keys.astype(np.int64) * bucket_count // key_count, bucket_count - 1)
 
 
 class HistogramBuilder:
@@ -32,11 +25,8 @@ class HistogramBuilder:
         starts = np.concatenate(([0], np.flatnonzero(keys[1:] != keys[:-1]) + 1))
         distinct_keys = keys[starts]
         key_sizes = np.add.reduceat(row_sizes, starts)
-        np.add.at(
-            self._bucket_sizes,
-            compute_bucket_indexes(distinct_keys, len(self._bucket_sizes), self._key_count),
-            key_sizes,
-        )
+        bucket_indexes = distinct_keys.astype(np.int64) * len(self._bucket_sizes) // self._key_count
+        np.add.at(self._bucket_sizes, bucket_indexes.clip(max=len(self._bucket_sizes) - 1), key_sizes)
         # The first and last key may continue in the neighbouring calls, so their totals are not known yet.
         is_candidate = (key_sizes >= self._hot_key_bytes) & (key_sizes > row_sizes[starts])
         is_candidate[[0, -1]] = True

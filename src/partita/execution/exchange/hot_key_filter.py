@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from partita.duckdb_adapter.profile import read_probes
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.arrow.fingerprint import digest_rows, tally_digests
-from partita.execution.arrow.row_sizes import compute_row_sizes
+from partita.execution.arrow.row_sizes import cut_batches
 from partita.execution.exchange.retained_rows import FileRowCounter
 from partita.execution.ledger import Ledger, check_equal
 from partita.ir.quoting import quote_identifier
@@ -45,7 +45,7 @@ def filter_hot_keys(
         yield from batches
         return
     columns = tuple(column for column in exchange.columns if column.name in hot_key_filter.column_names)
-    for segment in _cut_segments(batches):
+    for segment in cut_batches(batches, thresholds.HOT_KEY_SEGMENT_BYTES):
         keys = np.concatenate([batch.column(hot_key_filter.hash_column_name or 0).to_numpy() for batch in segment])
         hot_keys = _find_hot_keys(keys, hot_key_filter.row_count)
         if not len(hot_keys):
@@ -66,23 +66,6 @@ def filter_hot_keys(
         batch_ends = np.cumsum([batch.num_rows for batch in segment])
         for batch, batch_mask in zip(segment, np.split(is_kept, batch_ends[:-1]), strict=True):
             yield from _keep_rows(batch, batch_mask)
-
-
-def _cut_segments(batches: Iterable[pa.RecordBatch]) -> Iterator[list[pa.RecordBatch]]:
-    """A segment ends with the row that takes it to thresholds.HOT_KEY_SEGMENT_BYTES."""
-    segment: list[pa.RecordBatch] = []
-    segment_end = thresholds.HOT_KEY_SEGMENT_BYTES
-    for batch in filter(len, batches):
-        row_ends = np.cumsum(compute_row_sizes(batch))
-        start = 0
-        while (end := int(np.searchsorted(row_ends, segment_end)) + 1) <= batch.num_rows:
-            yield [*segment, batch.slice(start, end - start)]
-            segment, start, segment_end = [], end, int(row_ends[end - 1]) + thresholds.HOT_KEY_SEGMENT_BYTES
-        if start < batch.num_rows:
-            segment.append(batch.slice(start))
-        segment_end -= int(row_ends[-1])
-    if segment:
-        yield segment
 
 
 def _find_hot_keys(keys: NDArray[np.uint32], kept_row_count: int) -> NDArray[np.uint32]:

@@ -5,7 +5,7 @@ from collections import Counter
 import numpy as np
 import pyarrow as pa
 
-from partita.execution.exchange.sorting import SortedRows
+from partita.execution.external_sort import SortedRows
 from partita.model.plan import Exchange
 from partita.model.status import MAX_HOT_KEY_COUNT, MIN_HOT_KEY_SHARE
 
@@ -25,11 +25,12 @@ class HotKeyCounter:
         """A frequent key occurs twice among evenly spaced sorted keys, so the cost does not depend on len(rows)."""
         if not self._key_names:
             return
-        sample = rows.keys[:: max(_MIN_ROW_COUNT, int(len(rows) * MIN_HOT_KEY_SHARE)) // 2]
+        keys = rows.routing_keys
+        sample = keys[:: max(_MIN_ROW_COUNT, int(len(rows) * MIN_HOT_KEY_SHARE)) // 2]
         reduced_keys = [key for key, _ in self.dropped_row_counts.most_common(MAX_HOT_KEY_COUNT)]
         # The first key may continue from the previous call.
         for key in {*sample[1:][sample[1:] == sample[:-1]].tolist(), *reduced_keys, *self.values.keys() & {sample[0]}}:
-            start, end = rows.keys.searchsorted(np.uint32(key)), rows.keys.searchsorted(np.uint32(key), "right")
+            start, end = keys.searchsorted(np.uint32(key)), keys.searchsorted(np.uint32(key), "right")
             if start < end:
                 self._written_row_counts[int(key)] += int(end - start)
                 if key not in self.values:

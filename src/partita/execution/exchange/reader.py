@@ -7,13 +7,12 @@ from collections import deque
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any, Self
 
 import numpy as np
 import pyarrow as pa
 
-from partita.execution.context import TaskCounters
+from partita.execution.context import TaskContext
 from partita.execution.exchange.file_reader import ExchangeFileReader, FileTail, select_blocks
 from partita.execution.exchange.format import INDEX_ENTRY, BlockIndex
 from partita.execution.exchange.retained_rows import MapCache
@@ -61,12 +60,10 @@ class ExchangeReader:
 
     def __init__(
         self,
-        directory: Path,
         files: Sequence[ExchangeFile],
         key_range: KeyRange,
         schema: pa.Schema,
-        prefetch_bytes: int,
-        counters: TaskCounters,
+        context: TaskContext,
         cache: TailCache | None = None,
         reader_count: int = 1,
     ) -> None:
@@ -76,10 +73,10 @@ class ExchangeReader:
         """
         self.key_range = key_range
         self.schema = schema
-        self._directory = directory
+        self._directory = context.job_directory
         self._directory_descriptor: int | None = None
-        self._prefetch_bytes = prefetch_bytes
-        self._counters = counters
+        self._prefetch_bytes = context.budget.prefetch_bytes
+        self._counters = context.counters
         self._cache = cache or TailCache()
         files = [
             file for file in files if file.key_range.start < key_range.end and key_range.start < file.key_range.end

@@ -1,10 +1,6 @@
 """Writes a task's rows as one exchange file, through sorted runs on local disk if they exceed the memory budget."""
 
-import time
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack
-from dataclasses import dataclass
-from pathlib import Path
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 import pyarrow as pa
@@ -16,104 +12,65 @@ from partita.execution.context import TaskContext, TaskCounters
 from partita.execution.exchange.format import compute_checksum, encode_block, encode_index
 from partita.execution.exchange.histogram import HistogramBuilder
 from partita.execution.exchange.hot_key_report import HotKeyCounter
-from partita.execution.exchange.reader import ExchangeReader
-from partita.execution.exchange.sorting import SortedRows, merge_files
+from partita.execution.external_sort import SortedRows, sort_rows
 from partita.execution.file_writer import DurableFileWriter
-from partita.execution.spill import translate_spill_errors
-from partita.execution.write_verifier import WriteVerifier
 from partita.model import thresholds
-from partita.model.memory import divide_memory
-from partita.model.plan import ALL_KEYS, Compression, Exchange, KeyRange
-from partita.model.task import ExchangeFile, KeyHistogram
+from partita.model.plan import Compression, Exchange, KeyRange
+from partita.model.task import ExchangeFile, TaskResult
 
 _BLOCKS_PER_READER = 4
 _READER_COUNTS = (16, 128)
 """The bounds on the assumed readers of a file. The scheduler merges files rather than let many more tasks read them."""
 _MIN_SERVER_RESTART_SECONDS = 0.25
 """A file that was written and fsynced in less time cannot have been damaged by a restart of its servers."""
-_SORT_BYTES_PER_ROW = 48
-"""The keys, permutation and row sizes that sorting and cutting blocks hold beside a row."""
-
-
-@dataclass(frozen=True, slots=True)
-class WrittenExchange:
-    """Both fields are None if there were no rows."""
-
-    file: ExchangeFile | None = None
-    histogram: KeyHistogram | None = None
-
-    @property
-    def row_count(self) -> int:
-        return self.file.row_count if self.file else 0
 
 
 def write_exchange(
     batches: Iterable[pa.RecordBatch], exchange: Exchange, context: TaskContext, hot_keys: HotKeyCounter | None = None
-) -> WrittenExchange:
+) -> TaskResult:
     """Sorts and stores batches whose first column is the routing key.
 
     The file's bytes depend only on the sequence of rows, not on the batch boundaries or the memory limit.
     """
-    budget = divide_memory(context.memory_limit_bytes)
-    with ExitStack() as stack:
-        runs = _SortedRuns(context.spill_directory, stack)
-        buffered: list[pa.RecordBatch] = []
-        buffered_bytes = total_bytes = 0
-        for batch in filter(len, batches):
-            if batch.column(0).null_count:
-                raise AssertionError("the plan's routing key is NULL")
-            batch_bytes = int(compute_row_sizes(batch).sum())
-            required_bytes = batch_bytes + batch.num_rows * _SORT_BYTES_PER_ROW
-            if buffered and buffered_bytes + required_bytes > budget.sort_bytes:
-                runs.write_run(SortedRows(buffered))
-                release_freed_memory(context.memory_limit_bytes)
-                buffered_bytes = 0
-            buffered.append(batch)
-            buffered_bytes += required_bytes
-            total_bytes += batch_bytes
-            context.counters.progress_bytes += batch_bytes
-        if not buffered:
-            return WrittenExchange()
-        if not runs.files:
-            return write_sorted_rows([SortedRows(buffered)], total_bytes, exchange, context, hot_keys)
-        runs.write_run(SortedRows(buffered))
-        sorted_rows = runs.merge_runs(batch.schema, budget.sort_bytes // 2, budget.prefetch_bytes)
-        return write_sorted_rows(sorted_rows, total_bytes, exchange, context, hot_keys)
+    batch_sizes = []
+
+    def count_bytes(batch: pa.RecordBatch) -> int:
+        if batch.column(0).null_count:
+            raise AssertionError("the plan's routing key is NULL")
+        batch_sizes.append(int(compute_row_sizes(batch).sum()))
+        context.counters.progress_bytes += batch_sizes[-1]
+        return batch_sizes[-1]
+
+    sorted_rows = sort_rows(batches, context, count_bytes)
+    return write_sorted_rows(sorted_rows, sum(batch_sizes), exchange, context, hot_keys)
 
 
 def write_sorted_rows(
-    sorted_rows: Iterable[SortedRows],
+    sorted_rows: Iterator[SortedRows],
     total_bytes: int,
     exchange: Exchange,
     context: TaskContext,
     hot_keys: HotKeyCounter | None = None,
-) -> WrittenExchange:
+) -> TaskResult:
     """Stores rows that arrive in routing key order. total_bytes, their decoded size, may be an estimate."""
-    with ExitStack() as stack:
-        histogram = HistogramBuilder(exchange.bucket_count, total_bytes, exchange.key_count)
-        blocks = None
-        for rows in sorted_rows:
-            if blocks is None:
-                path = context.allocate_file_path(".exchange")
-                verifier, opened_at = WriteVerifier(context.job_directory / path), time.monotonic()
-                output = stack.enter_context(DurableFileWriter(context.job_directory / path, verifier.observe_buffer))
-                blocks = _BlockWriter(
-                    output.write, _choose_block_size(total_bytes, exchange), exchange.compression, context.counters
-                )
+    if (rows := next(sorted_rows, None)) is None:
+        return TaskResult()
+    histogram = HistogramBuilder(exchange.bucket_count, total_bytes, exchange.key_count)
+    path = context.allocate_file_path(".exchange")
+    with DurableFileWriter(context.job_directory / path) as output:
+        blocks = _BlockWriter(output, _choose_block_size(total_bytes, exchange), exchange.compression, context.counters)
+        while rows is not None:
             blocks.add_rows(rows)
-            histogram.add_rows(rows.keys, rows.row_sizes)
+            histogram.add_rows(rows.routing_keys, rows.row_sizes)
             if hot_keys is not None:
                 hot_keys.add_rows(rows)
             del rows  # Released before the iterator sorts the next rows.
             release_freed_memory(context.memory_limit_bytes)
-        if blocks is None:
-            return WrittenExchange()
+            rows = next(sorted_rows, None)
         file = blocks.finish(path)
-        checksum = output.finish()
-    if time.monotonic() - opened_at >= _MIN_SERVER_RESTART_SECONDS:
-        verifier.verify_file(file.size_bytes, checksum)
+        output.finish(_MIN_SERVER_RESTART_SECONDS)
     context.counters.shuffle_write_bytes += file.size_bytes
-    return WrittenExchange(file, histogram.build_histogram())
+    return TaskResult(exchange_file=file, histogram=histogram.build_histogram())
 
 
 def _choose_block_size(total_bytes: int, exchange: Exchange) -> int:
@@ -130,9 +87,9 @@ class _BlockWriter:
     """Cuts sorted rows into blocks. A row belongs to the block in which its first byte falls."""
 
     def __init__(
-        self, write: Callable[[bytes], object], block_bytes: int, compression: Compression, counters: TaskCounters
+        self, file: DurableFileWriter, block_bytes: int, compression: Compression, counters: TaskCounters
     ) -> None:
-        self._write = write
+        self._file = file
         self._block_bytes = block_bytes
         self._compression = compression
         self._counters = counters
@@ -140,7 +97,6 @@ class _BlockWriter:
         self._open_block: list[pa.RecordBatch] = []
         self._open_block_number = 0
         self._decoded_bytes = 0
-        self._stored_bytes = 0
 
     def add_rows(self, rows: SortedRows) -> None:
         sizes = rows.row_sizes
@@ -158,10 +114,10 @@ class _BlockWriter:
     def finish(self, path: str) -> ExchangeFile:
         self._flush_block()
         index = encode_index(self._entries)
-        self._write(index)
+        self._file.write(index)
         return ExchangeFile(
             path=path,
-            size_bytes=self._stored_bytes + len(index),
+            size_bytes=self._file.size_bytes,
             checksum=compute_checksum(index),
             row_count=sum(entry[2] for entry in self._entries),
             key_range=KeyRange(int(self._entries[0][0]), int(self._entries[-1][1]) + 1),
@@ -169,32 +125,7 @@ class _BlockWriter:
 
     def _flush_block(self) -> None:
         pieces, self._open_block = self._open_block, []
-        stored, entry = encode_block(concatenate_batches(pieces), self._compression, self._stored_bytes)
-        self._write(stored)
+        stored, entry = encode_block(concatenate_batches(pieces), self._compression, self._file.size_bytes)
+        self._file.write(stored)
         self._entries.append(entry)
-        padding = bytes(-stored.size % 8)  # Keeps the buffers of an uncompressed block aligned.
-        if padding:
-            self._write(padding)
-        self._stored_bytes += stored.size + len(padding)
-
-
-class _SortedRuns:
-    """Exchange files in the local spill directory, which the stack deletes."""
-
-    def __init__(self, spill_directory: Path, stack: ExitStack) -> None:
-        self._spill_directory = spill_directory
-        self._stack = stack
-        self.files: list[ExchangeFile] = []
-
-    def write_run(self, rows: SortedRows) -> None:
-        path = self._spill_directory / f"{len(self.files)}.run"
-        self._stack.callback(path.unlink, missing_ok=True)
-        with translate_spill_errors(self._spill_directory), path.open("wb") as file:
-            blocks = _BlockWriter(file.write, thresholds.MAX_EXCHANGE_BLOCK_BYTES, "none", TaskCounters())
-            blocks.add_rows(rows)
-            self.files.append(blocks.finish(path.name))
-
-    def merge_runs(self, schema: pa.Schema, sort_bytes: int, prefetch_bytes: int) -> Iterator[SortedRows]:
-        reader = ExchangeReader(self._spill_directory, self.files, ALL_KEYS, schema, prefetch_bytes, TaskCounters())
-        with translate_spill_errors(self._spill_directory), reader:
-            yield from merge_files(reader, sort_bytes)
+        self._file.write(bytes(-stored.size % 8))  # Keeps the buffers of an uncompressed block aligned.

@@ -36,7 +36,6 @@ from partita.execution.scan.parquet_file import ParquetFile
 from partita.execution.scan.row_request import RowGroup, RowRequest
 from partita.execution.session import Session
 from partita.model import thresholds
-from partita.model.memory import divide_memory
 from partita.model.plan import Column, Source
 from partita.model.task import FileSplit
 
@@ -67,11 +66,7 @@ class Decoder:
         self._types = {field.name: field.type for field in apply_view_types(transport.schema, view_names)}
         # Small batches decode fastest, and large ones make all later steps cheap. Views join without a copy.
         has_views = list(self._types.values()) != transport.schema.types
-        self.batch_bytes = (
-            divide_memory(context.memory_limit_bytes).prefetch_bytes // 2
-            if has_views
-            else thresholds.DECODED_BATCH_BYTES
-        )
+        self.batch_bytes = context.budget.prefetch_bytes // 2 if has_views else thresholds.DECODED_BATCH_BYTES
         self._max_batch_bytes = self.batch_bytes * 3 // 2
         self._has_honoured_options = source.options.keys() <= _PYARROW_OPTIONS
         self._pyarrow_fields = {

@@ -16,7 +16,6 @@ from partita.execution.scan.row_request import RowGroup
 from partita.execution.value_check import check_sample, hash_batches, hash_query
 from partita.model import thresholds
 from partita.model.ledger import Tally
-from partita.model.memory import divide_memory
 from partita.model.plan import POSITION_COLUMN, Column, Source
 from partita.model.task import FileSplit
 from partita.sources.hive import get_hive_path
@@ -35,7 +34,7 @@ def check_decoded_rows(
     pipeline: Pipeline,
 ) -> Batches:
     """Yields batches. columns are their position column, and then the decoded ones."""
-    cursor, budget = pipeline.session.get_cursor("check"), divide_memory(pipeline.context.memory_limit_bytes)
+    cursor, budget = pipeline.session.get_cursor("check"), pipeline.context.budget
     fetched_count = counts.total if (counts := pipeline.task.exchange_row_counts) else source.estimated_row_count
     is_large = source.estimated_bytes > thresholds.SPARSE_VALUE_CHECK_BYTES
     is_sparse = is_large and fetched_count < _SPARSE_SHARE * source.estimated_row_count

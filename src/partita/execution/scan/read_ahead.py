@@ -14,7 +14,6 @@ import pyarrow as pa
 from partita.execution.context import TaskContext
 from partita.execution.direct_io import allocate_pages
 from partita.model import thresholds
-from partita.model.memory import divide_memory
 
 _MIN_BLOCK_WEIGHT = 256 << 10
 """A smaller block counts as this many bytes, which limits the number of requests."""
@@ -52,7 +51,7 @@ class ReadAhead:
 
     def __init__(self, context: TaskContext) -> None:
         self._context = context
-        self._capacity_bytes = divide_memory(context.memory_limit_bytes).prefetch_bytes
+        self._capacity_bytes = context.budget.prefetch_bytes
         self._schedule: list[_Block] = []
         self._blocks_by_file: dict[RandomAccessFile, list[_Block]] = defaultdict(list)
         self._requests: dict[_Block, Future[pa.Buffer]] = {}

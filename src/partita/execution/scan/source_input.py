@@ -33,7 +33,6 @@ from partita.execution.value_check import check_sample
 from partita.ir.quoting import quote_identifier
 from partita.model import thresholds
 from partita.model.ledger import Tally
-from partita.model.memory import divide_memory
 from partita.model.plan import (
     ALL_KEYS,
     POSITION_COLUMN,
@@ -75,7 +74,7 @@ class SourceRelation:
         self._filter_tallies: list[Tally] = []
         self._session = session
         self._context = context
-        self._budget = divide_memory(context.memory_limit_bytes)
+        self._budget = context.budget
         source_columns = {column.name: column for column in self._source.columns}
         self._stored_columns = tuple(source_columns[n] for n in stage_input.column_names if n in source_columns)
         leading_columns: tuple[Column, ...] = (_POSITION,)

@@ -1,7 +1,5 @@
 """Spares a fetch of few rows the opens of the files that have none of them."""
 
-from contextlib import ExitStack
-
 import numpy as np
 from msgspec.structs import replace
 
@@ -19,8 +17,8 @@ def remove_unread_files(task: QueryTask, plan: Plan, session: Session, context: 
             exchange, files = plan.exchanges[fetch.exchange_index], task.exchange_files[fetch.relation]
         case _:
             return task
-    with ExitStack() as stack:
-        batches = open_exchange(exchange, files, task.key_range, session, context, stack).read_batches(task.key_range)
+    with open_exchange(exchange, files, task.key_range, session, context) as reader:
+        batches = reader.read_batches(task.key_range)
         keys = {key for batch in batches for key in np.unique(batch.column(0).to_numpy()).tolist()}
     splits = tuple(
         split

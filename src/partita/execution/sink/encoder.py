@@ -9,13 +9,12 @@ import uuid
 from collections.abc import Iterator
 from functools import partial
 
-import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from partita.execution.arrow.cursor import Cursor
-from partita.execution.arrow.row_sizes import compute_array_size, compute_row_sizes
+from partita.execution.arrow.row_sizes import compute_array_size, cut_batches
 from partita.execution.arrow.string_views import is_text_field
 from partita.execution.context import TaskContext
 from partita.execution.parquet.assembly import CODEC_IDS, ChunkWriter, FileAssembler, split_file
@@ -24,7 +23,6 @@ from partita.execution.parquet.text_writer import write_text_chunk
 from partita.execution.parquet.types import can_pyarrow_write, convert_array, count_leaves, get_parquet_type
 from partita.ir.quoting import quote_string
 from partita.model import thresholds
-from partita.model.memory import divide_memory
 from partita.model.plan import Column, ParquetOptions
 
 _PYARROW_CODECS = {"zstd": "zstd", "snappy": "snappy", "uncompressed": "none"}
@@ -54,32 +52,14 @@ class Encoder:
         self._schema = encode_schema(list(self._nodes.values()))
         max_bytes = context.memory_limit_bytes // 6
         if self._duckdb_columns:  # DuckDB holds a row group as rows, as pages and compressed, beside the stage's query.
-            max_bytes = divide_memory(context.memory_limit_bytes).duckdb_bytes // 8
+            max_bytes = context.budget.duckdb_bytes // 8
         requested_bytes = options.row_group_size_bytes or (
             max_bytes if options.row_group_size else thresholds.OUTPUT_ROW_GROUP_BYTES
         )
         self._row_group_bytes = min(requested_bytes, max_bytes)
 
     def cut_row_groups(self, batches: Iterator[pa.RecordBatch]) -> Iterator[list[pa.RecordBatch]]:
-        """A row group ends at its row limit, or with the row that reaches its limit of decoded bytes."""
-        row_limit = self._options.row_group_size or _DUCKDB_ROW_GROUP_SIZE
-        pending: list[pa.RecordBatch] = []
-        row_count = byte_count = 0
-        for batch in batches:
-            offsets = np.concatenate([[0], np.cumsum(compute_row_sizes(batch))])
-            start = 0
-            while start < len(batch):
-                end = int(offsets.searchsorted(offsets[start] + self._row_group_bytes - byte_count))
-                end = min(end, start + row_limit - row_count, len(batch))
-                pending.append(batch[start:end])
-                row_count += end - start
-                byte_count += offsets[end] - offsets[start]
-                start = end
-                if row_count >= row_limit or byte_count >= self._row_group_bytes:
-                    yield pending
-                    pending, row_count, byte_count = [], 0, 0
-        if pending:
-            yield pending
+        return cut_batches(batches, self._row_group_bytes, self._options.row_group_size or _DUCKDB_ROW_GROUP_SIZE)
 
     def write_schema(self, assembler: FileAssembler) -> None:
         assembler.set_schema(self._schema)

@@ -17,7 +17,7 @@ from partita.execution.pipeline import Pipeline
 from partita.execution.value_check import check_sample, hash_batches, hash_query
 from partita.model.errors import IntegrityError, PermanentTaskError, SampleMismatchError
 from partita.model.ledger import Tally
-from partita.model.memory import DUCKDB_VECTOR_ROW_COUNT, divide_memory
+from partita.model.memory import DUCKDB_VECTOR_ROW_COUNT
 from partita.model.plan import Column
 
 
@@ -74,7 +74,7 @@ class StoredRows:
 
     def _can_read_vector(self, batches: list[pa.RecordBatch]) -> bool:
         sizes = np.sort(np.concatenate(list(map(compute_row_sizes, batches))))[-DUCKDB_VECTOR_ROW_COUNT:]
-        return divide_memory(self._pipeline.context.memory_limit_bytes).can_hold_vector(sizes.mean(), len(sizes))
+        return self._pipeline.context.budget.can_hold_vector(sizes.mean(), len(sizes))
 
     def _hash_stored_rows(self, path: str, size_bytes: int, descriptor: int, start: int, row_count: int) -> Tally:
         virtual_path = self._pipeline.session.file_system.add_file("/", partial(_read_range, descriptor), size_bytes)

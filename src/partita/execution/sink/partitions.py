@@ -1,20 +1,16 @@
 """Divides a task's rows among the hive directories of PARTITION_BY."""
 
-import itertools
 from collections.abc import Iterator
-from operator import itemgetter
 
 import pyarrow as pa
-import pyarrow.compute as pc
 
-from partita.execution.arrow.batches import group_batches, zip_batches
+from partita.execution.arrow.batches import group_batches, group_by_first_column, zip_batches
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.context import TaskContext
 from partita.execution.external_sort import sort_batches
 from partita.execution.ledger import check_equal
 from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.errors import PermanentTaskError
-from partita.model.memory import divide_memory
 from partita.model.plan import Column
 
 _RELATION = "__partita_partition_values"
@@ -26,13 +22,11 @@ def divide_rows(
     batches: Iterator[pa.RecordBatch], columns: tuple[Column, ...], cursor: Cursor, context: TaskContext
 ) -> Iterator[tuple[str, Iterator[pa.RecordBatch]]]:
     """Yields each directory once, with its rows in their original order. Sorting needs only one open file."""
-    budget = divide_memory(context.memory_limit_bytes)
-    keyed_batches = _add_directories(batches, columns, cursor, budget.batch_bytes)
-    sorted_batches = sort_batches(keyed_batches, budget.sort_bytes, context.spill_directory)
-    for directory, runs in itertools.groupby(_cut_at_directories(sorted_batches), itemgetter(0)):
+    keyed_batches = _add_directories(batches, columns, cursor, context.budget.batch_bytes)
+    for directory, pieces in group_by_first_column(sort_batches(keyed_batches, context)):
         if len(name := max(directory.split("/"), key=len)) > _MAX_NAME_BYTES:
             raise PermanentTaskError(f"the PARTITION_BY directory {name[:60]}... exceeds {_MAX_NAME_BYTES} bytes")
-        yield directory, map(itemgetter(1), runs)
+        yield directory, (piece.remove_column(0) for piece in pieces)
 
 
 def check_directory(batches: list[pa.RecordBatch], columns: tuple[Column, ...], directory: str, cursor: Cursor) -> None:
@@ -62,11 +56,3 @@ def _format_directory_name(column: Column) -> str:
     value = f"url_encode(CAST({quote_identifier(column.name)} AS VARCHAR))"
     escaped = f"CASE WHEN upper({value}) = '{_NULL_VALUE}' THEN '%5F' || substr({value}, 2) ELSE {value} END"
     return f"url_encode({quote_string(column.name)}) || '=' || coalesce({escaped}, '{_NULL_VALUE}')"
-
-
-def _cut_at_directories(batches: Iterator[pa.RecordBatch]) -> Iterator[tuple[str, pa.RecordBatch]]:
-    for batch in batches:
-        runs, rows = pc.run_end_encode(batch.column(0)), batch.remove_column(0)
-        bounds = itertools.pairwise([0, *runs.run_ends.to_pylist()])
-        for directory, (start, end) in zip(runs.values.to_pylist(), bounds, strict=True):
-            yield directory, rows[start:end]

@@ -2,7 +2,6 @@
 
 import itertools
 from collections.abc import Iterator
-from contextlib import ExitStack
 from operator import itemgetter
 
 import pyarrow as pa
@@ -23,10 +22,9 @@ def write_shards(batches: Batches, sink: ShardedSink, pipeline: Pipeline) -> tup
     assert isinstance(item, ExchangeInput) and task.exchange_row_counts
     first_row_index = task.exchange_row_counts.preceding
     if task.key_range.start:
-        with ExitStack() as stack:
-            keys = KeyRange(0, task.key_range.start)
-            files = [file for file in task.exchange_files[item.relation] if file.key_range.end > keys.end]
-            reader = open_exchange(plan.exchanges[item.exchange_index], files, keys, session, context, stack)
+        keys = KeyRange(0, task.key_range.start)
+        files = [file for file in task.exchange_files[item.relation] if file.key_range.end > keys.end]
+        with open_exchange(plan.exchanges[item.exchange_index], files, keys, session, context) as reader:
             first_row_index += reader.count_rows(keys)
     layout = ShardLayout(task.exchange_row_counts.total, sink.shard_count)
     requests = (

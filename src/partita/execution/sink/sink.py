@@ -19,7 +19,6 @@ from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.sink.encoder import Encoder
 from partita.execution.sink.file_check import StoredRows, check_footer
 from partita.execution.sink.partitions import check_directory, divide_rows
-from partita.execution.write_verifier import WriteVerifier
 from partita.model import thresholds
 from partita.model.plan import KeyRange, Sink
 from partita.model.task import OutputFile
@@ -56,11 +55,10 @@ def create_output_files(requests: Iterable[FileRequest], context: TaskContext) -
     with ThreadPoolExecutor(_MAX_UNFINISHED_FILE_COUNT) as pool:
         for request in requests:
             path = context.allocate_file_path(".part")  # Not matched by a glob for Parquet files until it is published.
-            verifier = WriteVerifier(context.job_directory / path)
             with ExitStack() as stack:
-                file = stack.enter_context(DurableFileWriter(context.job_directory / path, verifier.observe_buffer))
+                file = stack.enter_context(DurableFileWriter(context.job_directory / path))
                 request.write_row_groups(assembler := FileAssembler(file))
-                unfinished.append(pool.submit(_finish_file, path, request, assembler, verifier, stack.pop_all()))
+                unfinished.append(pool.submit(_finish_file, path, request, assembler, stack.pop_all()))
             written_rows.append(request.rows)
             if len(unfinished) == _MAX_UNFINISHED_FILE_COUNT:
                 files.append(unfinished.popleft().result())
@@ -106,13 +104,10 @@ def divide_into_files(batches: Batches, sink: Sink, key_range: KeyRange, pipelin
             yield FileRequest(partial(write_until_full, remaining, directory, written), key_range, directory, written)
 
 
-def _finish_file(
-    path: str, request: FileRequest, assembler: FileAssembler, verifier: WriteVerifier, open_file: ExitStack
-) -> OutputFile:
+def _finish_file(path: str, request: FileRequest, assembler: FileAssembler, open_file: ExitStack) -> OutputFile:
     with open_file:
         footer, schema_hash = assembler.write_footer()
         checksum = assembler.file.finish()
-    verifier.verify_file(assembler.file.size_bytes, checksum)
     return OutputFile(
         path,
         assembler.file.size_bytes,

@@ -29,7 +29,6 @@ from partita.execution.scan.deleted_rows import tally_positions
 from partita.execution.scan.snapshot import map_concurrently
 from partita.execution.table.file_reader import TableFileReader
 from partita.execution.table.table_sink import select_stored_columns, write_directory
-from partita.execution.write_verifier import WriteVerifier
 from partita.model.ledger import Tally
 from partita.model.plan import Column, FetchInput, KeyRange, TableSink
 from partita.model.table import CHANGES_DIRECTORY, REJECTED_DIRECTORY, REWRITTEN_COLUMN, FileChange, TableFile
@@ -143,11 +142,9 @@ def _get_directory(file: TableFile) -> str:
 def _write_vector_file(data: bytes, changes: list[FileChange], key_range: KeyRange, context: TaskContext) -> OutputFile:
     """Each change counts as one row, and the final checksum as the footer."""
     path = context.allocate_file_path(".part")
-    verifier = WriteVerifier(context.job_directory / path)
-    with DurableFileWriter(context.job_directory / path, verifier.observe_buffer) as file:
+    with DurableFileWriter(context.job_directory / path) as file:
         file.write(data)
         checksum = file.finish()
-    verifier.verify_file(len(data), checksum)
     context.counters.output_bytes += len(data)
     footer = data[-4:]
     return OutputFile(

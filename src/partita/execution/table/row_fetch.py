@@ -1,8 +1,7 @@
 """Fetches rows from the files of a table, whose positions count each file as one row group."""
 
 import dataclasses
-import itertools
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from contextlib import ExitStack
 
 import numpy as np
@@ -10,7 +9,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from partita.duckdb_adapter.scan_sql import ROW_INDEX_BITS
-from partita.execution.arrow.batches import concatenate_batches
+from partita.execution.arrow.batches import concatenate_batches, group_by_first_column
 from partita.execution.ledger import check_equal
 from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.table.file_reader import TableFileReader
@@ -32,7 +31,7 @@ def fetch_table_rows(
     )
     plan, reader = replace(pipeline.plan, sources=tuple(sources)), TableFileReader(source.description, pipeline)
     files = {split.first_routing_key: split.file.table_file for split in pipeline.task.file_splits[fetch.relation]}
-    for file_index, pieces in itertools.groupby(_cut_at_files(rows), lambda piece: piece.column(0)[0].as_py()):
+    for file_index, pieces in group_by_first_column(rows):  # The routing key.
         file, batch = files[file_index], concatenate_batches(list(pieces))
         assert file is not None
         snapshot = reader.read_snapshot(file)
@@ -52,10 +51,3 @@ def fetch_table_rows(
                 is_other = first_rows[keys] + offsets != result[fetch.position_column].to_numpy().astype(np.uint32)
                 check_equal(f"the unrequested rows from {file.log_path} are", int(is_other.sum()), 0)
                 yield result.drop_columns(POSITION_COLUMN)
-
-
-def _cut_at_files(batches: Batches) -> Iterator[pa.RecordBatch]:
-    """The first column is the routing key, by which batches are sorted."""
-    for batch in batches:
-        _, starts = np.unique(batch.column(0).to_numpy(), return_index=True)
-        yield from (batch[start:end] for start, end in itertools.pairwise([*starts.tolist(), len(batch)]))
