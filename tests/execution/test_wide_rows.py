@@ -185,3 +185,13 @@ def test_references_to_values_pass_around_the_query(pages_path: Path, tmp_path: 
     with shrink_buffers(16), mock.patch.object(stage_query, "ValueFile", wraps=ValueFile) as value_file:
         job = check_query(f"SELECT *, lag(text) {BY_ID} FROM pages", tmp_path / "pages.parquet", tmp_path)
     assert value_file.called and isinstance(job.plan.stages[-1].strategy, ColumnBypass)
+
+
+@pytest.mark.parametrize("options", ["", ", PARTITION_BY (day)"])
+def test_only_some_key_ranges_of_a_task_have_wide_rows(options: str, pages_path: Path, tmp_path: Path) -> None:
+    rows = f"SELECT id, url, day, if(url = 'hot', text, '') AS text FROM '{pages_path}'"
+    script = f"COPY (SELECT *, {NEWEST} AS version FROM ({rows})) TO '{{output}}' (FORMAT parquet{options})"
+    settings = JobSettings(bucket_count=1, late_materialization="off")
+    with shrink_buffers(16), mock.patch("partita.model.thresholds.NARROW_ROW_BYTES", 512):
+        run_script(script, settings, {"output": str(tmp_path / "output")}, memory_limit_bytes=200 << 20)
+    assert assert_matches_duckdb(script, tmp_path / "output") == 3000

@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from partita.execution.arrow.allocator import release_freed_memory
-from partita.execution.arrow.batches import measure_batch
+from partita.execution.arrow.batches import concatenate_batches, measure_batch
 from partita.execution.arrow.row_sizes import compute_row_sizes, cut_by_size
 from partita.execution.arrow.string_views import VIEW_TYPES, copy_views, gather_rows
 from partita.execution.context import TaskContext
@@ -28,7 +28,7 @@ class SortedRows:
 
     def __init__(self, batches: list[pa.RecordBatch]) -> None:
         """Empties batches. Their first column has no NULLs, and holds routing keys or bytes."""
-        self._view_names = _list_wide_strings(pa.Table.from_batches(batches))
+        self._view_names = _list_wide_strings(pa.Table.from_batches(batches).remove_column(0))
         self._rows = concatenate_batches(batches, self._view_names)
         if pa.types.is_uint32((keys := self._rows.column(0)).type):
             self._order, self.routing_keys = _sort_keys(keys.to_numpy())

@@ -14,6 +14,7 @@ import pyarrow as pa
 from partita.execution.arrow.allocator import release_freed_memory
 from partita.execution.arrow.batches import group_batches
 from partita.execution.arrow.fingerprint import digest_rows
+from partita.execution.arrow.string_views import cast_text
 from partita.execution.exchange.format import ROUTING_KEY_FIELD
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.exchange.sorting import divide_key_range
@@ -89,11 +90,13 @@ class StageQuery:
         broadcast_slices = {
             item: self._open_slice(item, ALL_KEYS, cache_limit_bytes) for item in self._readers if item.is_broadcast
         }
+        schema = None  # The first key range decides whether text is in string views.
         for key_range in key_ranges:
             slices = {item: self._open_slice(item, key_range, 0) for item in self._readers if not item.is_broadcast}
             for batch in self._run_range(key_range, slices, broadcast_slices):
                 self.seconds += time.monotonic() - resumed_at
-                yield batch
+                schema = schema or batch.schema
+                yield batch if batch.schema == schema else cast_text(batch, schema)
                 resumed_at = time.monotonic()
             self._finish_slices(slices)
             for source in self._sources:

@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from partita.execution.arrow.string_views import apply_view_types, get_view_lengths, is_view_type
+from partita.execution.arrow.string_views import apply_view_types, cast_text, get_view_lengths, is_view_type
 
 _Part = TypeVar("_Part", bound=Sized)
 
@@ -39,9 +39,9 @@ def group_batches(batches: Iterable[pa.RecordBatch], group_bytes: int) -> Iterat
 def concatenate_batches(batches: MutableSequence[pa.RecordBatch], view_names: Collection[str] = ()) -> pa.RecordBatch:
     """Empties batches, to release their memory. Copies neither a single batch nor the text columns in view_names."""
     if view_names:
-        table = pa.Table.from_batches(batches)
-        batches.clear()
-        batches = table.cast(apply_view_types(table.schema, view_names)).to_batches()
+        schema = apply_view_types(batches[0].schema, view_names)
+        for index in range(len(batches)):
+            batches[index] = cast_text(batches[index], schema)
     result = pa.concat_batches(batches) if len(batches) > 1 else batches[0]
     batches.clear()
     return result

@@ -94,6 +94,12 @@ def gather_rows(batch: pa.RecordBatch, indexes: np.ndarray) -> pa.RecordBatch:
     return pa.record_batch(_gather_arrays(batch.columns, indexes), batch.schema)
 
 
+def cast_text(batch: pa.RecordBatch, schema: pa.Schema) -> pa.RecordBatch:
+    """schema differs only in its string views. RecordBatch.cast would also damage a list of NULLs."""
+    pairs = zip(batch.columns, schema.types, strict=True)
+    return pa.record_batch([array if array.type == target else array.cast(target) for array, target in pairs], schema)
+
+
 def copy_views(batch: pa.RecordBatch) -> pa.RecordBatch:
     """Returns the batch in plain transport encoding."""
     if not any(map(is_view_type, batch.schema.types)):

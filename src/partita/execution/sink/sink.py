@@ -11,7 +11,6 @@ from typing import NamedTuple
 import pyarrow as pa
 
 from partita.execution.arrow.fingerprint import tally_rows
-from partita.execution.arrow.string_views import copy_views
 from partita.execution.context import TaskContext
 from partita.execution.file_writer import DurableFileWriter
 from partita.execution.parquet.assembly import FileAssembler
@@ -85,8 +84,6 @@ def divide_into_files(batches: Batches, sink: Sink, key_range: KeyRange, pipelin
         encoder.write_schema(assembler)
         for row_group in row_groups:
             check_directory(row_group, keys, directory, cursor)
-            if any(batch.schema != row_group[0].schema for batch in row_group):  # Some key ranges have string views.
-                row_group[:] = map(copy_views, row_group)
             pipeline.ledger.settle_rows(tally_rows(pa.Table.from_batches(row_group)))
             kinds = {("encoded NULL", array.type) for batch in row_group for array in batch.columns if array.null_count}
             is_sampled = pipeline.is_sampled(next(row_group_indexes), assembler.file.size_bytes, kinds)
