@@ -76,3 +76,13 @@ call cut the rules from 70 to 18 ms under the profiler. With both, five alternat
 
 Checking the structure after each of about 30 rules is for tests only (`CHECKS_EVERY_RULE`). It tells which rule broke a plan, but a
 job is as safe with the check of the finished plan.
+
+## Workarounds that covered one case
+
+- Three rewrites of calls visited only projections, filters and `UNNEST`. `hash(list_select(...))` in the condition of an
+  anti join therefore kept DuckDB's fault, and lost rows. All four now use `rewrite_calls`, which visits every field.
+- Outside a scan, DuckDB evaluates last each predicate that it can simplify to a comparison, so a cast ran before its
+  guard. The printer protected only guards made of a list of functions. Of 252 combinations of 21 guards, two casts, two
+  orders and three inputs, 58 failed where DuckDB succeeds, such as `lower(s) <> ''` and `s LIKE '1'`. Each guard is now
+  printed as a `CASE`, and four remain: a guard that can fail itself and follows its cast. A subquery with `OFFSET 0` for
+  each cast was rejected without a timing, since it keeps `ts::DATE = ...` from pruning row groups.

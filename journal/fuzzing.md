@@ -141,4 +141,10 @@ Branch coverage of 1,129 seeds, without the test of random nights:
 | `scheduler/sizing` | 116 of 124 | 94% |
 
 A further 50,000 seeds at 644b35b gave no wrong row and one failure, 79102189: DuckDB rejected the empty chunks in the
-footer that describes selected pages. They now state the row count. The undiagnosed timeout above is seed 58601870.
+footer that describes selected pages. They now state the row count.
+
+The timeout above, seed 58601870, was DuckDB's planner: it had taken 19 GB after 37 s. The first guess, a loop over
+transitive filters, was wrong: disabling all 47 optimizers changed nothing. To unnest a correlated `EXISTS`, DuckDB inlines
+the projections that define a correlated column, even through `LIMIT`. The mark of a range search is defined by 32
+projections that each read the previous one twice. A volatile term did not stop the inlining; a union with an empty branch
+does, so the printer puts one below every `EXISTS`.

@@ -5,7 +5,7 @@ import pytest
 
 from partita.model.errors import UnsupportedQueryError
 from tests.support.inline import run_script
-from tests.support.oracle import read_output
+from tests.support.oracle import assert_matches_duckdb, read_output
 
 ROWS = """
     CREATE TABLE l AS SELECT i AS id, i % 11 AS a, a + 2 AS b, if(i % 2 = 0, NULL, 1) AS fee FROM range(1500) t(i);
@@ -87,3 +87,49 @@ def test_a_null_struct_of_list_select_joins_an_equal_key(tmp_path):
     query = f"SELECT count(*) FROM ({keys}) JOIN (SELECT [NULL::STRUCT(a BIGINT)] AS items) USING (items)"
     run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
     assert read_output(tmp_path / "output")[1] == [("5",)]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT count(DISTINCT hash({items})) FROM range(10)",
+        "SELECT approx_count_distinct({items}) FROM range(10)",
+        "SELECT DISTINCT count(DISTINCT hash({items})) OVER (PARTITION BY range // 10) FROM range(10)",
+        "SELECT 1 + count(*) FILTER (hash({items}) = hash({null_items})) FROM range(10)",
+        "SELECT 1 + count(*) FROM range(10) ANTI JOIN (SELECT hash({null_items}) AS h) ON hash({items}) <> h",
+    ],
+)
+def test_null_structs_of_list_select_hash_alike_in_every_operator(query, tmp_path):
+    items = "list_select(if(range % 2 = 0, [{'a': range}], []), [1])"
+    query = query.format(items=items, null_items="[NULL::STRUCT(a BIGINT)]")
+    run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
+    assert read_output(tmp_path / "output")[1] == [("6",)]
+
+
+def test_correlated_result_of_a_range_search_is_not_inlined(tmp_path):
+    """Its expression would have 2**32 nodes."""
+    is_found = "EXISTS (FROM range(9) c(n) WHERE c.n < a.n AND c.n % 3 > a.n % 3)"
+    query = f"SELECT count(*) FROM range(30) a(n) ANTI JOIN range(9) b(n) ON {is_found} AND b.n < a.n AND b.n * 2 > a.n"
+    run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
+    assert read_output(tmp_path / "output")[1] == [("21",)]
+
+
+GUARDS = ("s LIKE '1'", "lower(s) <> ''", "year(day) = 2021", "n // 1 > 0", "pair.n > 0", "(n > abs(0) OR false)")
+CONDITIONS = (
+    *(f"{guard} AND s::INTEGER IN (1, 3)" for guard in GUARDS),
+    "s::INTEGER IN (1, 3) AND s <> ''",
+    "(s = '' OR s::INTEGER > 2) AND n > 0 AND s::INTEGER > n",
+)
+
+
+@pytest.mark.parametrize("condition", CONDITIONS)
+def test_cast_runs_after_its_guard_outside_a_scan(condition, tmp_path):
+    duckdb.sql("""
+        SELECT range % 3 AS n, if(n = 0, '', (range % 7)::VARCHAR) AS s, {'n': n} AS pair,
+            DATE '2020-01-01' + 400 * n::INTEGER AS day
+        FROM range(300)""").write_parquet(f"{tmp_path}/input.parquet")
+    query = f"FROM input WHERE {condition}"
+    query = f"WITH input AS MATERIALIZED (FROM '{tmp_path}/input.parquet') {query} UNION ALL {query}"
+    text, variables = f"COPY ({query}) TO '{{output}}' (FORMAT parquet)", {"output": f"{tmp_path}/output"}
+    run_script(text, variables=variables)
+    assert assert_matches_duckdb(text, tmp_path / "output", variables) > 0

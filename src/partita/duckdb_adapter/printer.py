@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from types import UnionType
 
-from partita.duckdb_adapter.function_properties import COMPARISONS, can_fail
+from partita.duckdb_adapter.function_properties import COMPARISONS, can_fail, is_volatile
 from partita.duckdb_adapter.range_search import format_range_search
 from partita.ir.expressions import (
     NULL_SAFE_EQUAL,
@@ -32,12 +32,10 @@ from partita.ir.operators import (
     Unnest,
     Window,
 )
-from partita.ir.types import BIGINT, INTERVAL
+from partita.ir.types import BIGINT, INTERVAL, get_fixed_width
 from partita.ir.widths import reads_wide_value
 
 _JOIN_KEYWORDS = {"inner": "JOIN", "left": "LEFT JOIN", "full": "FULL JOIN", "semi": "SEMI JOIN", "anti": "ANTI JOIN"}
-_COLUMN_COMPARISON_CALLS = COMPARISONS | {"BETWEEN", "CAST", "NOT", "+", "-", "*", "len", "length", "strlen"}
-"""DuckDB may simplify a predicate of these cheap calls to a comparison of a column with a constant."""
 
 
 @dataclass(frozen=True)
@@ -136,12 +134,26 @@ def build_select(operator: Operator, read_input: InputReader, filtered: frozense
 
 
 def _format_predicates(predicates: Sequence[Expression]) -> Iterator[str]:
-    """Outside a scan, DuckDB evaluates comparisons of columns last. A copy under COALESCE guards later predicates."""
-    for index, predicate in enumerate(predicates):
-        yield predicate.sql
-        names = {node.name for node in walk_expression(predicate) if isinstance(node, Call)}
-        if names and names <= _COLUMN_COMPARISON_CALLS and any(map(can_fail, predicates[index + 1 :])):
-            yield f"COALESCE({predicate.sql}, false)"
+    """A predicate that can fail sees only the rows that pass the earlier ones, and the narrow ones that cannot fail.
+
+    Outside a scan, DuckDB evaluates last whatever it simplifies to a comparison, but it never moves a CASE.
+    """
+    ordered = sorted(predicates, key=lambda predicate: can_fail(predicate) or reads_wide_value(predicate))
+    guard_count = max((index for index, predicate in enumerate(ordered) if can_fail(predicate)), default=0)
+    for guard in ordered[:guard_count]:
+        if _may_prune_row_groups(guard):
+            yield guard.sql
+        yield f"CASE WHEN {guard.sql} THEN true END"
+    yield from (predicate.sql for predicate in ordered[guard_count:])
+
+
+def _may_prune_row_groups(predicate: Expression) -> bool:
+    """Such a predicate is also cheap to evaluate twice."""
+    if not isinstance(predicate, Call) or contains_python_call(predicate) or is_volatile(predicate):
+        return False
+    calls = [argument for argument in predicate.arguments if isinstance(argument, Call)]
+    computed = find_attributes(*(calls if predicate.name in {*COMPARISONS, "BETWEEN", "IN"} else [predicate]))
+    return len(predicate.attributes) == 1 and all(get_fixed_width(attribute.type) for attribute in computed)
 
 
 def _contains_operator(root: Operator, kind: type | UnionType, read_input: InputReader) -> bool:
@@ -166,19 +178,23 @@ def _build_join(join: Join, left: Select, right: Select) -> Select:
     elif join.kind in ("semi", "anti") and not join.asof_condition and _may_run_as_inequality_join(join):
         # With a further predicate, DuckDB's semi IEJoin turns NULL payloads into garbage. EXISTS runs an inner one.
         test = f"{'NOT ' if join.kind == 'anti' else ''}EXISTS (FROM {right.format_source()} WHERE {condition})"
-        return Select(names, left.format_source(), (test,)).block_filter_pushdown()
+        return Select(names, _format_correlated_source(left), (test,)).block_filter_pushdown()
     if join.mark is None:
         keyword = ("ASOF " if join.asof_condition else "") + _JOIN_KEYWORDS[join.kind]
         return Select(names, f"{left.format_source()} {keyword} {right.format_source()} ON {condition}")
     if join.conditions or not join.keys:
-        return Select(
-            names | {join.mark: f"EXISTS (FROM {right.format_source()} WHERE {condition})"}, left.format_source()
-        )
+        test = f"EXISTS (FROM {right.format_source()} WHERE {condition})"
+        return Select(names | {join.mark: test}, _format_correlated_source(left))
     keys = format_list(dict.fromkeys(key.right for key in join.keys))
     matches = f"(SELECT DISTINCT {keys}, true AS is_found FROM {right.format_source()})"
     return Select(
         names | {join.mark: "(is_found IS NOT NULL)"}, f"{left.format_source()} LEFT JOIN {matches} ON {condition}"
     )
+
+
+def _format_correlated_source(rows: Select) -> str:
+    """DuckDB inlines all projections that define a correlated column, which can double it each. A union stops that."""
+    return f"({rows.format_source()} UNION ALL SELECT {', '.join(['NULL'] * max(len(rows.values), 1))} WHERE false)"
 
 
 def _build_difference(difference: Difference, left: Select, right: Select) -> Select:

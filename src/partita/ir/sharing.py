@@ -140,3 +140,16 @@ def replace_expressions(value: Any, transform: Callable[[Expression], Expression
     if is_dataclass(value) and not isinstance(value, type):
         return replace(value, **{f.name: replace_expressions(getattr(value, f.name), transform) for f in fields(value)})
     return value
+
+
+def rewrite_calls(root: Operator, rewrite_call: Callable[[Call], Expression]) -> Operator:
+    """Applies rewrite_call to each call of a built-in function in an operator tree, inner ones first."""
+
+    def rewrite_expression(value: Expression) -> Expression:
+        if not isinstance(value, Call):
+            return value
+        call = replace(value, arguments=tuple(map(rewrite_expression, value.arguments)))
+        return call if call.is_python else rewrite_call(call)
+
+    rewritten: Operator = replace_expressions(root, rewrite_expression)
+    return rewritten

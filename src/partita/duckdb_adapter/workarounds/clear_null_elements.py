@@ -1,9 +1,9 @@
 """Makes the results of list_select and list_where hash like the equal lists of any other origin."""
 
-from partita.duckdb_adapter.workarounds.call_rewriting import rewrite_calls
 from partita.ir.context import PlanContext
 from partita.ir.expressions import Call, Expression, build_formula
 from partita.ir.operators import Operator
+from partita.ir.sharing import rewrite_calls
 from partita.ir.types import ListType, StructType, TupleType, UnionType
 
 _FUNCTION_NAMES = ("array_select", "array_where", "list_select", "list_where")

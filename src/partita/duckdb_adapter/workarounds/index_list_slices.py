@@ -1,10 +1,10 @@
 """Replaces list[start:end] by an access to each element, which makes n-grams linear in the length of a list."""
 
 from partita.duckdb_adapter.function_properties import is_volatile
-from partita.duckdb_adapter.workarounds.call_rewriting import rewrite_calls
 from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, Call, Expression, build_formula, contains_python_call, get_integer_value
 from partita.ir.operators import Operator
+from partita.ir.sharing import rewrite_calls
 from partita.ir.types import BIGINT, ListType
 
 _SLICE = """CASE WHEN {0} IS NOT NULL AND {1} IS NOT NULL AND {2} IS NOT NULL THEN list_transform(generate_series(\

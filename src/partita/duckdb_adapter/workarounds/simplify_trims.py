@@ -2,10 +2,10 @@
 
 import re
 
-from partita.duckdb_adapter.workarounds.call_rewriting import rewrite_calls
 from partita.ir.context import PlanContext
 from partita.ir.expressions import Call, Expression, Literal, build_call, build_string
 from partita.ir.operators import Operator
+from partita.ir.sharing import rewrite_calls
 
 _PRINTABLE_ASCII_LITERAL = re.compile(r"'([ -&(-~]+)'")
 
