@@ -241,11 +241,11 @@ def test_read_error_names_the_file_and_leaks_no_descriptor(
     assert len(os.listdir("/proc/self/fd")) <= len(descriptors)
 
 
-@pytest.mark.parametrize("is_slow", [False, True])
+@pytest.mark.parametrize("is_remote", [False, True])
 def test_cached_indexes_and_concurrent_reads_return_the_same_rows(
-    context: TaskContext, monkeypatch: pytest.MonkeyPatch, is_slow: bool
+    context: TaskContext, monkeypatch: pytest.MonkeyPatch, is_remote: bool
 ) -> None:
-    monkeypatch.setattr(exchange_reader, "_SLOW_READ_SECONDS", 0 if is_slow else 60)
+    monkeypatch.setattr("partita.execution.scan.snapshot.is_on_network_mount", lambda path: is_remote)
     tables = [generate_rows(seed, 5000 if seed % 2 else 50) for seed in range(10)]
     files, cache = [write_rows(rows, context) for rows in tables], exchange_reader.TailCache()
     for keys in (KeyRange(0, 1 << 31), KeyRange(1 << 31, ROUTING_KEY_COUNT)):

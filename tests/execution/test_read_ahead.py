@@ -42,15 +42,15 @@ def test_interleaved_chunks_larger_than_memory_are_read_once_and_on_threads(cont
     assert all(is_on_thread for *_, is_on_thread in file.requests)
 
 
-def test_requested_bytes_follow_the_limit_in_the_context(context):
+def test_requested_bytes_follow_the_limit(context):
     file, read_ahead = RecordingFile(), ReadAhead(context)
     for index in range(100):
         read_ahead.schedule_streams(file, [[range(2 * index * MIB, (2 * index + 1) * MIB)]])
     for index in range(60):
-        context.read_ahead_bytes = [3, 12, 1][index // 20] * MIB
+        read_ahead.limit_bytes = [3, 12, 1][index // 20] * MIB
         read_ahead.read_range(file, 2 * index * MIB, 2 * index * MIB + 1)
         if index % 20 == 19:
-            assert file.requested_bytes == (index + 1) * MIB + context.read_ahead_bytes
+            assert file.requested_bytes == (index + 1) * MIB + read_ahead.limit_bytes
     read_ahead.close()
 
 

@@ -34,8 +34,6 @@ class TaskContext:
     spill_directory: Path
     """An existing local directory that no other running executor uses."""
     counters: TaskCounters = field(default_factory=TaskCounters)
-    read_ahead_bytes: int = 32 << 20
-    """Limit on the input bytes that are requested before the task needs them. It may change while the task runs."""
     cache_directory: Path | None = None
     """The worker's read cache, if the attempt uses it."""
     is_cache_writable: bool = False

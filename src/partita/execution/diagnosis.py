@@ -13,7 +13,7 @@ from partita.execution.context import TaskContext
 from partita.execution.failures import classify_error
 from partita.execution.pipeline import Pipeline
 from partita.execution.scan.source_input import SourceRelation
-from partita.execution.session import Session, open_session
+from partita.execution.session import open_session
 from partita.execution.stage_query import StageQuery
 from partita.ir.expressions import format_attribute_prefix
 from partita.ir.quoting import quote_identifier, quote_string
@@ -92,20 +92,16 @@ class _Diagnosis:
             first, last = splits[0], splits[-1]
             start, end = first.first_routing_key + first.row_group_start, last.first_routing_key + last.row_group_end
             task = replace(task, key_range=KeyRange(start, end))
-        return self._catch_error(
-            lambda session, stack: deque(
-                StageQuery(Pipeline(task, self.plan, session, self.context, stack)).read_batches(), 0
-            )
-        )
+        return self._catch_error(task, lambda pipeline: deque(StageQuery(pipeline).read_batches(), 0))
 
     def search_columns(self, split: FileSplit, values: Sequence[str]) -> list[str]:
         """Returns the columns that hold one of values. Raises BadFileError for a column that cannot be decoded."""
         matching_names = []
 
-        def search_column(name: str, session: Session, stack: ExitStack) -> None:
-            scan, cursor = ScanInput("probe", self.stage_input.source_index, (name,)), session.get_cursor("stage")
-            relation = SourceRelation(scan, [split], Pipeline(self.task, self.plan, session, self.context, stack))
-            relation.define_scan_view(cursor, ALL_KEYS)
+        def search_column(name: str, pipeline: Pipeline) -> None:
+            scan = ScanInput("probe", self.stage_input.source_index, (name,))
+            cursor = pipeline.session.get_cursor("stage")
+            SourceRelation(scan, [split], pipeline).define_scan_view(cursor, ALL_KEYS)
             is_match = f"list_contains([{', '.join(map(quote_string, values))}], text)"
             texts = f"SELECT concat({quote_identifier(name)})::VARCHAR AS text FROM probe"
             if cursor.read_table(f"SELECT bool_or({is_match}), max(hash(text)) FROM ({texts})")[0][0].as_py():
@@ -114,16 +110,16 @@ class _Diagnosis:
         is_columnar = self.plan.sources[self.stage_input.source_index].format == "parquet"
         for name in self.stage_input.column_names:
             if name not in (POSITION_COLUMN, ROW_GROUP_ID_COLUMN) and (
-                error := self._catch_error(partial(search_column, name))
+                error := self._catch_error(self.task, partial(search_column, name))
             ):
                 defect = f'column "{name}": {error}' if is_columnar else str(error)
                 raise error if isinstance(error, BadFileError) else BadFileError({split.file.path: defect})
         return matching_names
 
-    def _catch_error(self, function: Callable[[Session, ExitStack], object]) -> PermanentTaskError | None:
+    def _catch_error(self, task: QueryTask, function: Callable[[Pipeline], object]) -> PermanentTaskError | None:
         try:
-            with ExitStack() as stack:
-                function(stack.enter_context(open_session(self.plan, self.context)), stack)
+            with open_session(self.plan, self.context) as session, ExitStack() as stack:
+                function(Pipeline(task, self.plan, session, self.context, stack))
         except Exception as cause:
             if not isinstance(error := classify_error(cause, self.context), PermanentTaskError):
                 raise (error or cause) from None

@@ -83,7 +83,6 @@ MIN_DIRECT_READ_BYTES = 256 << 10
 MIN_COMPRESSED_ROW_BYTES = 512
 """A task produces narrower rows more slowly than a local disk writes them."""
 HOT_KEY_SEGMENT_BYTES = 16 << 20
-MIN_SLICE_BYTES = 128 << 10
 NARROW_ROW_BYTES = 512
 NARROW_BLOCK_GROUP_BYTES = 2 << 20
 """Copying narrow rows costs less than passing many small batches to DuckDB."""

@@ -13,6 +13,7 @@ from partita.ir.sharing import isolate_shared_subplans, walk_plan
 from partita.ir.types import ScalarType, contains_type
 from partita.ir.widths import CONSTANT_TIME_FUNCTIONS, estimate_value_width
 from partita.model.errors import UnsupportedQueryError
+from partita.model.memory import MAX_TASK_BYTES
 from partita.optimizer.distribution.exchanges import insert_exchanges, insert_shared_exchanges
 from partita.optimizer.estimates import estimate_bytes, estimate_row_count, estimate_width, get_selectivity
 from partita.optimizer.pruning import prune_plan
@@ -25,7 +26,6 @@ _PYTHON_COST_PER_BYTE = 20
 _MIN_GUESSED_SELECTIVITY = 0.7
 """A plan for too many rows wastes a few bytes on each. One for too few exchanges their text."""
 _ROWS_PER_ROW_GROUP = 20_000
-_MAX_TASK_BYTES = 512 << 20
 
 
 @dataclass(frozen=True)
@@ -118,7 +118,7 @@ def _estimate_expression_cost(expression: Expression) -> float:
 def _estimate_bucket_rereads(join: Join, context: PlanContext) -> float:
     """Each task decodes and hashes every bucketed file that overlaps its keys. That hurts if tasks outnumber files."""
     inputs = list(_iterate_partitioned_inputs(join))
-    task_count = sum(estimate_bytes(node, context) for node in inputs) / _MAX_TASK_BYTES
+    task_count = sum(estimate_bytes(node, context) for node in inputs) / MAX_TASK_BYTES
     return sum(
         estimate_bytes(node, context) * max(0, task_count / node.source.file_count - 1)
         for node in inputs

@@ -1,5 +1,6 @@
 """Limits and thresholds of the scheduler. docs/internals/scheduling.md explains them."""
 
+from partita.model.memory import MAX_TASK_BYTES
 from partita.model.record import Record
 
 MEBIBYTE = 1 << 20
@@ -45,7 +46,7 @@ class SchedulerConfig(Record, frozen=True):
     """The last tasks of a stage are made smaller, but not smaller than this."""
     min_refresh_task_bytes: int = 20 * MEBIBYTE
     """Each task of a refresh leaves a file in the table. So it writes in one wave, or in tasks of the file size."""
-    max_task_bytes: int = 512 * MEBIBYTE
+    max_task_bytes: int = MAX_TASK_BYTES
     max_stage_task_count: int = 32_768
     """Tasks grow beyond max_task_bytes rather than exceed this count."""
     max_reader_task_count: int = 8192

@@ -53,7 +53,6 @@ class InputPrefetcher:
         with suppress(OSError, PartitaError):
             for split in (split for split in request.splits if is_on_network_mount(split.file.path)):
                 with open_unchanged(split.file, context) as (descriptor, footer):
-                    assert footer is not None
                     bypass_page_cache(descriptor)
                     file = CachedFile(directory, split.file, descriptor, is_writable=True)
                     for start in _find_extent(split, footer)[::_REQUEST_BYTES]:

@@ -48,11 +48,11 @@ def concatenate_batches(batches: MutableSequence[pa.RecordBatch], view_names: Co
 
 
 def group_by_first_column(batches: Iterable[pa.RecordBatch]) -> Iterator[tuple[Any, Iterator[pa.RecordBatch]]]:
-    """Like itertools.groupby, yields each run of equal values with its rows."""
+    """Like itertools.groupby, yields each run of equal values with the other columns of its rows."""
 
     def cut_batch(batch: pa.RecordBatch) -> Iterator[tuple[Any, pa.RecordBatch]]:
-        runs = pc.run_end_encode(batch.column(0))
-        pieces = (batch[start:end] for start, end in itertools.pairwise([0, *runs.run_ends.to_pylist()]))
+        runs, rows = pc.run_end_encode(batch.column(0)), batch.remove_column(0)
+        pieces = (rows[start:end] for start, end in itertools.pairwise([0, *runs.run_ends.to_pylist()]))
         return zip(runs.values.to_pylist(), pieces, strict=True)
 
     for value, pieces in itertools.groupby(itertools.chain.from_iterable(map(cut_batch, batches)), itemgetter(0)):

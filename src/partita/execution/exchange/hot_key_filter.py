@@ -65,7 +65,7 @@ def filter_hot_keys(
             dropped_row_counts.update(dict(zip(dropped_keys.tolist(), counts.tolist(), strict=True)))
         batch_ends = np.cumsum([batch.num_rows for batch in segment])
         for batch, batch_mask in zip(segment, np.split(is_kept, batch_ends[:-1]), strict=True):
-            yield from _keep_rows(batch, batch_mask)
+            yield batch if batch_mask.all() else batch.filter(batch_mask)
 
 
 def _find_hot_keys(keys: NDArray[np.uint32], kept_row_count: int) -> NDArray[np.uint32]:
@@ -96,13 +96,3 @@ def _select_rows(
     is_other = cursor.read_table(f"SELECT {row_hash} FROM {_KEPT_RELATION}")[0].to_numpy() != result[1].to_numpy()
     check_equal("the kept rows that a hot key filter did not select are", int(is_other.sum()), 0)
     return winners
-
-
-def _keep_rows(batch: pa.RecordBatch, is_kept: NDArray[np.bool_]) -> Iterator[pa.RecordBatch]:
-    """Slices around a few dropped rows, which copies nothing. Otherwise copies, which frees the dropped rows."""
-    dropped_indexes = np.flatnonzero(~is_kept).tolist()
-    if len(dropped_indexes) * thresholds.MIN_SLICE_BYTES > batch.nbytes or 8 * len(dropped_indexes) > batch.num_rows:
-        yield batch.filter(is_kept)
-        return
-    for previous_index, index in zip([-1, *dropped_indexes], [*dropped_indexes, batch.num_rows], strict=True):
-        yield batch.slice(previous_index + 1, index - previous_index - 1)

@@ -2,12 +2,12 @@
 
 import os
 import resource
-import time
+import threading
 from collections import deque
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass
-from typing import Any, Self
+from typing import Self
 
 import numpy as np
 import pyarrow as pa
@@ -17,13 +17,12 @@ from partita.execution.exchange.file_reader import ExchangeFileReader, FileTail,
 from partita.execution.exchange.format import INDEX_ENTRY, BlockIndex
 from partita.execution.exchange.retained_rows import MapCache
 from partita.execution.read_errors import translate_read_errors
+from partita.execution.scan.snapshot import map_concurrently
 from partita.model import thresholds
 from partita.model.plan import KeyRange
 from partita.model.task import ExchangeFile
 
 _TAIL_CACHE_BYTES = 16 << 20
-_SLOW_READ_SECONDS = 0.0005
-"""Threads contend for the GIL, so they pay only for indexes that take longer than this to read, on average."""
 _READ_THREAD_COUNT = 32
 """A task reads small slices of hundreds of files."""
 _read_pool = ThreadPoolExecutor(_READ_THREAD_COUNT, "exchange-read")  # Starts its threads on first use, after the fork.
@@ -35,17 +34,18 @@ class TailCache:
     def __init__(self) -> None:
         self._tails: dict[tuple[str, str], FileTail] = {}
         self._size_bytes = 0
+        self._lock = threading.Lock()
         self.maps = MapCache()
 
-    def get_tail(self, file: ExchangeFile) -> FileTail | None:
-        return self._tails.get((file.path, file.checksum))
-
-    def add_tail(self, file: ExchangeFile, tail: FileTail) -> None:
-        if self._size_bytes + tail.size_bytes > _TAIL_CACHE_BYTES:
-            self._tails.clear()
-            self._size_bytes = 0
-        self._tails[file.path, file.checksum] = tail
-        self._size_bytes += tail.size_bytes
+    def load_tail(self, reader: ExchangeFileReader) -> None:
+        if (tail := self._tails.get(key := (reader.file.path, reader.file.checksum))) is None:
+            tail = reader.read_tail()
+            with self._lock:
+                if self._size_bytes + tail.size_bytes > _TAIL_CACHE_BYTES:
+                    self._tails, self._size_bytes = {}, 0
+                self._tails[key] = tail
+                self._size_bytes += tail.size_bytes
+        reader.set_tail(tail)
 
 
 @dataclass(frozen=True, slots=True)
@@ -86,14 +86,14 @@ class ExchangeReader:
             ExchangeFileReader(file, key_range, can_stay_open=index < max_open_count)
             for index, file in enumerate(files)
         ]
-        self._running_reads: set[Future[Any]] = set()
+        self._running_reads: set[Future[pa.Buffer]] = set()
         self.blocks: BlockIndex = np.empty(0, INDEX_ENTRY)
         """The index entries that overlap key_range, of all files."""
 
     def __enter__(self) -> Self:
         try:
-            self._open_directory()
-            self._load_indexes()
+            if self._files:
+                self._load_indexes()
         except BaseException:
             self.__exit__()
             raise
@@ -163,38 +163,17 @@ class ExchangeReader:
         overlaps = np.maximum(np.minimum(ends, key_range.end) - np.maximum(starts, key_range.start), 0)
         return int((overlaps / (ends - starts) * self.blocks[field]).sum())
 
-    def _open_directory(self) -> None:
-        if self._files:
-            with translate_read_errors(self._files[0].file.path):
-                self._directory_descriptor = os.open(self._directory, os.O_PATH | os.O_DIRECTORY)
+    def _load_indexes(self) -> None:
+        with translate_read_errors(self._files[0].file.path):
+            self._directory_descriptor = os.open(self._directory, os.O_PATH | os.O_DIRECTORY)
         for file in self._files:
             file.directory_descriptor = self._directory_descriptor
             if (reference := file.file.position_map) is not None:
                 file.position_map = self._cache.maps.load_map(reference, self._directory_descriptor, self._counters)
-
-    def _load_indexes(self) -> None:
-        unread_files: deque[ExchangeFileReader] = deque()
-        for file in self._files:
-            if (tail := self._cache.get_tail(file.file)) is None:
-                unread_files.append(file)
-            else:
-                file.set_tail(tail)
         # Tasks start at different files, which spreads their reads over the servers and finds lost files sooner.
-        unread_files.rotate(hash(self.key_range))
-        deadline = time.monotonic() + 2 * _SLOW_READ_SECONDS
-        while unread_files and time.monotonic() < deadline:
-            file = unread_files.popleft()
-            self._store_tail(file, file.read_tail())
-            deadline += _SLOW_READ_SECONDS
-        futures = deque(_read_pool.submit(file.read_tail) for file in unread_files)
-        self._running_reads.update(futures)
-        for file in unread_files:
-            self._store_tail(file, futures[0].result())
-            self._running_reads.remove(futures.popleft())
-
-    def _store_tail(self, file: ExchangeFileReader, tail: FileTail) -> None:
-        file.set_tail(tail)
-        self._cache.add_tail(file.file, tail)
+        start = hash(self.key_range) % len(self._files)
+        files = self._files[start:] + self._files[:start]
+        map_concurrently(self._cache.load_tail, files, lambda _: str(self._directory))
 
     def _finish_read(
         self, extent: _Extent, future: Future[pa.Buffer] | None, key_range: KeyRange

@@ -110,7 +110,6 @@ class ParquetInput(ParquetFile):
     def _open_file(self, stack: ExitStack) -> tuple[int, ParquetFooter]:
         self._context.counters.files_opened += 1
         descriptor, footer = stack.enter_context(open_unchanged(self.split.file, self._context))
-        assert footer is not None
         self._count_bytes(len(footer.content))
         if self._is_remote:
             bypass_page_cache(descriptor)  # Through it, MooseFS reads up to 64 MiB beyond a request.

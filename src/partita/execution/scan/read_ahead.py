@@ -15,6 +15,7 @@ from partita.execution.context import TaskContext
 from partita.execution.direct_io import allocate_pages
 from partita.model import thresholds
 
+_MAX_REQUESTED_BYTES = 32 << 20
 _MIN_BLOCK_WEIGHT = 256 << 10
 """A smaller block counts as this many bytes, which limits the number of requests."""
 _read_pool = ThreadPoolExecutor(8, "input-read")  # Starts its threads on first use, after the fork.
@@ -50,20 +51,16 @@ class ReadAhead:
     """The schedule only predicts reads. Any range can be read at any time."""
 
     def __init__(self, context: TaskContext) -> None:
-        self._context = context
         self._capacity_bytes = context.budget.prefetch_bytes
+        self.limit_bytes = min(_MAX_REQUESTED_BYTES, self._capacity_bytes)
         self._schedule: list[_Block] = []
         self._blocks_by_file: dict[RandomAccessFile, list[_Block]] = defaultdict(list)
         self._requests: dict[_Block, Future[pa.Buffer]] = {}
-        """The blocks that are requested and not yet used. Their weight is what the context limits."""
+        """The blocks that are requested and not yet used. limit_bytes bounds their weight."""
         self._used_blocks: OrderedDict[_Block, pa.Buffer] = OrderedDict()
         self._used_bytes = 0
         self._used_tags: set[Hashable] = {None}
         self._recent_reads: deque[tuple[RandomAccessFile, int, pa.Buffer]] = deque(maxlen=3)
-
-    @property
-    def limit_bytes(self) -> int:
-        return min(self._context.read_ahead_bytes, self._capacity_bytes)
 
     def schedule_streams(
         self, file: RandomAccessFile, streams: Iterable[Sequence[range]], tag: Hashable = None

@@ -23,15 +23,13 @@ _METADATA_THREAD_COUNT = 32
 
 
 @contextmanager
-def open_unchanged(snapshot: FileSnapshot, context: TaskContext) -> Iterator[tuple[int, ParquetFooter | None]]:
-    """Opens an input file and checks, on the open descriptor, that it is the file of the snapshot."""
+def open_unchanged(snapshot: FileSnapshot, context: TaskContext) -> Iterator[tuple[int, ParquetFooter]]:
+    """Opens a Parquet file and checks, on the open descriptor, that it is the file of the snapshot."""
     with open_version(snapshot.path, snapshot.version, context) as descriptor:
-        footer = None
-        if snapshot.footer_hash:
-            with translate_input_errors(snapshot.path, context), track_read(snapshot.path):
-                footer = read_footer(descriptor, snapshot.size_bytes, snapshot.row_groups.size_bytes)
-            if footer.compute_hash() != snapshot.footer_hash:
-                raise build_change_error(snapshot.path, "its Parquet footer differs")
+        with translate_input_errors(snapshot.path, context), track_read(snapshot.path):
+            footer = read_footer(descriptor, snapshot.size_bytes, snapshot.row_groups.size_bytes)
+        if footer.compute_hash() != snapshot.footer_hash:
+            raise build_change_error(snapshot.path, "its Parquet footer differs")
         yield descriptor, footer
 
 

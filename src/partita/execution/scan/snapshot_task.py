@@ -138,35 +138,23 @@ class _SnapshotBuilder:
                         checker.check_text_file(entry.path, entry.status.size_bytes)
 
     def _describe_file(self, file: InputFile, status: FileStatus | None, entry: CatalogEntry | None) -> FileSnapshot:
-        defect = self._task.defects.get(file.path, "")
         if (
             entry
             and file.footer_hash
             and (file.size_bytes, file.footer_hash) != (entry.status.size_bytes, entry.footer_hash)
         ):
             self._defects[file.path], entry = "it differs from the file that its _manifest.json describes", None
-        if entry is None:
-            version = status.version if status else file.planned_version or FileVersion(0, 0)
-            row_groups = self._task.row_groups.get(file.path, RowGroups.pack([], []))
-            return FileSnapshot(
-                file.path,
-                version.size_bytes,
-                version.modified_ns,
-                "",
-                row_groups,
-                defect=defect,
-                occurrence=file.occurrence,
-            )
+        version = status.version if status else file.planned_version or FileVersion(0, 0)
         return FileSnapshot(
             path=file.path,
-            size_bytes=entry.status.size_bytes,
-            modified_ns=entry.status.modified_ns,
-            footer_hash=entry.footer_hash,
-            row_groups=entry.row_groups,
-            key_range=file.key_range,
-            defect=defect,
-            table_file=file.table_file,
-            changed_ns=0 if entry.footer_hash else entry.status.changed_ns,
+            size_bytes=version.size_bytes,
+            modified_ns=version.modified_ns,
+            footer_hash=entry.footer_hash if entry else "",
+            row_groups=entry.row_groups if entry else self._task.row_groups.get(file.path, RowGroups.pack([], [])),
+            key_range=file.key_range if entry else None,
+            defect=self._task.defects.get(file.path, ""),
+            table_file=file.table_file if entry else None,
+            changed_ns=entry.status.changed_ns if entry and not entry.footer_hash else 0,
             occurrence=file.occurrence,
         )
 

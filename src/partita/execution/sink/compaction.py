@@ -2,7 +2,6 @@
 
 import itertools
 from collections.abc import Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
 from typing import BinaryIO, NamedTuple
@@ -16,11 +15,11 @@ from partita.execution.ledger import check_equal
 from partita.execution.parquet.assembly import FileAssembler
 from partita.execution.parquet.footer import MAGIC, ParquetFooter, read_footer
 from partita.execution.read_errors import translate_read_errors
+from partita.execution.scan.snapshot import map_concurrently
 from partita.execution.sink.sink import FileRequest, create_output_files
 from partita.model.plan import KeyRange
 from partita.model.task import OutputFile
 
-_OPEN_THREAD_COUNT = 8
 _READ_BYTES = 4 << 20
 
 
@@ -36,8 +35,9 @@ def compact_files(files: Sequence[OutputFile], context: TaskContext) -> tuple[Ou
     context.counters.expected_progress_bytes = sum(file.size_bytes for file in files)
     context.counters.files_opened += len(files)
     requests = []
-    with ExitStack() as stack, ThreadPoolExecutor(_OPEN_THREAD_COUNT) as pool:
-        open_files = list(pool.map(partial(_open_file, context=context, stack=stack), files))
+    with ExitStack() as stack:
+        open_file = partial(_open_file, context=context, stack=stack)
+        open_files = map_concurrently(open_file, files, lambda _: str(context.job_directory))
         for (directory, _), items in itertools.groupby(
             open_files, lambda item: (item.file.partition_directory, item.footer.parse_schema())
         ):

@@ -26,7 +26,7 @@ def divide_rows(
     for directory, pieces in group_by_first_column(sort_batches(keyed_batches, context)):
         if len(name := max(directory.split("/"), key=len)) > _MAX_NAME_BYTES:
             raise PermanentTaskError(f"the PARTITION_BY directory {name[:60]}... exceeds {_MAX_NAME_BYTES} bytes")
-        yield directory, (piece.remove_column(0) for piece in pieces)
+        yield directory, pieces
 
 
 def check_directory(batches: list[pa.RecordBatch], columns: tuple[Column, ...], directory: str, cursor: Cursor) -> None:

@@ -1,17 +1,16 @@
 """Cuts a task's rows at the boundaries of the output's shards. A compaction task joins the pieces of each shard."""
 
 import itertools
-from collections.abc import Iterator
-from operator import itemgetter
 
+import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from partita.execution.arrow.batches import group_by_first_column
 from partita.execution.exchange_input import open_exchange
 from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.sink.sink import create_output_files, divide_into_files, request_empty_file
 from partita.model.plan import ExchangeInput, KeyRange, ShardedSink
-from partita.model.shards import ShardLayout
 from partita.model.task import OutputFile
 
 
@@ -26,24 +25,22 @@ def write_shards(batches: Batches, sink: ShardedSink, pipeline: Pipeline) -> tup
         files = [file for file in task.exchange_files[item.relation] if file.key_range.end > keys.end]
         with open_exchange(plan.exchanges[item.exchange_index], files, keys, session, context) as reader:
             first_row_index += reader.count_rows(keys)
-    layout = ShardLayout(task.exchange_row_counts.total, sink.shard_count)
+    total_row_count = task.exchange_row_counts.total
+    batches = _add_shard_indexes(batches, first_row_index, total_row_count, sink.shard_count)
     requests = (
         request
-        for index, pieces in itertools.groupby(_cut_at_shards(batches, first_row_index, layout), itemgetter(0))
-        for request in divide_into_files(map(itemgetter(1), pieces), sink, KeyRange(index, index + 1), pipeline)
+        for index, pieces in group_by_first_column(batches)
+        for request in divide_into_files(pieces, sink, KeyRange(index, index + 1), pipeline)
     )
-    empty_indexes = () if task.key_range.start else range(layout.row_count, layout.shard_count)
+    empty_indexes = () if task.key_range.start else range(total_row_count, sink.shard_count)
     empty_requests = (request_empty_file(sink, KeyRange(i, i + 1), pipeline) for i in empty_indexes)
     output_files = create_output_files(itertools.chain(requests, empty_requests), context)
     return tuple(replace(file, is_shard=True) for file in output_files)
 
 
-def _cut_at_shards(
-    batches: Iterator[pa.RecordBatch], row_index: int, layout: ShardLayout
-) -> Iterator[tuple[int, pa.RecordBatch]]:
+def _add_shard_indexes(batches: Batches, row_index: int, total_row_count: int, shard_count: int) -> Batches:
+    """The first total_row_count % shard_count shards have one row more than the others."""
+    ends = np.cumsum(total_row_count // shard_count + (np.arange(shard_count) < total_row_count % shard_count))
     for batch in batches:
-        while len(batch):
-            shard_index = layout.find_shard(row_index)
-            piece = batch[: layout.get_first_row(shard_index + 1) - row_index]
-            yield shard_index, piece
-            batch, row_index = batch[len(piece) :], row_index + len(piece)
+        shard_indexes = ends.searchsorted(np.arange(row_index, row_index := row_index + len(batch)), "right")
+        yield batch.add_column(0, "shard_index", pa.array(shard_indexes))

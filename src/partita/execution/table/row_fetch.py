@@ -31,7 +31,8 @@ def fetch_table_rows(
     )
     plan, reader = replace(pipeline.plan, sources=tuple(sources)), TableFileReader(source.description, pipeline)
     files = {split.first_routing_key: split.file.table_file for split in pipeline.task.file_splits[fetch.relation]}
-    for file_index, pieces in group_by_first_column(rows):  # The routing key.
+    keyed_rows = (batch.add_column(0, "file_index", batch.column(0)) for batch in rows)  # The routing key.
+    for file_index, pieces in group_by_first_column(keyed_rows):
         file, batch = files[file_index], concatenate_batches(list(pieces))
         assert file is not None
         snapshot = reader.read_snapshot(file)

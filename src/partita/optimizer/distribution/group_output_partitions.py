@@ -1,10 +1,11 @@
 """Exchanges the result by its PARTITION_BY columns, where each task would otherwise write many small files."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import replace
 
-from partita.duckdb_adapter.reader_sql import format_reader_call
 from partita.ir.context import PlanContext
+from partita.ir.engine import SampleRange
 from partita.ir.expressions import (
     Attribute,
     Call,
@@ -18,11 +19,11 @@ from partita.ir.operators import Fetch, Output, Project, Scan, Shuffle, walk_ope
 from partita.ir.quoting import quote_identifier
 from partita.model import thresholds
 from partita.model.errors import PlanningError
+from partita.model.memory import MAX_TASK_BYTES
 from partita.optimizer.distribution.distribution import derive_distribution
 from partita.optimizer.estimates import estimate_bytes, estimate_group_count, estimate_row_count, estimate_width
 
 _MIN_TASK_COUNT = 32
-_MAX_TASK_BYTES = 512 << 20
 _MIN_PARTITION_COUNT = 16
 _SAMPLED_ROW_COUNT = 2048
 _MAX_SAMPLED_WIDTH = 1024
@@ -46,7 +47,7 @@ def count_small_files(output: Output, partition_by: Sequence[str], context: Plan
         return 0
     partition_count = _sample_partition_count(output, keys, context)
     partition_count = partition_count or estimate_group_count(keys, estimate_row_count(output.child, context))
-    task_bytes = min(estimate_bytes(output.child, context) / _MIN_TASK_COUNT, _MAX_TASK_BYTES)
+    task_bytes = min(estimate_bytes(output.child, context) / _MIN_TASK_COUNT, MAX_TASK_BYTES)
     return (
         partition_count
         if partition_count > max(task_bytes / thresholds.OUTPUT_FILE_COST_BYTES, _MIN_PARTITION_COUNT)
@@ -77,12 +78,12 @@ def _sample_partition_count(output: Output, keys: Sequence[Attribute], context: 
         return None
     source = next(iter(readers.values())).source
     columns = ", ".join(f"{quote_identifier(attribute.name)} AS {attribute.sql}" for attribute in attributes)
-    samples = (
-        f"SELECT {columns} FROM {format_reader_call(source, [path])} LIMIT {_SAMPLED_ROW_COUNT}"
-        for path in source.sample_paths
-    )
-    counts = [f"(SELECT count(DISTINCT hash({format_list(values)})) FROM ({sample}))" for sample in samples]
-    try:
-        return float(context.engine.evaluate_expression(" + ".join(counts))) / len(counts) if counts else None
-    except PlanningError:
-        return None  # An expression may need the guard of a filter.
+    stored_columns = [column for column in source.columns if any(column.name == a.name for a in attributes)]
+    counts = []
+    for path in source.sample_paths:
+        ranges = [SampleRange(path, 0, _SAMPLED_ROW_COUNT)]
+        # An expression may need the guard of a filter.
+        with context.engine.open_sample(source, stored_columns, ranges) as table, suppress(PlanningError):
+            sql = f"SELECT count(DISTINCT hash({format_list(values)})) FROM (SELECT {columns} FROM {table})"
+            counts.append(context.engine.run_statement(sql)[0][0])
+    return sum(counts) / len(counts) if counts else None
