@@ -23,13 +23,25 @@ UNCHECKED_DEFINITIONS = {
     """,
     "execution/arrow/fingerprint.py": """
         digest_rows = lambda rows, *arguments: np.zeros(len(rows), np.uint64)
+        summarize_plain_values = lambda content, offsets: offsets[1:]
         hash_digests = lambda digests: digests
         hash_exchange_rows = lambda rows, digests: digests.view(np.int64)
     """,
+    "execution/scan/decoded_digests.py": """
+        DecodedDigests.add_summaries = DecodedDigests.list_rows = lambda *arguments: None
+        DecodedDigests.add_batches = lambda self, batches, rows: batches
+        DecodedDigests.get_digests = lambda self, positions: np.zeros_like(positions)
+    """,
+    "execution/narrow_query.py": """
+        NarrowResult.list_dropped_rows = lambda *arguments: []
+        NarrowResult._tally_result = lambda self, result: Tally(len(result))
+    """,
+    "execution/parquet/text_writer.py": "_summarize_page = lambda *arguments: np.zeros(arguments[-1], np.uint64)",
+    "execution/scan/decoding_check.py": "check_decoded_rows = lambda batches, *arguments: batches",
     "execution/pipeline.py": "Pipeline.is_sampled = lambda *arguments: False",
     "execution/arrow/cursor.py": """
         _define_view = Cursor.define_stream_view
-        Cursor.define_stream_view = lambda *arguments, checks_sequence=False, **rest: _define_view(*arguments[:6], **rest)
+        Cursor.define_stream_view = lambda *args, checks_sequence=False, **rest: _define_view(*args[:6], **rest)
     """,
     "execution/scan/source_input.py": """
         SourceRelation.count_view = lambda self, cursor, keys: predict_tally(self._listed_splits, self._source, keys)

@@ -1,21 +1,12 @@
 """Plants faults that lose, repeat or misalign rows in one batch, and checks that no such job commits."""
 
-import inspect
-import pkgutil
 import random
-import textwrap
-from collections.abc import Iterator
 
-import duckdb
 import msgspec
-import numpy as np
-import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 
 from partita.client.request import JobRequest
 from partita.execution import runner
-from partita.execution.arrow.string_views import gather_rows
 from partita.execution.pipeline import Pipeline
 from partita.model import thresholds
 from partita.model.errors import PermanentTaskError, UsageError
@@ -24,48 +15,25 @@ from partita.model.table import TableOptions
 from partita.scheduler.config import SchedulerConfig
 from tests.support.in_process_cluster import InProcessCluster, draw_scaled_config
 from tests.support.oracle import assert_matches_duckdb
-
-PAGES = "'{directory}/pages-*.parquet'"
-NEWEST = f"FROM {PAGES} QUALIFY row_number() OVER (PARTITION BY url ORDER BY id DESC) = 1"
-CLEAN = f"SELECT * FROM ({NEWEST}) ANTI JOIN '{{directory}}/blocklist.csv' USING (url) WHERE text NOT LIKE '%7'"
-FILTER = f"FROM {PAGES} WHERE part = 1 OR id > 70"
-WINDOW = f"SELECT *, count(*) OVER (PARTITION BY url) AS size FROM {PAGES}"
-TOTALS = f"SELECT url, sum(id) AS total FROM {PAGES} GROUP BY url"
-LATE, EARLY = {"late_materialization": "on"}, {"late_materialization": "off"}
-TABLE = LATE | {"table": TableOptions()}
-
-
-class Jobs:
-    def __init__(self, directory):
-        self.directory = directory
-        self.output_path = directory / "output"
-        self.cluster = InProcessCluster(directory / "storage", config=SchedulerConfig(max_uncompacted_file_count=1))
-        for index in range(3):
-            self.write_pages(index)
-        duckdb.sql(f"COPY (SELECT 'page' || i * 9 AS url, i FROM range(20) t(i)) TO '{directory}/blocklist.csv'")
-
-    def write_pages(self, index, row_count=200):
-        """A tenth of the rows have one URL. The texts have one length and one prefix."""
-        rows = duckdb.sql(
-            "SELECT id, if(id % 10 = 0, 'hot', 'page' || id % 450) AS url, id % 2 AS part, "
-            f"repeat('x', 1200) || md5(id::VARCHAR) AS text FROM range({200 * index}, {200 * index + row_count}) t(id)"
-        )
-        path = self.directory / f"pages-{index}.parquet"
-        pq.write_table(rows.to_arrow_table(), path, row_group_size=50, use_dictionary=False, compression="none")
-
-    def format_script(self, query, options=""):
-        script = query if query.startswith("CREATE") else f"COPY ({query}) TO '{{output}}' (FORMAT parquet{options})"
-        return script.format(directory=self.directory, output=self.output_path)
-
-    def run_query(self, query, options="", **settings):
-        request = JobRequest(self.format_script(query, options), JobSettings(**settings), overwrite=True)
-        return self.cluster.run_request(request)
-
-    def expect_failure(self, query, **arguments):
-        published = sorted(self.output_path.rglob("*.json"))
-        with pytest.raises((AssertionError, PermanentTaskError), match="integrity check failed"):
-            self.run_query(query, **arguments)
-        assert sorted(self.output_path.rglob("*.json")) == published
+from tests.support.planting import (
+    CLEAN,
+    EARLY,
+    FILTER,
+    GROUP,
+    LATE,
+    NEWEST,
+    PAGES,
+    TABLE,
+    TOTALS,
+    WINDOW,
+    Jobs,
+    drop_row,
+    edit_source,
+    plant_fault,
+    repeat_row,
+    replace_row,
+    swap_values,
+)
 
 
 @pytest.fixture
@@ -78,62 +46,18 @@ def no_value_check(monkeypatch):
     monkeypatch.setattr(Pipeline, "is_sampled", lambda *_: False)
 
 
-def drop_row(batch):
-    return batch[1:]
-
-
-def repeat_row(batch):
-    return gather_rows(batch, np.array([0, *range(len(batch))]))
-
-
-def replace_row(batch):
-    return gather_rows(batch, np.array([1, *range(1, len(batch))]))
-
-
-def swap_values(batch):
-    """Exchanges the first and last value of one column: the text, or else the last column."""
-    index = next((i for i, name in enumerate(batch.schema.names) if name.startswith("text")), batch.num_columns - 1)
-    swapped = gather_rows(batch, np.array([len(batch) - 1, *range(1, len(batch) - 1), 0]))
-    return batch.set_column(index, batch.field(index), swapped.column(index))
-
-
-def plant_fault(monkeypatch, target, change_batch, argument_index=None):
-    """Changes one batch that the function returns, or one that it receives as the argument with argument_index."""
-    function, pending_faults = pkgutil.resolve_name(target := f"partita.execution.{target}"), [change_batch]
-
-    def change_value(value):
-        if isinstance(value, pa.RecordBatch):
-            return pending_faults.pop()(value) if pending_faults and len(value) > 2 else value
-        return map(change_value, value) if isinstance(value, Iterator) else type(value)(map(change_value, value))
-
-    def call_function(*arguments):
-        if argument_index is None:
-            return change_value(function(*arguments))
-        return function(*(change_value(value) if i == argument_index else value for i, value in enumerate(arguments)))
-
-    monkeypatch.setattr(target, call_function)
-
-
-def edit_source(monkeypatch, target, old_text, new_text):
-    function = pkgutil.resolve_name(f"partita.{target}")
-    source, definitions = textwrap.dedent(inspect.getsource(function)), {}
-    assert old_text in source
-    exec(source.replace(old_text, new_text), function.__globals__, definitions)
-    monkeypatch.setattr(function, "__code__", definitions[function.__name__].__code__)
-
-
-GROUP = (
-    f"CREATE VIEW newest AS {NEWEST}; COPY (FROM newest WHERE part = 0) TO '{{output}}/even' (FORMAT parquet);"
-    "COPY (FROM newest WHERE part = 1) TO '{output}/odd' (FORMAT parquet)"
-)
-
-
 @pytest.mark.parametrize(
     ("target", "argument_index", "change_batch", "query", "arguments"),
     [
         ("scan.fetch._read_selection", None, drop_row, CLEAN, LATE),
         ("scan.fetch._read_selection", None, replace_row, CLEAN, LATE),
         ("scan.fetch._read_selection", None, replace_row, FILTER, {}),
+        ("scan.fetch._read_selection", None, swap_values, CLEAN, LATE),
+        ("scan.decoder.Decoder.decode_rows", None, swap_values, NEWEST, LATE),
+        ("scan.decoder.Decoder._read_pyarrow", None, swap_values, FILTER, {}),
+        ("sink.encoder.Encoder.write_row_group", 1, swap_values, FILTER, {}),
+        ("sink.encoder.Encoder._encode_with_pyarrow", 1, replace_row, FILTER, {}),
+        ("parquet.text_writer._list_pages", 0, swap_values, FILTER, {}),
         ("stage_query.group_batches", None, drop_row, FILTER, {}),
         ("narrow_query.NarrowResult.join_rows", None, swap_values, FILTER, {}),
         ("narrow_query.NarrowResult.join_rows", None, swap_values, NEWEST, EARLY),
@@ -147,7 +71,7 @@ GROUP = (
         ("exchange.sorting.SortedRows.gather_rows", None, swap_values, NEWEST, EARLY),
         ("exchange.file_reader._trim_batch", None, replace_row, CLEAN, LATE),
         ("sink.encoder.Encoder.cut_row_groups", None, swap_values, FILTER, {}),
-        ("sink.encoder.Encoder.write_row_group", 1, drop_row, FILTER, {}),
+        ("sink.encoder.Encoder.write_row_group", 1, replace_row, FILTER, {}),
         ("sink.partitions.sort_batches", None, swap_values, FILTER, {"options": ", PARTITION_BY (part)"}),
         ("sink.shards._add_shard_indexes", 0, replace_row, FILTER, {"shard_count": 3}),
         ("outputs._write_sink", 0, swap_values, GROUP, {}),
@@ -162,17 +86,26 @@ def test_ledger_finds_a_fault_in_one_batch(
     jobs.expect_failure(query, **arguments)
 
 
-@pytest.mark.parametrize("is_large", [False, True])
-@pytest.mark.parametrize(
-    ("target", "argument_index"),
-    [("scan.decoder.Decoder.decode_rows", None), ("sink.encoder.Encoder.write_row_group", 1)],
-)
-def test_value_check_finds_text_in_another_row(jobs, monkeypatch, target, argument_index, is_large):
+CHANGED_BYTES = {
+    "decoder": (
+        "execution.parquet.text_reader._decode_plain",
+        "starts = ",
+        "content[offsets[:-1] + 99] = 65; starts = ",
+    ),
+    "encoder": (
+        "execution.parquet.text_writer.write_text_chunk",
+        "compress(page)",
+        "compress(bytes(page).replace(b'x' * 9, b'xxxxAxxxx'))",
+    ),
+}
+"""No digest covers the middle of a text."""
+
+
+@pytest.mark.parametrize("name", CHANGED_BYTES)
+def test_value_check_finds_a_changed_byte(large_jobs, monkeypatch, name):
     """The sample of a large job has the first row group with a selected row."""
-    if is_large:
-        monkeypatch.setattr(Pipeline, "compute_sample_share", lambda *_: 0)
-    plant_fault(monkeypatch, target, swap_values, argument_index)
-    jobs.expect_failure(f"FROM ({NEWEST}) WHERE id > 420", task_size_bytes=1, **LATE)
+    edit_source(monkeypatch, *CHANGED_BYTES[name])
+    large_jobs.expect_failure(f"FROM ({NEWEST}) WHERE id > 420", task_size_bytes=1, **LATE)
 
 
 @pytest.mark.parametrize(
@@ -487,14 +420,7 @@ UNSAMPLED_FAULTS = {
 
 @pytest.fixture
 def large_jobs(jobs, monkeypatch):
-    """Samples like a large job. The files have small pages, and only the last has NULLs."""
-    for name in ("VALUE_CHECK_BYTES", "MIN_COMPRESSED_PAGE_BYTES", "MIN_TEXT_CHUNK_BYTES"):
-        monkeypatch.setattr(thresholds, name, 1)
-    monkeypatch.setattr(thresholds, "MIN_DECODED_PAGE_BYTES", 2000)
-    for path in jobs.directory.glob("pages-*"):
-        rows = duckdb.sql(f"SELECT * REPLACE (if(id > 400 AND id % 7 = 0, NULL, text) AS text) FROM '{path}'")
-        options = {"use_dictionary": False, "compression": "none", "data_page_size": 1, "write_batch_size": 5}
-        pq.write_table(rows.to_arrow_table(), path, row_group_size=50, **options)
+    jobs.sample_like_large_job(monkeypatch)
     return jobs
 
 
@@ -505,16 +431,21 @@ def test_large_job_finds_a_fault_outside_the_random_sample(large_jobs, monkeypat
     large_jobs.expect_failure(query, **{"task_size_bytes": 1} | arguments)
 
 
+def test_ledger_finds_a_wrong_value_that_makes_a_filter_drop_its_row(large_jobs, monkeypatch, no_value_check):
+    plant_fault(monkeypatch, "scan.decoder.Decoder._decode_text", replace_row)
+    large_jobs.expect_failure(f"FROM {PAGES} WHERE suffix(text, md5(id::VARCHAR))")
+
+
 def test_sample_of_a_sparse_fetch_is_not_empty(large_jobs, monkeypatch):
     monkeypatch.setattr(thresholds, "SPARSE_VALUE_CHECK_BYTES", 0)
-    plant_fault(monkeypatch, "scan.decoder.Decoder.decode_rows", swap_values)
+    edit_source(monkeypatch, *CHANGED_BYTES["decoder"])
     large_jobs.expect_failure(f"FROM ({NEWEST}) WHERE id BETWEEN 541 AND 544", **LATE)
 
 
 def test_sample_mismatch_ends_the_job_although_no_driver_receives_it(large_jobs, monkeypatch):
     """A takeover follows each attempt, and a second attempt would pass."""
     monkeypatch.setattr(large_jobs.cluster, "_draw_fault", lambda: "takeover")
-    plant_fault(monkeypatch, "scan.decoder.Decoder.decode_rows", swap_values)
+    edit_source(monkeypatch, *CHANGED_BYTES["decoder"])
     job = large_jobs.cluster.submit_request(JobRequest(large_jobs.format_script(FILTER), JobSettings()))
     with pytest.raises(PermanentTaskError, match="decoding a sample"):
         large_jobs.cluster.run_job(job)

@@ -131,7 +131,7 @@ def check_fetch(source, row_numbers):
     batch = pa.record_batch([pa.array(positions, pa.uint64())], [POSITION_COLUMN])
     with source.open_relation([column.name for column in source.source.columns]) as (session, relation):
         batches, cursor = list(relation.fetch_rows(iter([batch]), POSITION_COLUMN)), session.get_cursor("stage")
-        cursor.define_stream_view("fetched", relation.columns[1:], lambda: batches)
+        cursor.define_stream_view("fetched", relation.columns[1:], lambda: map(relation.check_digests, batches))
         assert cursor.connection.sql("SELECT COLUMNS(*)::VARCHAR FROM fetched").fetchall() == expected
 
 

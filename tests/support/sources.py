@@ -47,4 +47,8 @@ class SnapshotSource:
         batch = pa.record_batch([pa.array(positions, pa.uint64())], [POSITION_COLUMN])
         with self.open_relation(column_names) as (_, relation):
             batches = relation.fetch_rows(iter([batch[:2], batch[2:]]), POSITION_COLUMN)
-            return [tuple(row.values()) for batch in batches for row in batch.to_pylist()]
+            return [
+                tuple(row.values())[: 1 + len(column_names)]
+                for batch in map(relation.check_digests, batches)
+                for row in batch.to_pylist()
+            ]

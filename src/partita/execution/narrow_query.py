@@ -58,7 +58,7 @@ class NarrowResult:
             rows.name, columns, rows.read_indexed_batches, rows.estimated_row_count, schema, checks_sequence=True
         )
         sql = cursor.get_transport((ROW_INDEX, *query.columns)).build_encode_query(query.sql, routing_key)
-        self._last_index = -1
+        self._last_index, self._column_indexes = -1, {name: rows.output_names.index(name) for name in self._names}
         self._open_result: BatchOpener
         self.tally: Tally
         """Of the joined rows."""
@@ -93,10 +93,16 @@ class NarrowResult:
                 result = result[count:]
             start += len(batch)
 
+    def list_dropped_rows(self, row_count: int) -> np.ndarray:
+        is_dropped = np.ones(row_count, bool)
+        for result in self._open_result():
+            is_dropped[result[ROW_INDEX_COLUMN].to_numpy() >> DIGEST_BITS] = False
+        return np.flatnonzero(is_dropped)
+
     def _tally_result(self, result: pa.Table) -> Tally:
         indexes, computed = result[ROW_INDEX_COLUMN].to_numpy().view(np.uint64), result.drop_columns(ROW_INDEX_COLUMN)
         if len(row_indexes := indexes.view(np.int64) >> DIGEST_BITS):
             distinct_count = np.count_nonzero(np.diff(row_indexes, prepend=self._last_index) > 0)
             check_equal("the distinct rows of a narrow query are", distinct_count, len(result))
             self._last_index = row_indexes[-1]
-        return tally_digests(indexes + digest_rows(computed, list(map(self._output_names.index, self._names))))
+        return tally_digests(indexes + digest_rows(computed.rename_columns(self._names), self._column_indexes))

@@ -12,7 +12,7 @@ from partita.execution.context import TaskContext
 from partita.execution.ledger import Ledger
 from partita.execution.session import Session
 from partita.model import thresholds
-from partita.model.plan import Plan, Stage
+from partita.model.plan import ColumnBypass, Plan, Stage
 from partita.model.task import QueryTask
 
 Batches = Iterator[pa.RecordBatch]
@@ -37,6 +37,12 @@ class Pipeline:
     @property
     def stage(self) -> Stage:
         return self.plan.stages[self.task.stage_index]
+
+    @cached_property
+    def passthrough_indexes(self) -> dict[str, int]:
+        """For each input column that passes around DuckDB, its last index in the result, which may start with a key."""
+        columns = self.stage.strategy.passthrough_columns if isinstance(self.stage.strategy, ColumnBypass) else {}
+        return {name: index + (self.stage.output_exchange_index is not None) for index, name in columns.items()}
 
     def compute_sample_share(self, size_bytes: int = 0) -> float:
         """Returns the share of the rows whose values are checked. size_bytes is a lower bound on the job's size."""

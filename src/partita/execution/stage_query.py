@@ -12,9 +12,9 @@ import numpy as np
 import pyarrow as pa
 
 from partita.execution.arrow.allocator import release_freed_memory
-from partita.execution.arrow.batches import group_batches
-from partita.execution.arrow.fingerprint import digest_rows
-from partita.execution.arrow.string_views import cast_text
+from partita.execution.arrow.batches import distribute_indexes, group_batches
+from partita.execution.arrow.fingerprint import Digests, digest_rows, get_carried_digests
+from partita.execution.arrow.string_views import cast_text, gather_rows
 from partita.execution.exchange.format import ROUTING_KEY_FIELD
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.exchange.sorting import divide_key_range
@@ -152,14 +152,22 @@ class StageQuery:
         """One query, which costs about 2 ms, runs for each group of batches."""
         relation, columns = self._stage.inputs[0].relation, self._output_columns
         names = {columns[index].name: name for index, name in bypass.passthrough_columns.items()}
+        carried = set(rows.column_indexes.items() if isinstance(rows, SourceRelation) else ())
+        passed = {(name, self._names.index(output_name)) for output_name, name in names.items()}
         # A Python function may be slow, have side effects or return another value each time.
         is_repeatable = not any(function.name.lower() in self._stage.sql.lower() for function in self._plan.functions)
         for index, group in enumerate(group_batches(rows.read_batches(), self._budget.prefetch_bytes // 2)):
-            table = pa.Table.from_batches(group).select([column.name for column in rows.columns])
-            parts = [(table, digest_rows(table.select(list(names.values())), list(map(self._names.index, names))))]
-            indexed = IndexedRelation(relation, rows.columns, table.schema, len(table), parts.copy, names, self._names)
+            table = pa.Table.from_batches(group)
+            parts = [(table.select([column.name for column in rows.columns]), _convert_digests(table, carried, passed))]
+            indexed = IndexedRelation(
+                relation, rows.columns, parts[0][0].schema, len(table), parts.copy, names, self._names
+            )
             result = NarrowResult(bypass.query, indexed, self._cursor, self._pipeline, self._routing_key)
             self._ledger.add_result(result.tally)
+            if isinstance(rows, SourceRelation) and len(dropped := result.list_dropped_rows(len(table))):
+                for batch, indexes in distribute_indexes(group, dropped):  # The sink checks the digests of the others.
+                    rows.check_digests(gather_rows(batch, indexes) if 4 * len(indexes) < len(batch) else batch)
+                del batch
             # The group is emptied, so that the consumer's memory replaces that of its batches.
             batches: Iterable[pa.RecordBatch] = result.join_rows(map(deque.popleft, [group] * len(group)))
             if is_repeatable and self._pipeline.is_sampled(index):
@@ -258,6 +266,12 @@ class StageQuery:
     def _estimate_row_bytes(self, exchange_inputs: Iterable[ExchangeInput]) -> float:
         row_bytes = sum(source.max_row_bytes for source in self._sources)
         return max(row_bytes + sum(self._readers[item].row_bytes for item in exchange_inputs), 1)
+
+
+def _convert_digests(rows: pa.Table, carried: set[tuple[str, int]], passed: set[tuple[str, int]]) -> Digests:
+    """Returns the digests of the passed columns. Each set has pairs of a name in rows and an index to hash it with."""
+    digests = get_carried_digests(rows) - digest_rows(rows, dict(carried - passed))
+    return sum((digest_rows(rows.select([name]), {name: index}) for name, index in passed - carried), digests)
 
 
 def _remove_row_numbers(batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:

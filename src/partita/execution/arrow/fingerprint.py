@@ -1,11 +1,11 @@
 """Fingerprints rows for the ledger, in constant time per value.
 
 The *digest* of a row is the sum of one hash for each column, so the digests of disjoint columns add up. A hash covers
-the column's index and a fixed-width value; the length and the first and last four bytes of a string; each field of a
-struct; the length and first element of a list. It does not depend on how Arrow lays the value out.
+the column's index and the *summary* of the value: all of a fixed-width value; the length and the first and last four
+bytes of a string; each field of a struct; the length and first element of a list. It depends on no layout.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping
 
 import numpy as np
 import pyarrow as pa
@@ -15,13 +15,16 @@ from numpy.typing import NDArray
 from partita.execution.arrow.string_views import MAX_INLINE_BYTES, get_unaligned_words, get_views, is_view_type
 from partita.model.ledger import Tally
 
+DIGEST_COLUMN = "__partita_digest"
 DIGEST_BITS = 24
 DIGEST_MASK = (1 << DIGEST_BITS) - 1
 Digests = NDArray[np.uint64]
 _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+NULL_SUMMARY = _MULTIPLIER
 _UPPER_HALF_MASK = np.uint64(0xFFFFFFFF << 32)
-_HEAD_MASKS = np.array([0, 0xFF, 0xFFFF, 0xFFFFFF, 0xFFFFFFFF], np.uint32)
-_MAX_COPIED_CHUNK_BYTES = 256 << 10
+_END_MASKS = np.array([0, 0xFF << 56, 0xFFFF << 48, 0xFFFFFF << 40, 2**64 - 1], np.uint64)
+"""By length. Only the tail of a short string counts."""
+_MAX_COPIED_CHUNK_BYTES = 16 << 10
 
 
 def tally_rows(rows: pa.Table | pa.RecordBatch) -> Tally:
@@ -64,31 +67,58 @@ def hash_digests(digests: Digests) -> Digests:
     return hashes
 
 
-def digest_rows(rows: pa.Table | pa.RecordBatch, column_indexes: Sequence[int] = ()) -> Digests:
-    """rows are in transport encoding, and may have string views. column_indexes replace their own."""
-    digests, hashes = np.zeros(len(rows), np.uint64), np.empty(len(rows), np.uint64)
-    for index, column in zip(column_indexes or range(rows.num_columns), rows.columns, strict=True) if len(rows) else ():
-        chunks = column.chunks if isinstance(column, pa.ChunkedArray) else [column]
-        if len(chunks) > 1 and (is_view_type(column.type) or column.nbytes <= _MAX_COPIED_CHUNK_BYTES * len(chunks)):
-            chunks = [pa.concat_arrays(chunks)]
-        parts = [_summarize_values(chunk) for chunk in chunks if len(chunk)]
-        factor = np.uint64(xxhash.xxh3_64_intdigest(b"", index) | 1)
-        np.multiply(np.concatenate(parts) if parts[1:] else parts[0], factor, hashes)
-        hashes >>= 64 - DIGEST_BITS
-        digests += hashes
+def digest_rows(rows: pa.Table | pa.RecordBatch, column_indexes: Mapping[str, int] | None = None) -> Digests:
+    """column_indexes selects columns of rows by name, and replaces their indexes."""
+    digests = np.zeros(len(rows), np.uint64)
+    indexes = range(rows.num_columns) if column_indexes is None else map(column_indexes.get, rows.schema.names)
+    for index, column in zip(indexes, rows.columns, strict=True) if len(rows) else ():
+        if index is not None:
+            digests += hash_summaries(_summarize_column(column), index)
     return digests
 
 
+def get_carried_digests(rows: pa.Table | pa.RecordBatch) -> Digests:
+    """Rows without a decoded column carry none."""
+    has_digests = rows.schema.names[-1] == DIGEST_COLUMN
+    return rows[DIGEST_COLUMN].to_numpy() if has_digests else np.zeros(len(rows), np.uint64)
+
+
+def hash_summaries(summaries: Digests, column_index: int) -> Digests:
+    hashes = summaries * np.uint64(xxhash.xxh3_64_intdigest(b"", column_index) | 1)
+    hashes >>= 64 - DIGEST_BITS
+    return hashes
+
+
+def summarize_plain_values(content: NDArray[np.uint8], offsets: NDArray[np.int64]) -> Digests:
+    """offsets are the boundaries of strings in Parquet's plain encoding, in which each follows its 4-byte length."""
+    words, tail_offsets = get_unaligned_words(content), offsets[1:] - 4
+    ends = np.empty((len(tail_offsets), 2), np.uint32)
+    ends[:, 0], ends[:, 1] = words[np.minimum(offsets[:-1] + 4, tail_offsets)], words[tail_offsets]
+    return _combine_ends(words[offsets[:-1]], ends.reshape(-1))
+
+
+def _summarize_column(column: pa.Array | pa.ChunkedArray) -> Digests:
+    chunks = list(filter(len, column.chunks)) if isinstance(column, pa.ChunkedArray) else [column]
+    if len(chunks) == 1:
+        return _summarize_values(chunks[0])
+    if is_view_type(column.type) or column.get_total_buffer_size() <= _MAX_COPIED_CHUNK_BYTES * len(chunks):
+        return _summarize_values(pa.concat_arrays(chunks))
+    return np.concatenate(list(map(_summarize_values, chunks)))
+
+
 def _summarize_values(array: pa.Array) -> Digests:
+    """The result may have a narrower unsigned type."""
     data_type = array.type
     if isinstance(array, pa.ExtensionArray):
         return _summarize_values(array.storage)
     if array.null_count == len(array):
-        return np.full(len(array), _MULTIPLIER)
+        return np.full(len(array), NULL_SUMMARY)
     if is_view_type(data_type):
         values = _summarize_views(array)
     elif isinstance(array, pa.LargeStringArray | pa.LargeBinaryArray):
         values = _summarize_strings(array)
+    elif pa.types.is_boolean(data_type):
+        return _summarize_values(array.cast(pa.uint8()))
     elif pa.types.is_struct(data_type):
         values = np.zeros(len(array), np.uint64)
         for index in range(data_type.num_fields):
@@ -102,26 +132,30 @@ def _summarize_values(array: pa.Array) -> Digests:
         values = _summarize_values(array.values.take(pa.array(offsets[:-1], mask=lengths == 0))) * _MULTIPLIER + lengths
     else:
         words = np.frombuffer(array.buffers()[1], f"V{data_type.byte_width}", array.offset + len(array))[array.offset :]
-        values = words.view(f"<u{min(words.itemsize, 8)}").astype(np.uint64, copy=False)
+        values = words.view(f"<u{min(words.itemsize, 8)}")
         if words.itemsize > 8:
             values = values[::2] * _MULTIPLIER + values[1::2]
         elif pa.types.is_uint64(data_type):  # The reader of a retained run replaces the upper half of a position.
             values = values & np.uint64(0xFFFFFFFF)
-    return np.where(array.is_valid().to_numpy(False), values, _MULTIPLIER) if array.null_count else values
+    return np.where(array.is_valid().to_numpy(False), values, NULL_SUMMARY) if array.null_count else values
 
 
 def _summarize_strings(array: pa.Array) -> Digests:
+    """The 8 bytes around an offset are the tail of one value and the head of the next."""
     _, offset_buffer, content = array.buffers()
     offsets = np.frombuffer(offset_buffer, np.int64, len(array) + 1, 8 * array.offset)
-    content = content if content and len(content) >= 8 else bytes(content or b"").ljust(8)
-    # The 8 bytes around an offset are the tail of one value and the head of the next.
-    starts, max_start = offsets - 4, len(content) - 8
-    first, last = slice(starts.searchsorted(0)), slice(starts.searchsorted(max_start), None)
-    words = np.ndarray(max_start + 1, "<u8", content, strides=1)[starts.clip(0, max_start)]
-    words[first] <<= (-8 * starts[first]).view(np.uint64)
-    words[last] >>= (8 * (starts[last] - max_start)).view(np.uint64)
-    halves = words.view(np.uint32)
-    return _combine_ends(offsets[1:] - offsets[:-1], halves[1:-1:2], halves[2::2])
+    if not content:
+        return np.zeros(len(array), np.uint64)
+    # NumPy gathers two aligned words faster than an unaligned one. No aligned word extends into another memory page.
+    padding = content.address % 8
+    content = pa.foreign_buffer(content.address - padding, padding + len(content) + 7 & -8, content)
+    words, starts = np.frombuffer(content, np.uint64), offsets + (padding - 4)
+    shifts = (starts.astype(np.uint8) * 8 & 63).astype(np.uint64)
+    starts >>= 3
+    ends = words.take(starts, mode="clip") >> shifts
+    starts += 1
+    ends |= words.take(starts, mode="clip") << 64 - shifts
+    return _combine_ends((offsets[1:] - offsets[:-1]).view(np.uint64), ends.view(np.uint32)[1:-1].copy())
 
 
 def _summarize_views(array: pa.Array) -> Digests:
@@ -137,15 +171,14 @@ def _summarize_views(array: pa.Array) -> Digests:
     for group in np.split(indexes, np.flatnonzero(np.diff(buffer_indexes[indexes])) + 1) if len(indexes) else ():
         content = np.frombuffer(buffers[buffer_indexes[group[0]]], np.uint8)
         tails[group] = get_unaligned_words(content)[tail_starts[group]]
-    return _combine_ends(lengths, heads.view(np.uint32), tails)
+    return _combine_ends(lengths.view(np.uint32), np.stack([heads.view(np.uint32), tails], 1).reshape(-1))
 
 
-def _combine_ends(lengths: np.ndarray, heads: np.ndarray, tails: np.ndarray) -> Digests:
+def _combine_ends(lengths: np.ndarray, ends: NDArray[np.uint32]) -> Digests:
+    """Overwrites ends, in which the head and the tail of each string alternate."""
+    values = ends.view(np.uint64)
     if lengths.min() < 4:
-        heads, tails = heads & _HEAD_MASKS[np.minimum(lengths, 4)], tails * (lengths >= 4)
-    words = np.empty((len(lengths), 2), np.uint32)
-    words[:, 0], words[:, 1] = heads, tails
-    values: Digests = words.view(np.uint64).reshape(-1)
+        values &= _END_MASKS.take(lengths, mode="clip")
     values *= _MULTIPLIER
-    values += lengths.astype(np.int64, copy=False).view(np.uint64)
+    values += lengths
     return values

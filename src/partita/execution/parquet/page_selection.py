@@ -12,7 +12,6 @@ from dataclasses import dataclass
 import numpy as np
 
 from partita.duckdb_adapter.file_system import RangeReader
-from partita.execution.ledger import check_equal
 from partita.execution.parquet import pages, thrift
 from partita.execution.parquet.pages import ColumnChunk, PageHeader
 from partita.model import thresholds
@@ -34,6 +33,13 @@ class PageSelection:
     row_counts: list[int]
     row_indexes: np.ndarray
     """Of the requested rows, among the rows of these pages."""
+    first_rows: dict[int, int]
+    """By the file offset of a data page."""
+
+    def list_stored_rows(self) -> np.ndarray:
+        """Returns the index in the chunk of each row of these pages."""
+        starts = (self.first_rows.get(header.offset, 0) for header in self.headers)
+        return np.concatenate([start + np.arange(count) for start, count in zip(starts, self.row_counts, strict=True)])
 
 
 def can_skip_pages(row_indexes: np.ndarray, row_count: int, page_row_count: float) -> bool:
@@ -113,9 +119,8 @@ def _build_selection(
         raise ValueError("the chunk does not start with its dictionary")
     skipped_row_counts = np.cumsum(row_counts * ~is_selected)
     counts = [0] * len(dictionary) + row_counts[selected].tolist()
-    selection = PageSelection(chunk, dictionary + headers, counts, row_indexes - skipped_row_counts[page_indexes])
-    _check_selection(selection, dict(boundaries), row_indexes)
-    return selection
+    row_indexes = row_indexes - skipped_row_counts[page_indexes]
+    return PageSelection(chunk, dictionary + headers, counts, row_indexes, dict(boundaries))
 
 
 def _exclude_longest_gap(is_selected: np.ndarray) -> np.ndarray:
@@ -124,14 +129,6 @@ def _exclude_longest_gap(is_selected: np.ndarray) -> np.ndarray:
     index, mask = np.diff(bounds).argmax(), np.ones_like(is_selected)
     mask[bounds[index] : bounds[index + 1] - 1] = False
     return mask
-
-
-def _check_selection(selection: PageSelection, first_rows: dict[int, int], row_indexes: np.ndarray) -> None:
-    """Converts the selection back to row_indexes, through the file offsets of the pages that the decoder will read."""
-    ends = np.cumsum(selection.row_counts)
-    shifts = np.array([first_rows.get(header.offset, 0) for header in selection.headers]) - ends + selection.row_counts
-    actual = selection.row_indexes + shifts[ends[:-1].searchsorted(selection.row_indexes, "right")]
-    check_equal("the unrequested rows of the selected pages are", np.count_nonzero(actual != row_indexes), 0)
 
 
 def _get_row_count(chunk: ColumnChunk, header: PageHeader) -> int | None:

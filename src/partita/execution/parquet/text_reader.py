@@ -5,7 +5,7 @@ content, it raises ValueError, LookupError or OSError.
 """
 
 import itertools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 
 import numpy as np
@@ -13,6 +13,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from partita.duckdb_adapter.file_system import RangeReader, VirtualFile
+from partita.execution.arrow.fingerprint import NULL_SUMMARY, Digests, summarize_plain_values
 from partita.execution.arrow.string_views import build_views, get_unaligned_words, take_views
 from partita.execution.parquet import pages
 from partita.execution.parquet.pages import LENGTH_BYTES, decode_runs
@@ -21,27 +22,40 @@ from partita.model import thresholds
 ENCODINGS = frozenset({"PLAIN", "PLAIN_DICTIONARY", "RLE_DICTIONARY", "RLE", "BIT_PACKED"})
 _BLOCK_CODECS = ("snappy", "lz4_raw")
 """They cannot decompress a page in pieces."""
+_Values = tuple[pa.Array, Digests]
+"""Views, and their summaries from the page's bytes."""
+Reporter = Callable[[np.ndarray, Digests], None]
+"""Receives row indexes in the chunk, and their summaries."""
 
 
-def decode_text_chunk(read_range: RangeReader, chunk: pages.ColumnChunk, is_optional: bool) -> Iterator[pa.Array]:
+def decode_text_chunk(
+    read_range: RangeReader, chunk: pages.ColumnChunk, is_optional: bool, report: Reporter
+) -> Iterator[pa.Array]:
     """Yields binary views. Zeros separate the values in their buffers, as validate_string_views requires."""
-    dictionary = pa.array([], pa.binary_view())
+    dictionary = no_values = pa.array([], pa.binary_view()), np.empty(0, np.uint64)
     offset, row_count, codec = chunk.start, chunk.row_count, pages.CODECS[chunk.codec]
     while row_count:
         header = pages.read_page_header(read_range, offset, chunk.end)
         offset = header.body.stop
         if header.type == pages.DICTIONARY_PAGE:
             stream = _open_values(read_range, header.body, codec, header.uncompressed_bytes)
-            dictionary = pa.concat_arrays([dictionary[:0], *_decode_plain(stream, header.value_count)])
+            arrays, summaries = zip(no_values, *_decode_plain(stream, header.value_count), strict=True)
+            dictionary = pa.concat_arrays(arrays), np.concatenate(summaries)
         elif 0 <= header.value_count <= row_count:
-            row_count -= header.value_count
-            yield from _decode_data_page(read_range, header, codec, is_optional, dictionary)
+            first_row, row_count = chunk.row_count - row_count, row_count - header.value_count
+            yield from _decode_data_page(read_range, header, codec, is_optional, dictionary, first_row, report)
         else:
             raise ValueError("the pages have more values than the row group has rows")
 
 
 def _decode_data_page(
-    read_range: RangeReader, header: pages.PageHeader, codec: str | None, is_optional: bool, dictionary: pa.Array
+    read_range: RangeReader,
+    header: pages.PageHeader,
+    codec: str | None,
+    is_optional: bool,
+    dictionary: _Values,
+    first_row: int,
+    report: Reporter,
 ) -> Iterator[pa.Array]:
     if header.type == pages.DATA_PAGE and (header.details[pages.DEFINITION_ENCODING] == pages.RLE or not is_optional):
         stream = _open_values(read_range, header.body, codec, header.uncompressed_bytes)
@@ -57,22 +71,26 @@ def _decode_data_page(
         raise ValueError("the page has an unusual layout")
     is_valid = decode_runs(levels, 1, header.value_count) > 0 if is_optional else np.ones(header.value_count, bool)
     valid_indexes = np.flatnonzero(is_valid)
+    if len(valid_indexes) < len(is_valid):
+        report(first_row + np.flatnonzero(~is_valid), np.array([NULL_SUMMARY]))
     if not len(valid_indexes) or header.encoding == pages.PLAIN:
         pieces = _decode_plain(stream, len(valid_indexes))
     elif header.encoding in pages.DICTIONARY_ENCODINGS:
         bit_width = stream.read(1)[0]
-        pieces = iter([take_views(dictionary, decode_runs(stream.read(), bit_width, len(valid_indexes)))])
+        indexes = decode_runs(stream.read(), bit_width, len(valid_indexes))
+        pieces = iter([(take_views(dictionary[0], indexes), dictionary[1][indexes])])
     else:
         raise ValueError(f"the page has encoding {header.encoding}")
     start = value_count = 0
-    for values in pieces:
+    for values, summaries in pieces:
+        report(first_row + valid_indexes[value_count : value_count + len(summaries)], summaries)
         value_count += len(values)
         end = int(valid_indexes[value_count - 1]) + 1
         mask = is_valid[start:end]
         yield values if len(values) == len(mask) else take_views(values, np.cumsum(mask) - 1, mask)
         start = end
     if start < len(is_valid):
-        yield pa.nulls(len(is_valid) - start, dictionary.type)
+        yield pa.nulls(len(is_valid) - start, pa.binary_view())
 
 
 def _open_values(read_range: RangeReader, body: range, codec: str | None, size_bytes: int) -> pa.NativeFile:
@@ -85,7 +103,7 @@ def _open_values(read_range: RangeReader, body: range, codec: str | None, size_b
     return pa.CompressedInputStream(pa.PythonFile(file, "r"), codec)
 
 
-def _decode_plain(stream: pa.NativeFile, value_count: int) -> Iterator[pa.Array]:
+def _decode_plain(stream: pa.NativeFile, value_count: int) -> Iterator[_Values]:
     """Each value follows its length."""
     remainder = np.empty(0, np.uint8)
     while value_count > 0:
@@ -93,8 +111,10 @@ def _decode_plain(stream: pa.NativeFile, value_count: int) -> Iterator[pa.Array]
         offsets = _find_values(content, value_count)
         remainder, value_count = content[offsets[-1] :], value_count + 1 - len(offsets)
         if len(offsets) > 1:
+            summaries = summarize_plain_values(content, offsets)
             get_unaligned_words(content)[offsets[:-1]] = 0
-            yield build_views(content[: offsets[-1]], offsets[:-1] + LENGTH_BYTES, np.diff(offsets) - LENGTH_BYTES)
+            starts = offsets[:-1] + LENGTH_BYTES
+            yield build_views(content[: offsets[-1]], starts, offsets[1:] - starts), summaries
 
 
 def _read_piece(stream: pa.NativeFile, remainder: NDArray[np.uint8]) -> NDArray[np.uint8]:

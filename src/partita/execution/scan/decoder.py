@@ -8,7 +8,7 @@ Among PyArrow's columns, long strings and blobs go to parquet/text_reader.py.
 import functools
 import itertools
 from collections import deque
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing
 from operator import attrgetter
 
@@ -32,6 +32,7 @@ from partita.execution.context import TaskContext
 from partita.execution.parquet.page_selection import PageSelection
 from partita.execution.parquet.schema import ParquetSchema
 from partita.execution.parquet.types import can_pyarrow_read, convert_array, get_parquet_type, merge_leaves
+from partita.execution.scan.decoded_digests import DecodedDigests
 from partita.execution.scan.parquet_file import ParquetFile
 from partita.execution.scan.row_request import RowGroup, RowRequest
 from partita.execution.session import Session
@@ -55,13 +56,22 @@ _Batches = Iterator[pa.RecordBatch]
 
 class Decoder:
     def __init__(
-        self, session: Session, source: Source, columns: tuple[Column, ...], view_names: set[str], context: TaskContext
+        self,
+        session: Session,
+        source: Source,
+        columns: tuple[Column, ...],
+        view_names: set[str],
+        column_indexes: Mapping[str, int],
+        context: TaskContext,
     ) -> None:
         """The text columns among view_names become string views. Nothing else may use the session's scan cursors."""
         self._session = session
         self._source = source
         self._columns = columns
         self._context = context
+        self._column_indexes = column_indexes
+        self.digests = DecodedDigests([], column_indexes)
+        """Of the current request."""
         transport = session.get_cursor("scan").get_transport(columns)
         self._types = {field.name: field.type for field in apply_view_types(transport.schema, view_names)}
         # Small batches decode fastest, and large ones make all later steps cheap. Views join without a copy.
@@ -100,7 +110,7 @@ class Decoder:
         while True:
             files = {item.file for item in request.row_groups}
             pyarrow_names = frozenset.intersection(*map(self.choose_pyarrow_columns, files))
-            decoded_count = 0
+            decoded_count, self.digests = 0, DecodedDigests(request.row_groups, self._column_indexes)
             try:
                 with ExitStack() as results:  # A cursor takes no query while it has an open result.
                     for batch in self._decode_columns(request, self._columns, pyarrow_names, results):
@@ -140,7 +150,7 @@ class Decoder:
             leaves = {index: request for name, index in file.leaves if name == column.name}
             leaves |= {item.chunk.leaf_index: self._open_pages(request.row_groups[0], item) for item in selections}
             if len(leaves) > 1:
-                streams.append(self._decode_leaves(leaves, column.name))
+                streams.append(self.digests.add_batches(self._decode_leaves(leaves, column.name), request.row_indexes))
             else:
                 streams += self._open_streams(leaves.popitem()[1], [column], pyarrow_names, results)
         streams += self._open_streams(request, whole_columns, pyarrow_names, results)
@@ -152,6 +162,7 @@ class Decoder:
 
     def _open_pages(self, row_group: RowGroup, selection: PageSelection) -> RowRequest:
         file = row_group.file.open_pages(row_group.index, selection)
+        self.digests.row_numbers[file, 0] = selection.list_stored_rows()
         return RowRequest([RowGroup(file, 0, file.register_split(self._session.file_system))], selection.row_indexes)
 
     def _open_streams(
@@ -170,7 +181,11 @@ class Decoder:
 
     def _decode_text(self, request: RowRequest, name: str) -> _Batches:
         is_string = pa.types.is_large_string(self._pyarrow_fields[name].type)
-        arrays = (array for file, index, _ in request.row_groups for array in file.decode_text(index, name))
+        arrays = (
+            array
+            for file, index, _ in request.row_groups
+            for array in file.decode_text(index, name, functools.partial(self.digests.add_summaries, file, index, name))
+        )
         for array, indexes in distribute_indexes(arrays, request.row_indexes):
             columns = [validate_string_views(take_views(array, indexes))] if is_string else take_rows([array], indexes)
             yield pa.record_batch(columns, [name])
@@ -205,7 +220,10 @@ class Decoder:
             leaves = leaf_indexes or [index for name, index in file.leaves if name in names]
             row_counts = deque(self._list_row_counts(part, thresholds.DECODED_BATCH_BYTES, names))
             indexes = [item.index for item in part.row_groups]
-            for batch in reader.iter_batches(row_counts.popleft(), indexes, leaves, use_threads=False):
+            batches = reader.iter_batches(row_counts.popleft(), indexes, leaves, use_threads=False)
+            if not leaf_indexes:  # A leaf alone has no digest.
+                batches = self.digests.add_batches(batches, self.digests.list_rows((file, i) for i in indexes))
+            for batch in batches:
                 if row_counts:
                     reader.set_batch_size(row_counts.popleft())
                 yield batch
@@ -222,8 +240,13 @@ class Decoder:
         query = cursor.get_transport(columns).build_encode_query(sql)
         row_counts = self._list_row_counts(request, self._max_batch_bytes)
         batches = cursor.read_batches(query, min(row_counts[:-1], default=thresholds.MAX_BATCH_ROW_COUNT))
-        for batch, indexes in distribute_indexes(results.enter_context(closing(batches)), request.row_indexes):
-            yield self._convert_batch(pa.record_batch(take_rows(batch.columns, indexes), [c.name for c in columns]))
+        names, rows = (
+            [column.name for column in columns],
+            self.digests.list_rows(item[:2] for item in request.row_groups),
+        )
+        named = (batch.rename_columns(names) for batch in results.enter_context(closing(batches)))
+        for batch, indexes in distribute_indexes(self.digests.add_batches(named, rows), request.row_indexes):
+            yield self._convert_batch(pa.record_batch(take_rows(batch.columns, indexes), names))
 
     def _list_row_counts(self, request: RowRequest, batch_bytes: int, names: Container[str] | None = None) -> list[int]:
         """Divides all rows of the row groups into batches, by the sizes of the columns in names or of all."""

@@ -103,11 +103,11 @@ class ParquetFile(ABC):
             for c in self._row_groups[row_group_index]
         }
 
-    def decode_text(self, row_group_index: int, column_name: str) -> Iterator[pa.Array]:
+    def decode_text(self, row_group_index: int, column_name: str, report: text_reader.Reporter) -> Iterator[pa.Array]:
         """For a column of list_text_columns that the file stores as a plain string or blob."""
         (chunk,) = (chunk for chunk in self._row_groups[row_group_index] if chunk.column_name == column_name)
         (node,) = (node for node in self.schema.root.children if node.name == column_name)
-        return text_reader.decode_text_chunk(self.read_range, chunk, node.get_integer(REPETITION) == OPTIONAL)
+        return text_reader.decode_text_chunk(self.read_range, chunk, node.get_integer(REPETITION) == OPTIONAL, report)
 
     def read_range(self, start: int, end: int, checks_gzip: bool = False) -> pa.Buffer:
         """Verifies the CRC of each page that the range overlaps. Only DuckDB needs checks_gzip."""

@@ -13,7 +13,7 @@ from partita.duckdb_adapter.profile import read_probes
 from partita.duckdb_adapter.reader_sql import format_reader_call
 from partita.duckdb_adapter.scan_sql import ROW_INDEX_BITS, build_scan_sql, is_whole_file, list_partial_file_boundaries
 from partita.execution.arrow.cursor import Cursor
-from partita.execution.arrow.fingerprint import tally_exchange_rows
+from partita.execution.arrow.fingerprint import DIGEST_COLUMN, digest_rows, get_carried_digests, tally_exchange_rows
 from partita.execution.arrow.string_views import apply_view_types
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.exchange.sorting import merge_files
@@ -84,6 +84,12 @@ class SourceRelation:
             leading_columns = plan.exchanges[stage_input.exchange_index].columns
         self.columns = (*leading_columns, *self._stored_columns)
         """The columns of read_batches."""
+        scans_table = self._source.format == "table" and isinstance(stage_input, ScanInput)
+        self.column_indexes = {
+            column.name: pipeline.passthrough_indexes.get(column.name, 2**32 + index)
+            for index, column in enumerate(self.columns if scans_table else self._stored_columns)
+        }
+        """Of the columns that DIGEST_COLUMN covers."""
         widths = self._source.estimated_column_widths
         self._view_names = {
             name for name in stage_input.column_names if widths.get(name, 0) >= thresholds.MIN_VIEW_VALUE_BYTES
@@ -135,7 +141,12 @@ class SourceRelation:
         if self.is_streamed:
             schema = apply_view_types(cursor.get_transport(self.columns).schema, self._view_names)
             cursor.define_stream_view(
-                self.name, self.columns, self.read_batches, self.split_row_count, schema, self._pipeline.checks_sequence
+                self.name,
+                self.columns,
+                lambda: map(self.check_digests, self.read_batches()),
+                self.split_row_count,
+                schema,
+                self._pipeline.checks_sequence,
             )
         else:
             self.define_scan_view(cursor, key_range)
@@ -177,13 +188,18 @@ class SourceRelation:
         cursor.define_view(self.name, query)
 
     def read_batches(self) -> Iterator[pa.RecordBatch]:
-        """Yields rows in transport encoding and source order. Wide text columns are string views."""
+        """Yields rows in transport encoding and source order. Wide text columns are string views.
+
+        The caller must compare them with their DIGEST_COLUMN.
+        """
         if isinstance(self._input, FetchInput):
             assert self._positions is not None
             batches = self.fetch_rows(self._read_positions(), self._input.position_column)
             return tally_batches(batches, self._scan_tallies.append, self._positions.schema.names, tally_exchange_rows)
         if self._source.format == "table":
-            batches = TableFileReader(self._source.description, self._pipeline).scan_files(self._splits, self.columns)
+            batches = TableFileReader(self._source.description, self._pipeline).scan_files(
+                self._splits, self.columns, self.column_indexes
+            )
         else:
             batches = self.fetch_rows(map(self._add_row_group_ids, self._list_positions()), POSITION_COLUMN)
         return tally_batches(batches, self._scan_tallies.append, [POSITION_COLUMN], tally_positions)
@@ -199,11 +215,21 @@ class SourceRelation:
                 self._pipeline,
                 lambda rows, split, pipeline: SourceRelation(scan, [split], pipeline).fetch_rows(rows, POSITION_COLUMN),
             )
-        decoder = Decoder(self._session, self._source, self._stored_columns, self._view_names, self._context)
+        decoder = Decoder(
+            self._session, self._source, self._stored_columns, self._view_names, self.column_indexes, self._context
+        )
         row_groups = {row_group.routing_key: row_group for row_group in self._row_groups}
         batches = fetch_rows(positions, position_column, row_groups, decoder, self._read_ahead)
         columns = (Column(position_column, "UBIGINT"), *self._stored_columns)
-        return check_decoded_rows(batches, columns, self._source, row_groups, self._pipeline)
+        return (
+            batch.append_column(DIGEST_COLUMN, pa.array(decoder.digests.get_digests(batch[position_column].to_numpy())))
+            for batch in check_decoded_rows(batches, columns, self._source, row_groups, self._pipeline)
+        )
+
+    def check_digests(self, batch: pa.RecordBatch) -> pa.RecordBatch:
+        is_wrong = digest_rows(batch, self.column_indexes) != get_carried_digests(batch)
+        check_equal(f"the rows of {self._source.description} with values of other rows are", int(is_wrong.sum()), 0)
+        return batch
 
     def finish_query(self, cursor: Cursor, key_range: KeyRange, was_streamed: bool) -> None:
         """Enters the rows that the query over key_range has read in the ledger."""

@@ -6,14 +6,16 @@ Long strings and blobs go to parquet/text_writer.py.
 
 import json
 import uuid
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from functools import partial
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from partita.execution.arrow.cursor import Cursor
+from partita.execution.arrow.fingerprint import Digests, digest_rows, hash_summaries
 from partita.execution.arrow.row_sizes import compute_array_size, cut_batches
 from partita.execution.arrow.string_views import is_text_field
 from partita.execution.context import TaskContext
@@ -40,6 +42,8 @@ class Encoder:
         self._cursor = cursor
         self._columns = columns
         self._options = options
+        self._column_indexes: Mapping[str, int] = {}
+        self._digests = np.zeros(0, np.uint64)
         self._context = context
         fields = cursor.get_transport(columns).plain_fields if options.compression in _PYARROW_CODECS else {}
         self._pyarrow_names = [name for name, field in fields.items() if can_pyarrow_write(field)]
@@ -64,23 +68,20 @@ class Encoder:
     def write_schema(self, assembler: FileAssembler) -> None:
         assembler.set_schema(self._schema)
 
-    def write_row_group(self, batches: list[pa.RecordBatch], assembler: FileAssembler) -> None:
-        """Empties batches, which are in transport encoding."""
+    def write_row_group(
+        self, batches: list[pa.RecordBatch], assembler: FileAssembler, column_indexes: Mapping[str, int]
+    ) -> Digests:
+        """Empties batches, which are in transport encoding. Returns the digests of what reached an encoding library."""
+        self._column_indexes, self._digests = column_indexes, np.zeros(sum(map(len, batches)), np.uint64)
         table = pa.Table.from_batches(batches).rename_columns(list(self._nodes))
         batches.clear()
         sizes = {name: sum(map(compute_array_size, table[name].chunks)) for name in self._pyarrow_names}
         chunks: dict[str, list[ChunkWriter]] = {}
         for name in self._text_names:
             if sizes[name] >= thresholds.MIN_OUTPUT_TEXT_VALUE_BYTES * len(table):
-                chunks[name] = [
-                    partial(
-                        write_text_chunk,
-                        name,
-                        table[name],
-                        pa.Codec(self._options.compression, self._level),
-                        page_bytes=self._options.text_page_bytes,
-                    )
-                ]
+                arguments = name, table[name], pa.Codec(self._options.compression, self._level)
+                report, page_bytes = partial(self._add_summaries, name), self._options.text_page_bytes
+                chunks[name] = [partial(write_text_chunk, *arguments, report, page_bytes=page_bytes)]
                 del sizes[name]
         columns = split_file(self._encode_with_pyarrow(table, sizes)) if sizes else []
         if self._duckdb_columns:
@@ -90,6 +91,10 @@ class Encoder:
             assert node.list_elements() == self._nodes[node.name].list_elements()
             chunks[node.name] = column_chunks
         assembler.append_row_group((chunk for name in self._nodes for chunk in chunks[name]), len(table))
+        return self._digests
+
+    def _add_summaries(self, name: str, summaries: Digests) -> None:
+        self._digests += hash_summaries(summaries, self._column_indexes[name])
 
     def _find_schema_nodes(self) -> dict[str, SchemaNode]:
         schema = self._cursor.get_transport(self._columns).schema
@@ -114,6 +119,7 @@ class Encoder:
         # A growing buffer would be copied. The pages that the writer does not touch take no memory.
         content = pa.allocate_buffer(2 * sum(sizes.values()) + (leaf_count + 1) * _MAX_LEAF_OVERHEAD_BYTES)
         stream = pa.FixedSizeBufferWriter(content)
+        self._digests += digest_rows(table, self._column_indexes)
         pq.write_table(
             table,
             stream,
@@ -135,6 +141,7 @@ class Encoder:
         options += f", ROW_GROUP_SIZE {len(table) + 2048}, USE_TMP_FILE false"
         if self._options.compression_level is not None:
             options += f", COMPRESSION_LEVEL {self._options.compression_level}"
+        self._digests += digest_rows(table.select([c.name for c in self._duckdb_columns]), self._column_indexes)
         self._cursor.define_stream_view(_RELATION, self._duckdb_columns, table.to_batches)
         path = self._context.spill_directory / f"{uuid.uuid4()}.parquet"
         try:

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import pyarrow as pa
 
-from partita.execution.arrow.fingerprint import tally_rows
+from partita.execution.arrow.fingerprint import digest_rows, tally_digests
 from partita.execution.context import TaskContext
 from partita.execution.file_writer import DurableFileWriter
 from partita.execution.parquet.assembly import FileAssembler
@@ -76,6 +76,8 @@ def divide_into_files(batches: Batches, sink: Sink, key_range: KeyRange, pipelin
     keys = tuple(columns_by_name[name.lower()] for name in options.partition_by)
     indexes = [i for i, column in enumerate(sink.columns) if options.write_partition_columns or column not in keys]
     encoder = Encoder(cursor, columns := tuple(sink.columns[index] for index in indexes), options, context)
+    column_indexes = {column.name: index for index, column in enumerate(sink.columns)}
+    key_indexes = {name: index for name, index in column_indexes.items() if index not in indexes}
     row_group_indexes = itertools.count()
 
     def write_until_full(
@@ -84,12 +86,13 @@ def divide_into_files(batches: Batches, sink: Sink, key_range: KeyRange, pipelin
         encoder.write_schema(assembler)
         for row_group in row_groups:
             check_directory(row_group, keys, directory, cursor)
-            pipeline.ledger.settle_rows(tally_rows(pa.Table.from_batches(row_group)))
+            digests = digest_rows(pa.Table.from_batches(row_group).rename_columns(list(column_indexes)), key_indexes)
             kinds = {("encoded NULL", array.type) for batch in row_group for array in batch.columns if array.null_count}
             is_sampled = pipeline.is_sampled(next(row_group_indexes), assembler.file.size_bytes, kinds)
             written.add_batches(row_group, is_sampled)
             row_group[:] = [batch.select(indexes) for batch in row_group]
-            encoder.write_row_group(row_group, assembler)
+            digests += encoder.write_row_group(row_group, assembler, column_indexes)
+            pipeline.ledger.settle_rows(tally_digests(digests))
             if assembler.file.size_bytes >= (options.file_size_bytes or thresholds.OUTPUT_FILE_BYTES):
                 break
 

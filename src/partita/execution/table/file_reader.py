@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 
 import numpy as np
@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 from pyroaring import BitMap64
 
 from partita.duckdb_adapter.scan_sql import ROW_INDEX_BITS
+from partita.execution.arrow.fingerprint import DIGEST_COLUMN, digest_rows
 from partita.execution.parquet.footer import read_footer
 from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.sink.file_check import StoredRows
@@ -58,14 +59,17 @@ class TableFileReader:
             table_file=file,
         )
 
-    def scan_files(self, splits: Sequence[FileSplit], columns: tuple[Column, ...]) -> Iterator[pa.RecordBatch]:
+    def scan_files(
+        self, splits: Sequence[FileSplit], columns: tuple[Column, ...], column_indexes: Mapping[str, int]
+    ) -> Batches:
         """Yields the position and the other columns for every row, even of a deleted one."""
         schema = self._pipeline.session.get_cursor("stage").get_transport(columns).schema
 
         def scan_file(file: TableFile, start: int) -> Batches:
             for batch in self.read_rows(file, schema.names[1:]):
                 positions = pa.array(np.arange(start, start + len(batch), dtype=np.uint64))
-                yield batch.append_column(POSITION_COLUMN, positions).select(schema.names).cast(schema)
+                batch = batch.append_column(POSITION_COLUMN, positions).select(schema.names).cast(schema)
+                yield batch.append_column(DIGEST_COLUMN, pa.array(digest_rows(batch, column_indexes)))
                 start += len(batch)
 
         for split in splits:
