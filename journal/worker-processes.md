@@ -12,12 +12,29 @@ must start in milliseconds. Importing DuckDB, PyArrow and NumPy takes 0.32 s wit
 | Threads in one process | Not tried: a thread cannot be killed and has no resident memory of its own. |
 | A fresh interpreter per executor | 0.32 s and its CPU for every slot and every replacement. Rejected on that figure. |
 | Fork from the supervisor | The supervisor has storage threads and an event loop, and would import DuckDB before its first heartbeat. |
-| `multiprocessing`'s fork server | Not tried: starting a process blocks the caller until the imports are done, and the server does not outlive a killed parent to clean up. |
+| `multiprocessing`'s fork server | [Built later, and removed](#multiprocessings-fork-server). |
 | **Own fork server, 100 lines** | Chosen. It starts before the supervisor imports asyncio, and a request can be queued before the executor exists. |
 
 The client starts the nodes before it has parsed the script, and sends the storage directory over their standard input
 later. The end of that pipe also tells them to exit. A GROUP BY over 30 MB then takes 0.62-0.70 s from cold and 0.47-0.51 s
 on a running cluster (8 cores, five runs each). Most of the latter is the client's own imports and planning.
+
+## multiprocessing's fork server
+
+Commit PROTOTYPE uses it in place of ours. Its cost would have been acceptable. Nine alternating cold runs of a small `GROUP BY`, on
+8 reserved cores of a loaded machine, took a median of 1.42 s (1.25 to 1.84) against 1.37 s (1.29 to 1.52). It passed 62 of the 63
+tests of workers and local runs; the other needed only the executors' log to be redirected. It was removed for these reasons:
+
+| Property of the library | Consequence |
+|---|---|
+| Each start calls `getcwd`, and the child changes to that path | After the worker's working directory was removed, no executor could be replaced, and a job did not finish in 25 s. With ours it committed in 0.4 s. A worker that was started in a directory of the shared mount would depend on that mount too. |
+| It listens on a socket file under `$TMPDIR` | With a `$TMPDIR` of 78 characters, the worker did not start: "AF_UNIX path too long". |
+| The server lives as long as any child | `PR_SET_PDEATHSIG` no longer ends the executors of a killed supervisor. They needed `F_SETSIG` with SIGKILL on the parent's pipe. |
+| It runs none of our code at its exit | A further process had to remove the spill files and the read cache after SIGKILL. The resource tracker is another. |
+| `Process.start` blocks, and reads other children's exit codes | The supervisor needed a thread per executor, and a lock. |
+
+The first two can be avoided through paths under `/proc`. That would have made four tricks in place of one plain `fork` loop,
+for about the same number of lines.
 
 ## Overlapping the commit with the next task: measured, not built
 

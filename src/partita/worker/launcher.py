@@ -1,21 +1,10 @@
-"""Starts executors through multiprocessing's fork server. Imports little, so that the server can be started first."""
+"""The supervisor's side of the fork server. Imports little, so that the fork server can be started first."""
 
-import fcntl
-import multiprocessing
-import os
-import shutil
-import signal
 import socket
-import subprocess
-import threading
-from contextlib import suppress
-from multiprocessing import forkserver
-from multiprocessing.connection import Connection, wait
-from multiprocessing.process import BaseProcess
-from pathlib import Path
 
 from partita.control.spawn import start_module
 
+REQUEST_BYTES = 8
 _EXECUTOR_ENVIRONMENT = {
     # An executor owns one core. These also size PyArrow's thread pool and those of libraries that UDFs import.
     "OMP_NUM_THREADS": "1",
@@ -25,71 +14,45 @@ _EXECUTOR_ENVIRONMENT = {
     "MIMALLOC_PURGE_DELAY": "10000",
     # A virtual machine must fetch a fresh huge page from its host, which is slow (journal/main-job-speed.md).
     "MIMALLOC_ALLOW_THP": "0",
-    "PYTHONSAFEPATH": "1",
     "PYTHONUNBUFFERED": "1",
 }
 
 
 class ExecutorLauncher:
     def __init__(self, spill_directory: str, cache_bytes: int, log_level: str) -> None:
-        os.environ.update(_EXECUTOR_ENVIRONMENT)
-        forkserver.set_forkserver_preload(["partita.worker.preload", __name__])
-        forkserver.ensure_running()
+        self._arguments = (spill_directory, str(cache_bytes), log_level)
         self.cache_generation = 0
-        self._log_level = log_level
-        self._spill_root = Path(spill_directory, f"partita-spill-{os.urandom(8).hex()}")
-        self._spill_root.mkdir(0o700)
-        self._spill_process = start_module(
-            "partita.worker.spill", [str(self._spill_root), str(cache_bytes)], {}, stdin=subprocess.PIPE, bufsize=0
-        )
-        self._executors: set[BaseProcess] = set()
-        self._lock = threading.Lock()
-        """Process.start also reads the exit codes of other processes, and each can be read only once."""
+        self._start_fork_server()
 
     def launch_executor(self, executor_socket: socket.socket, log_descriptor: int, state_descriptor: int) -> None:
-        """Returns at once, although Process.start waits for the imports of the fork server."""
-        arguments = executor_socket.dup(), Connection(os.dup(log_descriptor)), Connection(os.dup(state_descriptor))
-        threading.Thread(target=self._supervise_executor, args=arguments, daemon=True).start()
+        """Asks for an executor that serves executor_socket."""
+        self._send_request([executor_socket.fileno(), log_descriptor, state_descriptor])
 
     def clear_read_cache(self) -> None:
         self.cache_generation += 1
-        assert self._spill_process.stdin is not None
-        self._spill_process.stdin.write(b"\n")
+        self._send_request([])
 
     def close(self) -> None:
-        for process in list(self._executors):
-            process.kill()
-        self._spill_process.communicate()
+        """Waits until the fork server has killed its executors and removed their spill files."""
+        self._socket.close()
+        self._process.wait()
 
-    def _supervise_executor(self, connection: socket.socket, log: Connection, state: Connection) -> None:
-        from partita.worker.pipe import ExecutorExited, encode_message
+    def _send_request(self, descriptors: list[int]) -> None:
+        """Restarts the fork server if it has died."""
+        request = self.cache_generation.to_bytes(REQUEST_BYTES)
+        try:
+            socket.send_fds(self._socket, [request], descriptors)
+        except ConnectionError:
+            self.close()
+            self._start_fork_server()
+            socket.send_fds(self._socket, [request], descriptors)
 
-        arguments = connection, log, state, self._spill_root, self._log_level
-        process = multiprocessing.get_context("forkserver").Process(target=_run_executor, args=arguments)
-        with connection, log, state, suppress(OSError, EOFError):
-            with self._lock:
-                process.start()
-            self._executors.add(process)
-            wait([process.sentinel])
-            with self._lock:
-                exit_code, process_id = process.exitcode or 0, process.pid
-                self._executors.remove(process)
-                process.close()
-            shutil.rmtree(self._spill_root / str(process_id), ignore_errors=True)
-            connection.send(encode_message(ExecutorExited(exit_code)), socket.MSG_DONTWAIT)
-
-
-def _run_executor(connection: socket.socket, log: Connection, state: Connection, spill_root: Path, level: str) -> None:
-    from partita.control.logs import configure_logging
-    from partita.worker.executor import serve_attempts
-
-    # The fork server lives as long as its children, so the kernel must kill this one when the supervisor's pipe closes.
-    parent = multiprocessing.parent_process()
-    assert parent is not None
-    fcntl.fcntl(parent.sentinel, fcntl.F_SETOWN, os.getpid())
-    fcntl.fcntl(parent.sentinel, fcntl.F_SETSIG, signal.SIGKILL)
-    fcntl.fcntl(parent.sentinel, fcntl.F_SETFL, os.O_ASYNC)
-    os.dup2(log.fileno(), 1)
-    os.dup2(log.fileno(), 2)
-    configure_logging(level)
-    serve_attempts(connection, spill_root / str(os.getpid()), state.fileno())
+    def _start_fork_server(self) -> None:
+        self._socket, server_socket = socket.socketpair()
+        with server_socket:
+            self._process = start_module(
+                "partita.worker.fork_server",
+                self._arguments,
+                _EXECUTOR_ENVIRONMENT,
+                stdin=server_socket.fileno(),
+            )

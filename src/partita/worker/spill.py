@@ -3,10 +3,8 @@
 import contextlib
 import fcntl
 import os
-import select
 import shutil
-import signal
-import sys
+import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -20,18 +18,18 @@ _MIN_ABANDONED_SECONDS = 60
 
 
 @contextlib.contextmanager
-def create_spill_root(spill_root: Path) -> Iterator[None]:
+def create_spill_root(parent: Path) -> Iterator[Path]:
     """Creates a private, locked directory, and removes those that workers left when they were killed."""
-    for path in spill_root.parent.glob(f"{_PREFIX}*"):
+    for path in parent.glob(f"{_PREFIX}*"):
         # The directory is locked by a running worker, belongs to another user or has just been removed.
         with contextlib.suppress(OSError), _lock_directory(path):
             if time.time() - path.stat().st_mtime > _MIN_ABANDONED_SECONDS:
                 shutil.rmtree(path)
-    with _lock_directory(spill_root, wait=True):
-        try:
-            yield
-        finally:
-            shutil.rmtree(spill_root, ignore_errors=True)
+    with (
+        tempfile.TemporaryDirectory(prefix=_PREFIX, dir=parent, ignore_cleanup_errors=True) as name,
+        _lock_directory(Path(name), wait=True),
+    ):
+        yield Path(name)
 
 
 def get_cache_directory(spill_root: Path, generation: int) -> Path:
@@ -69,23 +67,3 @@ def _lock_directory(path: Path, wait: bool = False) -> Iterator[None]:
         yield
     finally:
         os.close(descriptor)
-
-
-def main() -> None:
-    """Maintains the directory until standard input closes. Each byte of that input clears the read cache."""
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    signal.signal(signal.SIGTERM, signal.SIG_IGN)
-    spill_root, cache_bytes, generation = Path(sys.argv[1]), int(sys.argv[2]), 0
-    with create_spill_root(spill_root):
-        replace_read_cache(spill_root, generation)
-        while True:
-            if not select.select([0], [], [], 1.0)[0]:
-                trim_read_cache(get_cache_directory(spill_root, generation), cache_bytes)
-            elif os.read(0, 1):
-                replace_read_cache(spill_root, generation := generation + 1)
-            else:
-                return
-
-
-if __name__ == "__main__":
-    main()
