@@ -16,6 +16,10 @@ PATH_ERRNOS = {errno.ENOENT, errno.EACCES, errno.EPERM, errno.ENOTDIR, errno.EIS
 _DECODER_ERROR_PREFIXES = ("IO Error: ", "Invalid Error: ", "TProtocolException")
 _ERROR_PREFIX = re.compile(r"([A-Za-z][A-Za-z ]*) Error: ")
 _QUERY_EXCERPT = re.compile(r"\s*\nLINE \d+: .*", re.DOTALL)
+_UNCONVERTED_VALUE = re.compile(
+    r"""(?:Conversion Error: |Invalid Input Error: Could not parse ).*?(?:(["'])(.*?)\1(?!\w)|\bvalue (-?\d\S*))"""
+)
+_CONVERTED_COLUMN = re.compile(r'source column "?(.*?)"?$')
 _SYSTEM_MESSAGES = (*map(os.strerror, errno.errorcode), "No files found that match")
 """DuckDB also reports corrupt content as an IO Error, but then without one of these."""
 _FAULT_MESSAGES = tuple(os.strerror(number) for number in errno.errorcode.keys() - PATH_ERRNOS)
@@ -33,6 +37,12 @@ def find_error_cause(error: Exception) -> ErrorCause | None:
     if message.startswith("IO Error: ") and any(text in message for text in _SYSTEM_MESSAGES):
         return "system_call"
     return "decoder" if message.startswith(_DECODER_ERROR_PREFIXES) else "query"
+
+
+def parse_conversion_error(message: str) -> tuple[str | None, str | None]:
+    """Returns the value that a cast or strptime rejected, and the name of its column, where message has them."""
+    value, column = _UNCONVERTED_VALUE.match(message), _CONVERTED_COLUMN.search(message)
+    return (value[3] or value[2]) if value else None, column[1] if column else None
 
 
 def remove_query_excerpt(message: str) -> str:

@@ -31,6 +31,7 @@ from partita.storage.posix import PosixStorage
 from partita.worker.function_failures import describe_call
 from partita.worker.pipe import FailureRaised, RecordCommitted, RunAttempt
 from partita.worker.spill import get_cache_directory
+from partita.worker.value_search import describe_value_origin
 
 _MAX_DEFECT_LENGTH = 600
 _COMMIT_RETRY_DELAYS = (0.2, 1.0, 5.0)
@@ -91,6 +92,10 @@ class AttemptRunner:
             # No manifest names these files, and on a full file system they would leave the retry no room.
             with contextlib.suppress(errors.StorageUnavailableError):
                 remove_intermediate_files(store, context.allocated_paths)
+            if type(error) is errors.PermanentTaskError:
+                with suppress(errors.StorageUnavailableError, errors.CorruptRecordError, errors.JobNotFoundError):
+                    if origin := describe_value_origin(str(error), plan, store.read_listings, memory_bytes):
+                        raise errors.PermanentTaskError(f"{error}{origin}") from error
             raise
         if isinstance(assignment.task, QueryTask):
             append_hot_key_values(store, f"stage{assignment.task.stage_index}", context.hot_key_values)
