@@ -8,8 +8,9 @@ from pathlib import Path
 import pytest
 
 import partita
-from partita.client import watchdog
+from partita.client import submission, watchdog
 from partita.client.errors import OutcomeUnknownError
+from partita.model.errors import JobNotFoundError
 
 
 @pytest.fixture(autouse=True)
@@ -56,6 +57,7 @@ def test_abandoned_call_is_detected_beside_a_busy_thread_and_does_not_continue(m
     def block_and_continue():
         threads.append(threading.current_thread())
         is_released.wait()
+        watchdog.check_not_abandoned()
         has_continued.set()
 
     with ThreadPoolExecutor() as pool:
@@ -65,3 +67,25 @@ def test_abandoned_call_is_detected_beside_a_busy_thread_and_does_not_continue(m
         is_released.set()
     threads[0].join()
     assert not has_continued.is_set()
+
+
+def test_interrupted_submission_creates_no_job(session, tmp_path, monkeypatch):
+    is_planned, is_released, futures = threading.Event(), threading.Event(), []
+
+    def block_after_planning(*arguments):
+        is_planned.set()
+        is_released.wait()
+
+    def interrupt_wait(future, *arguments):
+        futures.append(future)
+        is_planned.wait()
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(submission, "check_output_path", block_after_planning)
+        patch.setattr(watchdog, "wait_unless_blocked", interrupt_wait)
+        session.submit(f"COPY (SELECT 1) TO '{tmp_path}/output' (FORMAT parquet)", job_id="interrupted")
+    is_released.set()
+    futures[0].exception()
+    with pytest.raises(JobNotFoundError):
+        session.get_job("interrupted")

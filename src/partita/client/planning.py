@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from partita.client.listing_time import read_listing_time
 from partita.client.permissions import check_permissions, read_output_umask
 from partita.client.request import JobRequest
+from partita.client.watchdog import check_not_abandoned
 from partita.duckdb_adapter.script import Script
 from partita.model.errors import PlanningError
 from partita.model.job import JobSpec, Preconditions
@@ -68,6 +69,7 @@ def _plan_sources(storage: PosixStorage, request: JobRequest, script: Script) ->
         directories.update(filter(None, [source.table_path]))
         if source.table_path and "version" not in map(str.lower, options):
             latest_tables.append(source)
+        check_not_abandoned()
         return source, listing
 
     is_shared = read_commit_directory(storage) is None  # A local run removes its storage directory.

@@ -12,6 +12,7 @@ from partita.client.errors import AmbiguousWriteError
 from partita.client.job import JobClient
 from partita.client.planning import plan_request, read_output_head
 from partita.client.request import JobRequest
+from partita.client.watchdog import check_not_abandoned
 from partita.duckdb_adapter.script import Script, parse_script
 from partita.model.errors import (
     CorruptRecordError,
@@ -98,6 +99,7 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
         raise
     if spec.input_digest:
         add_unreported_job(storage, spec)
+    check_not_abandoned()
     try:
         job = JobClient(storage, submit_job(storage, spec, planned_job))
     except StorageUnavailableError as error:
@@ -208,6 +210,7 @@ def _continue_job(job: JobClient, request: JobRequest) -> Submission:
         if request.job_id is None and job.spec.input_digest and job.spec.user == get_user_name():
             add_unreported_job(job.storage, job.spec)
             job.set_awaited(True)
+        check_not_abandoned()
         job.resume(request.force, request.max_bad_files)
     return Submission(job, "resumed")
 

@@ -6,7 +6,8 @@ Progress is measured in CPU time. Unlike a deadline, that does not limit how man
 import threading
 import time
 from collections.abc import Callable, Collection
-from concurrent.futures import Future, wait
+from concurrent.futures import CancelledError, Future, wait
+from contextvars import ContextVar
 from typing import Any
 
 from partita.client.errors import OutcomeUnknownError
@@ -14,14 +15,16 @@ from partita.control.threads import Result, start_daemon_call
 
 MIN_TIMEOUT_SECONDS = 60.0
 _POLL_SECONDS = 1.0
+_abandonment: ContextVar[threading.Event] = ContextVar("abandonment")
 
 
 def call_unless_blocked(function: Callable[[], Result], timeout_seconds: float = 0.0) -> Result:
-    """Calls function in a thread. After OutcomeUnknownError or Ctrl-C, it is interrupted as soon as it can be."""
-    thread_ids: list[int] = []
+    """Calls function in a thread. After OutcomeUnknownError or Ctrl-C, it runs until it calls check_not_abandoned."""
+    check_not_abandoned()
+    abandonment = threading.Event()
 
     def call_function() -> Result:
-        thread_ids.append(threading.get_ident())
+        _abandonment.set(abandonment)
         return function()
 
     other_threads = threading.enumerate()
@@ -29,15 +32,16 @@ def call_unless_blocked(function: Callable[[], Result], timeout_seconds: float =
     try:
         wait_unless_blocked(future, timeout_seconds, other_threads)
     except BaseException:
-        import ctypes
-
-        if thread_ids and not future.done():
-            ctypes.pythonapi.PyThreadState_SetAsyncExc(
-                ctypes.c_ulong(thread_ids[0]), ctypes.py_object(KeyboardInterrupt)
-            )
-            wait([future], _POLL_SECONDS)
+        abandonment.set()
+        wait([future], _POLL_SECONDS)
         raise
     return future.result()
+
+
+def check_not_abandoned() -> None:
+    """Raises CancelledError in a thread of call_unless_blocked whose caller no longer waits."""
+    if (abandonment := _abandonment.get(None)) and abandonment.is_set():
+        raise CancelledError
 
 
 def wait_unless_blocked(
