@@ -356,3 +356,59 @@ def test_keyboard_reaches_each_attempt_and_panel(page, web_cluster):
         page.wait_for_event("requestfinished")
     expect(page.locator("details tr", has_text="retry")).to_be_visible()
     assert page.locator("section:has(table):not([tabindex]), pre:not([tabindex]), .graph:not([tabindex])").count() == 0
+
+
+def read_seconds(locator):
+    amounts = re.findall(r"([\d.]+)([hms])", locator.inner_text())
+    return sum(float(amount) * {"h": 3600, "m": 60, "s": 1}[unit] for amount, unit in amounts)
+
+
+def test_job_page_shows_the_remaining_time_and_where_time_goes_until_it_stalls(page, tmp_path):
+    task_count, task_seconds = 500, 0.4
+
+    def sleep_and_return(value: int) -> int:
+        time.sleep(task_seconds)
+        return value
+
+    for index in range(task_count):
+        pq.write_table(pa.table({"id": [index]}), tmp_path / f"{index}.parquet")
+    with Cluster(tmp_path) as cluster:
+        cluster.start_driver("--web", "127.0.0.1:0")
+        worker = cluster.start_worker()
+        cluster.wait_for_workers(1)
+        with partita.connect(cluster.storage.directory, task_size=1) as session:
+            session.create_function("sleep_and_return", sleep_and_return)
+            rows = session.read_parquet(tmp_path / "*.parquet").select("sleep_and_return(id) AS id")
+            job = rows.write_parquet(tmp_path / "output", wait=False)
+            wait_until(lambda: any(stage.output_row_count for stage in job.get_status().stages[1:]), "a task commits")
+            open_job(page, cluster, job.job_id)
+            remaining = page.locator("dl div", has_text="Remaining").locator("dd")
+            remaining_seconds = wait_until(lambda: read_seconds(remaining), "the page shows an estimate")
+            stage = job.get_status().stages[-1]
+            min_seconds = (task_count - stage.committed_task_count) * task_seconds
+            assert min_seconds / 2 <= remaining_seconds <= task_count * stage.wall_seconds
+            worker.kill()
+            expect(page.locator("h1 .badge")).to_have_text("stalled")
+            expect(remaining).to_have_text("\N{EN DASH}")
+            expect(page.locator("#stage-graph")).not_to_contain_text("left")
+            cells = page.locator("table", has_text="Storage wait").locator("td").all()[-4:-1]
+            cpu_seconds, core_wait_seconds, storage_wait_seconds = map(read_seconds, cells)
+            assert cpu_seconds > 0 and core_wait_seconds + storage_wait_seconds >= task_seconds / 2
+            output = run_command("status", job.job_id, "--storage", cluster.storage.directory).stdout
+            assert re.search(r"STORAGE WAIT +SLOT WAIT\nsnapshot0( +\S+s){4}\nstage0( +\S+s){4}", output)
+
+
+def test_rows_of_each_step_are_exact_after_a_retry(page, web_cluster):
+    page.goto(f"{web_cluster.url}#job/{web_cluster.committed_job_id}")
+    output_counts = find_section(page, "Rows by step").locator("td:nth-child(4)")
+    expect(output_counts.first).to_have_text("3,000")
+    expect(output_counts.last).to_have_text("700")
+
+
+def test_redraw_keeps_the_horizontal_scroll_offset(page, web_cluster):
+    page.set_viewport_size({"width": 500, "height": 800})
+    page.goto(f"{web_cluster.url}#job/{web_cluster.committed_job_id}")
+    page.locator(".graph").evaluate("graph => graph.scrollLeft = 50")
+    for _ in range(2):
+        page.wait_for_event("requestfinished")
+    assert page.locator(".graph").evaluate("graph => graph.scrollLeft") == 50

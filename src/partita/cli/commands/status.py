@@ -8,6 +8,7 @@ from partita.cli.watchdog import exit_when_blocked
 from partita.client.discovery import open_storage
 from partita.client.job import JobClient
 from partita.client.overview import ClusterOverview, read_overview
+from partita.model.job import JobSpec
 from partita.model.status import HotKey, JobStatus, StageStatus
 from partita.model.units import format_duration, format_size
 
@@ -26,7 +27,7 @@ def run_command(arguments: argparse.Namespace) -> None:
     else:
         job = JobClient.open(storage, arguments.job_id)
         status = job.add_saved_task_count(job.get_status())
-        print_result(format_json(status) if arguments.json else _format_job(status))
+        print_result(format_json(status) if arguments.json else _format_job(status, job.spec))
 
 
 def _format_overview(overview: ClusterOverview) -> str:
@@ -64,13 +65,14 @@ def _format_overview(overview: ClusterOverview) -> str:
     return "\n".join([*lines, *(f"unreadable job: {message}" for message in overview.job_errors)])
 
 
-def _format_job(status: JobStatus) -> str:
+def _format_job(status: JobStatus, spec: JobSpec) -> str:
     fields = {
         "job": status.job_id,
         "state": status.state,
         "reason": status.stall_reason,
         "error": status.error and status.error.message,
         "output": status.output_path,
+        "submitted": f"{format_time(spec.submitted_at)} by {spec.user}",
         "started": status.started_at and format_time(status.started_at),
         "time": format_duration(status.wall_seconds),
         "remaining": status.remaining_seconds and format_duration(status.remaining_seconds),
@@ -98,6 +100,8 @@ def _format_job(status: JobStatus) -> str:
     ]
     if rows:
         lines += ["", format_table(("STAGE", "STATE", "TASKS", "ROWS IN", "ROWS OUT", "TIME", "DESCRIPTION"), rows)]
+    if time_rows := [_format_stage_times(stage) for stage in status.stages if stage.core_wait_seconds is not None]:
+        lines += ["", format_table(("STAGE", "CPU", "CORE WAIT", "STORAGE WAIT", "SLOT WAIT"), time_rows)]
     step_rows = [
         (
             stage.name,
@@ -113,6 +117,13 @@ def _format_job(status: JobStatus) -> str:
     if key_rows := [_format_hot_key(status, stage, key) for stage in status.stages for key in stage.hot_keys]:
         lines += ["", format_table(("STAGE", "ROWS", "HANDLING", "HOT KEY"), key_rows)]
     return "\n".join(lines)
+
+
+def _format_stage_times(stage: StageStatus) -> tuple[str, ...]:
+    core_wait_seconds = stage.core_wait_seconds or 0.0
+    storage_wait_seconds = (stage.off_cpu_seconds or 0.0) - core_wait_seconds
+    times = (stage.cpu_seconds, core_wait_seconds, storage_wait_seconds, stage.slot_wait_seconds or 0.0)
+    return stage.name, *map(format_duration, times)
 
 
 def _format_hot_key(status: JobStatus, stage: StageStatus, key: HotKey) -> tuple[str, ...]:

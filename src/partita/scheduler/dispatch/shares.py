@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from partita.scheduler.dispatch.sharing import ReadSharing
-from partita.scheduler.reporting.remaining_time import estimate_slot_seconds
+from partita.scheduler.reporting.remaining_time import estimate_remaining_work
 from partita.scheduler.run import JobRun
 
 _KEPT_SHARE = 0.25
@@ -17,8 +17,8 @@ def compute_share_weights(runs: Sequence[JobRun], sharing: ReadSharing, now: flo
     """
     estimates_by_weight: dict[float, dict[JobRun, float]] = {}
     for run in runs if len(runs) > 1 else ():
-        if (seconds := estimate_slot_seconds(run, now)) is not None:
-            estimates_by_weight.setdefault(run.weight, {})[run] = seconds
+        if (work := estimate_remaining_work(run, now)) is not None:
+            estimates_by_weight.setdefault(run.weight, {})[run] = sum(work.slot_seconds.values())
     weights: dict[JobRun, float] = {}
     for weight, estimates in estimates_by_weight.items():
         shortest_run = min(estimates, key=estimates.__getitem__)

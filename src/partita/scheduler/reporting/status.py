@@ -7,14 +7,19 @@ from partita.model.plan import SinkGroup
 from partita.model.status import JobState, JobStatus, MemberStatus, StageStatus
 from partita.scheduler.graph.task_set import TaskSet, add_metrics
 from partita.scheduler.reporting.projection import project_sample
-from partita.scheduler.reporting.remaining_time import estimate_job_seconds, estimate_stage_seconds
+from partita.scheduler.reporting.remaining_time import (
+    RemainingWork,
+    compute_job_seconds,
+    compute_stage_seconds,
+    estimate_remaining_work,
+)
 from partita.scheduler.run import JobRun
 
 
 def build_job_status(run: JobRun, state: JobState, now: float) -> JobStatus:
-    graph = run.graph
+    graph, work = run.graph, estimate_remaining_work(run, now)
     stages = tuple(
-        _build_stage_status(task_set, run, now)
+        _build_stage_status(task_set, run, work, now)
         for task_set in graph.task_sets
         if task_set.tasks or task_set.kind != "compaction"
     )
@@ -28,7 +33,7 @@ def build_job_status(run: JobRun, state: JobState, now: float) -> JobStatus:
         priority=run.spec.priority,
         started_at=run.started_at,
         wall_seconds=now - run.started_at,
-        remaining_seconds=estimate_job_seconds(run, now),
+        remaining_seconds=compute_job_seconds(work, run),
         error=run.error,
         task_count=len(graph.tasks),
         committed_task_count=sum(stage.committed_task_count for stage in stages),
@@ -64,7 +69,7 @@ def build_job_status(run: JobRun, state: JobState, now: float) -> JobStatus:
     )
 
 
-def _build_stage_status(task_set: TaskSet, run: JobRun, now: float) -> StageStatus:
+def _build_stage_status(task_set: TaskSet, run: JobRun, work: RemainingWork | None, now: float) -> StageStatus:
     statistics = task_set.statistics
     state: Literal["waiting", "running", "complete"] = "waiting"
     if not task_set.has_unfinished_tasks:
@@ -77,6 +82,9 @@ def _build_stage_status(task_set: TaskSet, run: JobRun, now: float) -> StageStat
     is_waiting_for_slot = state == "running" and not statistics.running_task_count and bool(task_set.queue)
     input_times = (each.statistics.finished_at or 0.0 for each in task_set.list_upstream_sets())
     ready_at = max(run.started_at, statistics.attempt_ended_at, *input_times)
+    steps = task_set.result.steps if task_set.result else ()
+    # Unlike the tasks' total, the steps count a broadcast input once.
+    input_row_counts = [step.output_row_count for step in steps if not step.input_row_counts]
     return StageStatus(
         name=task_set.name,
         kind=task_set.kind,
@@ -92,14 +100,14 @@ def _build_stage_status(task_set: TaskSet, run: JobRun, now: float) -> StageStat
         finished_at=finished_at,
         wall_seconds=wall_seconds,
         cpu_seconds=statistics.metrics.cpu_seconds,
-        remaining_seconds=estimate_stage_seconds(statistics, now),
-        input_row_count=statistics.input_row_count,
+        remaining_seconds=compute_stage_seconds(work, task_set),
+        input_row_count=sum(input_row_counts) if input_row_counts else statistics.input_row_count,
         output_row_count=statistics.output_row_count,
         buckets=task_set.buckets,
         off_cpu_seconds=off_cpu_seconds,
         core_wait_seconds=min(statistics.metrics.core_wait_seconds, off_cpu_seconds),
         slot_wait_seconds=statistics.slot_wait_seconds + is_waiting_for_slot * (now - ready_at),
         is_waiting_for_slot=is_waiting_for_slot,
-        steps=task_set.result.steps if task_set.result else (),
+        steps=steps,
         hot_keys=task_set.result.hot_keys if task_set.result else (),
     )

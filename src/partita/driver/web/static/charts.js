@@ -34,7 +34,11 @@ export function createStageGraph(stages) {
   const createEdge = (inputName, name) => {
     const [[inputX, inputY], [x, y]] = [getCorner(inputName), getCorner(name)];
     const [startY, endY] = [inputY + height / 2, y + height / 2];
-    const path = `M${inputX + width},${startY} H${x - 40} C${x - 20},${startY} ${x - 24},${endY} ${x},${endY} m-6,-4 l6,4 l-6,4`;
+    // An edge that skips a column runs between two rows, so that it does not appear to enter the stages there.
+    const [startX, skipsColumn] = [inputX + width, x - inputX > columnPitch];
+    const middleY = skipsColumn ? inputY + (height + rowPitch) / 2 : startY;
+    const detour = skipsColumn ? `C${startX + 20},${startY} ${startX + 16},${middleY} ${startX + 40},${middleY}` : "";
+    const path = `M${startX},${startY} ${detour} H${x - 40} C${x - 20},${middleY} ${x - 24},${endY} ${x},${endY} m-6,-4 l6,4 l-6,4`;
     return createSvg("path", { class: "edge", d: path });
   };
   const createNode = (stage) => {
@@ -53,7 +57,7 @@ export function createStageGraph(stages) {
     );
   };
   const edges = stages.map((stage) => stage.input_names.filter((name) => positions.has(name)).map((name) => createEdge(name, stage.name)));
-  const size = { width: (columnCount - 1) * columnPitch + width + 2, height: (rowCount - 1) * rowPitch + height + 2 };
+  const size = { width: (columnCount - 1) * columnPitch + width + 2, height: rowCount * rowPitch };
   return createSvg("svg", { id: "stage-graph", ...size }, edges, stages.map(createNode));
 }
 
