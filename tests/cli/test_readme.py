@@ -1,4 +1,4 @@
-"""The README's shell examples run, on fewer rows, and end as their comments say."""
+"""The shell examples of the README and the guide run, on fewer rows, and the links of all pages resolve."""
 
 import os
 import re
@@ -17,9 +17,9 @@ partita() {{ taskset -c $CORES {sys.executable} -m partita "$@"; echo "$1 $?" >>
 """
 
 
-def test_examples_of_the_readme(tmp_path: Path) -> None:
-    blocks = re.findall(r"```sh\n(.*?)```", (ROOT / "README.md").read_text(), re.DOTALL)
-    script = "".join(block for block in blocks if "partita run" in block).replace("source .venv/bin/activate\n", "")
+def run_examples(page: str, tmp_path: Path) -> list[str]:
+    blocks = re.findall(r"```sh\n(.*?)```", (ROOT / page).read_text(), re.DOTALL)
+    script = "".join(block for block in blocks if "make demo" not in block).replace("source .venv/bin/activate\n", "")
     script = re.sub(r"--rows-per-file \d+", "--rows-per-file 100 --processes 2", script)
     (tmp_path / "examples").symlink_to(ROOT / "examples")
     environment = {name: value for name, value in os.environ.items() if name != "PARTITA_STORAGE"}
@@ -32,7 +32,30 @@ def test_examples_of_the_readme(tmp_path: Path) -> None:
         if (tmp_path / "storage").exists():
             run_command("cluster", "stop", "--storage", tmp_path / "storage")
 
-    results = (tmp_path / "exit_codes").read_text().splitlines()
+    return (tmp_path / "exit_codes").read_text().splitlines()
+
+
+def test_examples_of_the_guide(tmp_path: Path) -> None:
+    assert [result for result in run_examples("docs/guide/README.md", tmp_path) if not result.endswith(" 0")] == []
+    assert all((tmp_path / name / "_manifest.json").exists() for name in ("monday", "split", "hosts"))
+
+
+def test_links_name_existing_files_and_headings() -> None:
+    def list_anchors(path: Path) -> list[str]:
+        headings = re.findall(r"^#+ (.*)", path.read_text(), re.MULTILINE)
+        return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
+
+    broken_links = []
+    for page in (*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md")):
+        for name, anchor in re.findall(r"\]\(([\w./-]*)(?:#([\w-]+))?\)", page.read_text()):
+            target = page.parent / name if name else page
+            if not target.exists() or (anchor and anchor not in list_anchors(target)):
+                broken_links.append(f"{page.relative_to(ROOT)}: {name}#{anchor}")
+    assert broken_links == []
+
+
+def test_examples_of_the_readme(tmp_path: Path) -> None:
+    results = run_examples("README.md", tmp_path)
     expected_failures = ["cancel 1", "wait 1"] if (tmp_path / "first").exists() else ["wait 1"]
     assert [result for result in results if not result.endswith(" 0")] == expected_failures
     assert results.count("verify 0") == 2
