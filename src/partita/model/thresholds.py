@@ -27,6 +27,8 @@ MIN_REDUCED_JOIN_INPUT_BYTES = 64 << 20
 """The reduction adds a stage and makes the large side wait for the small one."""
 MAX_JOIN_FILTER_ROW_COUNT = 100_000
 MAX_LOOKUP_BYTES = 4 << 20
+SMALL_TABLE_FILE_BYTES = 4 << 20
+"""A refresh merges smaller files."""
 MAX_CHECKED_TABLE_FILE_COUNT = 5000
 """The planner of a refresh checks only that more files exist. One of another size then fails the task that reads it."""
 

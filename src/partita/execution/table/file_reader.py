@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 
@@ -14,11 +15,12 @@ from partita.duckdb_adapter.scan_sql import ROW_INDEX_BITS
 from partita.execution.arrow.fingerprint import DIGEST_COLUMN, digest_rows
 from partita.execution.parquet.footer import read_footer
 from partita.execution.pipeline import Batches, Pipeline
+from partita.execution.scan.snapshot import map_concurrently
 from partita.execution.sink.file_check import StoredRows
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import InputFileError, IntegrityError, PermanentTaskError, StorageUnavailableError
 from partita.model.plan import POSITION_COLUMN, Column
-from partita.model.table import TableFile
+from partita.model.table import DeletionVector, TableFile
 from partita.model.task import FileSnapshot, FileSplit, RowGroups
 from partita.sources.versions import read_file_version
 from partita.storage.delta import deletion_vectors
@@ -36,9 +38,21 @@ class TableFileReader:
         self._pipeline = pipeline
         self._batch_indexes = itertools.count()
 
-    def read_deleted_rows(self, file: TableFile) -> BitMap64:
-        with self.translate_errors(file):
-            return deletion_vectors.read_deleted_rows(self._storage, self._storage.directory, file.deletion_vector)
+    def read_deleted_rows(self, files: Sequence[TableFile]) -> list[BitMap64]:
+        """Opens each file of deletion vectors once."""
+
+        def read_group(group: dict[DeletionVector, TableFile]) -> list[BitMap64]:
+            with self.translate_errors(next(iter(group.values()))):
+                return deletion_vectors.read_vector_file(self._storage, self._storage.directory, list(group))
+
+        groups: defaultdict[str, dict[DeletionVector, TableFile]] = defaultdict(dict)
+        for file in files:
+            if vector := file.deletion_vector:
+                groups[vector.path_or_inline_dv][vector] = file
+        self._pipeline.context.counters.files_opened += len(groups)
+        results = map_concurrently(read_group, list(groups.values()), lambda _: self._storage.directory)
+        bitmaps = dict(zip(itertools.chain(*groups.values()), itertools.chain(*results), strict=True))
+        return [bitmaps[file.deletion_vector] if file.deletion_vector else BitMap64() for file in files]
 
     def read_snapshot(self, file: TableFile) -> FileSnapshot:
         """Unlike the job's snapshot of the table, it has the file's row groups. Their sizes are estimates."""

@@ -26,9 +26,9 @@ from partita.execution.ledger import check_equal
 from partita.execution.outputs import close_ledger
 from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.scan.deleted_rows import tally_positions
-from partita.execution.scan.snapshot import map_concurrently
 from partita.execution.table.file_reader import TableFileReader
 from partita.execution.table.table_sink import select_stored_columns, write_directory
+from partita.model import thresholds
 from partita.model.ledger import Tally
 from partita.model.plan import Column, FetchInput, KeyRange, TableSink
 from partita.model.table import CHANGES_DIRECTORY, REJECTED_DIRECTORY, REWRITTEN_COLUMN, FileChange, TableFile
@@ -39,7 +39,6 @@ from partita.storage.delta.schema import format_partition_directory
 _MAX_DELETED_SHARE = 0.6
 """Above it, a file is rewritten even if the planner has not set is_compacted."""
 _MIN_MERGED_FILE_COUNT = 4
-_SMALL_FILE_BYTES = 4 << 20
 
 
 def update_table_files(pipeline: Pipeline) -> TaskResult:
@@ -54,9 +53,9 @@ def update_table_files(pipeline: Pipeline) -> TaskResult:
         for item in task.file_splits[positions.relation]
         if item.file.table_file
     }
-    old_vectors = map_concurrently(reader.read_deleted_rows, list(files.values()), lambda _: sink.path)
+    old_vectors = reader.read_deleted_rows(list(files.values()))
     merged_indexes = _choose_merged_files(
-        files, min(_SMALL_FILE_BYTES, sink.table.file_size_bytes / _MIN_MERGED_FILE_COUNT)
+        files, min(thresholds.SMALL_TABLE_FILE_BYTES, sink.table.file_size_bytes / _MIN_MERGED_FILE_COUNT)
     )
     max_deleted_share = 0 if sink.table.purge_deleted else _MAX_DELETED_SHARE
     changes: list[FileChange] = []

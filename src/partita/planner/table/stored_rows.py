@@ -1,13 +1,13 @@
 """Finds the files of a table whose rows a refresh can compare with the query's."""
 
 import itertools
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
 from partita.model import thresholds
 from partita.model.plan import InputFile, Source
-from partita.model.table import REWRITTEN_COLUMN, DeletionVector, TableFile, TableState
+from partita.model.table import REWRITTEN_COLUMN, TableFile, TableState
 from partita.storage.delta import log
 from partita.storage.delta.deletion_vectors import get_vector_path
 from partita.storage.delta.snapshot import TableSnapshot
@@ -33,38 +33,41 @@ def find_table_state(storage: PosixStorage, snapshot: TableSnapshot) -> TableSta
 
 @translate_storage_errors()
 def select_comparable_files(storage: PosixStorage, files: Sequence[TableFile], file_tag: str) -> list[TableFile]:
-    """Returns the files that have file_tag and are intact. A refresh replaces the rows of all others."""
+    """Returns the files that have file_tag and are intact. A refresh replaces the rows of all others.
 
-    def is_intact(file: TableFile) -> bool:
+    Another program can restore a version whose deletion vectors a vacuum has removed.
+    """
+    suffix = f"-{file_tag}{log.DATA_SUFFIX}"
+    files = [file for file in files if file.log_path.endswith(suffix)]
+    vectors = {vector.path_or_inline_dv: vector for file in files if (vector := file.deletion_vector)}
+    vector_paths = {location: get_vector_path(storage.directory, vector) for location, vector in vectors.items()}
+    sizes = dict.fromkeys(filter(None, vector_paths.values())) | {file.log_path: file.size_bytes for file in files}
+    lost_paths = _find_lost_paths(storage, sizes)
+    return [
+        file
+        for file in files
+        if file.log_path not in lost_paths
+        and not (file.deletion_vector and vector_paths[file.deletion_vector.path_or_inline_dv] in lost_paths)
+    ]
+
+
+def _find_lost_paths(storage: PosixStorage, sizes: Mapping[str, int | None]) -> set[str]:
+    """Returns the missing paths and, unless there are too many to check, those with another size."""
+
+    def is_lost(path: str) -> bool:
         try:
-            return storage.get_info(file.log_path).size_bytes == file.size_bytes
-        except FileNotFoundError:
-            return False
-
-    files = [file for file in files if file.log_path.endswith(f"-{file_tag}{log.DATA_SUFFIX}")]
-    files = _omit_files_with_missing_vectors(storage, files)
-    if len(files) <= thresholds.MAX_CHECKED_TABLE_FILE_COUNT:
-        return list(itertools.compress(files, storage.run_parallel(is_intact, files)))
-    directories = list({file.log_path.rpartition("/")[0] for file in files})
-    listings = storage.run_parallel(lambda directory: list_if_present(storage, directory), directories)
-    paths = {f"{directory}/{name}" for directory, names in zip(directories, listings, strict=True) for name in names}
-    return [file for file in files if file.log_path in paths]
-
-
-def _omit_files_with_missing_vectors(storage: PosixStorage, files: Sequence[TableFile]) -> list[TableFile]:
-    """Another program can restore a version whose deletion vectors a vacuum has removed."""
-
-    def is_missing(vector: DeletionVector) -> bool:
-        try:
-            if path := get_vector_path(storage.directory, vector):
-                storage.get_info(path)
+            return sizes[path] not in (storage.get_info(path).size_bytes, None)
         except FileNotFoundError:
             return True
-        return False
 
-    vectors = {file.deletion_vector.path_or_inline_dv: file.deletion_vector for file in files if file.deletion_vector}
-    missing = set(itertools.compress(vectors, storage.run_parallel(is_missing, list(vectors.values()))))
-    return [file for file in files if not file.deletion_vector or file.deletion_vector.path_or_inline_dv not in missing]
+    # A listing also fills the cache of a FUSE mount, which would look up the names of one directory serially.
+    directories = list({path.rpartition("/")[0] for path in sizes})
+    listings = storage.run_parallel(lambda directory: list_if_present(storage, directory), directories)
+    if len(sizes) <= thresholds.MAX_CHECKED_TABLE_FILE_COUNT:
+        return set(itertools.compress(sizes, storage.run_parallel(is_lost, list(sizes))))
+    return set(sizes).difference(
+        f"{directory}/{name}" for directory, names in zip(directories, listings, strict=True) for name in names
+    )
 
 
 def mark_compacted_files(files: Sequence[TableFile]) -> list[TableFile]:

@@ -5,6 +5,7 @@ import string
 import struct
 import uuid
 import zlib
+from collections.abc import Sequence
 
 from pyroaring import BitMap64
 
@@ -56,14 +57,25 @@ def get_vector_path(table_path: str, vector: DeletionVector) -> str | None:
 
 def read_deleted_rows(storage: Storage, table_path: str, vector: DeletionVector | None) -> BitMap64:
     """Return row indexes in the data file. Raises ValueError if the vector is damaged."""
-    if vector is None:
-        return BitMap64()
-    if (path := get_vector_path(table_path, vector)) is None:
-        data = _decode_z85(vector.path_or_inline_dv)[: vector.size_in_bytes]
-    else:
-        frame = storage.read_file(path, vector.offset or len(FILE_HEADER), vector.size_in_bytes + 8)
+    return read_vector_file(storage, table_path, [vector])[0] if vector else BitMap64()
+
+
+def read_vector_file(storage: Storage, table_path: str, vectors: Sequence[DeletionVector]) -> list[BitMap64]:
+    """Like read_deleted_rows, with one read for all vectors. They must have the same path_or_inline_dv."""
+    if (path := get_vector_path(table_path, vectors[0])) is None:
+        return [_decode_vector(item, _decode_z85(item.path_or_inline_dv)[: item.size_in_bytes]) for item in vectors]
+    starts = [vector.offset or len(FILE_HEADER) for vector in vectors]
+    ends = [start + vector.size_in_bytes + 8 for start, vector in zip(starts, vectors, strict=True)]
+    content, bitmaps = storage.read_file(path, offset := min(starts), max(ends) - offset), []
+    for vector, start, end in zip(vectors, starts, ends, strict=True):
+        frame = content[start - offset : end - offset]
         if frame != frame_bitmap(data := frame[4:-4]):
             raise ValueError(f"the checksum of its deletion vector in {path} does not match")
+        bitmaps.append(_decode_vector(vector, data))
+    return bitmaps
+
+
+def _decode_vector(vector: DeletionVector, data: bytes) -> BitMap64:
     if len(bitmap := deserialize_bitmap(data)) != vector.cardinality:
         raise ValueError(f"its deletion vector is not a bitmap of {vector.cardinality} rows")
     return bitmap
