@@ -89,7 +89,7 @@ def measure_scenario(scenario: Scenario, directory: Path, process_count: int, ni
             max(delays),
             max_status_seconds,
             max(map(_read_peak_memory, live_drivers)),
-            sum(sum(psutil.Process(node.process.pid).cpu_times()[:2]) for node in live_drivers),
+            _sum_cpu_seconds(live_drivers),
             measure_amplification(cluster.directory),
             sum(entry.size_bytes for entry in StateStore(cluster.storage).list_entries()),
             table_file_count,
@@ -117,6 +117,8 @@ def _poll_status(cluster: Cluster, scenario: Scenario) -> tuple[tuple[JobStatus,
     max_seconds = 0.0
     started_at = printed_at = requested_at = time.monotonic()
     while sum(job.state in FINAL_JOB_STATES for job in jobs) < scenario.job_count:
+        for node in cluster.drivers[scenario.kills_driver :]:
+            assert node.process.poll() is None, f"a driver has exited: {node.log_path.read_text()[-5000:]}"
         cluster.client.close()
         status, now = cluster.get_status(), time.monotonic()
         max_seconds = max(max_seconds, now - requested_at)
@@ -124,7 +126,10 @@ def _poll_status(cluster: Cluster, scenario: Scenario) -> tuple[tuple[JobStatus,
             break
         if now - printed_at > _PRINT_SECONDS:
             printed_at = now
-            print(f"{now - started_at:4.0f} s:", " | ".join(map(_format_progress, jobs)), flush=True)
+            drivers = [node for node in cluster.drivers if node.process.returncode is None]
+            usage = f"{_sum_cpu_seconds(drivers):4.0f} CPU s, {max(map(_read_peak_memory, drivers)) / 1e9:.2f} GB"
+            progress = " | ".join(map(_format_progress, jobs))
+            print(f"{now - started_at:4.0f} s, {usage}, status {max_seconds:.2f} s: {progress}", flush=True)
         time.sleep(_POLL_SECONDS)
         if status is not None:
             jobs = status.jobs
@@ -143,6 +148,10 @@ def _format_progress(job: JobStatus) -> str:
         or job.stall_reason
         or job.state
     )
+
+
+def _sum_cpu_seconds(nodes: list[Node]) -> float:
+    return sum(sum(psutil.Process(node.process.pid).cpu_times()[:2]) for node in nodes)
 
 
 def _read_peak_memory(node: Node) -> int:

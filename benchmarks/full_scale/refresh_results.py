@@ -44,7 +44,8 @@ class RefreshModel(ResultModel):
 
     def _build_query_result(self, task: QueryTask, attempt_id: str) -> TaskResult:
         if self._plan.stages[task.stage_index].strategy != TableUpdate():
-            return super()._build_query_result(task, attempt_id)
+            result = super()._build_query_result(task, attempt_id)
+            return self._add_stale_rows(result, task, attempt_id) if len(task.exchange_files) > 1 else result
         name, changes, rewritten_count = self._stale_input.relation, [], 0
         table_files = {split.first_routing_key: split.file.table_file for split in task.file_splits[name]}
         for index, file in table_files.items():
@@ -56,7 +57,8 @@ class RefreshModel(ResultModel):
         if rewritten_count:
             tag = self.sink.table.row_layout.file_tag
             files = (*build_output_files(attempt_id, rewritten_count, task.key_range, tag), *files)
-        open_count = sum(bool(file.deletion_vector) + file.is_compacted for file in table_files.values())
+        locations = {file.deletion_vector.path_or_inline_dv for file in table_files.values() if file.deletion_vector}
+        open_count = len(locations) + sum(file.is_compacted for file in table_files.values())
         return TaskResult(
             TaskMetrics(files_opened=open_count + len(task.exchange_files[name])),
             {name: sum(change.deleted_row_count for change in changes)},
@@ -64,26 +66,27 @@ class RefreshModel(ResultModel):
             output_files=files,
         )
 
+    def _add_stale_rows(self, result: TaskResult, task: QueryTask, attempt_id: str) -> TaskResult:
+        row_count = _count_range_rows(self._stale_count, task.key_range)
+        written = self._build_exchange(self._stale_input.exchange_index, f"{attempt_id}-stale", row_count)
+        size_bytes = result.metrics.shuffle_write_bytes + written.file.size_bytes
+        return replace(
+            result,
+            metrics=replace(result.metrics, shuffle_write_bytes=size_bytes),
+            output_row_count=result.output_row_count + row_count,
+            further_exchanges=(written,),
+        )
+
     def _count_output_rows(self, task: QueryTask, input_counts: list[int]) -> int:
-        if len(input_counts) > 1:  # The comparison, whose last input is the table.
-            return _count_range_rows(self._added_count + self._stale_count, task.key_range)
-        if task.file_splits:
-            return input_counts[0]
-        return _count_range_rows(self._stale_count if self._is_stale(task) else self._added_count, task.key_range)
+        return _count_range_rows(self._added_count, task.key_range) if len(input_counts) > 1 else input_counts[0]
 
-    def _count_min_output_files(self, row_count: int) -> int:
-        """Each omitted night would have added one file per slot."""
-        file_count = (self._night_count - 1) * self._scenario.worker_count * self._scenario.slot_count
-        return 1 + round(file_count * row_count / self._added_count)
-
-    def _count_selected_rows(self, task: QueryTask, input_counts: dict[str, int], row_count: int) -> int:
-        """Over all stages, this sums to the stored rows, plus the added ones, less the stale ones."""
-        if len(input_counts) > 1:
-            return list(input_counts.values())[-1] - row_count
-        return 0 if task.file_splits or self._is_stale(task) else 2 * row_count
-
-    def _is_stale(self, task: QueryTask) -> bool:
-        return self._plan.stages[task.stage_index].output_exchange_index == self._stale_input.exchange_index
+    def _count_selected_rows(self, task: QueryTask, input_counts: dict[str, int]) -> int:
+        """Only the comparison has several inputs. Its last is the table."""
+        *other_counts, stored_count = input_counts.values()
+        added_count, stale_count = (
+            _count_range_rows(n, task.key_range) for n in (self._added_count, self._stale_count)
+        )
+        return stored_count + added_count - stale_count if other_counts else 0
 
     def _get_position_range(self, exchange_index: int) -> KeyRange:
         if exchange_index == self._stale_input.exchange_index:

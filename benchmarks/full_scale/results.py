@@ -27,6 +27,7 @@ from partita.model.task import (
     Task,
     TaskMetrics,
     TaskResult,
+    WrittenExchange,
 )
 from partita.scheduler.sizing.profile import get_bucket_boundaries
 from partita.storage.records import unframe_payload
@@ -102,10 +103,7 @@ class ResultModel:
     def _count_output_rows(self, task: QueryTask, input_counts: list[int]) -> int:
         return int(input_counts[0] * (_SURVIVOR_SHARE if len(input_counts) > 1 else 1))
 
-    def _count_min_output_files(self, row_count: int) -> int:
-        return 1
-
-    def _count_selected_rows(self, task: QueryTask, input_counts: dict[str, int], row_count: int) -> int:
+    def _count_selected_rows(self, task: QueryTask, input_counts: dict[str, int]) -> int:
         return 0
 
     def _get_position_range(self, exchange_index: int) -> KeyRange:
@@ -143,27 +141,27 @@ class ResultModel:
         metrics = replace(metrics, files_opened=metrics.files_opened + open_count)
         if (index := stage.output_exchange_index) is None:
             layout = self._plan.sink.table.row_layout if isinstance(self._plan.sink, TableSink) else None
-            tag, min_file_count = layout.file_tag if layout else "", self._count_min_output_files(row_count)
-            files = build_output_files(attempt_id, row_count, task.key_range, tag, min_file_count)
+            files = build_output_files(attempt_id, row_count, task.key_range, layout.file_tag if layout else "")
             return TaskResult(metrics, input_counts, row_count, output_files=files)
-        file = self._build_exchange_file(index, attempt_id, row_count, ALL_KEYS)
-        start, end = file.key_range.start, file.key_range.end
-        exchange = self._plan.exchanges[index]
-        boundaries = get_bucket_boundaries(exchange.bucket_count, exchange.key_count).clip(start, end)
-        sizes = np.diff(boundaries) * (file.size_bytes * COMPRESSION_RATIO / (end - start))
+        written = self._build_exchange(index, attempt_id, row_count)
         return TaskResult(
-            replace(metrics, shuffle_write_bytes=file.size_bytes),
+            replace(metrics, shuffle_write_bytes=written.file.size_bytes),
             input_counts,
             row_count,
-            step_metrics=np.array(
-                [self._count_selected_rows(task, input_counts, row_count), *[0] * 7], "<i8"
-            ).tobytes(),
-            exchange_file=file,
-            histogram=encode_histogram(sizes.astype(np.int64), {}),
+            step_metrics=np.array([self._count_selected_rows(task, input_counts), *[0] * 7], "<i8").tobytes(),
+            exchange_file=written.file,
+            histogram=written.histogram,
             file_tallies={key: Tally(count) for key, count in _count_scanned_rows(task).items()}
             if stage.retention
             else {},
         )
+
+    def _build_exchange(self, index: int, attempt_id: str, row_count: int) -> WrittenExchange:
+        file, exchange = self._build_exchange_file(index, attempt_id, row_count, ALL_KEYS), self._plan.exchanges[index]
+        start, end = file.key_range.start, file.key_range.end
+        boundaries = get_bucket_boundaries(exchange.bucket_count, exchange.key_count).clip(start, end)
+        sizes = np.diff(boundaries) * (file.size_bytes * COMPRESSION_RATIO / (end - start))
+        return WrittenExchange(file, encode_histogram(sizes.astype(np.int64), {}))
 
     def _build_exchange_file(self, index: int, attempt_id: str, row_count: int, key_range: KeyRange) -> ExchangeFile:
         exchange = self._plan.exchanges[index]
@@ -202,10 +200,8 @@ def count_rows(files: Sequence[ExchangeFile], key_range: KeyRange) -> int:
     return row_count
 
 
-def build_output_files(
-    attempt_id: str, row_count: int, key_range: KeyRange, tag: str = "", min_file_count: int = 1
-) -> tuple[OutputFile, ...]:
-    file_count = max(math.ceil(row_count * _OUTPUT_ROW_BYTES / _MAX_OUTPUT_FILE_BYTES), min_file_count)
+def build_output_files(attempt_id: str, row_count: int, key_range: KeyRange, tag: str = "") -> tuple[OutputFile, ...]:
+    file_count = max(math.ceil(row_count * _OUTPUT_ROW_BYTES / _MAX_OUTPUT_FILE_BYTES), 1)
     row_counts = [(row_count + index) // file_count for index in range(file_count)]
     return tuple(
         OutputFile(

@@ -94,11 +94,13 @@ class SyntheticPool:
 def _commit_manifest(store: JobStore, manifest: TaskManifest) -> TaskRecord:
     """Leaves out fsync and the stored histogram, which one local disk could not take from 12,800 slots."""
     directory = Path(store.storage.resolve_path(store.job_directory))
-    for file in filter(None, (manifest.result.exchange_file, *manifest.result.output_files)):
+    for file in manifest.result.files:
         with (directory / file.path).open("wb", buffering=0) as stream:
             stream.truncate(file.size_bytes)
     temporary_path = directory / f"{manifest.attempt_id}{layout.TEMPORARY_SUFFIX}"
-    temporary_path.write_bytes(encode_record(replace(manifest, result=replace(manifest.result, histogram=None))))
+    exchanges = tuple(replace(item, histogram=None) for item in manifest.result.further_exchanges)
+    result = replace(manifest.result, histogram=None, further_exchanges=exchanges)
+    temporary_path.write_bytes(encode_record(replace(manifest, result=result)))
     try:
         name = layout.format_record_name(manifest.task_id, store.submission_id, manifest.generation, layout.TASK_SUFFIX)
         (directory / name).hardlink_to(temporary_path)

@@ -42,6 +42,7 @@ from partita.model.task import (
     SnapshotTask,
     Task,
     TaskResult,
+    WrittenExchange,
     merge_geometry_columns,
 )
 from partita.planner import planner
@@ -164,10 +165,12 @@ class InlineJob:
                     elif part_index == 0 or relation == divided:
                         row_counts[relation] += result.input_row_counts[relation]
                 output_files += result.output_files
-                if stage.output_exchange_index is not None and result.exchange_file and result.histogram:
-                    self._exchange_files[stage.output_exchange_index].append(result.exchange_file)
-                    buckets = np.flatnonzero(decode_bucket_sizes(result.histogram, MAX_BUCKET_COUNT)).tolist()
-                    self._filled_buckets[stage.output_exchange_index].update(buckets)
+                written = WrittenExchange(result.exchange_file, result.histogram), *result.further_exchanges
+                for index, item in zip(stage.output_exchange_indexes, written, strict=False):
+                    if item.file:
+                        self._exchange_files[index].append(item.file)
+                        buckets = np.flatnonzero(decode_bucket_sizes(item.histogram, MAX_BUCKET_COUNT)).tolist()
+                        self._filled_buckets[index].update(buckets)
         for relation, relation_files in files.items():
             assert row_counts[relation] == sum(file.row_count for file in relation_files), f"ledger of {relation}"
         return output_files

@@ -55,6 +55,8 @@ class Ledger:
         """The rows that the task has to write."""
         self.settled = Tally()
         """Those that an output file holds, or that a named step has dropped."""
+        self.further_exchanges: dict[int, Tally] = {}
+        """By exchange index. These rows count as settled too."""
 
     def add_result(self, tally: Tally) -> None:
         self.result += tally

@@ -1,10 +1,11 @@
 """The sink of a pipeline, for each kind of stage output. A sink takes batches, and returns the files that it wrote."""
 
 import posixpath
+from functools import partial
 
 from msgspec.structs import replace
 
-from partita.execution.arrow.fingerprint import tally_row_groups
+from partita.execution.arrow.fingerprint import tally_exchange_rows, tally_row_groups
 from partita.execution.arrow.string_views import copy_views
 from partita.execution.exchange.hot_key_filter import filter_hot_keys
 from partita.execution.exchange.hot_key_report import HotKeyCounter
@@ -29,11 +30,19 @@ from partita.model.plan import (
     StageOutput,
     TableSink,
 )
-from partita.model.task import MergeTask, OutputFile, QueryTask, TaskResult, count_result_rows
+from partita.model.task import MergeTask, OutputFile, QueryTask, TaskResult, WrittenExchange, count_result_rows
+
+_REMAINDER = "the result, less the written and the dropped rows, is"
 
 
 def write_stage_output(batches: Batches, output: StageOutput, pipeline: Pipeline) -> TaskResult:
     match output:
+        case ExchangeOutput(index) if index != pipeline.stage.output_exchange_index:
+            report = partial(pipeline.ledger.further_exchanges.__setitem__, index)
+            batches = tally_batches(map(copy_views, batches), pipeline.ledger.settle_rows)
+            batches = tally_batches(batches, report, measure=tally_exchange_rows)
+            written = write_exchange(batches, pipeline.plan.exchanges[index], pipeline.context)
+            return TaskResult(further_exchanges=(WrittenExchange(written.exchange_file, written.histogram),))
         case ExchangeOutput(index):
             return _write_exchange_output(batches, get_written_exchange(pipeline.plan, index, pipeline.task), pipeline)
         case SinkOutput(index):
@@ -64,17 +73,20 @@ def _write_exchange_output(batches: Batches, exchange: Exchange, pipeline: Pipel
 
 def close_ledger(result: TaskResult, pipeline: Pipeline, write_seconds: float) -> TaskResult:
     """Raises IntegrityError unless result has exactly the rows that the task had to write. Adds the step metrics."""
-    forwarded, file = pipeline.ledger.result - pipeline.ledger.settled, result.exchange_file
-    # The readers of an exchange file must find this fingerprint.
-    expected = Tally(file.row_count, forwarded.fingerprint) if file else Tally()
-    check_equal("the result, less the written and the dropped rows, is", forwarded, expected)
+    forwarded = pipeline.ledger.result - pipeline.ledger.settled
+    exchange_files = iter((result.exchange_file, *(item.file for item in result.further_exchanges)))
+    if result.exchange_file is None:
+        check_equal(_REMAINDER, forwarded, Tally())
     if pipeline.stage.retention:
         check_equal("the retained rows of all files are", sum(result.file_tallies.values(), Tally()), forwarded)
     destinations, written = pipeline.stage.destinations, []
     microseconds = round(write_seconds * 1e6 / len(destinations))
     for item in destinations:
         if isinstance(item, ExchangeOutput):
-            written.append((forwarded.row_count, file.size_bytes if file else 0, microseconds, forwarded.fingerprint))
+            # The readers of the file must find this fingerprint.
+            tally, file = pipeline.ledger.further_exchanges.get(item.exchange_index, forwarded), next(exchange_files)
+            check_equal(_REMAINDER, tally, Tally(file.row_count, tally.fingerprint) if file else Tally())
+            written.append((tally.row_count, file.size_bytes if file else 0, microseconds, tally.fingerprint))
         else:
             files = [output for output in result.output_files if output.member_index == item.member_index]
             row_count = count_result_rows(files, pipeline.plan.sink)

@@ -67,7 +67,7 @@ def execute_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
         wall_seconds=time.monotonic() - start_seconds,
         cpu_seconds=time.process_time() - start_cpu_seconds,
     )
-    row_count = sum(file.row_count for file in (result.exchange_file, *result.output_files) if file)
+    row_count = sum(file.row_count for file in result.files)
     return msgspec.structs.replace(result, metrics=metrics, output_row_count=row_count)
 
 

@@ -335,10 +335,12 @@ class FanOutTarget(Record, frozen=True):
     column_names: tuple[str, ...]
     condition_name: str | None
     """A BOOLEAN column without NULLs that selects the rows."""
+    routing_key_name: str = ""
+    """The column that holds Exchange.routing_key. Only the stage's first exchange needs none."""
 
 
 class FanOut(Record, frozen=True, tag="fan_out"):
-    """Divides the result of a stage, which has these columns, among sink outputs and at most one exchange."""
+    """Divides the result of a stage, which has these columns, among sink outputs and exchanges."""
 
     columns: tuple[Column, ...]
     targets: tuple[FanOutTarget, ...]
@@ -373,8 +375,12 @@ class Stage(Record, frozen=True):
         return list(dict.fromkeys(item.output for item in output.targets)) if isinstance(output, FanOut) else [output]
 
     @property
+    def output_exchange_indexes(self) -> list[int]:
+        return [item.exchange_index for item in self.destinations if isinstance(item, ExchangeOutput)]
+
+    @property
     def output_exchange_index(self) -> int | None:
-        return next((item.exchange_index for item in self.destinations if isinstance(item, ExchangeOutput)), None)
+        return next(iter(self.output_exchange_indexes), None)
 
     @property
     def writes_output(self) -> bool:

@@ -233,6 +233,13 @@ class KeyHistogram(Record, frozen=True):
     size_type: Literal["<u4", "<u8"] = "<u8"
 
 
+class WrittenExchange(Record, frozen=True, array_like=True):
+    """Both fields are None if there were no rows."""
+
+    file: ExchangeFile | None = None
+    histogram: KeyHistogram | None = None
+
+
 class TaskMetrics(Record, frozen=True, omit_defaults=True):
     input_bytes: int = 0
     shuffle_read_bytes: int = 0
@@ -267,3 +274,13 @@ class TaskResult(Record, frozen=True, omit_defaults=True):
     """An array of STEP_METRICS_TYPE, parallel to Stage.steps."""
     hot_key_rows: dict[int, tuple[int, int]] | None = None
     """For the most frequent routing keys: their row count, and how many of those the hot key filter dropped."""
+    further_exchanges: tuple[WrittenExchange, ...] = ()
+    """For each of Stage.output_exchange_indexes after the first."""
+
+    @property
+    def exchange_files(self) -> list[ExchangeFile]:
+        return list(filter(None, (self.exchange_file, *(item.file for item in self.further_exchanges))))
+
+    @property
+    def files(self) -> list[ExchangeFile | OutputFile]:
+        return [*self.exchange_files, *self.output_files]

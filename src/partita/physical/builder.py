@@ -45,6 +45,7 @@ from partita.model.plan import (
     ExchangeOutput,
     ExternalSort,
     FanOut,
+    FanOutTarget,
     FetchInput,
     LimitedScan,
     NarrowQuery,
@@ -57,6 +58,7 @@ from partita.model.plan import (
 )
 from partita.model.table import REWRITTEN_COLUMN
 from partita.optimizer.distribution.distribution import ARBITRARY, derive_distribution, format_hash_routing_key
+from partita.optimizer.distribution.fuse_exchanges import FusedExchanges, fuse_exchanges
 from partita.optimizer.estimates import estimate_bytes
 from partita.physical.column_bypass import plan_column_bypass
 from partita.physical.fan_out import describe_targets, lift_tee
@@ -93,8 +95,10 @@ class StageBuilder:
     _exchange_indexes: dict[Shuffle, int] = field(default_factory=dict)
     _tee_shuffles: list[Operator] = field(default_factory=list)
     """The ends of the shared subplans that have a Tee."""
+    _fused_exchanges: dict[Shuffle, FusedExchanges] = field(default_factory=dict)
 
     def add_output(self, output: Output) -> None:
+        self._fused_exchanges = fuse_exchanges(output, self.context)
         if list_member_branches(output):
             self._add_members(output)
         else:
@@ -124,6 +128,7 @@ class StageBuilder:
             self.source_indexes.index(refresh.table_source_index),
             self._add_exchange(refresh.stale_rows),
         )
+        self._count_positions(exchange_index, self.context.sources[refresh.table_source_index].file_count)
         rows = FetchInput(
             "stale_rows", source_index, (REWRITTEN_COLUMN,), exchange_index, refresh.stale_rows.keys[0].sql
         )
@@ -136,6 +141,11 @@ class StageBuilder:
                 "write deletion vectors, rewrite files", (rows,), "", SinkOutput(), strategy=TableUpdate(), steps=steps
             )
         )
+
+    def _count_positions(self, index: int, key_count: int) -> None:
+        """Gives a position exchange a histogram, by which its consumer's tasks are sized."""
+        counts = {"bucket_count": min(key_count, _BUCKET_COUNTS[1]), "key_count": key_count}
+        self.exchanges[index] = msgspec.structs.replace(self.exchanges[index], **counts)
 
     def _add_members(self, root: Output) -> None:
         branches, shared = list_member_branches(root), self.context.shared
@@ -164,7 +174,23 @@ class StageBuilder:
         # Building the stages has added the exchanges that they read. The one that they write is next.
         return _set_output(stages, FanOut(columns, describe_targets(tee, len(self.exchanges), exchange_attributes)))
 
+    def _add_fused_exchanges(self, fused: FusedExchanges) -> None:
+        keys = (*fused.targets[0].shuffle.keys, *(target.routing_key for target in fused.targets))
+        values = (value for target in fused.targets for value in (*target.columns, target.condition) if value)
+        names = {attribute: attribute.sql for attribute in (*keys, *values)}
+        stages = [self._build_stage(rows, list(names.items()), (), keys) for rows in self._split_unions(fused.rows)]
+        targets = []
+        for shuffle, columns, key, condition in fused.targets:
+            output = ExchangeOutput(self._exchange_indexes.setdefault(shuffle, len(self.exchanges)))
+            self.exchanges.append(self._describe_exchange(shuffle, shuffle.attributes))
+            condition_name = condition.sql if condition else None
+            targets.append(FanOutTarget(output, tuple(a.sql for a in columns), condition_name, key.sql))
+        output_columns = self.describe_attributes(list(names), list(names.values()))
+        self.stages += _set_output(stages, FanOut(output_columns, tuple(targets)))
+
     def _add_exchange(self, shuffle: Shuffle) -> int:
+        if shuffle in self._fused_exchanges and shuffle not in self._exchange_indexes:
+            self._add_fused_exchanges(self._fused_exchanges[shuffle])
         if shuffle in self._exchange_indexes:
             return self._exchange_indexes[shuffle]
         derivation = find_retained_derivation(shuffle, self.context) if self.can_retain else None
@@ -308,10 +334,7 @@ class StageBuilder:
             index = self._add_exchange(operator.child)
             if is_sparse := any(isinstance(node, Difference) for node in walk_plan(operator, self.context)):
                 row_group_count = round(operator.source.file_count * operator.source.row_groups_per_file)
-                key_count = max(_ROW_GROUP_MARGIN * row_group_count, _BUCKET_COUNTS[1])
-                self.exchanges[index] = msgspec.structs.replace(
-                    self.exchanges[index], bucket_count=_BUCKET_COUNTS[1], key_count=key_count
-                )
+                self._count_positions(index, max(_ROW_GROUP_MARGIN * row_group_count, _BUCKET_COUNTS[1]))
             return FetchInput(relation, source_index, names, index, operator.position.sql, is_sparse)
         if operator.bucket_keys:
             routing_key = format_hash_routing_key(quote_identifier(key.name) for key in operator.bucket_keys)

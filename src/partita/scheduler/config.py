@@ -55,7 +55,7 @@ class SchedulerConfig(Record, frozen=True):
     """But not beyond this size, so that a failure loses little work."""
 
     min_merge_open_count: int = 10_000
-    """An exchange that its consumers can read with fewer opens is never merged."""
+    """An exchange that its consumers can read with fewer opens is never merged. A level's latency costs as much."""
     open_cost_bytes: int = MEBIBYTE // 2
     """The merge planner prices one open and its first reads as the transfer of this many bytes."""
     opens_per_second: int = 12_000

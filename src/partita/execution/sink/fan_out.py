@@ -33,7 +33,8 @@ def write_targets(
     for target in fan_out.targets:
         keys = [ROUTING_KEY_FIELD.name] * isinstance(target.output, ExchangeOutput)
         new_names = [column.name for column in pipeline.plan.get_output_columns(target.output)]
-        routes.append(([*keys, *target.column_names], keys + new_names, target.condition_name))
+        names = [*(target.routing_key_name or key for key in keys), *target.column_names]
+        routes.append((names, keys + new_names, target.condition_name))
 
     def tally_difference(rows: pa.Table) -> Tally:
         """In the ledger, what the targets must receive replaces rows."""
@@ -56,7 +57,11 @@ def write_targets(
             writer.send_batch(None)
     results = [writer.future.result() for writer in writers]
     exchange_result = next((result for result in results if result.exchange_file), TaskResult())
-    return replace(exchange_result, output_files=tuple(file for result in results for file in result.output_files))
+    return replace(
+        exchange_result,
+        output_files=tuple(file for result in results for file in result.output_files),
+        further_exchanges=tuple(item for result in results for item in result.further_exchanges),
+    )
 
 
 class _Writer:

@@ -123,7 +123,7 @@ def _list_input_columns(plan: Plan, item: StageInput) -> list[Column]:
 def _check_inputs(plan: Plan, index: int) -> None:
     inputs = plan.stages[index].inputs
     for exchange_index in (item.exchange_index for item in inputs if isinstance(item, ExchangeInput | FetchInput)):
-        producers = [i for i, stage in enumerate(plan.stages) if stage.output_exchange_index == exchange_index]
+        producers = [i for i, stage in enumerate(plan.stages) if exchange_index in stage.output_exchange_indexes]
         require_condition(
             producers and max(producers) < index, f"stage {index} runs before exchange {exchange_index} is written"
         )

@@ -129,7 +129,7 @@ def _check_manifest(task_set: ResolvedSet, task: CommittedTask) -> None:
     manifest, result = task.manifest, task.manifest.result
     if manifest.lineage_digest != task_set.get_lineage(task.spec):
         raise IntegrityError(f"task {manifest.task_id} has no manifest that consumed the current input files")
-    row_count = sum(file.row_count for file in (result.exchange_file, *result.output_files) if file is not None)
+    row_count = sum(file.row_count for file in result.files)
     _check_equal(f"rows in the files of task {manifest.task_id}", row_count, result.output_row_count)
 
 

@@ -223,10 +223,11 @@ class JobGraph:
         paths = []
         for consumer in completed_set.list_upstream_sets():
             for task_set in consumer.list_upstream_sets():
-                result = task_set.result
-                if result and result.exchange_files and task_set.file_state == "present" and task_set.is_consumed(2):
+                results = [task_set.result, *task_set.result.further_exchanges.values()] if task_set.result else []
+                has_files = any(result.exchange_files for result in results)
+                if has_files and task_set.file_state == "present" and task_set.is_consumed(2):
                     task_set.file_state = "deleted"
-                    paths += [file.path for file in result.exchange_files]
+                    paths += [file.path for result in results for file in result.exchange_files]
         return paths
 
     def find_retained_stage(self, task_set: TaskSet) -> topology.RetainedStage | None:
@@ -364,11 +365,11 @@ class JobGraph:
         def verify() -> SetResult | IntegrityError:
             tasks = [CommittedTask(task.spec, manifest) for task, manifest in manifests.items()]
             try:
-                return transitions.build_set_result(resolved, tasks, histogram, self.plan)
+                return transitions.build_set_result(resolved, tasks, histograms, self.plan)
             except IntegrityError as error:
                 return error
 
-        histogram = task_set.histogram and task_set.histogram.copy()
+        histograms = [histogram.copy() for histogram in task_set.histograms]
         self._compute(task_set, verify, partial(self._apply_result, task_set))
 
     def _apply_result(self, task_set: TaskSet, result: SetResult | IntegrityError) -> None:
@@ -413,7 +414,7 @@ class JobGraph:
             if upstream_set.file_state == "deleted":
                 upstream_set.file_state = "restored"
                 self._outdated_manifests += (
-                    item for item in upstream_set.manifests.values() if item.result.exchange_file
+                    item for item in upstream_set.manifests.values() if item.result.exchange_files
                 )
                 self._withdraw_result(upstream_set)
                 task_set.resolved = None

@@ -49,6 +49,8 @@ class SetResult:
     hot_keys: tuple[HotKey, ...] = ()
     file_tallies: Mapping[int, Tally] = field(default_factory=dict)
     """The sum of TaskResult.file_tallies."""
+    further_exchanges: Mapping[int, "SetResult"] = field(default_factory=dict)
+    """By exchange index: this result as the consumers of another exchange than the stage's first see it."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -118,8 +120,7 @@ def compute_digest(items: Iterable[object]) -> str:
 
 def list_file_sizes(manifest: TaskManifest) -> list[tuple[str, int]]:
     """The path and size of each file that the attempt wrote."""
-    files = [manifest.result.exchange_file, *manifest.result.output_files]
-    return [(file.path, file.size_bytes) for file in files if file is not None]
+    return [(file.path, file.size_bytes) for file in manifest.result.files]
 
 
 def share_repeated_values(manifest: TaskManifest, spec: TaskSpec, listing: Sequence[InputFile]) -> TaskManifest:

@@ -12,10 +12,12 @@ from partita.scheduler.graph.results import CommittedTask, ResolvedInput, Resolv
 
 def sum_steps(
     task_set: ResolvedSet, tasks: Sequence[CommittedTask], plan: Plan
-) -> tuple[tuple[StepStatus, ...], int | None]:
-    """Also return the fingerprint that the readers of the set's exchange files must find. A merge passes it on."""
-    if task_set.kind != "query" or not (stage := plan.stages[task_set.plan_index]).steps:
-        return (), task_set.inputs[0].fingerprint if task_set.kind == "merge" else None
+) -> tuple[tuple[StepStatus, ...], list[int | None]]:
+    """Also return the fingerprint that the readers of each written exchange must find. A merge passes it on."""
+    if task_set.kind != "query":
+        return (), [task_set.inputs[0].fingerprint] if task_set.kind == "merge" else []
+    if not (stage := plan.stages[task_set.plan_index]).steps:
+        return (), [None] * len(stage.output_exchange_indexes)
     metrics = np.frombuffer(b"".join(task.manifest.result.step_metrics for task in tasks), STEP_METRICS_TYPE)
     # The parts of a divided task repeat the other inputs, so only the first part counts for those.
     own_inputs = np.array([spec.divided_input_index if spec.part_index else -1 for spec, _ in tasks], int)
@@ -34,7 +36,7 @@ def sum_steps(
         statuses.append(StepStatus(step.name, input_counts, row_count, size_bytes, int(rows[:, 2].sum()) / 1e6))
         fingerprints.append(max(totals[:, 3].tolist(), default=0))
     written = zip(stage.destinations, fingerprints[-len(stage.destinations) :], strict=True)
-    return tuple(statuses), next((value for output, value in written if isinstance(output, ExchangeOutput)), None)
+    return tuple(statuses), [value for output, value in written if isinstance(output, ExchangeOutput)]
 
 
 def _check_fingerprints(set_name: str, item: ResolvedInput, fingerprints: set[int], end_key: int) -> None:

@@ -119,8 +119,8 @@ def find_readers(tasks: Iterable[TaskState], producers: Collection[TaskState]) -
     """Return the tasks whose key ranges overlap a file of the committed producers."""
     ranges: dict[TaskSet, list[KeyRange]] = {}
     for producer in producers:
-        file = producer.manifest and producer.manifest.result.exchange_file
-        ranges.setdefault(producer.task_set, []).append(file.key_range if file else ALL_KEYS)
+        files = producer.manifest.result.exchange_files if producer.manifest else []
+        ranges.setdefault(producer.task_set, []).extend([file.key_range for file in files] or [ALL_KEYS])
     tasks_by_set: dict[TaskSet, list[TaskState]] = {}
     for task in tasks:
         tasks_by_set.setdefault(task.task_set, []).append(task)

@@ -16,9 +16,9 @@ import msgspec
 
 from partita.model.assignment import Attempt
 from partita.model.job import TaskManifest
-from partita.model.plan import ExchangeInput, KeyRange, StageInput
+from partita.model.plan import ExchangeInput, FetchInput, KeyRange, StageInput
 from partita.model.status import BucketSummary
-from partita.model.task import TaskMetrics
+from partita.model.task import TaskMetrics, WrittenExchange
 from partita.scheduler.graph.indexes import ExchangeIndex
 from partita.scheduler.graph.layout import TaskSpec, format_task_id
 from partita.scheduler.graph.results import ResolvedSet, SetKind, SetResult
@@ -146,7 +146,10 @@ class SetInput:
 
     def get_results(self) -> InputResults:
         snapshot = self.snapshot_set.get_result() if self.snapshot_set else None
-        return InputResults(self.declaration, snapshot, [task_set.get_result() for task_set in self.file_sets])
+        results = [task_set.get_result() for task_set in self.file_sets]
+        if isinstance(self.declaration, ExchangeInput | FetchInput):
+            results = [result.further_exchanges.get(self.declaration.exchange_index, result) for result in results]
+        return InputResults(self.declaration, snapshot, results)
 
 
 @dataclass
@@ -190,7 +193,8 @@ class TaskSet:
     consumer_sets: list[TaskSet] = field(default_factory=list)
     awaited_sets: list[TaskSet] = field(default_factory=list)
     """The set starts only once these have tasks, so that it does not take their slots."""
-    histogram: BucketHistogram | None = None
+    histograms: list[BucketHistogram] = field(default_factory=list)
+    """Parallel to Stage.output_exchange_indexes."""
     resolved: ResolvedSet | None = None
     """Tasks can start while this is set. It outlasts the loss of an input file, for the tasks that do not read that."""
     has_current_inputs: bool = False
@@ -294,12 +298,15 @@ class TaskSet:
     def commit_task(self, task: TaskState, manifest: TaskManifest) -> None:
         """Keeps only the parts of the manifest that the running totals do not cover."""
         result = manifest.result
-        if result.histogram is not None and self.histogram is not None and not task.is_in_histogram:
-            self.histogram.add(result.histogram)
+        written = (result.histogram, *(item.histogram for item in result.further_exchanges))
+        for total, histogram in zip(self.histograms, written, strict=False):
+            if histogram is not None and not task.is_in_histogram:
+                total.add(histogram)
         task.is_in_histogram, task.superseded_manifest = True, None
         self.statistics.metrics = add_metrics(self.statistics.metrics, result.metrics)
         self._count_task(task, manifest, 1)
-        result = msgspec.structs.replace(result, histogram=None, metrics=_NO_METRICS)
+        exchanges = tuple(WrittenExchange(item.file) for item in result.further_exchanges)
+        result = msgspec.structs.replace(result, histogram=None, further_exchanges=exchanges, metrics=_NO_METRICS)
         lineage = sys.intern(manifest.lineage_digest)
         self.manifests[task] = TaskManifest(task.task_id, manifest.generation, "", lineage, result)
         if not self.has_current_inputs:

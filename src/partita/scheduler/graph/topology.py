@@ -71,10 +71,10 @@ def create_task_sets(plan: Plan) -> tuple[list[TaskSet], list[TaskSet], TaskSet]
             task_set.file_state, task_set.writes_run = "retained", True
         if stage.writes_output:
             compaction_set.sink_sets.append(task_set)
-        if stage.output_exchange_index is not None:
-            exchange = plan.exchanges[stage.output_exchange_index]
-            task_set.histogram = BucketHistogram(exchange.bucket_count, exchange.key_count)
-            producer_sets[stage.output_exchange_index].append(task_set)
+        for exchange_index in stage.output_exchange_indexes:
+            exchange = plan.exchanges[exchange_index]
+            task_set.histograms.append(BucketHistogram(exchange.bucket_count, exchange.key_count))
+            producer_sets[exchange_index].append(task_set)
         stage_sets.append(task_set)
     for task_set in (*stage_sets, compaction_set):
         for upstream_set in task_set.list_upstream_sets():

@@ -3,6 +3,7 @@
 import itertools
 from collections import Counter
 from collections.abc import Iterable, Sequence
+from dataclasses import replace
 from typing import NamedTuple
 
 import msgspec
@@ -52,12 +53,12 @@ def resolve_set(
 
 
 def build_set_result(
-    resolved: ResolvedSet, tasks: Sequence[CommittedTask], histogram: BucketHistogram | None, plan: Plan
+    resolved: ResolvedSet, tasks: Sequence[CommittedTask], histograms: Sequence[BucketHistogram], plan: Plan
 ) -> SetResult:
     """Raises IntegrityError."""
     tasks = _sort_by_key(tasks)
     ledger = verify_task_set(resolved, tasks, plan)
-    steps, exchange_fingerprint = sum_steps(resolved, tasks, plan)
+    steps, fingerprints = sum_steps(resolved, tasks, plan)
     results = [task.manifest.result for task in tasks]
     input_row_counts: Counter[str] = Counter()
     file_tallies: dict[int, Tally] = {}
@@ -73,22 +74,33 @@ def build_set_result(
         output_files = [file for result in results for file in result.output_files]
     profile = resolved.inputs[0].exchange_profile if resolved.kind == "merge" else None
     exchange_files = [result.exchange_file for result in results if result.exchange_file is not None]
-    return SetResult(
+    set_result = SetResult(
         name=resolved.name,
         content_digest=compute_content_digest(tasks),
         ledger=ledger,
         steps=steps,
         hot_keys=sum_hot_keys(results, plan, resolved.plan_index) if resolved.kind == "query" else (),
-        exchange_fingerprint=exchange_fingerprint,
+        exchange_fingerprint=next(iter(fingerprints), None),
         input_row_counts={**input_row_counts, **{entry.relation: entry.read_row_count for entry in ledger}},
         output_row_count=sum(result.output_row_count for result in results),
         source_index=SourceIndex([file for result in results for file in result.snapshots]),
         exchange_files=exchange_files,
         output_files=output_files,
-        profile=histogram.build_profile() if histogram else profile,
+        profile=histograms[0].build_profile() if histograms else profile,
         exchange_row_count=sum(file.row_count for file in exchange_files),
         file_tallies=file_tallies,
     )
+    further_exchanges = {}
+    for index, histogram in enumerate(histograms[1:]):
+        files = [file for result in results if (file := result.further_exchanges[index].file)]
+        further_exchanges[plan.stages[resolved.plan_index].output_exchange_indexes[index + 1]] = replace(
+            set_result,
+            exchange_files=files,
+            profile=histogram.build_profile(),
+            exchange_row_count=sum(file.row_count for file in files),
+            exchange_fingerprint=fingerprints[index + 1],
+        )
+    return replace(set_result, further_exchanges=further_exchanges)
 
 
 def compute_content_digest(tasks: Iterable[CommittedTask]) -> str:
@@ -97,6 +109,7 @@ def compute_content_digest(tasks: Iterable[CommittedTask]) -> str:
         (
             manifest.task_id,
             (file := manifest.result.exchange_file) and file.checksum,
+            *(item.file and item.file.checksum for item in manifest.result.further_exchanges),
             *((output.partition_directory, output.checksum) for output in manifest.result.output_files),
         )
         for _, manifest in tasks

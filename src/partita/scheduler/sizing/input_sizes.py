@@ -17,8 +17,11 @@ _MAX_UNPACKED_FILE_COUNT = 16_384
 _ROWS_PER_PAGE = 256
 _MAX_SCATTERED_SHARE = 0.03
 """Of a full run's tasks. More would write too many small files."""
-_UNPLANNED_REWRITE_SHARE = 0.02
-"""Allows for the files that a task itself chooses to rewrite, because they are small or mostly deleted."""
+_MIN_REWRITTEN_STALE_SHARE = 0.5
+"""A task itself chooses to rewrite a file that is mostly deleted."""
+_STALE_ROW_COST_BYTES = 64
+_TABLE_FILE_COST_BYTES = 256 << 10
+"""These two price the writing of a deletion vector in rewritten bytes."""
 
 
 def build_input_profile(set_input: ResolvedInput, plan: Plan) -> SizeProfile:
@@ -31,7 +34,7 @@ def build_input_profile(set_input: ResolvedInput, plan: Plan) -> SizeProfile:
         return build_range_profile(index.bucket_ranges, [file.size_bytes * expansion for file in index.files])
     if source.format == "table" and declaration.column_names == (REWRITTEN_COLUMN,):
         assert isinstance(plan.sink, TableSink)
-        return _build_rewrite_profile(index, expansion, plan.sink.table.purge_deleted)
+        return _build_rewrite_profile(set_input, expansion, plan.sink.table.purge_deleted)
     points = itertools.chain.from_iterable(_iterate_segments(index, expansion))
     segments = np.fromiter(points, np.float64).reshape(-1, 2)
     boundaries, sizes = np.concatenate(([0], np.cumsum(segments[:, 0]))).astype(np.int64), segments[:, 1]
@@ -40,12 +43,16 @@ def build_input_profile(set_input: ResolvedInput, plan: Plan) -> SizeProfile:
     return build_profile(boundaries, sizes)
 
 
-def _build_rewrite_profile(index: SourceIndex, expansion: float, purge_deleted: bool) -> SizeProfile:
-    sizes = []
-    for file in filter(None, (item.table_file for item in index.files)):
-        share = file.live_row_count / max(file.row_count, 1) if file.is_compacted or purge_deleted else 0
-        sizes.append(file.size_bytes * expansion * max(share, _UNPLANNED_REWRITE_SHARE))
-    return build_profile(index.first_keys, np.array(sizes) + thresholds.INPUT_FILE_COST_BYTES)
+def _build_rewrite_profile(set_input: ResolvedInput, expansion: float, purge_deleted: bool) -> SizeProfile:
+    index, sizes = set_input.source_index, []
+    stale_counts = get_exchange_profile(set_input).scale_to(set_input.row_count).get_range_sizes(index.first_keys)
+    files = filter(None, (item.table_file for item in index.files))
+    for file, stale_count in zip(files, stale_counts.tolist(), strict=True):
+        stale_share = min(stale_count / max(file.row_count, 1), 1)
+        is_due = file.is_compacted or purge_deleted or file.size_bytes < thresholds.SMALL_TABLE_FILE_BYTES
+        is_rewritten = is_due or stale_share > _MIN_REWRITTEN_STALE_SHARE
+        sizes.append(is_rewritten * (1 - stale_share) * file.size_bytes * expansion)
+    return build_profile(index.first_keys, sizes + stale_counts * _STALE_ROW_COST_BYTES + _TABLE_FILE_COST_BYTES)
 
 
 def _estimate_fetched_shares(set_input: ResolvedInput, boundaries: Keys) -> Sizes:

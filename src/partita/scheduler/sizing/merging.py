@@ -94,7 +94,7 @@ def choose_level_shapes(
     best_cost = file_count * reader_weight
     for depth in range(1, _MAX_DEPTH + 1):
         shapes = []
-        cost = depth * 2 * total_bytes / config.open_cost_bytes
+        cost = depth * (config.min_merge_open_count + 2 * total_bytes / config.open_cost_bytes)
         range_count, group_count = 1, file_count
         for remaining_depth in range(depth, 0, -1):
             # The product of the remaining steps' costs is fixed, so their sum is least when they are equal.

@@ -7,6 +7,7 @@ import numpy as np
 
 from partita.model import thresholds
 from partita.model.plan import ROUTING_KEY_COUNT, KeyRange
+from partita.model.table import TableOutput
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.graph.layout import TaskSpec
 from partita.scheduler.sizing.profile import Keys, SizeProfile
@@ -14,6 +15,7 @@ from partita.scheduler.sizing.profile import Keys, SizeProfile
 _TAIL_TASKS_PER_SLOT_SHARE = 32
 """The last tasks are 1/32 to 1/16 of a slot's share of the stage, which bounds the idle time at its end."""
 _TASK_BYTES_PER_REPEATED_BYTE = 8
+_DECODED_BYTES_PER_STORED_BYTE = 2
 
 
 def choose_task_sizes(
@@ -47,7 +49,7 @@ def limit_reader_count(
 ) -> list[float]:
     """Each task opens file_count files. Return fewer tasks if their opens take longer than their computation."""
     total_bytes = sum(sizes)
-    best_count = math.sqrt(total_bytes / config.key_bytes_per_second * config.opens_per_second / max(file_count, 1))
+    best_count = _balance_opens(total_bytes, file_count, config)
     task_count = math.ceil(max(best_count, total_bytes / max_bytes, config.min_merge_open_count / max(file_count, 1)))
     if task_count > slot_count:
         task_count += -task_count % slot_count
@@ -68,6 +70,21 @@ def limit_retained_scan_count(
     cheap_count = max(config.min_merge_open_count // (2 * slot_count), int(2 * sum(sizes) / config.tail_task_bytes))
     task_count = max(min(cheap_count, config.max_retained_scan_task_count), math.ceil(sum(sizes) / max_bytes), 1)
     return reduce_task_count(sizes, task_count + (-task_count % slot_count if task_count > slot_count else 0))
+
+
+def limit_refresh_task_count(
+    sizes: list[float], file_count: int, slot_count: int, table: TableOutput, config: SchedulerConfig
+) -> list[float]:
+    """Each task opens file_count files, and leaves one in the table, which burdens every later refresh."""
+    total_bytes = sum(sizes)
+    full_count = total_bytes / (_DECODED_BYTES_PER_STORED_BYTE * table.file_size_bytes)
+    best_count = min(total_bytes / config.min_refresh_task_bytes, _balance_opens(total_bytes, file_count, config))
+    return reduce_task_count(sizes, math.ceil(max(full_count, min(best_count, slot_count), 1)))
+
+
+def _balance_opens(total_bytes: float, file_count: int, config: SchedulerConfig) -> float:
+    """Return the task count at which all opens take as long as one task's computation."""
+    return math.sqrt(total_bytes / config.key_bytes_per_second * config.opens_per_second / max(file_count, 1))
 
 
 def reduce_task_count(sizes: list[float], task_count: int) -> list[float]:

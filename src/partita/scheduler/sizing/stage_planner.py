@@ -135,15 +135,13 @@ class StagePlanner:
         broadcast_bytes = count_broadcast_bytes(task_set)
         slot_count = self.capacity.slot_count
         sizes = sizing.choose_task_sizes(profile.total_bytes, slot_count, max_bytes, self.config, broadcast_bytes)
+        file_count = sum(len(item.exchange_index.files) for item in task_set.inputs)
         if is_reader:
-            file_count = sum(len(item.exchange_index.files) for item in task_set.inputs)
             sizes = sizing.limit_reader_count(sizes, file_count, slot_count, max_bytes, self.config)
         if stage.retention:
             sizes = sizing.limit_retained_scan_count(sizes, slot_count, max_bytes, self.config)
         if stage.writes_output and isinstance(sink := self.plan.sink, TableSink) and sink.table.operation == "refresh":
-            full_count = math.ceil(profile.total_bytes / sink.table.file_size_bytes)
-            parallel_count = min(math.ceil(profile.total_bytes / self.config.min_refresh_task_bytes), slot_count)
-            return sizing.reduce_task_count(sizes, max(full_count, parallel_count, 1))
+            return sizing.limit_refresh_task_count(sizes, file_count, slot_count, sink.table, self.config)
         return sizes if stage.writes_output else sizing.limit_producer_count(sizes, max_bytes, self.config)
 
     def _align_with_bucketed_files(
