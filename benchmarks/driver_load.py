@@ -1,4 +1,4 @@
-"""Loads a real driver process with stand-in workers on real, authenticated sockets, and with concurrent jobs.
+"""Loads a real driver process with stub workers on real, authenticated sockets, and with concurrent jobs.
 
 A stand-in answers each assignment with an invented manifest after a delay. Every job has a scan stage that feeds an
 8,000-bucket exchange, and each manifest carries a full histogram. The run ends before the scans do.
@@ -118,7 +118,7 @@ class StandInWorker:
         channel.send_message(messages.AttemptReport(attempt, manifest))
 
 
-def run_stand_ins(
+def run_stub_workers(
     indexes: range, args: argparse.Namespace, epoch: EpochRecord, secret: bytes, directory: str, pipe: Connection
 ) -> None:
     """Serves until the parent sends a message, and answers it with the observations."""
@@ -134,14 +134,14 @@ def run_stand_ins(
     asyncio.run(serve_until_asked())
 
 
-def start_stand_ins(cluster: Cluster, args: argparse.Namespace, stack: contextlib.ExitStack) -> list[Connection]:
+def start_stub_workers(cluster: Cluster, args: argparse.Namespace, stack: contextlib.ExitStack) -> list[Connection]:
     epoch = wait_until(lambda: read_latest_epoch(cluster.storage), "the driver is active")
     pipes = []
     for index in range(args.processes):
         parent_pipe, child_pipe = multiprocessing.Pipe()
         arguments = (range(index, args.workers, args.processes), args, epoch, load_secret(cluster.storage))
         process = multiprocessing.Process(
-            target=run_stand_ins, args=(*arguments, cluster.storage.directory, child_pipe)
+            target=run_stub_workers, args=(*arguments, cluster.storage.directory, child_pipe)
         )
         process.start()
         stack.callback(process.kill)
@@ -210,12 +210,12 @@ def main() -> None:
     parser.add_argument("--tasks", type=int, default=30_000, help="scan tasks of each job")
     parser.add_argument("--buckets", type=int, default=8000)
     parser.add_argument("--seconds", type=float, default=20.0)
-    parser.add_argument("--processes", type=int, default=5, help="that host the stand-ins")
+    parser.add_argument("--processes", type=int, default=5, help="that host the stub workers")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as stack:
         cluster = stack.enter_context(Cluster(Path(directory), log_level="warning"))
         cluster.start_driver()
-        measure_load(cluster, args, start_stand_ins(cluster, args, stack))
+        measure_load(cluster, args, start_stub_workers(cluster, args, stack))
 
 
 if __name__ == "__main__":

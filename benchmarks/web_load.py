@@ -1,4 +1,4 @@
-"""Times the web UI of a real driver that runs one job of 100,000 tasks on 1,000 stand-in workers."""
+"""Times the web UI of a real driver that runs one job of 100,000 tasks on 1,000 stub workers."""
 
 import argparse
 import contextlib
@@ -11,7 +11,7 @@ from pathlib import Path
 
 from playwright.sync_api import sync_playwright
 
-from benchmarks.driver_load import start_stand_ins, submit_synthetic_job
+from benchmarks.driver_load import start_stub_workers, submit_synthetic_job
 from tests.support.cluster import Cluster
 
 JOB_ID = "large"
@@ -50,7 +50,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as stack:
         cluster = stack.enter_context(Cluster(Path(directory), log_level="warning"))
         cluster.start_driver("--web", "127.0.0.1:0")
-        stack.callback(start_stand_ins(cluster, args, stack).clear)  # A stand-in exits when its pipe closes.
+        stack.callback(start_stub_workers(cluster, args, stack).clear)  # A stand-in exits when its pipe closes.
         cluster.wait_for_workers(args.workers)
         submit_synthetic_job(cluster, JOB_ID, args.tasks, args.buckets)
         while (status := cluster.client.get_job_status(JOB_ID, 1.0)) is None or (

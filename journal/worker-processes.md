@@ -21,7 +21,7 @@ on a running cluster (8 cores, five runs each). Most of the latter is the client
 
 ## multiprocessing's fork server
 
-Commit PROTOTYPE uses it in place of ours. Its cost would have been acceptable. Nine alternating cold runs of a small `GROUP BY`, on
+Commit ec0c3ae uses it in place of ours. Its cost would have been acceptable. Nine alternating cold runs of a small `GROUP BY`, on
 8 reserved cores of a loaded machine, took a median of 1.42 s (1.25 to 1.84) against 1.37 s (1.29 to 1.52). It passed 62 of the 63
 tests of workers and local runs; the other needed only the executors' log to be redirected. It was removed for these reasons:
 

@@ -20,7 +20,7 @@ def test_nothing_is_created_below_an_unmounted_mount_point(tmp_path, monkeypatch
     if evidence == "fstab":
         (tmp_path / "fstab").write_bytes(b"# comment\n\n" + entry)
     else:
-        mount_points.remember_mount_point(str(mount_point / storage_name))
+        mount_points.record_mount_point(str(mount_point / storage_name))
     with monkeypatch.context() as unmounted, pytest.raises(StorageUnavailableError, match="is not mounted"):
         unmounted.setattr(mount_points, "read_mount_table", lambda: ROOT_MOUNT)
         initialize_storage(mount_point / storage_name)

@@ -14,7 +14,7 @@ from partita.client.watchdog import wait_unless_blocked
 
 @contextmanager
 def exit_when_blocked(timeout_seconds: float = 0.0) -> Iterator[None]:
-    """Exits with code 5 if wait_unless_blocked gives up on the block. Also usable as a decorator."""
+    """Exits with code 5 if wait_unless_blocked times out during the block. Also usable as a decorator."""
     finished: Future[None] = Future()
     threading.Thread(target=_watch_progress, args=(finished, timeout_seconds), daemon=True).start()
     try:

@@ -30,7 +30,7 @@ class LocalRun:
         script = parse_request(request)
         local_storage = self._local_storage = LocalStorage(script.output_path)
         storage = local_storage.storage
-        # This request would find the output of its own interrupted commit in the way, instead of resuming it.
+        # Publishing this request's own interrupted commit here would make it fail on an existing output path.
         earlier_job_ids = local_storage.finish_commits(excluded_script=request.script)
         if request.job_id in earlier_job_ids:
             request.check_named_job_may_resume()

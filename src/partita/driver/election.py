@@ -23,7 +23,7 @@ from partita.storage.interface import Storage
 from partita.storage.mount import probe_mount
 
 TAKEOVER_SECONDS = 5.0
-_RETAKE_SECONDS = 60.0
+_REACQUIRE_SECONDS = 60.0
 """How long a replaced driver waits for its first answer from the successor, or for a sign of its activity. Two
 drivers without workers that reach storage but not each other would otherwise replace each other every few seconds."""
 _NO_PORT = 0
@@ -58,7 +58,7 @@ class Election:
             if latest.driver_id == self._candidate.driver_id:
                 return latest  # A claim that raised an error had taken effect.
             if latest.port != _NO_PORT and (self._was_replaced or not self._holds_address_of(latest)):
-                await self._stand_by(latest)
+                await self._wait_as_standby(latest)
             # If a later epoch exists, this claim loses to it.
             epoch = latest.epoch + 1
             claim = msgspec.structs.replace(self._candidate, epoch=epoch, started_at=time.time())
@@ -76,10 +76,10 @@ class Election:
     def _holds_address_of(self, record: EpochRecord) -> bool:
         return (record.host, record.port) == (self._candidate.host, self._candidate.port)
 
-    async def _stand_by(self, active: EpochRecord) -> None:
+    async def _wait_as_standby(self, active: EpochRecord) -> None:
         """Returns when the active driver has failed or has been replaced."""
         _logger.info("standing by", extra={"epoch": active.epoch, "active_driver_id": active.driver_id})
-        self._takeover_at = time.monotonic() + (_RETAKE_SECONDS if self._was_replaced else TAKEOVER_SECONDS)
+        self._takeover_at = time.monotonic() + (_REACQUIRE_SECONDS if self._was_replaced else TAKEOVER_SECONDS)
         await run_until_first_exits(
             self._wait_for_other_epoch(active),
             self._watch_driver(active),

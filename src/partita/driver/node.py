@@ -31,7 +31,7 @@ from partita.scheduler.config import build_config
 from partita.storage.file_systems import is_network_mounted, is_on_network_mount
 from partita.storage.interface import translate_storage_errors
 from partita.storage.mount import initialize_storage, measure_lookup_seconds, probe_mount
-from partita.storage.mount_points import remember_mount_point
+from partita.storage.mount_points import record_mount_point
 from partita.storage.posix import PosixStorage
 
 _READ_BUFFER_BYTES = 128 << 10
@@ -97,7 +97,7 @@ class DriverNode:
         is_mounted = await run_in_thread(is_network_mounted, self._storage.directory)
         await retry_storage_call(initialize_storage, self._storage.directory, is_mounted)
         await retry_storage_call(probe_mount, self._storage)
-        await run_in_thread(remember_mount_point, self._storage.directory)
+        await run_in_thread(record_mount_point, self._storage.directory)
         lookup_seconds = await retry_storage_call(measure_lookup_seconds, self._storage)
         config = build_config(lookup_seconds, await retry_storage_call(is_on_network_mount, self._storage.directory))
         config = replace(config, max_state_bytes=await retry_storage_call(self._choose_state_limit))

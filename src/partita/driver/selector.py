@@ -4,7 +4,7 @@ import itertools
 import selectors
 
 _MAX_WORKER_SOCKET_COUNT = 16
-"""Each read gives up the GIL, and waits for it again if other threads are busy."""
+"""Each read releases the GIL, and waits for it again if other threads are busy."""
 
 
 class WorkerThrottlingSelector(selectors.EpollSelector):

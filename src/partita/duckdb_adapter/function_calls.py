@@ -78,7 +78,7 @@ class FunctionCaller:
             return None
 
     def call_with_arrays(self, positions: Any, *arrays: Any) -> Any:
-        """Halves a batch that fails, until the failing row is alone. positions is a NumPy array."""
+        """Halves a batch that fails, until the failing row is isolated. positions is a NumPy array."""
         import pyarrow as pa
 
         if len(parts := self._call_on_slices(positions, arrays)) == 1:

@@ -27,8 +27,8 @@ class ReadAccess:
             raise InputFileError(f"cannot read input file {path}: Permission denied for the job's user")
 
     def _is_searchable(self, directory: str) -> bool:
-        may_reach = directory == "/" or self._may_search(os.path.dirname(directory))
-        return may_reach and self._is_granted(directory, os.stat(directory), _SEARCH)
+        can_traverse = directory == "/" or self._may_search(os.path.dirname(directory))
+        return can_traverse and self._is_granted(directory, os.stat(directory), _SEARCH)
 
     def _is_granted(self, path: str, status: os.stat_result, permission: int) -> bool:
         """The algorithm of acl(5). With an ACL, the group bits of the mode are its mask."""

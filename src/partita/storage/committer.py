@@ -122,7 +122,7 @@ def link_output_files(
 ) -> None:
     """Each manifest must have won its task's name."""
     name_file = get_committer(sink).name_file
-    files = {name_file(file, staging.commit_id): file for file in _list_files(manifests) if _is_worth_linking(file)}
+    files = {name_file(file, staging.commit_id): file for file in _list_files(manifests) if _should_link(file)}
     if files:
         with store.storage.open_directory(store.job_directory) as job_directory:
             link_files(job_directory, staging, files)
@@ -151,9 +151,9 @@ def _complete_output(store: JobStore, result: JobResult, partial_output: Partial
     """Return None if the directory cannot be used, or if a new one costs less."""
     committer, staging = get_committer(result.spec.settings), partial_output.directory
     paths, pending_files = {file.path for file in result.output_files}, _list_files(partial_output.pending_manifests)
-    if any(file.path not in paths for file in filter(_is_worth_linking, pending_files)):
+    if any(file.path not in paths for file in filter(_should_link, pending_files)):
         return None
-    linked_files = list(filter(_is_worth_linking, (*partial_output.linked_files, *pending_files)))
+    linked_files = list(filter(_should_link, (*partial_output.linked_files, *pending_files)))
     obsolete_names = [committer.name_file(file, staging.commit_id) for file in linked_files if file.path not in paths]
     content = committer.arrange_files(result._replace(has_linked_files=bool(linked_files)), staging.commit_id)
     # A compacted file is named after another attempt than its neighbours in the key range.
@@ -180,6 +180,6 @@ def _list_files(manifests: Iterable[TaskManifest]) -> list[OutputFile]:
     return [file for manifest in manifests for file in manifest.result.output_files]
 
 
-def _is_worth_linking(file: OutputFile) -> bool:
+def _should_link(file: OutputFile) -> bool:
     is_small = bool(file.partition_directory) and file.size_bytes < _MIN_PARTITION_FILE_BYTES
     return file.row_count > 0 and not file.file_changes and not file.is_shard and not is_small

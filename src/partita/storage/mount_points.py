@@ -11,8 +11,8 @@ from partita.storage.file_systems import parse_mount_table, read_mount_table
 _FSTAB_PATH = Path("/etc/fstab")
 
 
-def remember_mount_point(directory: str) -> None:
-    """Record on this machine that the mount point above directory is one."""
+def record_mount_point(directory: str) -> None:
+    """Record the mount point above directory on this machine, so that a later start detects a missing mount."""
     path, mounted = Path(directory).resolve(), parse_mount_table(read_mount_table())
     mount_point = next((parent for parent in (path, *path.parents[:-1]) if str(parent) in mounted), None)
     if mount_point is not None:

@@ -3,7 +3,7 @@
 from partita.duckdb_adapter import bound_plan as bound
 
 
-def is_order_promised(node: bound.Operator) -> bool:
+def is_order_guaranteed(node: bound.Operator) -> bool:
     """DuckDB's documentation ends an order at a join, but not at a WHERE clause, which may hold a subquery.
 
     The ORDER BY of a DISTINCT ON is written to choose the rows, so a subquery ends it too.

@@ -13,7 +13,7 @@ from partita.duckdb_adapter.constants import read_constant
 from partita.duckdb_adapter.front_end import BoundQuery
 from partita.duckdb_adapter.lowering.aggregates import lower_aggregate, lower_distinct, lower_window
 from partita.duckdb_adapter.lowering.joins import lower_join, lower_set_operation
-from partita.duckdb_adapter.lowering.output_order import is_order_promised
+from partita.duckdb_adapter.lowering.output_order import is_order_guaranteed
 from partita.duckdb_adapter.lowering.reader_casts import apply_reader_casts
 from partita.duckdb_adapter.lowering.relation import Relation, select_columns
 from partita.duckdb_adapter.randomness import RANDOM_FUNCTIONS
@@ -61,7 +61,7 @@ _SERIES_FUNCTIONS = ("range", "generate_series")
 
 def lower_query(query: BoundQuery, reader: ExpressionReader, context: PlanContext) -> Output:
     relation = _Lowering(query, reader, context).lower(query.plan)
-    orders = relation.orders if relation.orders and is_order_promised(query.plan) else ()
+    orders = relation.orders if relation.orders and is_order_guaranteed(query.plan) else ()
     return Output(relation.operator, relation.attributes, query.column_names, orders)
 
 

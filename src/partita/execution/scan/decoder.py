@@ -78,11 +78,11 @@ class Decoder:
         has_views = list(self._types.values()) != transport.schema.types
         self.batch_bytes = context.budget.prefetch_bytes // 2 if has_views else thresholds.DECODED_BATCH_BYTES
         self._max_batch_bytes = self.batch_bytes * 3 // 2
-        self._has_honoured_options = source.options.keys() <= _PYARROW_OPTIONS
+        self._has_supported_options = source.options.keys() <= _PYARROW_OPTIONS
         self._pyarrow_fields = {
             name: field
             for name, field in transport.plain_fields.items()
-            if self._has_honoured_options and name not in source.generated_column_names and "\0" not in name
+            if self._has_supported_options and name not in source.generated_column_names and "\0" not in name
         }
         self._parse_metadata = functools.lru_cache(maxsize=2)(lambda file, names: file.footer.parse_metadata(names))
         self._pyarrow_names: dict[ParquetSchema, frozenset[str]] = {}
@@ -101,7 +101,7 @@ class Decoder:
         if sum(name == column_name for name, _ in file.leaves) > 1:
             return column_name in self.choose_pyarrow_columns(file)
         is_stored = file.schema.has_unique_names and column_name not in self._source.generated_column_names
-        return is_stored and self._has_honoured_options
+        return is_stored and self._has_supported_options
 
     def decode_rows(self, request: RowRequest) -> _Batches:
         """Yields the requested rows in transport encoding."""

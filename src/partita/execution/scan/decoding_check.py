@@ -65,8 +65,12 @@ def check_decoded_rows(
         for key, start, count in zip(keys.tolist(), starts, sizes, strict=True):
             # DuckDB parses the footer again for each sampled row group.
             footer_count = 1 + thresholds.CHECKED_PREFIX_BYTES // len(row_groups[key].file.footer.content)
-            is_affordable = checks_all or len(end_positions) < min(footer_count, _MAX_SEPARATE_ROW_GROUP_COUNT)
-            if is_affordable and key not in seen_keys and (length := choose_row_count(key, batch.slice(start, count))):
+            is_within_budget = checks_all or len(end_positions) < min(footer_count, _MAX_SEPARATE_ROW_GROUP_COUNT)
+            if (
+                is_within_budget
+                and key not in seen_keys
+                and (length := choose_row_count(key, batch.slice(start, count)))
+            ):
                 end_positions[key] = (key << ROW_INDEX_BITS) + length
             seen_keys.add(key)
         ends = np.array([end_positions.get(key, 0) for key in keys.tolist()], np.uint64)

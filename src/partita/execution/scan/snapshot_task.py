@@ -67,7 +67,7 @@ class _SnapshotBuilder:
         _confirm_defects(self._task, self._defects, self._context)
         if defects := {path: text for path, text in sorted(self._defects.items()) if path not in self._task.defects}:
             raise BadFileError(defects)
-        if any(_can_change_unnoticed(statuses[path], started_ns) for path in new_paths):
+        if any(_can_change_undetected(statuses[path], started_ns) for path in new_paths):
             time.sleep(1)  # All tasks read after this, when a write gets a later modification time.
         kept_entries = [
             entry
@@ -203,7 +203,7 @@ def _read_earlier_time(path: str, context: TaskContext) -> int:
     return min(status.st_ctime_ns, time.time_ns()) - _MAX_CLOCK_SKEW_NS
 
 
-def _can_change_unnoticed(status: FileStatus, started_ns: int) -> bool:
+def _can_change_undetected(status: FileStatus, started_ns: int) -> bool:
     """MooseFS and Lustre store whole seconds, so a rewrite within the same second keeps the modification time."""
     is_recent = started_ns - 10**9 < status.modified_ns <= status.changed_ns + _MAX_CLOCK_SKEW_NS
     return is_recent and status.modified_ns % 10**9 == 0

@@ -148,7 +148,7 @@ def _place_join(join: Join, context: PlanContext) -> Join:
     keys = keys or _find_aligned_keys(join.keys, right, [key.right for key in join.keys]) or join.keys
     left_keys, right_keys = tuple(key.left for key in keys), tuple(key.right for key in keys)
     is_left_placed = left.is_hashed_on(left_keys)
-    if join.kind != "full" and not is_left_placed and is_worth_broadcasting(join, context):
+    if join.kind != "full" and not is_left_placed and should_broadcast(join, context):
         return replace(join, right=Shuffle(join.right, "broadcast"))
     return replace(
         join,
@@ -190,7 +190,7 @@ def _find_aligned_keys(
     return tuple(candidates[0] for candidates in matches) if all(matches) else ()
 
 
-def is_worth_broadcasting(join: Join, context: PlanContext) -> bool:
+def should_broadcast(join: Join, context: PlanContext) -> bool:
     size_bytes = estimate_bytes(join.right, context)
     if context.settings.broadcast_limit_bytes is not None:
         return size_bytes <= context.settings.broadcast_limit_bytes

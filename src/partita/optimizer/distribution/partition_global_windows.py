@@ -41,7 +41,7 @@ from partita.optimizer.estimates import is_provably_small
 from partita.optimizer.logical.split_distinct_aggregates import split_distinct_aggregates
 
 _Strategy = Callable[[Operator, tuple[SortKey, ...], Mapping[Attribute, WindowCall], PlanContext], Operator]
-_MAX_REACH = 10_000
+_MAX_ROW_OFFSET = 10_000
 _BLOCK_SIZE_FACTOR = 32
 _COUNT = AggregateCall("count", (), BIGINT)
 _ROW_NUMBER = AggregateCall("row_number", (), BIGINT)
@@ -140,7 +140,7 @@ def _compute_max_row_offset(call: WindowCall) -> int | None:
     else:
         return None
     values = [abs(value) for offset in offsets if (value := get_integer_value(offset)) is not None]
-    return max(values) if values and len(values) == len(offsets) and max(values) <= _MAX_REACH else None
+    return max(values) if values and len(values) == len(offsets) and max(values) <= _MAX_ROW_OFFSET else None
 
 
 def _compute_by_blocks(

@@ -19,7 +19,7 @@ from partita.ir.operators import (
 from partita.ir.sharing import copy_operator, share_operator
 from partita.model import thresholds
 from partita.optimizer.distribution.distribution import derive_distribution
-from partita.optimizer.distribution.exchanges import is_worth_broadcasting
+from partita.optimizer.distribution.exchanges import should_broadcast
 from partita.optimizer.estimates import estimate_bytes, estimate_row_count, estimate_unfiltered_bytes
 
 _MAX_MATCHING_SHARE = 0.5
@@ -74,7 +74,7 @@ def _is_selective(reduction: Join, small: Operator, context: PlanContext) -> boo
     return (
         _estimate_largest_input(small, context) * _MIN_SIZE_RATIO <= estimate_bytes(reduction.left, context)
         and matching_share <= _MAX_MATCHING_SHARE
-        and is_worth_broadcasting(reduction, context)
+        and should_broadcast(reduction, context)
     )
 
 

@@ -88,7 +88,9 @@ def divide_query(
         if stored and is_compatible(stored, (query := choose_projection(projection, stored.key_fingerprint)).layout):
             return query
     projection = min(iterate_projections(None), key=lambda item: sum(value.width for value in item.carried))
-    if context.settings.late_materialization == "auto" and (reason := _find_objection(output, projection, context)):
+    if context.settings.late_materialization == "auto" and (
+        reason := _find_rejection_reason(output, projection, context)
+    ):
         context.shared = original_subplans
         return reason
     return choose_projection(projection, _choose_keys(projection, context))
@@ -105,7 +107,7 @@ def _has_unordered_limit(output: op.Output) -> bool:
     return is_limit and all(key.name == POSITION_COLUMN for key in find_attributes(*limit.operands[:1]))
 
 
-def _find_objection(output: op.Output, projection: Projection, context: PlanContext) -> str:
+def _find_rejection_reason(output: op.Output, projection: Projection, context: PlanContext) -> str:
     operators = list(walk_plan(output, context))
     sources = [node.source for node in operators if isinstance(node, op.Scan)]
     input_bytes = sum(

@@ -167,8 +167,10 @@ def unite_rows(results: Sequence[Rows], context: PlanContext) -> Rows:
     return op.UnionAll(tuple(branches), outputs, tuple(origins)), outputs
 
 
-def build_currency_test(projection: Projection, measures: Sequence[Attribute], rejected_by: Attribute) -> Expression:
-    """The test holds if the current filters, given a row's stored measures, decide as the stored rejected_by says.
+def build_freshness_predicate(
+    projection: Projection, measures: Sequence[Attribute], rejected_by: Attribute
+) -> Expression:
+    """The predicate holds if the current filters, given a row's stored measures, agree with its rejected_by.
 
     It is NULL if they fail, because the query may no longer pass that row to them. If it does, the projection fails.
     """

@@ -47,7 +47,7 @@ from partita.optimizer.incremental.projection import (
     Projection,
     Rows,
     apply_projection,
-    build_currency_test,
+    build_freshness_predicate,
     unite_rows,
 )
 from partita.optimizer.late_materialization.materialize_late import materialize_late
@@ -163,7 +163,7 @@ def _compare_rows(
         stored = op.Shuffle(scan, "hash", scan.outputs[:1])
     if query.projection.filters:
         *measures, rejected_by = list(columns.values())[len(identity) :]
-        is_current, pair = build_currency_test(query.projection, measures, rejected_by), pairs[ORIGIN_ROW_COLUMN]
+        is_current, pair = build_freshness_predicate(query.projection, measures, rejected_by), pairs[ORIGIN_ROW_COLUMN]
         value = build_case([(is_current, pair.right)], build_cast(NULL, pair.right.type))
         stored, current_row = context.define_attribute(stored, "current_row", value)
         pairs[ORIGIN_ROW_COLUMN] = replace(pair, right=current_row)

@@ -190,7 +190,7 @@ def _extract_predicates(
         is_key_of_side = find_attributes(predicate) <= attributes and _is_join_key(predicate, side)
         (below if is_safe(predicate) or is_key_of_side else above).append(predicate)
     for predicate in above:
-        if find_attributes(predicate) <= attributes and _is_worth_copying(predicate, side, operands):
+        if find_attributes(predicate) <= attributes and _should_copy(predicate, side, operands):
             below.append(build_total_predicate(predicate))
             continue
         terms = [list(filter(is_safe, split_conjuncts(term))) for term in split_conjuncts(predicate, "OR")]
@@ -199,7 +199,7 @@ def _extract_predicates(
     return below, above
 
 
-def _is_worth_copying(predicate: Expression, side: Operator, operands: Sequence[Expression]) -> bool:
+def _should_copy(predicate: Expression, side: Operator, operands: Sequence[Expression]) -> bool:
     """Whether the predicate is cheap to evaluate twice, or may be the guard of an expression that can fail."""
     if is_volatile(predicate):
         return False

@@ -52,7 +52,7 @@ def measure_plan(root: Operator, context: PlanContext) -> Operator:
 
     A Delta table's layout follows from widths, so its plan takes only the selectivities of narrow filters.
     """
-    if not isinstance(root, Output) or not _is_worth_measuring(root, context):
+    if not isinstance(root, Output) or not _should_measure(root, context):
         return root
     if context.settings.table:
         measure_narrow_filters(root, context)
@@ -70,14 +70,14 @@ def measure_plan(root: Operator, context: PlanContext) -> Operator:
 
 
 def measure_narrow_filters(root: Operator, context: PlanContext) -> None:
-    if _is_worth_measuring(root, context):
+    if _should_measure(root, context):
         probes = collect_probes(root, thresholds.WIDE_VALUE_BYTES, context)
         for probe in probes:
             probe.guards, probe.keys = {}, []
         _run_probes(probes, context)
 
 
-def _is_worth_measuring(root: Operator, context: PlanContext) -> bool:
+def _should_measure(root: Operator, context: PlanContext) -> bool:
     operators = list(walk_plan(root, context))
     scanned_bytes = sum(estimate_bytes(node, context) for node in operators if isinstance(node, Scan))
     return scanned_bytes >= thresholds.MIN_SAMPLED_INPUT_BYTES and any(map(_may_exchange_rows, operators))

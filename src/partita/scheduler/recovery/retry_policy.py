@@ -47,14 +47,14 @@ def react_to_failure(task: TaskState, worker_id: str, failure: AttemptFailure, c
         task.storage_failure_count += 1
         return Retry(compute_backoff_seconds(task.storage_failure_count, config))
     if failure.kind == "input":
-        return _react_to_input_failure(task, failure, config)
+        return _handle_input_failure(task, failure, config)
     task.failure_count += 1
     if task.failure_count >= config.max_task_failures:
         return Fail(f"task {task.task_id} failed {task.failure_count} times, last with: {failure.message}")
     return Retry(compute_backoff_seconds(task.failure_count, config))
 
 
-def _react_to_input_failure(task: TaskState, failure: AttemptFailure, config: SchedulerConfig) -> Reaction:
+def _handle_input_failure(task: TaskState, failure: AttemptFailure, config: SchedulerConfig) -> Reaction:
     """A file counts as bad only if all attempts agree.
 
     An attempt reads the change time after the content, so only that of an earlier attempt cannot be a restored file's.

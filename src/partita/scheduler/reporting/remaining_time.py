@@ -20,7 +20,7 @@ _MAX_ELAPSED_SHARE = 0.9
 class RemainingWork(NamedTuple):
     slot_seconds: dict[TaskSet, float]
     is_reliable: bool
-    """False if the cost model stands in for a stage that it cannot describe. Users then get no estimate."""
+    """False if a stage has neither timings nor a reliable modeled cost. Users then get no estimate."""
 
 
 def estimate_remaining_work(run: JobRun, now: float) -> RemainingWork | None:
