@@ -1,15 +1,14 @@
 """Scans and fetches input files as a task does."""
 
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 
 import pyarrow as pa
 
 from partita.duckdb_adapter.script import parse_script
 from partita.execution.context import TaskContext
-from partita.execution.pipeline import Pipeline
+from partita.execution.pipeline import open_pipeline
 from partita.execution.scan.snapshot_task import snapshot_files
 from partita.execution.scan.source_input import SourceRelation
-from partita.execution.session import open_session
 from partita.model.plan import ALL_KEYS, POSITION_COLUMN, ScanInput
 from partita.model.settings import JobSettings
 from partita.model.task import FileSplit, QueryTask, SnapshotTask
@@ -32,11 +31,9 @@ class SnapshotSource:
 
     @contextmanager
     def open_relation(self, column_names, splits=None):
-        with ExitStack() as stack:
-            session = stack.enter_context(open_session(self.plan, self.context))
+        with open_pipeline(QueryTask(0, ALL_KEYS, {}, {}), self.plan, self.context) as pipeline:
             scan = ScanInput("source", 0, tuple(column_names))
-            pipeline = Pipeline(QueryTask(0, ALL_KEYS, {}, {}), self.plan, session, self.context, stack)
-            yield session, SourceRelation(scan, splits or self.splits, pipeline)
+            yield pipeline.session, SourceRelation(scan, splits or self.splits, pipeline)
 
     def scan(self, column_names, splits=None):
         with self.open_relation(column_names, splits) as (session, relation):

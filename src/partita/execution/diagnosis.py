@@ -3,7 +3,6 @@
 import re
 from collections import deque
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
 
@@ -11,9 +10,8 @@ from msgspec.structs import replace
 
 from partita.execution.context import TaskContext
 from partita.execution.failures import classify_error
-from partita.execution.pipeline import Pipeline
+from partita.execution.pipeline import Pipeline, open_pipeline
 from partita.execution.scan.source_input import SourceRelation
-from partita.execution.session import open_session
 from partita.execution.stage_query import StageQuery
 from partita.ir.expressions import format_attribute_prefix
 from partita.ir.quoting import quote_identifier, quote_string
@@ -118,8 +116,8 @@ class _Diagnosis:
 
     def _catch_error(self, task: QueryTask, function: Callable[[Pipeline], object]) -> PermanentTaskError | None:
         try:
-            with open_session(self.plan, self.context) as session, ExitStack() as stack:
-                function(Pipeline(task, self.plan, session, self.context, stack))
+            with open_pipeline(task, self.plan, self.context) as pipeline:
+                function(pipeline)
         except Exception as cause:
             if not isinstance(error := classify_error(cause, self.context), PermanentTaskError):
                 raise (error or cause) from None

@@ -7,23 +7,23 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from partita.execution.context import TaskContext
 from partita.execution.exchange.sorting import merge_files
 from partita.execution.exchange_input import open_exchange
-from partita.execution.session import Session
+from partita.execution.pipeline import Pipeline
 from partita.model.errors import IntermediateFileError, UnreadableFileError
 from partita.model.ledger import STEP_METRICS_TYPE
-from partita.model.plan import FetchInput, Plan
-from partita.model.task import ExchangeFile, QueryTask, SupersededResult, TaskResult
+from partita.model.plan import FetchInput
+from partita.model.task import ExchangeFile, SupersededResult, TaskResult
 
 _COPY_COUNT = 4
 
 
-def find_written_positions(task: QueryTask, plan: Plan, session: Session, context: TaskContext) -> np.ndarray | None:
+def find_written_positions(pipeline: Pipeline) -> np.ndarray | None:
     """Returns the positions whose results are in task.superseded.output_files, or None if those are unusable."""
+    task, plan, session, context = pipeline.task, pipeline.plan, pipeline.session, pipeline.context
     if task.superseded is None:
         return None
-    (fetch,) = plan.stages[task.stage_index].inputs
+    (fetch,) = pipeline.stage.inputs
     assert isinstance(fetch, FetchInput)
     max_bytes = context.budget.sort_bytes // _COPY_COUNT
 

@@ -1,7 +1,7 @@
 """A query task is a pipeline: a source yields batches, steps transform them, and a sink writes them."""
 
 from collections.abc import Collection, Hashable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -10,7 +10,7 @@ import xxhash
 
 from partita.execution.context import TaskContext
 from partita.execution.ledger import Ledger
-from partita.execution.session import Session
+from partita.execution.session import Session, open_session
 from partita.model import thresholds
 from partita.model.plan import ColumnBypass, Plan, Stage
 from partita.model.task import QueryTask
@@ -82,3 +82,9 @@ class Pipeline:
         return not start or (
             row_counts is not None and not row_counts.preceding and start <= min(first_keys, default=0)
         )
+
+
+@contextmanager
+def open_pipeline(task: QueryTask, plan: Plan, context: TaskContext) -> Iterator[Pipeline]:
+    with open_session(plan, context) as session, ExitStack() as stack:
+        yield Pipeline(task, plan, session, context, stack)

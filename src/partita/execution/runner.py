@@ -2,8 +2,9 @@
 
 import time
 from contextlib import ExitStack
+from dataclasses import asdict
 
-import msgspec
+from msgspec.structs import replace
 
 from partita.duckdb_adapter.error_texts import REPEATED_MAP_KEY_MESSAGE
 from partita.execution.arrow.allocator import release_freed_memory
@@ -15,7 +16,7 @@ from partita.execution.exchange_input import open_exchange
 from partita.execution.failures import classify_error
 from partita.execution.fetch_reuse import add_superseded_result, find_written_positions
 from partita.execution.outputs import close_ledger, get_written_exchange, write_stage_output
-from partita.execution.pipeline import Pipeline
+from partita.execution.pipeline import open_pipeline
 from partita.execution.scan.snapshot import verify_unchanged
 from partita.execution.scan.snapshot_task import snapshot_files
 from partita.execution.scan.sparse_fetch import remove_unread_files
@@ -27,7 +28,6 @@ from partita.model.errors import IntegrityError, PermanentTaskError
 from partita.model.plan import FetchInput, Plan, ScanInput, TableUpdate
 from partita.model.task import (
     CompactionTask,
-    FileSplit,
     MergeTask,
     QueryTask,
     SnapshotTask,
@@ -48,27 +48,19 @@ def execute_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
             context.has_repeated_map_keys = True
             return execute_task(task, plan, context)
         expected_error = classify_error(error, context)
-        runs_sql = isinstance(task, QueryTask) and plan.stages[task.stage_index].sql
-        if runs_sql and (expected_error is not error or isinstance(error, PermanentTaskError | IntegrityError)):
-            _verify_input_files(task, plan, context)  # A changed input explains any such error.
-        if runs_sql and isinstance(task, QueryTask) and isinstance(expected_error, PermanentTaskError):
-            expected_error = diagnose_failure(expected_error, task, plan, context)
+        if isinstance(task, QueryTask) and plan.stages[task.stage_index].sql:
+            if expected_error is not error or isinstance(error, PermanentTaskError | IntegrityError):
+                _verify_input_files(task, plan, context)  # A changed input explains any such error.
+            if isinstance(expected_error, PermanentTaskError):
+                expected_error = diagnose_failure(expected_error, task, plan, context)
         if expected_error is None or expected_error is error:
             raise
         raise expected_error from error
-    counters = context.counters
-    metrics = TaskMetrics(
-        input_bytes=counters.input_bytes,
-        shuffle_read_bytes=counters.shuffle_read_bytes,
-        shuffle_write_bytes=counters.shuffle_write_bytes,
-        output_bytes=counters.output_bytes,
-        files_created=counters.files_created,
-        files_opened=counters.files_opened,
-        wall_seconds=time.monotonic() - start_seconds,
-        cpu_seconds=time.process_time() - start_cpu_seconds,
-    )
+    totals = {name: value for name, value in asdict(context.counters).items() if name in TaskMetrics.__struct_fields__}
+    wall_seconds, cpu_seconds = time.monotonic() - start_seconds, time.process_time() - start_cpu_seconds
+    metrics = TaskMetrics(**totals, wall_seconds=wall_seconds, cpu_seconds=cpu_seconds)
     row_count = sum(file.row_count for file in result.files)
-    return msgspec.structs.replace(result, metrics=metrics, output_row_count=row_count)
+    return replace(result, metrics=metrics, output_row_count=row_count)
 
 
 def _run_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
@@ -77,8 +69,8 @@ def _run_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
             snapshots, catalog_block = snapshot_files(task, plan, context)
             return TaskResult(snapshots=snapshots, catalog_block=catalog_block)
         case QueryTask() if plan.stages[task.stage_index].strategy == TableUpdate():
-            with open_session(plan, context) as session, ExitStack() as stack:
-                return update_table_files(Pipeline(task, plan, session, context, stack))
+            with open_pipeline(task, plan, context) as pipeline:
+                return update_table_files(pipeline)
         case QueryTask():
             return _run_query_task(task, plan, context)
         case MergeTask():
@@ -90,17 +82,16 @@ def _run_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
 def _run_query_task(task: QueryTask, plan: Plan, context: TaskContext) -> TaskResult:
     context.memory_failure_count = task.memory_failure_count
     check_suspect_file(task, plan, context)
-    with ExitStack() as stack:
-        session = stack.enter_context(open_session(plan, context))
-        pipeline = Pipeline(task := remove_unread_files(task, plan, session, context), plan, session, context, stack)
+    with open_pipeline(task, plan, context) as pipeline:
+        task = pipeline.task = remove_unread_files(pipeline)
         query = StageQuery(pipeline)
-        if (written_positions := find_written_positions(task, plan, session, context)) is not None:
+        if (written_positions := find_written_positions(pipeline)) is not None:
             query.omit_positions(written_positions)
         started_at = time.monotonic()
         result = write_stage_output(query.read_batches(), pipeline.stage.output, pipeline)
         result = close_ledger(result, pipeline, time.monotonic() - started_at - query.seconds)
     _verify_input_files(task, plan, context)
-    result = msgspec.structs.replace(result, input_row_counts=query.count_input_rows())
+    result = replace(result, input_row_counts=query.count_input_rows())
     if task.superseded and written_positions is not None:
         return add_superseded_result(result, task.superseded)
     return result
@@ -118,17 +109,13 @@ def _run_merge_task(task: MergeTask, plan: Plan, context: TaskContext) -> TaskRe
     return TaskResult(exchange_file=written.exchange_file)
 
 
-def _verify_input_files(task: Task, plan: Plan, context: TaskContext) -> None:
+def _verify_input_files(task: QueryTask, plan: Plan, context: TaskContext) -> None:
     """A scan of CSV or JSON also reads the files that determine the schema."""
-    stage_inputs = plan.stages[task.stage_index].inputs if isinstance(task, QueryTask) else ()
+    stage_inputs = plan.stages[task.stage_index].inputs
     sources = [plan.sources[each.source_index] for each in stage_inputs if isinstance(each, ScanInput | FetchInput)]
     if any(source.format == "table" for source in sources):  # Its files never change.
         return
-    split_versions = [(split.file.path, split.file.version) for split in _list_splits(task)]
+    split_versions = [(split.file.path, split.file.version) for splits in task.file_splits.values() for split in splits]
     schema_versions = [entry for source in sources for entry in source.schema_versions.items()]
     entry_count = max((source.max_directory_entry_count for source in plan.sources), default=0)
     verify_unchanged(split_versions + schema_versions, context, entry_count)
-
-
-def _list_splits(task: Task) -> list[FileSplit]:
-    return [split for splits in task.file_splits.values() for split in splits] if isinstance(task, QueryTask) else []

@@ -4,23 +4,18 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from partita.model.plan import Compression, Exchange
+from partita.model.plan import Exchange
 from partita.model.settings import JobSettings
 from partita.storage.file_systems import is_on_network_mount
 
 
-def choose_compression(settings: JobSettings, output_path: str) -> Compression:
+def compress_exchanges(exchanges: Sequence[Exchange], settings: JobSettings, output_path: str) -> tuple[Exchange, ...]:
     """A local disk moves bytes faster than zstd level 1 compresses them. A network file system usually does not.
 
-    The storage directory is on the file system of output_path.
+    The storage directory is on the file system of output_path. A retained run is compressed once and read by many
+    jobs, when the page cache no longer holds it.
     """
-    if settings.shuffle_compression != "auto":
-        return settings.shuffle_compression
-    return "zstd" if is_on_network_mount(output_path) else "fast"
-
-
-def compress_exchanges(exchanges: Sequence[Exchange], settings: JobSettings, output_path: str) -> tuple[Exchange, ...]:
-    """A retained run is compressed once and read by many jobs, when the page cache no longer holds it."""
-    compression = choose_compression(settings, output_path)
-    run_compression = "zstd" if settings.shuffle_compression == "auto" else compression
+    compression = run_compression = settings.shuffle_compression
+    if compression == "auto":
+        compression, run_compression = "zstd" if is_on_network_mount(output_path) else "fast", "zstd"
     return tuple(replace(item, compression=compression, run_compression=run_compression) for item in exchanges)

@@ -3,21 +3,21 @@
 import numpy as np
 from msgspec.structs import replace
 
-from partita.execution.context import TaskContext
 from partita.execution.exchange_input import open_exchange
-from partita.execution.session import Session
-from partita.model.plan import FetchInput, Plan
+from partita.execution.pipeline import Pipeline
+from partita.model.plan import FetchInput
 from partita.model.task import QueryTask
 
 
-def remove_unread_files(task: QueryTask, plan: Plan, session: Session, context: TaskContext) -> QueryTask:
+def remove_unread_files(pipeline: Pipeline) -> QueryTask:
     """Reads the positions of a sparse fetch in advance."""
-    match plan.stages[task.stage_index].inputs:
+    task = pipeline.task
+    match pipeline.stage.inputs:
         case [FetchInput(is_sparse=True) as fetch]:
-            exchange, files = plan.exchanges[fetch.exchange_index], task.exchange_files[fetch.relation]
+            exchange, files = pipeline.plan.exchanges[fetch.exchange_index], task.exchange_files[fetch.relation]
         case _:
             return task
-    with open_exchange(exchange, files, task.key_range, session, context) as reader:
+    with open_exchange(exchange, files, task.key_range, pipeline.session, pipeline.context) as reader:
         batches = reader.read_batches(task.key_range)
         keys = {key for batch in batches for key in np.unique(batch.column(0).to_numpy()).tolist()}
     splits = tuple(
