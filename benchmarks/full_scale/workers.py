@@ -78,7 +78,8 @@ class SyntheticPool:
 
     def _finish_attempt(self, storage_directory: str, worker_id: str, assignment: Assignment) -> None:
         attempt, now, result = assignment.attempt, time.time(), self._model.build_result(assignment)
-        del self._running[attempt.attempt_id]
+        seconds = self._running.pop(attempt.attempt_id).duration_seconds
+        result = replace(result, metrics=replace(result.metrics, wall_seconds=seconds))
         manifest = TaskManifest(
             attempt.task_id, attempt.generation, attempt.attempt_id, assignment.lineage, result, worker_id, now, now
         )

@@ -10,6 +10,7 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 
 import msgspec
@@ -17,6 +18,7 @@ import msgspec
 from partita.control.channel import Channel
 from partita.control.messages import ClearCacheOrder, Order, PrefetchOrder, StartOrder, StopOrder, WorkerHello
 from partita.control.process import run_in_thread, run_until_first_exits
+from partita.control.threads import start_daemon_call
 from partita.driver.activity import ActivityPublisher
 from partita.driver.call_queue import CallQueue
 from partita.driver.effects import run_storage_command
@@ -83,6 +85,7 @@ class ActiveDriver:
         self._finish_events: dict[str, set[asyncio.Event]] = {}
         self._orders = CallQueue()
         self._long_computation_lock = threading.Lock()
+        self._thread_starter = ThreadPoolExecutor(1)
         self._messages = CallQueue()
         self._waiting_worker_ids: set[str] = set()
         self._activity = ActivityPublisher(storage, epoch.epoch)
@@ -204,7 +207,10 @@ class ActiveDriver:
             case Compute():
                 self._track_storage_call(run_in_thread(self._compute, command))
             case StorageCommand():
-                self._track_storage_call(run_in_thread(run_storage_command, self.storage, command))
+                call: Future[Event | None] = start_daemon_call(
+                    run_storage_command, self.storage, command, starter=self._thread_starter
+                )
+                self._track_storage_call(asyncio.wrap_future(call))
 
     def _compute(self, command: Compute) -> Computed:
         """Runs in a thread. Each further busy thread would take a share of the GIL from the event loop."""

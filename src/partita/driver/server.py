@@ -11,6 +11,7 @@ import msgspec
 from partita.control.channel import CHANNEL_ERRORS, Channel, accept_channel
 from partita.control.errors import ProtocolError
 from partita.control.messages import (
+    HEARTBEAT_SECONDS,
     AttemptReport,
     ClientRequest,
     ClusterStatus,
@@ -129,9 +130,14 @@ class ControlServer:
             )
 
     async def _serve_worker(self, channel: Channel, hello: WorkerHello) -> None:
+        """Any message gets the HeartbeatReply that is due, because a heartbeat can wait behind a burst of reports."""
+        replied_at = 0.0
         with self._driver.register_worker(hello, channel):
             while not channel.is_closed:
                 frame = await channel.receive_frame()
+                if time.monotonic() - replied_at > HEARTBEAT_SECONDS / 2:
+                    replied_at = time.monotonic()
+                    channel.send_message(HeartbeatReply())
                 handle_frame = partial(self._handle_worker_frame, hello.worker_id, channel, frame)
                 await self._driver.handle_worker_message(hello.worker_id, handle_frame)
 
@@ -144,7 +150,6 @@ class ControlServer:
             case AttemptReport(attempt, None, failure) if failure is not None:
                 self._driver.handle_failure(worker_id, attempt, failure)
             case Heartbeat(progress, unhealthy_reason, blocked_attempts, stalls):
-                channel.send_message(HeartbeatReply())
                 self._driver.handle_event(
                     HeartbeatReceived(worker_id, progress, unhealthy_reason, blocked_attempts, stalls)
                 )

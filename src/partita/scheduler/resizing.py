@@ -60,7 +60,7 @@ class TaskResizer:
 
     def _update_size_limit(self, task_set: TaskSet, running_tasks: Sequence[TaskState]) -> None:
         """A limit only rises once it is set: if tasks are slow for a fixed cost, smaller ones would look slower."""
-        timings = list(task_set.statistics.timings)
+        timings = list(task_set.statistics.worker_timings)
         for task in running_tasks:
             if (seconds := _project_duration(task.attempts[0], self._context.now)) is not None:
                 timings.append((task.spec.size_bytes, seconds))

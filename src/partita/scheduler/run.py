@@ -4,6 +4,8 @@ import heapq
 from collections.abc import Iterable
 from typing import Literal
 
+from msgspec.structs import replace
+
 from partita.model.assignment import AttemptFailure, BlockedAttempt, BlockedRead
 from partita.model.job import MAX_PRIORITY, JobSpec, TaskManifest, TaskRecord
 from partita.model.status import JobError
@@ -126,17 +128,23 @@ class JobRun:
 
     def handle_record(self, record: TaskRecord, reporter: RunningAttempt | None = None) -> None:
         """Accept the record that holds a task's name, whichever attempt or driver wrote it."""
-        self.staging.handle_record(record, reporter.attempt if reporter else None)
-        now = self._context.now
         task = self._find_unfinished_task(record.task_id, record.generation)
-        if task is None or self.phase != "running":
-            return
+        if task is not None and self.phase == "running":
+            self._finish_task(task, record, reporter)
+            if isinstance(record, TaskManifest) and task.manifest:  # The staging needs no second copy of the files.
+                record = replace(record, result=task.manifest.result)
+        self.staging.handle_record(record, reporter.attempt if reporter else None)
+
+    def _finish_task(self, task: TaskState, record: TaskRecord, reporter: RunningAttempt | None) -> None:
+        now = self._context.now
         winner_id = record.attempt_id if isinstance(record, TaskManifest) else None
         winner = next((running for running in task.attempts if running.attempt.attempt_id == winner_id), None)
         self.graph.apply_record(task, record)
         self.blocked_tasks.remove_task(task.task_id)
-        if winner is not None and not winner.is_adopted:
-            task.task_set.statistics.timings.append((task.spec.size_bytes, now - winner.started_at))
+        if isinstance(record, TaskManifest) and winner is not None and not winner.is_adopted:
+            statistics, seconds = task.task_set.statistics, now - winner.started_at
+            statistics.timings.append((task.spec.size_bytes, seconds))
+            statistics.worker_timings.append((task.spec.size_bytes, record.result.metrics.wall_seconds or seconds))
         for running in task.attempts:
             self.detach_attempt(running, "committed" if running is winner else "superseded")
             if running is not winner and running is not reporter:

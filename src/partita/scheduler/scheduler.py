@@ -33,23 +33,30 @@ class Scheduler:
     def handle(self, event: events.Event, now: float) -> list[Command]:
         """now is a Unix time that never decreases."""
         self._context.now = now
+        change_count = self._pool.change_count
         self._apply_event(event)
+        # Most events are heartbeats that only report progress. What they change can wait for the next timer.
+        is_routine = isinstance(event, events.HeartbeatReceived) and not event.blocked_attempts
+        if not is_routine or change_count != self._pool.change_count:
+            self._advance_jobs(isinstance(event, events.TimerFired))
+        commands = self._context.outbox.copy()
+        self._context.outbox.clear()
+        return commands
+
+    def _advance_jobs(self, is_timer_due: bool) -> None:
         for job in list(self._jobs.values()):
             job.advance()
             if job.is_idle:
                 self._retire_job(job)
         runs = [job.run for job in self._jobs.values() if job.run is not None and job.run.is_dispatching]
         request_selections(runs, self._context)
-        if isinstance(event, events.TimerFired):
+        if is_timer_due:
             self._dispatcher.handle_timer(runs)
         if not self._is_continuation_pending:
             is_dispatch_complete = self._dispatcher.fill_free_slots(runs)
             if not is_dispatch_complete or any(run.graph.needs_refresh for run in runs):
                 self._is_continuation_pending = True
                 self._context.outbox.append(ContinueWork())
-        commands = self._context.outbox.copy()
-        self._context.outbox.clear()
-        return commands
 
     def get_job_status(self, job_id: str) -> JobStatus | None:
         """Return None unless the job is unfinished or this scheduler ran it recently. Storage knows all jobs."""

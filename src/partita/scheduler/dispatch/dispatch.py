@@ -70,15 +70,17 @@ class Dispatcher:
         pool, now = self._context.pool, self._context.now
         reserved_ids: list[str] = []
         deferred_tasks: list[tuple[JobRun, TaskState]] = []
+        waiting_sets: set[TaskSet] = set()
         while runs and pool.has_free_slot and self._remaining_budget > 0:
             run = min(runs, key=self._compute_share)
-            if (head := run.graph.peek_ready_task()) is None:
+            if (head := run.graph.peek_ready_task(waiting_sets)) is None:
                 runs.remove(run)
                 continue
             run, task, worker = self._sharing.choose_task(run, head, runs, reserved_ids)
-            if (worker is None and self._sharing.should_wait(task)) or (
-                is_oversized(task) and not run.resizer.can_split
-            ):
+            if worker is None and self._sharing.should_wait(task):
+                waiting_sets.add(task.task_set)
+                continue
+            if is_oversized(task) and not run.resizer.can_split:
                 runs.remove(run)
                 continue
             if is_head := task is task.task_set.peek_ready_task():

@@ -8,10 +8,10 @@ from __future__ import annotations
 import bisect
 import itertools
 import math
+from array import array
 from collections import deque
 from collections.abc import Container, Iterable
 from dataclasses import dataclass
-from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -29,7 +29,6 @@ _MIN_COMMON_ROW_GROUP_SHARE = 1 / 8
 _MAX_CACHE_AGE = 0.75
 """The rest of a cache allows for errors in the estimated sizes."""
 _MAX_INSPECTED_RANGE_COUNT = 8
-_get_start = attrgetter("key_range.start")
 
 
 class ScannedFiles:
@@ -123,6 +122,8 @@ class Scan:
         """Since then, only busy workers have held the input of the queued tasks."""
         self._pool = pool
         self._ranges: list[CachedRange] = []
+        self._starts, self._ends = array("q"), array("q")
+        """Parallel to _ranges, so that a search touches few objects."""
         self._ranges_by_worker: dict[Worker, deque[CachedRange]] = {}
 
     def find_needed_range(self, files: ScannedFiles, other_range: KeyRange) -> KeyRange | None:
@@ -136,19 +137,25 @@ class Scan:
         while (ranges := self._ranges_by_worker.get(read.worker)) and ranges[0].read.is_evicted:
             self._remove_range(ranges[0])
         if not read.is_evicted and (key_range := self.find_needed_range(read.files, read.key_range)):
-            bisect.insort(self._ranges, cached := CachedRange(key_range, read), key=_get_start)
+            index, cached = bisect.bisect_right(self._starts, key_range.start), CachedRange(key_range, read)
+            self._ranges.insert(index, cached)
+            self._starts.insert(index, key_range.start)
+            self._ends.insert(index, key_range.end)
             self._ranges_by_worker.setdefault(read.worker, deque()).append(cached)
 
-    def find_cached_task(self, excluded_ids: Container[str], now: float) -> tuple[TaskState, CachedRead] | None:
+    def find_cached_task(
+        self, excluded_ids: Container[str], now: float, min_age: float = -1.0
+    ) -> tuple[TaskState, CachedRead] | None:
         """Return a task that has never started and that overlaps a read of a free worker, the oldest read first."""
         if not self._ranges or not (self.task_set.is_planned and self.task_set.has_current_inputs):
             return None
-        for worker in self._pool.iterate_free_workers():
-            if worker not in self._ranges_by_worker or worker.slow_until > now or worker.worker_id in excluded_ids:
+        for worker in self._pool.select_free_workers(self._ranges_by_worker):
+            if worker.slow_until > now or worker.worker_id in excluded_ids:
                 continue
             ranges, index = self._ranges_by_worker[worker], 0
             while index < min(len(ranges), _MAX_INSPECTED_RANGE_COUNT):
-                cached = ranges[index]
+                if (cached := ranges[index]).read.age <= min_age:
+                    break
                 tasks = [] if cached.read.is_evicted else self.list_new_tasks(cached.key_range)
                 if task := next((task for task in tasks if task.needs_attempt), None):
                     return task, cached.read
@@ -164,12 +171,12 @@ class Scan:
     def is_cached(self, task: TaskState) -> bool:
         """Whether a worker that accepts tasks holds some of the task's row groups."""
         key_range, workers = task.spec.key_range, self._pool.active_workers
-        end_index = bisect.bisect_left(self._ranges, key_range.end, key=_get_start)
+        end_index = bisect.bisect_left(self._starts, key_range.end)
         return any(
-            cached.key_range.end > key_range.start
-            and not cached.read.is_evicted
-            and workers.get(cached.read.worker.worker_id) is cached.read.worker
-            for cached in self._ranges[max(end_index - _MAX_INSPECTED_RANGE_COUNT, 0) : end_index]
+            self._ends[index] > key_range.start
+            and not (read := self._ranges[index].read).is_evicted
+            and workers.get(read.worker.worker_id) is read.worker
+            for index in range(max(end_index - _MAX_INSPECTED_RANGE_COUNT, 0), end_index)
         )
 
     def subtract_cached_ranges(self, key_range: KeyRange, worker: Worker) -> KeyRange | None:
@@ -184,8 +191,8 @@ class Scan:
         return KeyRange(start, end) if start < end else None
 
     def _remove_range(self, cached: CachedRange) -> None:
-        first_index = bisect.bisect_left(self._ranges, cached.key_range.start, key=_get_start)
-        del self._ranges[self._ranges.index(cached, first_index)]
+        index = self._ranges.index(cached, bisect.bisect_left(self._starts, cached.key_range.start))
+        del self._ranges[index], self._starts[index], self._ends[index]
         ranges = self._ranges_by_worker[cached.read.worker]
         ranges.remove(cached)
         if not ranges:

@@ -96,8 +96,8 @@ class ReadSharing:
         if scan is None or head.attempt_count or not head.task_set.has_current_inputs:
             return Choice(run, head)
         for peer in scan.peers:
-            found = self.runs[peer] in runs and peer.find_cached_task(reserved_ids, now)
-            if found and found[1].age > _LENDING_AGE and self._can_borrow(peer, run):
+            found = self.runs[peer] in runs and peer.find_cached_task(reserved_ids, now, _LENDING_AGE)
+            if found and self._can_borrow(peer, run):
                 return Choice(self.runs[peer], found[0], found[1].worker)
         if found := scan.find_cached_task(reserved_ids, now):
             return Choice(run, found[0], found[1].worker)

@@ -1,6 +1,6 @@
 """The workers' slots and health, and the choice of a worker for an attempt."""
 
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -93,9 +93,11 @@ class WorkerPool:
         self.confirmed_worker_ids: set[str] = set()
         """The driver has read a record that they committed, so they write to its storage and not to a stale copy."""
         self.attempt_index = AttemptIndex()
+        self.change_count = 0
+        """The calls of update_worker."""
         self._config = config
         self._workers_by_free_slots: dict[int, dict[str, Worker]] = {}
-        self._indexed_free_slots: dict[str, int] = {}
+        self._indexed_free_slots: dict[Worker, int] = {}
         self._commit_count = 0
         self._inactive_since: float | None = None
 
@@ -122,6 +124,7 @@ class WorkerPool:
         self._index_free_slots(worker, 0)
 
     def update_worker(self, worker: Worker) -> None:
+        self.change_count += 1
         if worker.state == "active":
             self.active_workers[worker.worker_id] = worker
             self._inactive_since = None
@@ -227,11 +230,16 @@ class WorkerPool:
         for free_slot_count in sorted(self._workers_by_free_slots, reverse=True):
             yield from self._workers_by_free_slots[free_slot_count].values()
 
+    def select_free_workers(self, workers: Mapping[Worker, object]) -> list[Worker]:
+        """The one with the most free slots is first. Takes time in proportion to the smaller of the two sets."""
+        free_workers = self._indexed_free_slots.keys() & workers.keys()
+        return sorted(free_workers, key=lambda worker: (-worker.free_slot_count, worker.worker_id))
+
     def _index_free_slots(self, worker: Worker, free_slot_count: int) -> None:
-        if (previous_count := self._indexed_free_slots.pop(worker.worker_id, None)) is not None:
+        if (previous_count := self._indexed_free_slots.pop(worker, None)) is not None:
             del self._workers_by_free_slots[previous_count][worker.worker_id]
             if not self._workers_by_free_slots[previous_count]:
                 del self._workers_by_free_slots[previous_count]
         if free_slot_count > 0:
-            self._indexed_free_slots[worker.worker_id] = free_slot_count
+            self._indexed_free_slots[worker] = free_slot_count
             self._workers_by_free_slots.setdefault(free_slot_count, {})[worker.worker_id] = worker

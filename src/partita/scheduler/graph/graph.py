@@ -6,7 +6,7 @@ time in proportion to the set, so it runs as a computation outside the scheduler
 
 import heapq
 from collections import deque
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import replace
 from functools import partial
 from typing import Any
@@ -187,8 +187,11 @@ class JobGraph:
             task.task_set.enqueue(task)
             self._mark_ready(task.task_set)
 
-    def peek_ready_task(self) -> TaskState | None:
+    def peek_ready_task(self, excluded_sets: Collection[TaskSet] = ()) -> TaskState | None:
         """Upstream sets come first, because more work waits for them."""
+        if excluded_sets:
+            tasks = (item.peek_ready_task() for _, item in sorted(self._ready_sets) if item not in excluded_sets)
+            return next(filter(None, tasks), None)
         while self._ready_sets:
             if (task := self._ready_sets[0][1].peek_ready_task()) is not None:
                 return task

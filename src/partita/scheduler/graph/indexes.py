@@ -122,5 +122,6 @@ class SourceIndex:
         )
 
     def find_files(self, key_range: KeyRange) -> tuple[int, int]:
-        first_index = int(self.first_keys.searchsorted(key_range.start, "right")) - 1
-        return first_index, max(first_index, min(int(self.first_keys.searchsorted(key_range.end)), len(self.files)))
+        keys = self.first_keys.data
+        first_index = bisect.bisect_right(keys, key_range.start) - 1
+        return first_index, max(first_index, min(bisect.bisect_left(keys, key_range.end), len(self.files)))

@@ -3,7 +3,7 @@
 import sys
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 import msgspec
 import xxhash
@@ -13,12 +13,14 @@ from partita.model.job import TaskManifest
 from partita.model.ledger import StepStatus, Tally
 from partita.model.plan import ALL_KEYS, BucketedInput, ExchangeInput, InputFile, KeyRange, StageInput
 from partita.model.status import HotKey, LedgerEntry
-from partita.model.task import ExchangeFile, OutputFile, SnapshotTask
+from partita.model.task import ExchangeFile, FileSnapshot, OutputFile, SnapshotTask
 from partita.scheduler.graph.indexes import ExchangeIndex, SourceIndex
 from partita.scheduler.graph.layout import TaskSpec
 from partita.scheduler.sizing.profile import SizeProfile
 
 SetKind = Literal["snapshot", "merge", "query", "compaction", "retained"]
+EMPTY_DICT: dict[Any, Any] = {}
+"""Shared by many records, to save memory. It must never be changed."""
 
 
 class CommittedTask(NamedTuple):
@@ -126,15 +128,26 @@ def list_file_sizes(manifest: TaskManifest) -> list[tuple[str, int]]:
 def share_repeated_values(manifest: TaskManifest, spec: TaskSpec, listing: Sequence[InputFile]) -> TaskManifest:
     """Return an equal manifest that takes its paths and key ranges from the listing and spec, to save memory."""
     result, key_ranges = manifest.result, {spec.key_range: spec.key_range}
-    paths = {file.path: file.path for file in listing[spec.key_range.start : spec.key_range.end]}
+    listed_files = {file.path: file for file in listing[spec.key_range.start : spec.key_range.end]}
+
+    def share_snapshot(file: FileSnapshot) -> FileSnapshot:
+        if (listed := listed_files.get(file.path)) is None or listed.table_file != file.table_file:
+            return file
+        return replace(file, path=listed.path, table_file=listed.table_file)
+
+    def share_output(file: OutputFile) -> OutputFile:
+        return replace(
+            file,
+            key_range=key_ranges.get(file.key_range, file.key_range),
+            schema_hash=sys.intern(file.schema_hash),
+            tag=sys.intern(file.tag),
+            geometry_columns=file.geometry_columns or EMPTY_DICT,
+        )
+
     result = replace(
         result,
-        snapshots=tuple(replace(file, path=paths.get(file.path, file.path)) for file in result.snapshots),
-        output_files=tuple(
-            replace(
-                file, key_range=key_ranges.get(file.key_range, file.key_range), schema_hash=sys.intern(file.schema_hash)
-            )
-            for file in result.output_files
-        ),
+        snapshots=tuple(map(share_snapshot, result.snapshots)),
+        output_files=tuple(map(share_output, result.output_files)),
+        file_tallies=result.file_tallies or EMPTY_DICT,
     )
     return replace(manifest, result=result)

@@ -6,10 +6,10 @@ import bisect
 import heapq
 import math
 import sys
+from array import array
 from collections import Counter, deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
-from operator import attrgetter
 from typing import Literal
 
 import msgspec
@@ -21,14 +21,13 @@ from partita.model.status import BucketSummary
 from partita.model.task import TaskMetrics, WrittenExchange
 from partita.scheduler.graph.indexes import ExchangeIndex
 from partita.scheduler.graph.layout import TaskSpec, format_task_id
-from partita.scheduler.graph.results import ResolvedSet, SetKind, SetResult
+from partita.scheduler.graph.results import EMPTY_DICT, ResolvedSet, SetKind, SetResult
 from partita.scheduler.graph.transitions import InputResults
 from partita.scheduler.sizing.profile import BucketHistogram
 
 _NO_METRICS = TaskMetrics()
 _TIMING_SAMPLE_COUNT = 64
 _MAX_FOUND_TASK_COUNT = 1024
-_get_first_key = attrgetter("spec.key_range.start")
 
 
 @dataclass(eq=False, slots=True)
@@ -84,7 +83,7 @@ class TaskState:
     failed_worker_ids: tuple[str, ...] = ()
     memory_failure_count: int = 0
     """Of those that neither a split nor more slots can help."""
-    suspect_defects: dict[str, str] = field(default_factory=dict)
+    suspect_defects: Mapping[str, str] = field(default_factory=lambda: EMPTY_DICT)
     """The input files that every attempt since the last reset of input_failure_count has found to be bad."""
     confirmed_paths: frozenset[str] = frozenset()
     superseded_manifest: TaskManifest | None = None
@@ -113,12 +112,14 @@ class TaskBatch:
         self.task_set = task_set
         self.tasks: dict[str, TaskState] = {}
         self.queue: list[QueueEntry] = []
+        self.first_keys = array("q")
         self.total_bytes = self.end = 0
         for spec in specs:
             task = TaskState(task_set, format_task_id(task_set.name, spec), spec, spec.key_range)
             if parent is not None:
                 task.planned_range, task.slot_count = parent.planned_range, parent.slot_count
             self.tasks[task.task_id] = task
+            self.first_keys.append(spec.key_range.start)
             self.total_bytes += spec.size_bytes
             self.end = max(self.end, spec.key_range.end)
             _push_task(self.queue, task)
@@ -176,6 +177,8 @@ class SetStatistics:
     """Of every accepted manifest, including those that were later recomputed."""
     timings: deque[tuple[int, float]] = field(default_factory=lambda: deque(maxlen=_TIMING_SAMPLE_COUNT))
     """Size and duration of the latest successful attempts."""
+    worker_timings: deque[tuple[int, float]] = field(default_factory=lambda: deque(maxlen=_TIMING_SAMPLE_COUNT))
+    """The same without the time that their messages waited for the driver."""
 
 
 @dataclass(eq=False)
@@ -215,6 +218,8 @@ class TaskSet:
     """A split task is replaced by its children."""
     tasks_by_key: list[TaskState] = field(default_factory=list)
     """Sorted, if the stage scans a source. A split task stays, followed by its children."""
+    first_keys: array[int] = field(default_factory=lambda: array("q"))
+    """Parallel to tasks_by_key."""
     manifests: dict[TaskState, TaskManifest] = field(default_factory=dict)
     queue: list[QueueEntry] = field(default_factory=list)
     is_marked_ready: bool = False
@@ -275,14 +280,15 @@ class TaskSet:
 
     def find_tasks(self, key_range: KeyRange) -> list[TaskState]:
         """Return the first tasks of a scan that overlap key_range. They may include split tasks."""
-        start = max(bisect.bisect_right(self.tasks_by_key, key_range.start, key=_get_first_key) - 1, 0)
-        end = bisect.bisect_left(self.tasks_by_key, key_range.end, key=_get_first_key)
+        start = max(bisect.bisect_right(self.first_keys, key_range.start) - 1, 0)
+        end = bisect.bisect_left(self.first_keys, key_range.end)
         return self.tasks_by_key[start : min(end, start + _MAX_FOUND_TASK_COUNT)]
 
     def add_tasks(self, batch: TaskBatch) -> None:
         if tasks := list(batch.tasks.values()):
-            index = bisect.bisect_right(self.tasks_by_key, _get_first_key(tasks[0]), key=_get_first_key)
+            index = bisect.bisect_right(self.first_keys, batch.first_keys[0])
             self.tasks_by_key[index:index] = tasks
+            self.first_keys[index:index] = batch.first_keys
         self.is_planned, self.planned_end = True, max(self.planned_end, batch.end)
         self.tasks.update(batch.tasks)
         self.statistics.total_bytes += batch.total_bytes

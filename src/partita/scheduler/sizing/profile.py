@@ -3,6 +3,7 @@
 import heapq
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -29,15 +30,20 @@ class SizeProfile:
     def total_bytes(self) -> float:
         return float(self.cumulative_bytes[-1])
 
+    @cached_property
+    def _float_keys(self) -> Sizes:
+        """np.interp would convert all keys in each call."""
+        return self.keys.astype(np.float64)
+
     def get_bytes_below(self, keys: ArrayLike) -> Sizes:
-        return np.asarray(np.interp(np.asarray(keys, np.float64), self.keys, self.cumulative_bytes))
+        return np.asarray(np.interp(np.asarray(keys, np.float64), self._float_keys, self.cumulative_bytes))
 
     def get_range_sizes(self, boundaries: ArrayLike) -> Sizes:
         return np.diff(self.get_bytes_below(boundaries))
 
     def find_keys(self, byte_offsets: ArrayLike) -> Keys:
         """The inverse of get_bytes_below, rounded to whole keys."""
-        keys = np.interp(np.asarray(byte_offsets, np.float64), self.cumulative_bytes, self.keys)
+        keys = np.interp(np.asarray(byte_offsets, np.float64), self.cumulative_bytes, self._float_keys)
         return np.asarray(np.rint(keys), np.int64)
 
     def scale_to(self, total_bytes: float) -> "SizeProfile":
