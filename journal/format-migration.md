@@ -16,3 +16,14 @@ could delete a new record of the same name.
 Version 1 stores neither the working directory nor the pinned time. The directory is derived from the relative patterns
 and the absolute paths that they matched, and the job fails if that is ambiguous. The time is pinned anew. Files added
 since are left out, and a missing or later modified file fails the job.
+
+## Real upgrades to version 3
+
+The commands of 408e014 and 1604760 were killed at five to seven crash points of seven kinds of write, as local runs and on a
+cluster, and repeated with the new code. Only in-place updates of 408e014 failed, which no fixture holds:
+
+| Interrupted | Result | Fix |
+|---|---|---|
+| Between the two renames | The precondition was checked in a backup with today's name. The job failed, the output stayed absent, and the message did not name the backup, because there was no fence. | The backup's name follows the intent's |
+| A local run, after its outcome | Applied twice, as by 0.3.0 itself | Any job in a local storage directory counts as unreported |
+| On a cluster, repeated after the driver has finished it | The same | None: a detached job looks the same. The changelog says to use `wait`. |

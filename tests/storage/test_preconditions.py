@@ -15,7 +15,7 @@ from partita.storage.committer import publish_output
 from partita.storage.job_store import JobStore
 from partita.storage.reserve import write_reserved_decisions
 from tests.support.intercepted_storage import fail_before, intercept_once, run_before
-from tests.support.jobs import commit_intent, commit_job, create_job, read_values
+from tests.support.jobs import commit_intent, commit_job, create_job, read_values, stage_files, write_output_file
 
 
 def read_backup(history):
@@ -69,3 +69,18 @@ def test_update_fails_if_the_replaced_manifest_becomes_unreadable(storage, store
     client = intercept_once(storage, "read_file", "replaced-", fail_before(errno.EACCES))
     spec = replace(update.read_spec(), preconditions=preconditions)
     assert read_backup(publish_output(JobStore(client, "update"), spec, commit_intent(update, [3]))) == [1]
+
+
+@pytest.mark.parametrize("is_path_taken", [False, True])
+def test_update_of_format_version_1_continues_between_its_renames(storage, store, output_path, is_path_taken):
+    """Its staged and backup directories have no hidden suffix, and there is no fence."""
+    preconditions = Preconditions(commit_job(store, [1]).published_commit_id)
+    update = create_job(storage, "update", output_path, overwrite=True)
+    intent = stage_files(update, [write_output_file(update, "a.parquet", [2])])
+    storage.rename(f"{update.job_directory}/{intent.staging_directory}", f"{update.job_directory}/output-1")
+    storage.rename(str(output_path), f"{update.record_directory}/replaced-{intent.commit_id}-0")
+    if is_path_taken:
+        (output_path / "other").mkdir(parents=True)
+    history = update.commit_latest_decision(replace(intent, staging_directory="output-1"))
+    history = publish_output(update, replace(update.read_spec(), preconditions=preconditions), history)
+    assert (read_backup(history) == [1]) if is_path_taken else (read_values(output_path) == [2])

@@ -127,10 +127,15 @@ def test_repeated_request_continues_interrupted_job(cluster, tmp_path, is_input_
 
 
 @pytest.mark.parametrize("is_output_present", [False, True])
-def test_interrupted_in_place_update_is_not_applied_again(cluster, tmp_path, is_output_present):
+@pytest.mark.parametrize("is_committed_locally", [False, True])
+def test_interrupted_in_place_update_is_not_applied_again(cluster, tmp_path, is_output_present, is_committed_locally):
     store = find_job(cluster, "committed")
-    (tmp_path / "storage" / store.record_directory / "decision-1").unlink()
-    (tmp_path / "storage" / store.job_directory).mkdir(exist_ok=True)
+    if is_committed_locally:
+        cluster.storage.write_file("commit-directory", encode_record({"path": str(tmp_path)}))
+        shutil.rmtree(tmp_path / "storage" / store.job_directory, ignore_errors=True)
+    else:
+        (tmp_path / "storage" / store.record_directory / "decision-1").unlink()
+        (tmp_path / "storage" / store.job_directory).mkdir(exist_ok=True)
     edit_records(tmp_path, "spec", '"overwrite":false', '"overwrite":true')
     edit_records(tmp_path, "spec", "input.parquet", "output/*.parquet")
     edit_records(tmp_path, "listings", "input.parquet", "output/old.parquet")

@@ -6,14 +6,17 @@ from collections.abc import Collection
 from partita.client.job import JobClient
 from partita.model.plan import PlannedJob
 from partita.sources.changes import find_changed_paths
+from partita.storage.commit_directory import read_commit_directory
 from partita.storage.interface import translate_storage_errors
 from partita.storage.layout import FORMAT_2_UNREPORTED_PREFIX, SCRATCH_DIRECTORY
 from partita.storage.posix import PosixStorage
-from partita.storage.submission import list_open_job_ids
+from partita.storage.submission import list_job_ids, list_open_job_ids
 
 
 def list_continuable_job_ids(storage: PosixStorage, may_reuse_saved_work: bool) -> list[str]:
-    return [*_list_unreported_job_ids(storage), *(list_open_job_ids(storage) if may_reuse_saved_work else ())]
+    """A local run removes its storage directory before it reports a commit, so every job in one is unreported."""
+    list_candidate_ids = list_open_job_ids if read_commit_directory(storage) is None else list_job_ids
+    return [*_list_unreported_job_ids(storage), *(list_candidate_ids(storage) if may_reuse_saved_work else ())]
 
 
 def is_continued_by(job: JobClient, planned_job: PlannedJob | None, may_reuse_saved_work: bool) -> bool:

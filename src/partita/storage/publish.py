@@ -57,6 +57,12 @@ def _find_read_commit_id(store: JobStore, spec: JobSpec) -> str | None:
     return next((commit_ids[path] for path in commit_ids if f"{posixpath.realpath(path)}/".startswith(prefix)), None)
 
 
+def _format_backup_name(index: int, intent: CommitIntent) -> str:
+    """Format version 1 hid neither the staged directory nor the backup."""
+    suffix = layout.HIDDEN_SUFFIX if intent.staging_directory.endswith(layout.HIDDEN_SUFFIX) else ""
+    return f"{layout.REPLACED_PREFIX}{intent.commit_id}-{index}{suffix}"
+
+
 class _Publication:
     def __init__(self, store: JobStore, spec: JobSpec, history: JobHistory) -> None:
         self._store = store
@@ -69,10 +75,8 @@ class _Publication:
         self._fence_path = f"{self._staged_path}{layout.FENCE_SUFFIX}"
         self._staging_parent = posixpath.dirname(self._staged_path)
         backup_parent = store.record_directory if self._staging_parent == store.job_directory else self._staging_parent
-        self._backup_paths = [
-            f"{backup_parent}/{layout.REPLACED_PREFIX}{intent.commit_id}-{index}{layout.HIDDEN_SUFFIX}"
-            for index in range(sum(other.commit_id == intent.commit_id for other in history.intents))
-        ]
+        intents = [other for other in history.intents if other.commit_id == intent.commit_id]
+        self._backup_paths = [f"{backup_parent}/{_format_backup_name(*item)}" for item in enumerate(intents)]
         parent_path, name = posixpath.split(spec.output_path)
         marker_name = layout.REPLACEMENT_MARKER_PREFIX + intent.commit_id + layout.format_marker_suffix(name)
         self._marker_path = posixpath.join(parent_path, marker_name)
@@ -110,7 +114,7 @@ class _Publication:
 
     def _is_aborted(self) -> bool:
         """Call only once the staged directory has been renamed."""
-        with suppress(FileExistsError):
+        with suppress(FileExistsError, FileNotFoundError):  # Format version 1 has no fence.
             self._storage.link(self._fence_path, self._aborted_path)
         return self._storage.get_info(self._aborted_path).is_directory
 
