@@ -14,6 +14,7 @@ import xxhash
 from partita.client.request import JobRequest
 from partita.client.submission import parse_request, submit_request
 from partita.duckdb_adapter.functions import PYTHON_VERSION
+from partita.model.job import FORMAT_VERSION
 from partita.model.status import JobStatus
 from partita.storage.cluster import read_latest_epoch
 from partita.storage.commit_directory import read_commit_directory
@@ -31,9 +32,14 @@ from tests.support.command import run_command
 from tests.support.jobs import commit_intent, commit_job, create_job, read_values
 
 EXPECTED_ROWS = [(key, 15 + key) for key in range(5)]
+VERSION_NAMES = sorted(os.listdir(FIXTURES_DIRECTORY))
+EARLIER_VERSION_NAMES = [name for name in VERSION_NAMES if name != f"version{FORMAT_VERSION}"]
+# A job of the current version is not migrated, and is recognized by hashes of the paths that it was written with.
+migration_test = pytest.mark.parametrize("fixture_directory", EARLIER_VERSION_NAMES, indirect=True)
+scenario_migration_test = pytest.mark.parametrize("scenario_cluster", EARLIER_VERSION_NAMES[1:], indirect=True)
 
 
-@pytest.fixture(params=sorted(os.listdir(FIXTURES_DIRECTORY)))
+@pytest.fixture(params=VERSION_NAMES)
 def fixture_directory(request):
     return FIXTURES_DIRECTORY / request.param
 
@@ -100,6 +106,7 @@ def test_failed_job_resumes(cluster, tmp_path):
     assert_output_is_exact(tmp_path / "output")
 
 
+@migration_test
 def test_repeated_job_id_resumes(cluster, tmp_path):
     spec = find_job(cluster, "failed").read_spec()
     (tmp_path / "job.sql").write_text(spec.script)
@@ -118,6 +125,7 @@ def reopen_failed_job(cluster, directory):
 
 
 @pytest.mark.parametrize(("is_input_changed", "expected_action"), [(False, "resumed"), (True, "submitted")])
+@migration_test
 def test_repeated_request_continues_interrupted_job(cluster, tmp_path, is_input_changed, expected_action):
     spec = reopen_failed_job(cluster, tmp_path).read_spec()
     if is_input_changed:
@@ -128,6 +136,7 @@ def test_repeated_request_continues_interrupted_job(cluster, tmp_path, is_input_
 
 @pytest.mark.parametrize("is_output_present", [False, True])
 @pytest.mark.parametrize("is_committed_locally", [False, True])
+@migration_test
 def test_interrupted_in_place_update_is_not_applied_again(cluster, tmp_path, is_output_present, is_committed_locally):
     store = find_job(cluster, "committed")
     if is_committed_locally:
@@ -148,6 +157,7 @@ def test_interrupted_in_place_update_is_not_applied_again(cluster, tmp_path, is_
 
 
 @pytest.mark.parametrize("pattern", ["input*", "./input*", "[i, and ]nput*"])
+@migration_test
 def test_interrupted_job_reads_its_listing_from_its_working_directory(cluster, tmp_path, pattern):
     store = reopen_failed_job(cluster, tmp_path)
     edit_records(tmp_path, "spec", re.escape(f"{tmp_path}/input"), pattern)
@@ -158,6 +168,7 @@ def test_interrupted_job_reads_its_listing_from_its_working_directory(cluster, t
     assert_output_is_exact(tmp_path / "output")
 
 
+@migration_test
 def test_job_whose_input_changed_fails(cluster, tmp_path):
     write_input(tmp_path / "input.parquet", 100)
     store = find_job(cluster, "failed")
@@ -167,6 +178,7 @@ def test_job_whose_input_changed_fails(cluster, tmp_path):
 
 
 @pytest.mark.parametrize(("is_replaced", "expected"), [(False, ("committed", [3])), (True, ("failed", [2]))])
+@migration_test
 def test_in_place_update_replaces_only_the_output_that_it_read(cluster, tmp_path, is_replaced, expected):
     earlier_store, path = reopen_failed_job(cluster, tmp_path), tmp_path / "output"
     commit_job(create_job(cluster.storage, "first", path), [1])
@@ -180,10 +192,10 @@ def test_in_place_update_replaces_only_the_output_that_it_read(cluster, tmp_path
     assert (publish_output(store, store.read_spec(), history).state, read_values(path)) == expected
 
 
-@pytest.fixture(params=sorted(FIXTURES_DIRECTORY.glob(f"*/{ARCHIVE_NAME}")), ids=lambda path: path.parent.name)
+@pytest.fixture(params=VERSION_NAMES[1:])  # Version 1 has no scenarios.
 def scenario_cluster(request, name, tmp_path, monkeypatch):
     """Has no node yet. The test runs in the scenario's directory, and the nodes outside it."""
-    with tarfile.open(request.param) as archive:
+    with tarfile.open(FIXTURES_DIRECTORY / request.param / ARCHIVE_NAME) as archive:
         archive.extractall(tmp_path, [item for item in archive if Path(item.name).parts[0] == name])
     edit_records(tmp_path / name, "*", rf"/tmp/tmp\w+(?=/{name})", str(tmp_path))
     edit_records(tmp_path / name, "listings", r'("planned_version":\[\d+),\d+', r"\1,0")  # tar rounds the times.
@@ -226,6 +238,7 @@ def test_unfinished_job_commits(scenario_cluster, name):
 
 
 @pytest.mark.parametrize("name", ["publishing_append"])
+@scenario_migration_test
 def test_repeated_append_is_applied_once(scenario_cluster, name):
     store = find_job(scenario_cluster, "publishing")
     scenario_cluster.start_driver()
@@ -237,6 +250,7 @@ def test_repeated_append_is_applied_once(scenario_cluster, name):
 
 
 @pytest.mark.parametrize("name", ["failed_refresh"])
+@scenario_migration_test
 def test_table_is_refreshed_and_an_older_job_cannot_replace_it(scenario_cluster, name):
     run_command("verify", "table")
     store = find_job(scenario_cluster, "failed")
@@ -251,6 +265,7 @@ def test_table_is_refreshed_and_an_older_job_cannot_replace_it(scenario_cluster,
 
 
 @pytest.mark.parametrize("name", ["running_table_scan"])
+@scenario_migration_test
 def test_job_reads_the_table_version_of_its_submission(scenario_cluster, name):
     Path("job.sql").write_text(SCENARIOS["failed_refresh"].script)
     run_command("run", "job.sql", "--output-format", "delta", "--overwrite", "--force")

@@ -116,7 +116,9 @@ def _write_scenario(directory, scenario):
 def main():
     fixture_directory = FIXTURES_DIRECTORY / f"version{FORMAT_VERSION}"
     if fixture_directory.exists():
-        sys.exit(f"{fixture_directory} exists, and must keep the files of its release. Increase FORMAT_VERSION.")
+        if sys.argv[1:] != ["--replace"]:
+            sys.exit(f"{fixture_directory} exists. Increase FORMAT_VERSION, or pass --replace if it is unreleased.")
+        shutil.rmtree(fixture_directory)
     os.umask(0o027)
     ignored_names = ("secret", "*token*", "trash", "*.tmp", "*.log", "*.crash", "log-*", "partita-spill-*")
     with tempfile.TemporaryDirectory() as directory:
