@@ -182,7 +182,7 @@ def test_ledger_finds_a_divided_scan_that_streams_all_rows_for_each_part(jobs, m
     edit_source(
         monkeypatch,
         "execution.scan.source_input.SourceRelation.divide_scan",
-        "isinstance(stage.strategy, ColumnBypass)",
+        "self.is_streamed",
         "False",
     )
     monkeypatch.setattr("partita.execution.scan.source_input._GROUP_BYTES", 1 << 40)

@@ -195,21 +195,21 @@ def test_pyarrow_gets_no_type_that_duckdb_reads_differently(tmp_path, removed_fi
 
 
 @pytest.mark.parametrize(
-    ("condition", "is_bypass_expected", "read_share"),
+    ("condition", "read_share"),
     [
-        ("id BETWEEN 510 AND 520 AND strlen(text) > 5", True, 0.5),
-        ("text LIKE 'a%'", True, 1.1),
-        ("value NOT IN (SELECT id * 2 FROM '@' WHERE id < 3) AND id > (SELECT avg(id) FROM '@')", True, 1.1),
-        ("id::SMALLINT > 1000", False, 1.1),
+        ("id BETWEEN 510 AND 520 AND strlen(text) > 5", 0.5),
+        ("text LIKE 'a%'", 1.1),
+        ("value NOT IN (SELECT id * 2 FROM '@' WHERE id < 3) AND id > (SELECT avg(id) FROM '@')", 1.1),
+        ("id::SMALLINT > 1000", 1.1),
     ],
 )
 @pytest.mark.usefixtures("no_value_check")
-def test_filtered_scan_of_wide_rows(tmp_path, condition, is_bypass_expected, read_share):
+def test_filtered_scan_of_wide_rows(tmp_path, condition, read_share):
     write_with_pyarrow(path := tmp_path / "a.parquet", pa.array([1, 2]))
     text = f"COPY (SELECT value + 1, text FROM '{path}' WHERE {condition}) TO '{tmp_path}/output' (FORMAT parquet)"
     job = run_script(text := text.replace("@", str(path)))
     assert assert_matches_duckdb(text, tmp_path / "output") > 0
-    assert ("not copied through DuckDB: text" in format_plan(job.plan)) == is_bypass_expected
+    assert "not copied through DuckDB: text" in format_plan(job.plan)
     assert sum(result.metrics.input_bytes for _, result in job.results) < read_share * path.stat().st_size
 
 

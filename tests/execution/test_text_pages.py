@@ -98,7 +98,9 @@ def test_character_that_spans_two_values_is_invalid(unused_bytes):
         validate_string_views(build_views(content, np.array([0, 22]), np.array([21, 21])))
 
 
-def test_utf8_validation_agrees_with_python(monkeypatch):
+@pytest.mark.parametrize("min_non_ascii_share", [0, 2])
+def test_utf8_validation_agrees_with_python(monkeypatch, min_non_ascii_share):
+    monkeypatch.setattr(utf8, "_MIN_NON_ASCII_SHARE", min_non_ascii_share)
     monkeypatch.setattr(utf8, "_BLOCK_BYTES", 5)
     leading_bytes = [0x7F, 0x80, 0xC0, 0xC1, 0xC2, 0xDF, 0xE0, 0xE1, 0xED, 0xEF, 0xF0, 0xF1, 0xF4, 0xF5, 0xFF]
     second_bytes = [0x41, 0x80, 0x8F, 0x90, 0x9F, 0xA0, 0xBF, 0xC2]

@@ -198,9 +198,11 @@ class ScanInput(Record, frozen=True, tag="scan"):
     column_names: tuple[str, ...]
     """Source columns, POSITION_COLUMN and ROW_GROUP_ID_COLUMN. Never empty."""
     position_filter: PositionFilter | None = None
-    """Runs before the rows are decoded for a ColumnBypass."""
+    """Runs before the rows of a streamed scan are decoded."""
     null_tested_names: tuple[str, ...] = ()
     """The stage only tests whether these text columns are NULL, so they need no decoding if they have no NULLs."""
+    is_streamed: bool = False
+    """Whether DuckDB receives Arrow batches even if its own reader would fit in memory."""
 
 
 class BucketedInput(Record, frozen=True, tag="bucketed"):

@@ -74,6 +74,7 @@ from partita.physical.opaque_columns import find_opaque_columns
 from partita.physical.retention import describe_retention, find_retained_derivation
 from partita.physical.scan_limits import drop_limits_of_shared_sources, plan_scan_limit
 from partita.physical.steps import StepPlanner, add_write_steps, name_operator
+from partita.physical.streamed_scans import should_stream_text, stream_scan
 
 _BUCKET_COUNTS = (256, 8192)
 _ROW_GROUP_MARGIN = 4
@@ -270,6 +271,10 @@ class StageBuilder:
             elif isinstance(item, ScanInput) and isinstance(operator, Scan):
                 names = find_null_tested_columns(root, operator, {*output_keys, *(a for a, _ in columns)})
                 item = msgspec.structs.replace(item, null_tested_names=names)
+                if item.relation == planner.steps[0].relation and should_stream_text(
+                    root, operator, item, self.context
+                ):
+                    item, select = stream_scan(root, operator, item, select)
             inputs[operator] = item, select
         selects = {operator: select for operator, (_, select) in inputs.items()}
         select = build_select(probed_root, selects.get)

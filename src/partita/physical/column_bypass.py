@@ -1,32 +1,28 @@
 """Lets the columns that a stage only repeats from its first input pass around DuckDB."""
 
-import dataclasses
 from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
-from partita.duckdb_adapter.function_properties import can_fail
 from partita.duckdb_adapter.printer import Select
 from partita.ir.context import PlanContext
-from partita.ir.expressions import Attribute, Expression, find_attributes
+from partita.ir.expressions import Attribute
 from partita.ir.operators import Fetch, Filter, Join, Operator, Project, Scan, find_path, walk_operators
 from partita.ir.quoting import unquote_identifier
 from partita.ir.sharing import calls_python
-from partita.ir.types import BLOB, VARCHAR, ScalarType, contains_type
 from partita.model import thresholds
-from partita.model.ledger import format_probe
 from partita.model.plan import (
-    POSITION_COLUMN,
     ROW_INDEX_COLUMN,
     Column,
     ColumnBypass,
     NarrowQuery,
-    PositionFilter,
+    ScanInput,
     Stage,
 )
 from partita.optimizer.distribution.distribution import derive_distribution
 from partita.optimizer.estimates import bound_row_count, estimate_bytes, estimate_unfiltered_bytes, estimate_width
 from partita.physical.narrow_queries import ROW_INDEX, build_indexed_select
+from partita.physical.streamed_scans import stream_scan
 
 
 def plan_column_bypass(
@@ -56,16 +52,12 @@ def plan_column_bypass(
     ):
         return stage
     if isinstance(leaf, Scan):
-        predicates = [p for step in find_path(root, leaf)[1:2] if isinstance(step, Filter) for p in step.predicates]
-        narrow_predicates = tuple(p for p in predicates if not any(map(_is_wide_text, find_attributes(p))))
-        if not _can_stream(leaf) or any(map(can_fail, narrow_predicates)):
+        if not isinstance(item := stage.inputs[0], ScanInput):
             return stage
-        if narrow_predicates:
-            position_filter = _build_position_filter(leaf, narrow_predicates, leaf_select)
-            stage = replace(
-                stage, inputs=(replace(stage.inputs[0], position_filter=position_filter), *stage.inputs[1:])
-            )
-        inputs = {**inputs, leaf: dataclasses.replace(leaf_select, source=f"({format_probe(leaf_select.source, 0)})")}
+        item, streamed_select = stream_scan(root, leaf, item, leaf_select)
+        if not item.is_streamed:
+            return stage
+        stage, inputs = replace(stage, inputs=(item, *stage.inputs[1:])), {**inputs, leaf: streamed_select}
     computed = [column for index, column in enumerate(columns) if index not in origins]
     select = build_indexed_select(probed_root, inputs, ROW_INDEX_COLUMN)
     names = {index: unquote_identifier(leaf_select.values[origin]) for index, origin in origins.items()}
@@ -91,27 +83,6 @@ def _is_small_lookup(operator: Operator, inputs: Mapping[Operator, Select], cont
         and input_bytes + estimate_bytes(operator.right, context) <= thresholds.MAX_LOOKUP_BYTES
         and not any(map(calls_python, walk_operators(operator.right)))
     )
-
-
-def _can_stream(scan: Scan) -> bool:
-    has_variant = any(contains_type(attribute.type, ScalarType.VARIANT) for attribute in scan.outputs)
-    return scan.source.format == "parquet" and not scan.bucket_keys and not has_variant
-
-
-def _is_wide_text(attribute: Attribute) -> bool:
-    return attribute.type in (VARCHAR, BLOB) and attribute.width >= thresholds.WIDE_VALUE_BYTES
-
-
-def _build_position_filter(scan: Scan, predicates: tuple[Expression, ...], scan_select: Select) -> PositionFilter:
-    operands = tuple(attribute for attribute in scan.outputs if attribute in find_attributes(*predicates))
-    rows = Project(scan, operands, {})
-    rows_select = dataclasses.replace(
-        scan_select, values={operand: scan_select.values[operand] for operand in operands}
-    )
-    select = build_indexed_select(Filter(rows, predicates), {rows: rows_select}, POSITION_COLUMN)
-    names = dict.fromkeys([POSITION_COLUMN, *(operand.name for operand in operands)])
-    positions = format_probe(f"({select.format_query([(ROW_INDEX, POSITION_COLUMN)])})", 0)
-    return PositionFilter(tuple(names), f"SELECT * FROM ({positions}) ORDER BY 1 ASC")
 
 
 def _trace_attribute(operator: Operator, attribute: Attribute, leaf: Operator) -> Attribute | None:

@@ -63,8 +63,8 @@ def _describe_input(plan: Plan, item: StageInput) -> str:
     text = f"{source.description} ({source.file_count:,} files, about {format_size(source.estimated_bytes)})"
     if isinstance(item, FetchInput):
         text += f" at the positions in exchange {item.exchange_index}"
-    if isinstance(item, ScanInput) and item.position_filter:
-        text += f" at the positions of ({item.position_filter.sql})"
+    if isinstance(item, ScanInput) and item.is_streamed:
+        text += f" at the positions of ({item.position_filter.sql})" if item.position_filter else ", streamed"
     names = ", ".join(item.column_names) or "none"
     return f"{text}{', bucketed' if isinstance(item, BucketedInput) else ''}, columns {names}"
 

@@ -39,7 +39,6 @@ from partita.model.plan import (
     ROW_GROUP_ID_COLUMN,
     BucketedInput,
     Column,
-    ColumnBypass,
     FetchInput,
     KeyRange,
     ScanInput,
@@ -134,7 +133,8 @@ class SourceRelation:
         if not isinstance(self._input, ScanInput) or not self._row_groups:
             return isinstance(self._input, FetchInput) or self._source.format == "table"
         is_lossless = self._session.get_cursor("stage").get_transport(self.columns).is_lossless
-        return self._has_deleted_rows or (is_lossless and not self._budget.can_hold_vector(self.max_row_bytes))
+        is_too_wide = is_lossless and not self._budget.can_hold_vector(self.max_row_bytes)
+        return self._input.is_streamed or self._has_deleted_rows or is_too_wide
 
     def define_view(self, cursor: Cursor, key_range: KeyRange) -> None:
         """key_range is the task's, or one of divide_scan."""
@@ -157,8 +157,7 @@ class SourceRelation:
         if (
             not isinstance(self._input, ScanInput)
             or stage.is_row_wise
-            or isinstance(stage.strategy, ColumnBypass)  # It reads read_batches, which returns all rows of the task.
-            or self.is_streamed
+            or self.is_streamed  # read_batches returns all rows of the task.
             or size_bytes + _GROUP_BYTES * self.split_row_count <= self._budget.query_input_bytes
             or size_bytes < thresholds.MIN_SCAN_TO_BROADCAST_RATIO * broadcast_bytes
         ):
