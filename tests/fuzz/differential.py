@@ -4,7 +4,7 @@ import random
 import re
 import shutil
 import traceback
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Literal
@@ -33,7 +33,7 @@ from tests.fuzz.comparison import describe_difference, read_rows
 from tests.fuzz.expressions import UNGUARDED
 from tests.fuzz.generators import create_query_source
 from tests.fuzz.queries import SETTINGS
-from tests.fuzz.scaling import emulate_mount, scale_estimates, shrink_buffers
+from tests.fuzz.scaling import emulate_mount, force_fallback, scale_estimates, shrink_buffers
 from tests.support.in_process_cluster import FAULT_KINDS, InProcessCluster, draw_scaled_config
 from tests.support.inline import run_script
 
@@ -42,7 +42,7 @@ SCRIPT_NAME = "job.sql"
 _JOB_TIMEOUT_SECONDS = 120
 _MAX_ATTEMPT_COUNT = 200
 _MAX_FAULT_COUNT = 4
-_OBSERVED_FEATURES = {*FAULT_KINDS, "MergeTask", "CompactionTask", "CommitSplit"}
+_OBSERVED_FEATURES = {*FAULT_KINDS, "MergeTask", "CompactionTask", "CommitSplit", "CommitFallback"}
 _EMPTY_RESULT_ACCEPTANCE = 0.15
 _DATA_ERROR = re.compile("Conversion Error|Out of Range Error")
 
@@ -156,8 +156,9 @@ class DifferentialCheck:
         cluster = InProcessCluster(self._own_storage_directory, seed, config, _MAX_FAULT_COUNT)
         if seed % 2:
             self._retain_other_listing(cluster, JobRequest(script, settings))
-        job = cluster.submit_request(JobRequest(script, settings))
-        status = cluster.run_job(job)
+        with force_fallback() if seed % 7 < 2 else nullcontext():
+            job = cluster.submit_request(JobRequest(script, settings))
+            status = cluster.run_job(job)
         summaries = [stage.buckets for stage in status.stages if stage.buckets]
         skew_actions = {f"skew: {item.action}" for summary in summaries for item in summary.skew_actions}
         features = _find_features(job.store.read_plan()) | ({"retained run"} if status.reused_file_count else set())

@@ -11,9 +11,12 @@ from types import ModuleType
 from typing import Any
 from unittest import mock
 
+from msgspec import structs
+
 from partita.model import memory, thresholds
 from partita.model.memory import MemoryBudget
 from partita.optimizer.distribution import ranges
+from partita.planner import fallback
 from partita.sources.estimates import SourceEstimate, estimate_source
 
 _PACKAGE_NAMES = ("partita.execution", "partita.optimizer", "partita.physical")
@@ -55,6 +58,25 @@ def shrink_buffers(divisor: int) -> Iterator[None]:
             if name.isupper() and divisor > 1:
                 minimum = 64 if name.endswith("_BYTES") else 3
                 stack.enter_context(mock.patch.object(thresholds, name, min(value, value // divisor + minimum)))
+        yield
+
+
+@contextmanager
+def force_fallback() -> Iterator[None]:
+    """Gives every job with an exchange its fallback plan, and switches once that exchange holds a row."""
+
+    def find_size_limits(builder):
+        return {index: (shuffle, 0) for shuffle, index in builder.exchange_indexes.items()}
+
+    def attach_fallback(plan, limits, other, other_builder):
+        plan = fallback.attach_fallback(plan, limits, other, replace(other_builder, exchange_indexes={}))
+        return structs.replace(plan, fallback=plan.fallback and structs.replace(plan.fallback, cost_bytes=0))
+
+    with (
+        mock.patch("partita.planner.planner.find_size_limits", find_size_limits),
+        mock.patch("partita.planner.planner.attach_fallback", attach_fallback),
+        mock.patch("partita.scheduler.fallback._EXCHANGED_BYTES_PER_SECOND", 0),
+    ):
         yield
 
 

@@ -10,6 +10,7 @@ from partita.driver import effects
 from partita.model.assignment import Assignment, Attempt, AttemptFailure
 from partita.model.errors import BadFileError, IntermediateFileError, JobNotFoundError, StorageUnavailableError
 from partita.model.job import EpochRecord, TaskManifest, TaskRecord
+from partita.model.plan import FALLBACK_PREFIX
 from partita.scheduler import commands, events
 from partita.scheduler.graph.task_builder import list_intermediate_files
 from partita.scheduler.scheduler import Scheduler
@@ -272,7 +273,8 @@ class Worker:
             return AttemptFailure("memory", "injected")
         if random.random() < rates.sql_error:
             return AttemptFailure("permanent", "injected")
-        executor = TaskExecutor(workload, store, attempt.attempt_id, random)
+        plan_workload = workload.fallback if attempt.task_id.startswith(FALLBACK_PREFIX) else workload
+        executor = TaskExecutor(plan_workload, store, attempt.attempt_id, random)
         result = executor.execute_task(assignment.task)
         manifest = TaskManifest(attempt.task_id, attempt.generation, attempt.attempt_id, assignment.lineage, result)
         commit = store.commit_task(manifest)

@@ -1,5 +1,6 @@
 """Physical plans whose stages are Python functions over rows, so that the simulator can check exact answers."""
 
+import dataclasses
 import random
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -14,6 +15,7 @@ from partita.model.plan import (
     Exchange,
     ExchangeInput,
     ExchangeOutput,
+    Fallback,
     FetchInput,
     InputFile,
     LimitedScan,
@@ -84,6 +86,7 @@ class Workload:
     """If false, a recomputed file has another checksum."""
     damaged_files: dict[str, type]
     """By path: the kind of task or input that cannot read the file."""
+    fallback: "Workload | None" = None
 
 
 SHAPES = ("payload", "broadcast", "late_materialization", "divisible_join", "random_routing", "union", "limit")
@@ -99,7 +102,8 @@ def generate_workload(
         generate_source(generator, "blocklist", 1, 2 * key_count, 0.0),
     ]
     builder = _PlanBuilder(generator.choice([1, 4, 16]), is_retained=bool(shared_sources))
-    is_damaged = shape is None and generator.random() < 0.3
+    is_shape_drawn = shape is None
+    is_damaged = is_shape_drawn and generator.random() < 0.3
     shape = shape or generator.choice(SHAPES)
     readers = [SnapshotTask, ScanInput, *[FetchInput] * 4 * (shape in ("late_materialization", "divisible_join"))]
     if shared_sources:  # No task scans a file that another job has retained.
@@ -157,7 +161,7 @@ def generate_workload(
         state_policy="reuse" if shared_sources else "off",
     )
     planned_job = PlannedJob(plan, tuple(tuple(map(InputFile, data)) for data in sources))
-    return Workload(
+    workload = Workload(
         shape,
         planned_job,
         sources,
@@ -167,6 +171,26 @@ def generate_workload(
         has_stable_row_order=generator.random() < 0.5,
         damaged_files=damaged_files,
     )
+    has_fallback = shape in ("payload", "broadcast") and len(pages) % 2
+    return _add_fallback(workload, len(pages), bool(shared_sources)) if has_fallback and is_shape_drawn else workload
+
+
+def _add_fallback(workload: Workload, page_count: int, is_retained: bool) -> Workload:
+    """Once half of the pages are exchanged, the job switches to late materialization, with other stage indexes."""
+    builder = _PlanBuilder(4, is_retained)
+    blocked, pages = (builder.add_stage([ScanInput("rows", i, ("key",))], copy_rows, route_by_key) for i in (1, 0))
+    inputs = [ExchangeInput("rows", pages), ExchangeInput("blocklist", blocked)]
+    positions = builder.add_stage(inputs, deduplicate_rows, route_by_position)
+    builder.add_stage([FetchInput("rows", 0, ("key",), positions)], copy_rows)
+    fallback = Fallback(tuple(builder.exchanges), tuple(builder.stages), {0: page_count // 2 * ROW_BYTES}, 0)
+    job = replace(workload.planned_job, plan=replace(workload.planned_job.plan, fallback=fallback))
+    other = dataclasses.replace(
+        workload,
+        planned_job=replace(job, plan=job.plan.apply_fallback()),
+        stage_functions=builder.stage_functions,
+        routing_functions=builder.routing_functions,
+    )
+    return dataclasses.replace(workload, planned_job=job, fallback=other)
 
 
 class _PlanBuilder:

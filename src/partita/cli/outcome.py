@@ -60,6 +60,8 @@ def report_outcome(status: JobStatus, arguments: argparse.Namespace) -> ExitCode
             print_message(f"warning: the output has no rows of the bad input file {path}: {defect}")
         if status.function_error_count:
             print_message(f"warning: {status.function_error_count:,} function calls failed and returned NULL")
+        if status.fallback_reason:
+            print_message(f"note: the job switched to its fallback plan, because {status.fallback_reason}")
         if status.sample is not None:
             print_message(_describe_sample(status.sample))
     if status.error is not None:

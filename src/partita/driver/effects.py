@@ -19,7 +19,7 @@ from partita.model.job import Failure, JobHistory, TaskManifest
 from partita.model.plan import InputFile
 from partita.model.status import JobStatus
 from partita.scheduler import commands, events
-from partita.scheduler.graph.layout import decode_layout, encode_decision
+from partita.scheduler.graph.layout import FALLBACK_RECORD_NAME, decode_layout, encode_decision
 from partita.sources.defects import is_defect_current
 from partita.storage.cleanup import clean_up_job, remove_intermediate_files
 from partita.storage.commit_directory import create_staging_directory
@@ -64,6 +64,9 @@ def _run_command(store: JobStore, command: commands.StorageCommand) -> events.St
             winner = store.commit_adaptive_record(command.name, content)
             layout = command.layout if winner == content else decode_layout(winner)
             return events.LayoutCommitted(command, command.set_name, layout)
+        case commands.CommitFallback():
+            store.commit_adaptive_record(FALLBACK_RECORD_NAME, command.reason.encode())
+            return events.FallbackCommitted(command)
         case commands.SelectRuns(scan=scan, request=request):
             return events.RunsSelected(command, scan.stage_index, commit_selection(store, request, scan.list_files()))
         case commands.PublishRun():

@@ -35,6 +35,8 @@ class PlanContext:
     costly_keys: set[Attribute] = field(default_factory=set)
     """Carrying these values through one more exchange costs less than computing them again."""
     min_guessed_selectivity: float = 0.0
+    ignores_filters: bool = False
+    """Estimates assume that no filter or join removes a row."""
     reserved_ids: set[int] = field(default_factory=set)
     """Ids with which an attribute's SQL name could equal the name of a source or output column."""
     _last_id: int = 0
@@ -44,6 +46,11 @@ class PlanContext:
         while self._last_id in self.reserved_ids:
             self._last_id += 1
         return self._last_id
+
+    def copy_without_filters(self) -> "PlanContext":
+        """Returns a context for a second plan of the same operators, with ignores_filters."""
+        copies = {name: value.copy() for name, value in vars(self).items() if isinstance(value, dict | list | set)}
+        return PlanContext(**vars(self) | copies | {"row_count_cache": {}, "ignores_filters": True})
 
     def copy_attribute(self, attribute: Attribute) -> Attribute:
         """Returns an attribute with a new id and the same name, type and estimates."""

@@ -9,6 +9,8 @@ import posixpath
 from collections.abc import Iterable, Sequence
 from typing import Literal, cast
 
+from msgspec.structs import replace
+
 from partita.model.functions import PythonFunction
 from partita.model.ledger import Step
 from partita.model.record import Record
@@ -17,6 +19,8 @@ from partita.model.table import TableFile, TableOutput
 
 Compression = Literal["none", "fast", "zstd"]
 ROUTING_KEY_COUNT = 1 << 32
+FALLBACK_PREFIX = "fallback-"
+"""Of the names of a fallback plan's task sets, so that the two plans share no task record or layout."""
 HOT_KEY_RELATION = "__partita_hot_rows"
 POSITION_COLUMN = "__partita_position"
 """UBIGINT: (row group index in the source << 32) | row index in the row group. Unique within one scan."""
@@ -455,6 +459,17 @@ class Credentials(Record, frozen=True):
     group_ids: tuple[int, ...]
 
 
+class Fallback(Record, frozen=True):
+    """Other stages for the same sources, constants and sink, planned as if no filter removed a row."""
+
+    exchanges: tuple[Exchange, ...]
+    stages: tuple[Stage, ...]
+    size_limits: dict[int, int]
+    """For the exchanges of the first plan that it avoids, by index: the decoded bytes that refute their estimate."""
+    cost_bytes: int
+    """Its additional reads cost as much as exchanging this many bytes."""
+
+
 class Plan(Record, frozen=True):
     """Stages are in topological order. Sources, exchanges and stages are referred to by index."""
 
@@ -473,6 +488,14 @@ class Plan(Record, frozen=True):
     submitter: Credentials | None = None
     """If set, the snapshot tasks check that this user may read each input file."""
     state_policy: StatePolicy = "off"
+    fallback: Fallback | None = None
+
+    def apply_fallback(self) -> "Plan":
+        assert self.fallback is not None
+        return replace(self, exchanges=self.fallback.exchanges, stages=self.fallback.stages, fallback=None)
+
+    def select_for_task(self, task_id: str) -> "Plan":
+        return self.apply_fallback() if task_id.startswith(FALLBACK_PREFIX) else self
 
     @property
     def uses_state(self) -> bool:

@@ -169,6 +169,7 @@ class JobStatus(Record, frozen=True):
     """By the name of the directory under output_path."""
     table: TableChange | None = None
     """Set once a version of a Delta table is committed."""
+    fallback_reason: str | None = None
 
 
 class AttemptStatus(Record, frozen=True, array_like=True):

@@ -16,6 +16,8 @@ NARROW_VALUE_BYTES = 16
 """Up to this width, a value is not worth a change of the plan."""
 MIN_SAMPLED_INPUT_BYTES = 128 << 20
 """If the scans decode less, a bad plan costs less than a sample."""
+MIN_FALLBACK_BYTES = 256 << 20
+"""A smaller exchange is no reason to change plans, however wrong its estimate."""
 UNION_BATCH_FILE_COUNT = 128
 """The files that one binding of a union_by_name reader adds to those that determine the schema."""
 SINGLE_SORT_BYTES = 32 << 20

@@ -18,7 +18,7 @@ from partita.optimizer.distribution.exchanges import insert_exchanges, insert_sh
 from partita.optimizer.estimates import estimate_bytes, estimate_row_count, estimate_width, get_selectivity
 from partita.optimizer.pruning import prune_plan
 
-_SHUFFLE_COST_PER_BYTE = 6
+SHUFFLE_COST_PER_BYTE = 6
 _SHUFFLE_COST_PER_ROW = 100
 _FETCH_COST_PER_ROW = 100
 _FUNCTION_COST_PER_BYTE = 1
@@ -95,7 +95,7 @@ def _estimate_operator_cost(operator: Operator, context: PlanContext) -> float:
         case Shuffle() if operator in context.shared.values():
             return 0  # Each reader pays for its own attributes, so it gains from a fetch whatever the others do.
         case Shuffle() | SharedScan():
-            return row_count * (estimate_width(operator.attributes) * _SHUFFLE_COST_PER_BYTE + _SHUFFLE_COST_PER_ROW)
+            return row_count * (estimate_width(operator.attributes) * SHUFFLE_COST_PER_BYTE + _SHUFFLE_COST_PER_ROW)
         case Join():
             return _estimate_bucket_rereads(operator, context)
         case Filter():

@@ -113,6 +113,11 @@ def _compute_row_count(operator: Operator, context: PlanContext) -> float:
             return estimate_group_count(operator.outputs, 1e12)
         case UnionAll():
             return sum(estimate_row_count(branch, context) for branch in operator.branches)
+        case Filter() if context.ignores_filters:
+            return estimate_row_count(operator.child, context)
+        case Join() if context.ignores_filters:
+            sides = operator.children[: 1 if operator.is_existence_test else 2]
+            return max(_estimate_join(operator, context), *(estimate_row_count(side, context) for side in sides))
         case Join():
             return _estimate_join(operator, context)
         case Difference():

@@ -93,7 +93,7 @@ class StageBuilder:
     exchanges: list[Exchange] = field(default_factory=list)
     source_indexes: list[int] = field(default_factory=list)
     """The sources that some stage reads. The plan refers to a source by its index in this list."""
-    _exchange_indexes: dict[Shuffle, int] = field(default_factory=dict)
+    exchange_indexes: dict[Shuffle, int] = field(default_factory=dict)
     _tee_shuffles: list[Operator] = field(default_factory=list)
     """The ends of the shared subplans that have a Tee."""
     _fused_exchanges: dict[Shuffle, FusedExchanges] = field(default_factory=dict)
@@ -182,7 +182,7 @@ class StageBuilder:
         stages = [self._build_stage(rows, list(names.items()), (), keys) for rows in self._split_unions(fused.rows)]
         targets = []
         for shuffle, columns, key, condition in fused.targets:
-            output = ExchangeOutput(self._exchange_indexes.setdefault(shuffle, len(self.exchanges)))
+            output = ExchangeOutput(self.exchange_indexes.setdefault(shuffle, len(self.exchanges)))
             self.exchanges.append(self._describe_exchange(shuffle, shuffle.attributes))
             condition_name = condition.sql if condition else None
             targets.append(FanOutTarget(output, tuple(a.sql for a in columns), condition_name, key.sql))
@@ -190,10 +190,10 @@ class StageBuilder:
         self.stages += _set_output(stages, FanOut(output_columns, tuple(targets)))
 
     def _add_exchange(self, shuffle: Shuffle) -> int:
-        if shuffle in self._fused_exchanges and shuffle not in self._exchange_indexes:
+        if shuffle in self._fused_exchanges and shuffle not in self.exchange_indexes:
             self._add_fused_exchanges(self._fused_exchanges[shuffle])
-        if shuffle in self._exchange_indexes:
-            return self._exchange_indexes[shuffle]
+        if shuffle in self.exchange_indexes:
+            return self.exchange_indexes[shuffle]
         derivation = find_retained_derivation(shuffle, self.context) if self.can_retain else None
         child = derivation.rows if derivation else shuffle.child
         if not child.attributes:
@@ -204,7 +204,7 @@ class StageBuilder:
         else:
             stages = [self._build_stage(branch, columns, (), shuffle.keys) for branch in self._split_unions(child)]
             stages = _set_output(stages, ExchangeOutput(len(self.exchanges)))
-        index = self._exchange_indexes[shuffle] = len(self.exchanges)
+        index = self.exchange_indexes[shuffle] = len(self.exchanges)
         self.exchanges.append(self._describe_exchange(shuffle, child.attributes))
         retention = describe_retention(derivation, self.engine_version) if derivation else None
         self.stages += [msgspec.structs.replace(stage, retention=retention) for stage in stages]

@@ -36,6 +36,8 @@ def format_plan(plan: Plan) -> str:
     if plan.exchanges:
         lines += [f"The job exchanges about {format_size(sum(item.estimated_bytes for item in plan.exchanges))}"]
     lines += [f"Note: {note}" for note in plan.notes]
+    for index, size in plan.fallback.size_limits.items() if plan.fallback else ():
+        lines += [f"Note: If exchange {index} exceeds {format_size(size)}, the job may switch to a fallback plan"]
     return _PROBE.sub("", "\n".join(lines).rstrip())
 
 

@@ -2,8 +2,8 @@
 
 import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
-from dataclasses import replace
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, replace
 
 import duckdb
 
@@ -25,6 +25,7 @@ from partita.ir.context import PlanContext
 from partita.ir.members import build_member_root, list_member_branches
 from partita.ir.operators import Operator, Output
 from partita.ir.sharing import list_shared_ids
+from partita.model.errors import UnsupportedQueryError
 from partita.model.functions import SINGLE_ROW_SUFFIX
 from partita.model.plan import Plan, PlannedJob
 from partita.model.settings import JobSettings
@@ -75,6 +76,7 @@ from partita.physical.builder import StageBuilder
 from partita.physical.compression import compress_exchanges
 from partita.physical.function_positions import pass_positions_to_functions
 from partita.physical.retention import choose_state_policy
+from partita.planner.fallback import attach_fallback, find_size_limits
 from partita.planner.sinks import (
     check_output_settings,
     describe_sink,
@@ -120,7 +122,6 @@ RULES: tuple[Rule, ...] = (
     unpack_structs,
     remove_aliases,
     isolate_python_calls,
-    measure_plan,
 )
 """Choices that depend on sizes. The plan is pruned before each one, as before each of OUTPUT_RULES."""
 OUTPUT_RULES: tuple[Rule, ...] = (
@@ -173,19 +174,28 @@ def _plan_job(script: Script, settings: JobSettings, resolve: SourceResolver, st
         table = TablePlanner(script, context) if settings.table else None
         if table and isinstance(root, Output):
             root = replace(root, orders=())  # A table has no row order.
-        root = _apply_pruned_rules(RULES, root, context)
+        unmeasured_root = _apply_pruned_rules(RULES, root, context)
+        fallback_context = context.copy_without_filters()
+        root = _apply_pruned_rules([measure_plan], unmeasured_root, context)
         assert isinstance(root, Output)
+        assembler = _Assembler(script, bound, list(members.values()), state_policy)
         if table and (table_root := table.plan_rows(root)):
             root = _apply_rules(TABLE_RULES, table_root, context)
         else:
-            root = insert_all_exchanges(_apply_pruned_rules(OUTPUT_RULES, root, context), context)
-            root = _apply_rules(PHYSICAL_RULES, root, context)
-        root = _group_partitions(root, script, context)
-        assert isinstance(root, Output)
-        check_operators(root, context.shared)
-        job = _assemble_job(root, list(members.values()) or [root], script, bound, context, state_policy)
-        check_stages(job.plan, context.engine)
+            root = _place_exchanges(root, context)
+        plan, builder = assembler.build_plan(root, context)
+        if not table and (limits := find_size_limits(builder)):
+            with suppress(UnsupportedQueryError):
+                root = _place_exchanges(unmeasured_root, fallback_context)
+                other = assembler.build_plan(root, fallback_context, builder.source_indexes)
+                plan = attach_fallback(plan, limits, *other)
+        job = PlannedJob(plan, tuple(context.listings[index] for index in builder.source_indexes))
         return table.complete_job(job) if table else job
+
+
+def _place_exchanges(root: Operator, context: PlanContext) -> Operator:
+    root = insert_all_exchanges(_apply_pruned_rules(OUTPUT_RULES, root, context), context)
+    return _apply_rules(PHYSICAL_RULES, root, context)
 
 
 @contextmanager
@@ -256,26 +266,34 @@ def _group_partitions(root: Operator, script: Script, context: PlanContext) -> O
     return group_output_partitions(root, partition_by, context)
 
 
-def _assemble_job(
-    root: Output,
-    outputs: Sequence[Output],
-    script: Script,
-    bound: BoundScript,
-    context: PlanContext,
-    state_policy: StatePolicy,
-) -> PlannedJob:
-    builder = StageBuilder(context, duckdb.__version__, can_retain=state_policy in ("reuse", "rebuild"))
-    builder.add_output(root)
-    plan = Plan(
-        setup_statements=bound.setting_statements,
-        sources=tuple(context.sources[index] for index in builder.source_indexes),
-        exchanges=compress_exchanges(builder.exchanges, context.settings, script.output_path),
-        stages=tuple(builder.stages),
-        sink=describe_sink(script, outputs, builder),
-        engine_version=duckdb.__version__,
-        pins_clock=bound.pins_clock,
-        functions=script.functions,
-        notes=tuple(context.notes),
-        state_policy=state_policy,
-    )
-    return PlannedJob(plan, tuple(context.listings[index] for index in builder.source_indexes))
+@dataclass(frozen=True)
+class _Assembler:
+    script: Script
+    bound: BoundScript
+    members: Sequence[Output]
+    state_policy: StatePolicy
+
+    def build_plan(
+        self, root: Operator, context: PlanContext, source_indexes: Sequence[int] = ()
+    ) -> tuple[Plan, StageBuilder]:
+        """The plan's sources start with source_indexes."""
+        root = _group_partitions(root, self.script, context)
+        assert isinstance(root, Output)
+        check_operators(root, context.shared)
+        can_retain = self.state_policy in ("reuse", "rebuild")
+        builder = StageBuilder(context, duckdb.__version__, can_retain, source_indexes=list(source_indexes))
+        builder.add_output(root)
+        plan = Plan(
+            setup_statements=self.bound.setting_statements,
+            sources=tuple(context.sources[index] for index in builder.source_indexes),
+            exchanges=compress_exchanges(builder.exchanges, context.settings, self.script.output_path),
+            stages=tuple(builder.stages),
+            sink=describe_sink(self.script, self.members or [root], builder),
+            engine_version=duckdb.__version__,
+            pins_clock=self.bound.pins_clock,
+            functions=self.script.functions,
+            notes=tuple(context.notes),
+            state_policy=self.state_policy,
+        )
+        check_stages(plan, context.engine)
+        return plan, builder

@@ -93,6 +93,10 @@ class CommitLayout(StorageCommand, frozen=True):
     layout: StageLayout
 
 
+class CommitFallback(StorageCommand, frozen=True):
+    reason: str
+
+
 class SelectRuns(StorageCommand, frozen=True):
     """Choose the runs that a retained stage reuses, and commit that choice."""
 

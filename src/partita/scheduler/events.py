@@ -124,6 +124,10 @@ class RunsSelected(StorageEvent, frozen=True):
     """The winner, which may be another driver's."""
 
 
+class FallbackCommitted(StorageEvent, frozen=True):
+    pass
+
+
 class StagingCreated(StorageEvent, frozen=True):
     directory: StagingDirectory
 

@@ -63,7 +63,7 @@ class Job:
                 run.planner.handle_layout(event)
             case events.RunsSelected(), JobRun() as run if not event.selection.generation:
                 run.graph.apply_selection(run.graph.retained_stages[event.stage_index], event.selection)
-            case events.RunsSelected(), JobRun(phase="reselecting"):
+            case events.RunsSelected() | events.FallbackCommitted(), JobRun(phase="reloading"):
                 self._reload_job()
             case events.StagingCreated(), JobRun() as run:
                 run.staging.directory = event.directory
@@ -188,7 +188,7 @@ class Job:
         self._requests.compute(build_graph, partial(self._start_run, event.spec))
 
     def _reload_job(self) -> None:
-        """Recovery keeps the saved tasks whose lineage is unchanged under the new selection."""
+        """Recovery keeps the saved tasks whose lineage is unchanged under the new selection or plan."""
         self._is_history_outdated |= self._requests.is_pending(commands.ReadHistory)
         self._requests.abandon_all()
         self._drop_run()

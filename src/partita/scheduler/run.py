@@ -9,11 +9,12 @@ from msgspec.structs import replace
 from partita.model.assignment import AttemptFailure, BlockedAttempt, BlockedRead
 from partita.model.job import MAX_PRIORITY, JobSpec, TaskManifest, TaskRecord
 from partita.model.status import JobError
-from partita.scheduler.commands import DeleteFiles, SaveCatalog, StopAttempt, WriteCheckpoint
+from partita.scheduler.commands import CommitFallback, DeleteFiles, SaveCatalog, StopAttempt, WriteCheckpoint
 from partita.scheduler.context import SchedulerContext
 from partita.scheduler.dispatch.speculation import Straggler, is_on_slow_worker
 from partita.scheduler.early_staging import EarlyStaging
 from partita.scheduler.events import FilesChecked
+from partita.scheduler.fallback import find_fallback_reason
 from partita.scheduler.graph.graph import JobGraph
 from partita.scheduler.graph.results import list_file_sizes
 from partita.scheduler.graph.task_builder import find_readers
@@ -40,8 +41,8 @@ class JobRun:
         self.graph = graph
         self.planner = TaskPlanner(spec, graph, requests, context, self._handle_new_tasks)
         self.retention = RetentionManager(spec, graph, requests, context)
-        self.phase: Literal["running", "reselecting", "committing", "failing"] = "running"
-        """After "reselecting", the job is loaded again with other retained runs."""
+        self.phase: Literal["running", "reloading", "committing", "failing"] = "running"
+        """After "reloading", the job is loaded again with other retained runs, or with its fallback plan."""
         self.error: JobError | None = None
         self.started_at = context.now
         self.progressed_at = context.now
@@ -278,8 +279,8 @@ class JobRun:
         if (message := self._bad_files.advance()) is not None:
             self.fail(JobError(message))
             return
-        if self.retention.replace_selections():
-            self.phase = "reselecting"
+        if self.retention.replace_selections() or self._request_fallback():
+            self.phase = "reloading"
             self.stop_attempts(self.running_tasks.values())
             return
         self.retention.advance()
@@ -293,6 +294,11 @@ class JobRun:
         if graph.needs_refresh:
             graph.refresh()
         self.planner.plan_resolved_sets()
+
+    def _request_fallback(self) -> bool:
+        if reason := find_fallback_reason(self.graph, self.planner.slot_count):
+            self.requests.issue(CommitFallback(self.spec.job_id, reason), self._context.now)
+        return reason is not None
 
     def _save_catalog(self, task_set: TaskSet) -> None:
         manifests = sorted(task_set.manifests.items(), key=lambda item: item[0].spec.key_range.start)

@@ -21,6 +21,7 @@ from partita.model.assignment import AttemptFailure, FailureKind
 from partita.model.job import Expiration, Failure, TaskManifest, TaskRecord
 from partita.model.plan import Plan
 from partita.model.task import QueryTask, TaskResult
+from partita.scheduler.graph.layout import parse_set_name
 from partita.sources.defects import append_change_time
 from partita.storage.cleanup import remove_intermediate_files
 from partita.storage.committer import link_output_files
@@ -73,6 +74,7 @@ class AttemptRunner:
     def _execute_and_commit(self, store: JobStore, request: RunAttempt) -> TaskRecord:
         assignment, attempt = request.assignment, request.assignment.attempt
         plan = _load_plan(request.storage_directory, attempt.job_id, attempt.submission_id)
+        plan = plan.select_for_task(attempt.task_id)
         _logger.debug("executing attempt", extra=msgspec.structs.asdict(attempt))
         started_at = time.time()
         job_directory = Path(request.storage_directory, store.job_directory)
@@ -98,7 +100,7 @@ class AttemptRunner:
                         raise errors.PermanentTaskError(f"{error}{origin}") from error
             raise
         if isinstance(assignment.task, QueryTask):
-            append_hot_key_values(store, f"stage{assignment.task.stage_index}", context.hot_key_values)
+            append_hot_key_values(store, parse_set_name(attempt.task_id), context.hot_key_values)
         manifest = TaskManifest(
             attempt.task_id,
             attempt.generation,

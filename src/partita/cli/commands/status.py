@@ -71,6 +71,7 @@ def _format_job(status: JobStatus, spec: JobSpec) -> str:
         "state": status.state,
         "reason": status.stall_reason,
         "error": status.error and status.error.message,
+        "fallback": status.fallback_reason,
         "output": status.output_path,
         "submitted": f"{format_time(spec.submitted_at)} by {spec.user}",
         "started": status.started_at and format_time(status.started_at),

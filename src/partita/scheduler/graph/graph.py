@@ -15,9 +15,9 @@ import msgspec
 
 from partita.model.errors import IntegrityError
 from partita.model.job import Resumption, TaskManifest, TaskRecord, TaskSplit
-from partita.model.plan import ROUTING_KEY_COUNT, FetchInput, InputFile, Plan, TableSink
+from partita.model.plan import FALLBACK_PREFIX, ROUTING_KEY_COUNT, FetchInput, InputFile, Plan, TableSink
 from partita.scheduler.graph import topology, transitions
-from partita.scheduler.graph.layout import decode_children, decode_layout, parse_set_name
+from partita.scheduler.graph.layout import FALLBACK_RECORD_NAME, decode_children, decode_layout, parse_set_name
 from partita.scheduler.graph.results import (
     CommittedTask,
     ResolvedSet,
@@ -61,13 +61,15 @@ class JobGraph:
         requests: StorageRequests,
     ) -> None:
         """Takes time in proportion to saved_work, and does not use requests yet, so it may run as a computation."""
+        self.fallback_reason = saved_work.adaptive_records.get(FALLBACK_RECORD_NAME, b"").decode() or None
+        plan, prefix = (plan.apply_fallback(), FALLBACK_PREFIX) if self.fallback_reason else (plan, "")
         self.plan = plan
         self.listings = [[_replace_version(file, options) for file in listing] for listing in listings]
         self.max_bad_files = options.max_bad_files
         # Under a lower limit than that of an earlier run, tasks check all files again.
         self.skipped_files = skipped_files if len(skipped_files) <= options.max_bad_files else {}
         """The defect of each, by path. They are durable once the snapshot tasks have committed them."""
-        self.snapshot_sets, self.stage_sets, self.compaction_set = topology.create_task_sets(plan)
+        self.snapshot_sets, self.stage_sets, self.compaction_set = topology.create_task_sets(plan, prefix)
         self.task_sets = [*self.snapshot_sets, *self.stage_sets, self.compaction_set]
         """In topological order."""
         self.retained_stages = topology.find_retained_stages(plan, self.stage_sets)

@@ -9,6 +9,8 @@ from partita.model.plan import KeyRange
 from partita.model.record import Record
 from partita.model.status import BucketSummary
 
+FALLBACK_RECORD_NAME = "fallback"
+"""Of the decision to run the plan's fallback. Its content is the reason."""
 _KEY_RANGE_PATTERN = re.compile(r"-[0-9a-f]{8}-")
 RunMerge = Literal["none", "before_consumers", "twice_before_consumers", "beside_consumers"]
 """When further tasks merge the files of a retained stage and its compacted runs into one run.

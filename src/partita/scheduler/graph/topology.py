@@ -52,17 +52,17 @@ class RetainedStage:
         return RetainedScan(plan, self.scan_set.plan_index, self.snapshot_set.get_result().source_index)
 
 
-def create_task_sets(plan: Plan) -> tuple[list[TaskSet], list[TaskSet], TaskSet]:
+def create_task_sets(plan: Plan, prefix: str = "") -> tuple[list[TaskSet], list[TaskSet], TaskSet]:
     """Return the snapshot sets, the stages and the compaction set, all without tasks."""
     snapshot_sets = [
         TaskSet(f"snapshot{index}", "snapshot", index, f"Read the footers of {source.description}", (0, index))
         for index, source in enumerate(plan.sources)
     ]
-    compaction_set = TaskSet("compaction", "compaction", 0, "Concatenate small output files", (2,))
+    compaction_set = TaskSet(f"{prefix}compaction", "compaction", 0, "Concatenate small output files", (2,))
     producer_sets: list[list[TaskSet]] = [[] for _ in plan.exchanges]
     stage_sets = []
     for index, stage in enumerate(plan.stages):
-        task_set = TaskSet(f"stage{index}", "query", index, stage.description, (1, index, 1))
+        task_set = TaskSet(f"{prefix}stage{index}", "query", index, stage.description, (1, index, 1))
         for item in stage.inputs:
             snapshot_set = None if isinstance(item, ExchangeInput) else snapshot_sets[item.source_index]
             file_sets = producer_sets[item.exchange_index] if isinstance(item, ExchangeInput | FetchInput) else []

@@ -65,6 +65,7 @@ def build_job_status(run: JobRun, state: JobState, now: float) -> JobStatus:
         stages=stages,
         ledger=tuple(entry for task_set in graph.task_sets if task_set.result for entry in task_set.result.ledger),
         skipped_files=dict(graph.skipped_files),
+        fallback_reason=graph.fallback_reason,
         sample=project_sample(graph, run.planner.slot_count),
     )
 

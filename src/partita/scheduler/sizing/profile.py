@@ -97,6 +97,10 @@ class BucketHistogram:
         self._sizes = np.zeros(bucket_count, np.uint64)
         self._hot_keys: dict[int, int] = {}
 
+    @property
+    def total_bytes(self) -> int:
+        return int(self._sizes.sum())
+
     def add(self, histogram: KeyHistogram) -> None:
         self._sizes += decode_bucket_sizes(histogram, len(self._sizes))
         _add_hot_keys(self._hot_keys, histogram.hot_keys.items())

@@ -102,6 +102,7 @@ function createNotices(status) {
   return [
     error && createNotice("failed", "Error", error.message, log),
     stallReason && createNotice("stalled", "Stalled", stallReason),
+    status.fallback_reason && createNotice("waiting", "Switched to the fallback plan", status.fallback_reason),
     isWaiting && createNotice("waiting", "Waiting for a slot", "The job has tasks that are ready, but no slot is free for them."),
     listWarnings(status).map(([title, text]) => createNotice("warning", title, text)),
   ];
