@@ -19,7 +19,7 @@ from partita.duckdb_adapter.script import Script
 from partita.duckdb_adapter.workarounds.clear_null_elements import clear_null_elements
 from partita.duckdb_adapter.workarounds.index_list_slices import index_list_slices
 from partita.duckdb_adapter.workarounds.propagate_nulls import propagate_nulls
-from partita.duckdb_adapter.workarounds.simplify_trims import simplify_trims
+from partita.duckdb_adapter.workarounds.simplify_text_calls import simplify_text_calls
 from partita.duckdb_adapter.workarounds.wrap_last_values import wrap_last_values
 from partita.ir.context import PlanContext
 from partita.ir.members import build_member_root, list_member_branches
@@ -107,7 +107,7 @@ NORMALIZING_RULES: tuple[Rule, ...] = (
     reuse_definitions,
     break_ties,
     wrap_last_values,
-    simplify_trims,
+    simplify_text_calls,
     index_list_slices,
     clear_null_elements,
     propagate_nulls,
