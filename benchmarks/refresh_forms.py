@@ -15,6 +15,7 @@ from benchmarks.refresh_support import DELTA, NightlyJob, start_cluster, sum_mov
 from examples.compare import fingerprint_output
 from partita.duckdb_adapter.script import parse_script
 from partita.model.settings import JobSettings
+from partita.planner.explain import estimate_stored_bytes
 from partita.planner.planner import plan_job
 
 NEW_PAGE_SHARE, NEW_BLOCKLIST_SHARE = 0.02, 0.01
@@ -42,7 +43,7 @@ def measure_script(job: NightlyJob, new_paths: list[Path], args: argparse.Namesp
     duckdb_runs = [run_duckdb(job.script, job.directory, settings, args) for settings in args.duckdb_settings]
     local_run = run_partita(job.script, job.directory, args)
     plan = plan_job(parse_script(job.script, {"data": str(job.directory), "output": str(output)}), JobSettings()).plan
-    estimated_bytes = sum(exchange.estimated_bytes for exchange in plan.exchanges)
+    estimated_bytes = estimate_stored_bytes(plan)
     full = job.run_script(output, "--no-state")
     assert fingerprint_output(output) == local_run.fingerprint == duckdb_runs[0].fingerprint
     shutil.rmtree(output)

@@ -8,7 +8,7 @@ from contextlib import ExitStack, contextmanager, suppress
 import duckdb
 
 from partita.duckdb_adapter.reader_sql import format_path_list, format_reader_call
-from partita.ir.engine import SampleRange
+from partita.ir.engine import SAMPLE_RANGE_COLUMN, SampleRange
 from partita.ir.quoting import quote_identifier
 from partita.model.plan import Column, Source
 
@@ -25,13 +25,13 @@ def open_sample(
     """Yields the name of a table with the rows of ranges. After the timeout, each query on connection fails."""
     names = ", ".join(quote_identifier(column.name) for column in columns)
 
-    def load_range(cursor: duckdb.DuckDBPyConnection, item: SampleRange) -> None:
+    def load_range(cursor: duckdb.DuckDBPyConnection, item: SampleRange, index: int) -> None:
         with suppress(duckdb.Error, UnicodeDecodeError):  # A task reports a damaged file, if the job reads that part.
             footer = f"parquet_file_metadata({format_path_list([item.path])})"
             ((row_count,),) = cursor.execute(f"SELECT num_rows FROM {footer}").fetchall()
             start = int(item.relative_offset * max(row_count - item.row_count, 0))
             cursor.execute(
-                f"INSERT INTO {_TABLE} SELECT {names} FROM {format_reader_call(source, [item.path])} "
+                f"INSERT INTO {_TABLE} SELECT {names}, {index} FROM {format_reader_call(source, [item.path])} "
                 f"WHERE file_row_number BETWEEN {start} AND {start + item.row_count - 1} LIMIT {item.row_count}"
             )
 
@@ -43,11 +43,11 @@ def open_sample(
             stack.callback(connection.execute, f"RESET GLOBAL {name}")
         schema = ", ".join(f"{quote_identifier(column.name)} {column.type}" for column in columns)
         with suppress(duckdb.Error):  # No table can hold a type such as an empty struct. The queries then fail.
-            connection.execute(f"CREATE TABLE {_TABLE} ({schema})")
+            connection.execute(f"CREATE TABLE {_TABLE} ({schema}, {SAMPLE_RANGE_COLUMN} INTEGER)")
         cursors = [stack.enter_context(connection.cursor()) for _ in ranges]
         stack.enter_context(_interrupt_after_timeout([connection, *cursors]))
         with ThreadPoolExecutor(len(ranges)) as pool:
-            list(pool.map(load_range, cursors, ranges))
+            list(pool.map(load_range, cursors, ranges, range(len(ranges))))
         yield _TABLE
 
 

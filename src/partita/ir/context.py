@@ -1,6 +1,7 @@
 """The state that all passes over one query share."""
 
 from collections.abc import Iterable
+from copy import copy
 from dataclasses import dataclass, field, replace
 
 from partita.ir.engine import Engine
@@ -49,8 +50,8 @@ class PlanContext:
 
     def copy_without_filters(self) -> "PlanContext":
         """Returns a context for a second plan of the same operators, with ignores_filters."""
-        copies = {name: value.copy() for name, value in vars(self).items() if isinstance(value, dict | list | set)}
-        return PlanContext(**vars(self) | copies | {"row_count_cache": {}, "ignores_filters": True})
+        copies = {name: copy(value) for name, value in vars(self).items() if name != "engine"}
+        return replace(replace(self, **copies), row_count_cache={}, ignores_filters=True)
 
     def copy_attribute(self, attribute: Attribute) -> Attribute:
         """Returns an attribute with a new id and the same name, type and estimates."""

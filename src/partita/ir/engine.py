@@ -9,6 +9,9 @@ from partita.ir.expressions import AggregateCall
 from partita.ir.types import DataType
 from partita.model.plan import Column, Source
 
+SAMPLE_RANGE_COLUMN = "__partita_range"
+"""The index of the range from which a sampled row comes."""
+
 
 @dataclass(frozen=True)
 class SampleRange:

@@ -292,6 +292,7 @@ class Exchange(Record, frozen=True):
     """The buckets divide this many routing keys. Any greater key counts in the last bucket."""
     key_names: dict[str, str] = {}
     """For each column that the routing key hashes, its name in the user's SQL."""
+    estimated_row_bytes: float = 0
 
 
 class PlainSql(Record, frozen=True, tag="plain"):

@@ -142,7 +142,7 @@ def _estimate_rank_limits(operator: Filter, row_count: float) -> dict[Expression
     """A predicate such as row_number() <= 3 keeps the same share as the corresponding TopK."""
     shares: dict[Expression, float] = {}
     window = operator.child
-    while isinstance(window, Window | Project):
+    while isinstance(window, Unary):  # With another share above a Fetch, dropped rows would seem free to fetch.
         calls, keys = (window.calls, window.keys) if isinstance(window, Window) else ({}, ())
         for predicate in operator.predicates:
             match predicate:

@@ -59,7 +59,7 @@ from partita.model.plan import (
 from partita.model.table import REWRITTEN_COLUMN
 from partita.optimizer.distribution.distribution import ARBITRARY, derive_distribution, format_hash_routing_key
 from partita.optimizer.distribution.fuse_exchanges import FusedExchanges, fuse_exchanges
-from partita.optimizer.estimates import estimate_bytes
+from partita.optimizer.estimates import estimate_bytes, estimate_width
 from partita.physical.column_bypass import plan_column_bypass
 from partita.physical.fan_out import describe_targets, lift_tee
 from partita.physical.narrow_queries import (
@@ -205,7 +205,8 @@ class StageBuilder:
             stages = [self._build_stage(branch, columns, (), shuffle.keys) for branch in self._split_unions(child)]
             stages = _set_output(stages, ExchangeOutput(len(self.exchanges)))
         index = self.exchange_indexes[shuffle] = len(self.exchanges)
-        self.exchanges.append(self._describe_exchange(shuffle, child.attributes))
+        exchange = self._describe_exchange(shuffle, child.attributes)
+        self.exchanges.append(msgspec.structs.replace(exchange, estimated_row_bytes=estimate_width(child.attributes)))
         retention = describe_retention(derivation, self.engine_version) if derivation else None
         self.stages += [msgspec.structs.replace(stage, retention=retention) for stage in stages]
         return index

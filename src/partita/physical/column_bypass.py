@@ -47,9 +47,9 @@ def plan_column_bypass(
         for index, (attribute, _) in enumerate(columns)
         if attribute not in routing_keys and (origin := _trace_attribute(root, attribute, leaf))
     }
-    if not origins or (
-        not isinstance(leaf, Fetch) and estimate_width(origins.values()) < thresholds.BYPASSED_ROW_BYTES
-    ):
+    stored_width = leaf.source.estimate_row_width(a.name for a in origins.values()) if isinstance(leaf, Scan) else 0
+    is_narrow = max(estimate_width(origins.values()), stored_width) < thresholds.BYPASSED_ROW_BYTES
+    if not origins or (is_narrow and not isinstance(leaf, Fetch)):
         return stage
     if isinstance(leaf, Scan):
         if not isinstance(item := stage.inputs[0], ScanInput):

@@ -2,6 +2,7 @@
 
 import re
 
+from partita.model import thresholds
 from partita.model.ledger import PROBE_LIMIT
 from partita.model.plan import (
     BucketedInput,
@@ -19,6 +20,8 @@ from partita.model.plan import (
 )
 from partita.model.units import format_size
 
+_COMPRESSION_RATIO = 2.5
+"""journal/shuffle-format.md measured 1.9 to 4.3."""
 _PROBE = re.compile(rf" LIMIT {PROBE_LIMIT // 10**6}\d{{6}}")
 
 
@@ -34,11 +37,24 @@ def format_plan(plan: Plan) -> str:
             lines += [f"  retained on a shared cluster, under fingerprint {stage.retention.fingerprint}"]
         lines += [f"  sql: {stage.sql}", ""] if stage.sql else [""]
     if plan.exchanges:
-        lines += [f"The job exchanges about {format_size(sum(item.estimated_bytes for item in plan.exchanges))}"]
+        decoded_size = format_size(sum(item.estimated_bytes for item in plan.exchanges))
+        lines += [f"The job exchanges about {format_size(estimate_stored_bytes(plan))} ({decoded_size} uncompressed)"]
     lines += [f"Note: {note}" for note in plan.notes]
     for index, size in plan.fallback.size_limits.items() if plan.fallback else ():
         lines += [f"Note: If exchange {index} exceeds {format_size(size)}, the job may switch to a fallback plan"]
     return _PROBE.sub("", "\n".join(lines).rstrip())
+
+
+def estimate_stored_bytes(plan: Plan) -> int:
+    """The counterpart of JobStatus.shuffle_bytes, without merge levels."""
+    return int(
+        sum(item.estimated_bytes / (_COMPRESSION_RATIO if _is_compressed(item) else 1) for item in plan.exchanges)
+    )
+
+
+def _is_compressed(exchange: Exchange) -> bool:
+    is_wide = exchange.estimated_row_bytes >= thresholds.MIN_COMPRESSED_ROW_BYTES
+    return exchange.compression == "zstd" or (exchange.compression == "fast" and is_wide)
 
 
 def _describe_output(plan: Plan, output: StageOutput) -> list[str]:

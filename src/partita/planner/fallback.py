@@ -5,7 +5,6 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from partita.ir.context import PlanContext
 from partita.ir.operators import Shuffle
 from partita.model import thresholds
 from partita.model.plan import ExchangeInput, Fallback, Plan
@@ -21,7 +20,7 @@ def find_size_limits(builder: StageBuilder) -> dict[int, tuple[Shuffle, int]]:
     limits = {}
     for shuffle, index in builder.exchange_indexes.items():
         limit = max(builder.exchanges[index].estimated_bytes * _TOLERATED_ERROR_FACTOR, thresholds.MIN_FALLBACK_BYTES)
-        is_sensitive = shuffle.kind == "broadcast" or _carries_wide_column(shuffle, builder.context)
+        is_sensitive = shuffle.kind == "broadcast" or estimate_width(shuffle.attributes) >= thresholds.WIDE_VALUE_BYTES
         if is_sensitive and estimate_unfiltered_bytes(shuffle, builder.context) > limit:
             limits[index] = shuffle, limit
     return limits
@@ -45,12 +44,6 @@ def attach_fallback(
     cost_bytes = int(max(_estimate_decoded_bytes(other) - _estimate_decoded_bytes(plan), 0) / SHUFFLE_COST_PER_BYTE)
     fallback = Fallback(other.exchanges, other.stages, size_limits, cost_bytes)
     return replace(plan, fallback=fallback) if size_limits else plan
-
-
-def _carries_wide_column(shuffle: Shuffle, context: PlanContext) -> bool:
-    """The sample may have found only short values of a column that is wide in its files."""
-    widths = [source.estimated_column_widths.get(a.name, 0) for source in context.sources for a in shuffle.attributes]
-    return max([estimate_width(shuffle.attributes), *widths]) >= thresholds.WIDE_VALUE_BYTES
 
 
 def _estimate_decoded_bytes(plan: Plan) -> float:

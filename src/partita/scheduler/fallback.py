@@ -13,8 +13,13 @@ def find_fallback_reason(graph: JobGraph, slot_count: int) -> str | None:
         return None
     for index, limit_bytes in fallback.size_limits.items():
         exchange = graph.plan.exchanges[index]
-        producers = [s for s in graph.stage_sets if graph.plan.stages[s.plan_index].output_exchange_index == index]
-        sizes = {producer: producer.histogram.total_bytes for producer in producers if producer.histogram}
+        sizes = {
+            task_set: histogram.total_bytes
+            for task_set, stage in zip(graph.stage_sets, graph.plan.stages, strict=True)
+            for written_index, histogram in zip(stage.output_exchange_indexes, task_set.histograms, strict=True)
+            if written_index == index
+        }
+        producers = list(sizes)
         if sum(sizes.values()) <= limit_bytes or not any(producer.is_needed for producer in producers):
             continue
         projected_bytes = sum(

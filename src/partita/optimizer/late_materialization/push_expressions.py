@@ -58,7 +58,7 @@ def unpack_structs(root: Operator, context: PlanContext) -> Operator:
     root = _push_expressions(
         root, lambda call: call.name in MEMBER_FUNCTIONS and call.arguments[0].type in types, context
     )
-    return update_widths(root, {}, context)  # A member was estimated to be as wide as its struct.
+    return update_widths(root, (), context)  # A member was estimated to be as wide as its struct.
 
 
 def _push_expressions(root: Operator, is_moved: Callable[[Call], bool], context: PlanContext) -> Operator:

@@ -5,9 +5,10 @@ import time
 from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from partita.ir.context import PlanContext
+from partita.ir.engine import SAMPLE_RANGE_COLUMN
 from partita.ir.expressions import Attribute, Expression, SortKey, build_sort_key
 from partita.ir.operators import Operator, Output, Scan, UnionAll
 from partita.ir.quoting import quote_identifier
@@ -27,6 +28,8 @@ _LOCAL_EXCHANGE_NS_PER_BYTE = 3
 _REMOTE_EXCHANGE_NS_PER_BYTE = 25
 """A cluster waits for its storage more than for its cores."""
 _TIMING_COUNT = 2
+_MIN_DISTINCT_SHARE = 0.1
+"""Limits how far a sample without new keys can shrink an aggregate."""
 
 
 @dataclass
@@ -45,6 +48,7 @@ class _Measurements:
 
     selectivities: dict[Expression, _Mean] = field(default_factory=lambda: defaultdict(_Mean))
     widths: dict[Attribute, _Mean] = field(default_factory=lambda: defaultdict(_Mean))
+    distinct_counts: dict[Attribute, float] = field(default_factory=dict)
 
 
 def measure_plan(root: Operator, context: PlanContext) -> Operator:
@@ -58,22 +62,31 @@ def measure_plan(root: Operator, context: PlanContext) -> Operator:
         measure_narrow_filters(root, context)
         return root
     widths: dict[Attribute, float] = {}
+    distinct_counts: dict[Attribute, float] = {}
     for max_width in (thresholds.WIDE_VALUE_BYTES, math.inf):
         probes = collect_probes(root, max_width, context)
         for probe in probes:
             probe.guards = {a: guard for a, guard in probe.guards.items() if a not in widths}
             probe.keys = probe.keys if max_width < math.inf else []  # A summary of a wide value is always carried.
-        widths |= _run_probes(probes, context)
-    # A filter may keep the longest texts. The rows before a filter that keeps the shortest are still wide.
-    widths |= {a: max(a.width, widths[a]) for probe in probes for a in probe.scan.outputs if a in widths}
-    return update_widths(root, widths, context)
+        measurements = _run_probes(probes, context)
+        widths |= {attribute: mean.total / mean.weight for attribute, mean in measurements.widths.items()}
+        distinct_counts |= measurements.distinct_counts
+    for probe in probes:  # Short texts are as costly to decode as the rest, and before a later filter all are wide.
+        for column in widths.keys() & probe.scan.outputs:
+            min_width = thresholds.WIDE_VALUE_BYTES if column in probe.filtered_columns else column.width
+            widths[column] = max(widths[column], min_width)
+    attributes = [
+        replace(a, width=widths.get(a, a.width), distinct_count=distinct_counts.get(a, a.distinct_count))
+        for a in widths | distinct_counts
+    ]
+    return update_widths(root, attributes, context)
 
 
 def measure_narrow_filters(root: Operator, context: PlanContext) -> None:
     if _should_measure(root, context):
         probes = collect_probes(root, thresholds.WIDE_VALUE_BYTES, context)
         for probe in probes:
-            probe.guards, probe.keys = {}, []
+            probe.guards, probe.keys, probe.counted_keys = {}, [], []
         _run_probes(probes, context)
 
 
@@ -89,8 +102,8 @@ def _may_exchange_rows(operator: Operator) -> bool:
     return not is_row_wise(operator) and not isinstance(operator, Scan | UnionAll)
 
 
-def _run_probes(probes: Sequence[Probe], context: PlanContext) -> dict[Attribute, float]:
-    """Records the selectivities and costs in context, and returns the widths."""
+def _run_probes(probes: Sequence[Probe], context: PlanContext) -> _Measurements:
+    """Records the selectivities and costs in context."""
     measurements = _Measurements()
     probes_by_source = defaultdict(list)
     for probe in probes:
@@ -106,20 +119,22 @@ def _run_probes(probes: Sequence[Probe], context: PlanContext) -> dict[Attribute
                 for probe in source_probes:
                     with suppress(PlanningError):  # After a timeout or without enough memory, the guesses stay.
                         _measure_probe(probe, table, measurements, context)
+                        _count_distinct_keys(probe, table, measurements, context)
                         _find_costly_keys(probe, table, measurements, context)
     context.sampled_selectivities |= {p: mean.total / mean.weight for p, mean in measurements.selectivities.items()}
     context.row_count_cache.clear()
-    return {attribute: mean.total / mean.weight for attribute, mean in measurements.widths.items()}
+    return measurements
 
 
 def _list_results(probe: Probe) -> list[Expression]:
     conditions = (condition for pair in probe.predicates.values() for condition in pair)
-    return [*conditions, *probe.guards, *probe.guards.values(), *probe.keys]
+    return [*conditions, *probe.guards, *probe.guards.values(), *probe.keys, *probe.counted_keys]
 
 
 def _format_rows(probe: Probe, results: Sequence[Expression], table: str) -> str:
     columns, computed = probe.find_dependencies(results)
-    sql = f"(SELECT {', '.join(f'{quote_identifier(a.name)} AS {a.sql}' for a in columns)} FROM {table})"
+    items = [SAMPLE_RANGE_COLUMN, *(f"{quote_identifier(column.name)} AS {column.sql}" for column in columns)]
+    sql = f"(SELECT {', '.join(items)} FROM {table})"
     for attribute in computed:
         sql = f"(SELECT *, {probe.definitions[attribute].sql} AS {attribute.sql} FROM {sql})"
     return sql
@@ -145,6 +160,18 @@ def _measure_probe(probe: Probe, table: str, measurements: _Measurements, contex
                 measurements.widths[value].add_value(ratio, weight)
             else:
                 measurements.selectivities[value].add_value(ratio, weight)
+
+
+def _count_distinct_keys(probe: Probe, table: str, measurements: _Measurements, context: PlanContext) -> None:
+    """Extrapolates by Heaps' law, whose exponent is the share of the sampled keys that occur in only one range."""
+    row_count = probe.scan.source.estimated_row_count
+    for key in probe.counted_keys:
+        counts = f"count(*) AS size, count(DISTINCT {SAMPLE_RANGE_COLUMN}) = 1 AS is_rare"
+        groups = f"SELECT {counts} FROM {_format_rows(probe, [key], table)} GROUP BY {key.sql}"
+        sql = f"SELECT sum(size), count(*), avg(is_rare::INTEGER) FROM ({groups}) HAVING count(*) > 0"
+        for sample_size, key_count, exponent in context.engine.run_statement(sql):
+            estimate = key_count * (row_count / sample_size) ** exponent
+            measurements.distinct_counts[key] = max(estimate, row_count * _MIN_DISTINCT_SHARE, 1)
 
 
 def _find_costly_keys(probe: Probe, table: str, measurements: _Measurements, context: PlanContext) -> None:

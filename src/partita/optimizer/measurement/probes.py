@@ -1,5 +1,6 @@
 """Collects, for each Parquet scan, the predicates and values of the plan that depend on one of its rows alone."""
 
+import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
@@ -23,6 +24,9 @@ from partita.ir.widths import estimate_input_width
 from partita.model import thresholds
 from partita.optimizer.late_materialization.row_flow import list_row_inputs
 
+_MAX_SELECTIVE_SHARE = 0.3
+"""If narrow predicates keep fewer rows, their texts may be far from the mean width."""
+
 
 @dataclass(eq=False)
 class Probe:
@@ -36,6 +40,10 @@ class Probe:
     """Selects the rows that give a width: those that reach a call, or pass the filters on a wide column."""
     keys: list[Attribute] = field(default_factory=list)
     """The results of calls that a grouping reads."""
+    counted_keys: list[Attribute] = field(default_factory=list)
+    """The keys of aggregates for whose distinct values the footers give no hint."""
+    filtered_columns: set[Attribute] = field(default_factory=set)
+    """The wide columns that no operator sees before the filter that gives their width."""
 
     def add_definition(self, result: Attribute, value: Expression, guard: Expression) -> None:
         if isinstance(value, Call):
@@ -52,6 +60,10 @@ class Probe:
             if attribute in required:
                 required |= find_attributes(value)
         return [a for a in self.scan.outputs if a in required], [a for a in self.definitions if a in required]
+
+    def add_counted_keys(self, keys: Sequence[Attribute]) -> None:
+        row_count = self.scan.source.estimated_row_count
+        self.counted_keys += [key for key in keys if key in self.available and key.distinct_count >= row_count]
 
     def add_key(self, key: Expression) -> None:
         if isinstance(key, Attribute) and key in self.definitions and key not in self.keys:
@@ -99,11 +111,13 @@ class _Collector:
             case Project():
                 self._add_definitions(operator.definitions, guards)
             case Filter():
-                return {probe: self._add_filter(operator.predicates, probe, guard) for probe, guard in guards.items()}
+                return {probe: self._add_filter(operator, probe, guard) for probe, guard in guards.items()}
             case Aggregate() | TopK() | Window():
                 for probe in guards:
                     for operand in operator.operands:
                         probe.add_key(operand)
+                if isinstance(operator, Aggregate) and len(probes := list(inputs[operator.child])) == 1:
+                    probes[0].add_counted_keys([key for key in operator.keys if key.width < self.max_width < math.inf])
         return guards
 
     def _add_definitions(self, definitions: Mapping[Attribute, Expression], guards: _Guards) -> None:
@@ -112,17 +126,22 @@ class _Collector:
                 if result not in probe.available and self._is_measurable(value, probe):
                     probe.add_definition(result, value, guard)
 
-    def _add_filter(self, predicates: Sequence[Expression], probe: Probe, guard: Expression) -> Expression:
+    def _add_filter(self, operator: Filter, probe: Probe, guard: Expression) -> Expression:
         """Measures each predicate on the rows that pass those before it, so correlated ones multiply correctly."""
-        min_width = thresholds.WIDE_VALUE_BYTES
-        for predicate in sorted(predicates, key=estimate_input_width):
+        columns: list[Attribute] = []
+        for predicate in sorted(operator.predicates, key=estimate_input_width):
             if self._is_measurable(predicate, probe):
                 result = Attribute(self.context.allocate_id(), "passes", BOOLEAN, 1)
                 probe.add_definition(result, predicate, guard)
                 probe.predicates.setdefault(predicate, (guard, result))
                 guard = result
-                columns, _ = probe.find_dependencies([predicate])
-                probe.guards |= {column: guard for column in columns if min_width <= column.width < self.max_width}
+                columns += probe.find_dependencies([predicate])[0]
+        share = math.prod(self.context.sampled_selectivities.get(predicate, 1) for predicate in operator.predicates)
+        if operator.child is probe.scan and share < _MAX_SELECTIVE_SHARE:
+            columns += probe.scan.outputs
+        columns = [column for column in columns if thresholds.WIDE_VALUE_BYTES <= column.width < self.max_width]
+        probe.guards |= {column: guard for column in columns if column in probe.available}
+        probe.filtered_columns = set(columns) if operator.child is probe.scan else probe.filtered_columns - set(columns)
         return guard
 
     def _is_measurable(self, value: Expression, probe: Probe) -> bool:

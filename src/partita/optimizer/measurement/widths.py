@@ -1,6 +1,6 @@
 """Corrects the widths of a plan's attributes."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
 from partita.ir.context import PlanContext
@@ -9,9 +9,9 @@ from partita.ir.operators import Aggregate, Operator, Project, SharedScan, Union
 from partita.ir.sharing import list_shared_ids, replace_expressions
 
 
-def update_widths(root: Operator, widths: Mapping[Attribute, float], context: PlanContext) -> Operator:
-    """Sets widths, and narrows each other attribute whose inputs now give a smaller estimate."""
-    updated: dict[Expression, Attribute] = {a: replace(a, width=width) for a, width in widths.items()}
+def update_widths(root: Operator, measured: Sequence[Attribute], context: PlanContext) -> Operator:
+    """Adopts the estimates of measured, and narrows each other attribute whose inputs now give a smaller estimate."""
+    updated: dict[Expression, Attribute] = {attribute: attribute for attribute in measured}
 
     def get_updated(value: Expression) -> Expression:
         return updated.get(value, value) if isinstance(value, Attribute) else value
@@ -21,7 +21,7 @@ def update_widths(root: Operator, widths: Mapping[Attribute, float], context: Pl
             for result, value in _get_definitions(operator, updated).items():
                 value = replace_expressions(value, get_updated)
                 estimate = value if isinstance(value, Attribute) else context.create_attribute(result.name, value)
-                if estimate.width < result.width and result not in widths:
+                if estimate.width < result.width and result not in measured:
                     updated[result] = replace(estimate, id=result.id, name=result.name, type=result.type)
         new_subplan: Operator = replace_expressions(subplan, get_updated) if updated else subplan
         return new_subplan
