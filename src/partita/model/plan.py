@@ -27,6 +27,7 @@ POSITION_COLUMN = "__partita_position"
 ROW_GROUP_ID_COLUMN = "__partita_row_group_id"
 """UBIGINT: FileSnapshot.version_id XOR the row group's index in the file. It is the same in every job."""
 _POSITION_WIDTH = 8.0
+_FOOTER_ENTRY_COST_BYTES = 2000
 ROW_INDEX_COLUMN = "__partita_row_index"
 
 
@@ -180,6 +181,11 @@ class Source(Record, frozen=True):
     """A file without a planned version must have no later change time. 0 if every file has a planned version."""
     max_directory_entry_count: int = 0
     """The size of the largest directory that holds one of the files, as far as it is known."""
+
+    @property
+    def footer_cost_bytes(self) -> float:
+        """Parsing one file's footer takes as long as decoding this many bytes."""
+        return self.row_groups_per_file * len(self.columns) * _FOOTER_ENTRY_COST_BYTES
 
     def estimate_row_width(self, column_names: Iterable[str]) -> float:
         """Returns decoded bytes. column_names may include POSITION_COLUMN."""

@@ -12,8 +12,6 @@ _ROWS_PER_RANGE = (16, 512)
 _SAMPLE_BYTES = 2 << 20
 _DECODED_BYTES = 96 << 20
 """Reading a range may decode its whole row group."""
-_FOOTER_ENTRY_COST_BYTES = 2000
-"""Parsing the metadata of a column chunk takes as long as decoding this many bytes."""
 
 
 def choose_sample_ranges(source: Source, listing: Sequence[InputFile], names: Iterable[str]) -> list[SampleRange]:
@@ -22,7 +20,7 @@ def choose_sample_ranges(source: Source, listing: Sequence[InputFile], names: It
     Returns none if parsing one footer would exceed the budget.
     """
     sizes = {file.path: file.planned_version.size_bytes for file in listing if file.planned_version}
-    footer_bytes = source.row_groups_per_file * len(source.columns) * _FOOTER_ENTRY_COST_BYTES
+    footer_bytes = source.footer_cost_bytes
     if not any(sizes.values()) or footer_bytes > _DECODED_BYTES:
         return []
     width = max(source.estimate_row_width(names), 1)

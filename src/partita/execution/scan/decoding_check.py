@@ -22,6 +22,7 @@ from partita.sources.hive import get_hive_path
 
 _RELATION = "__partita_checked_positions"
 _MAX_SEPARATE_ROW_GROUP_COUNT = 8
+_MAX_PARSED_FOOTER_BYTES = 16 << 20
 _SPARSE_SHARE = 1 / 4
 _SPARSE_CHECK_SHARE = 1 / 16
 
@@ -64,7 +65,8 @@ def check_decoded_rows(
         keys, starts, sizes = np.unique(batch_positions >> ROW_INDEX_BITS, return_index=True, return_counts=True)
         for key, start, count in zip(keys.tolist(), starts, sizes, strict=True):
             # DuckDB parses the footer again for each sampled row group.
-            footer_count = 1 + thresholds.CHECKED_PREFIX_BYTES // len(row_groups[key].file.footer.content)
+            footer_bytes = len(row_groups[key].file.footer.content)
+            footer_count = max(_MAX_PARSED_FOOTER_BYTES // footer_bytes, pipeline.is_first_task)
             is_within_budget = checks_all or len(end_positions) < min(footer_count, _MAX_SEPARATE_ROW_GROUP_COUNT)
             if (
                 is_within_budget

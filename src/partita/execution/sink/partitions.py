@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from partita.execution.arrow.batches import group_batches, group_by_first_column, zip_batches
 from partita.execution.arrow.cursor import Cursor
@@ -16,6 +17,7 @@ from partita.model.plan import Column
 _RELATION = "__partita_partition_values"
 _NULL_VALUE = "__HIVE_DEFAULT_PARTITION__"
 _MAX_NAME_BYTES = 255
+_CHECKED_BATCH_COUNT = 64
 
 
 def divide_rows(
@@ -29,11 +31,29 @@ def divide_rows(
         yield directory, pieces
 
 
-def check_directory(batches: list[pa.RecordBatch], columns: tuple[Column, ...], directory: str, cursor: Cursor) -> None:
-    if columns:
-        cursor.define_stream_view(_RELATION, columns, batches.copy)
-        directories = cursor.read_table(f"SELECT DISTINCT {_format_directory(columns)} FROM {_RELATION}")
-        check_equal("the PARTITION_BY values of a file's rows are", directories[0].to_pylist(), [directory])
+class DirectoryCheck:
+    """Computes the directory of each written row again. One query covers many small files."""
+
+    def __init__(self, columns: tuple[Column, ...], cursor: Cursor) -> None:
+        self._columns = columns
+        self._cursor = cursor
+        self._batches: list[pa.RecordBatch] = []
+        self._directories: list[pa.Array] = []
+
+    def add_rows(self, batches: list[pa.RecordBatch], directory: str) -> None:
+        for batch in batches if self._columns else ():
+            self._batches.append(batch.select([column.name for column in self._columns]))
+            self._directories.append(pa.repeat(directory, len(batch)))
+        if len(self._batches) >= _CHECKED_BATCH_COUNT:
+            self.check_rows()
+
+    def check_rows(self) -> None:
+        if self._batches:
+            self._cursor.define_stream_view(_RELATION, self._columns, self._batches.copy)
+            actual = self._cursor.read_table(f"SELECT {_format_directory(self._columns)} FROM {_RELATION}")[0]
+            wrong = actual.filter(pc.not_equal(actual, pa.chunked_array(self._directories)))
+            check_equal("the PARTITION_BY values of rows in other directories are", wrong[:1].to_pylist(), [])
+            self._batches, self._directories = [], []
 
 
 def _format_directory(columns: tuple[Column, ...]) -> str:

@@ -17,12 +17,14 @@ from partita.execution.parquet.assembly import FileAssembler
 from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.sink.encoder import Encoder
 from partita.execution.sink.file_check import StoredRows, check_footer
-from partita.execution.sink.partitions import check_directory, divide_rows
+from partita.execution.sink.partitions import DirectoryCheck, divide_rows
 from partita.model import thresholds
 from partita.model.plan import KeyRange, Sink
 from partita.model.task import OutputFile
 
 _MAX_UNFINISHED_FILE_COUNT = 8
+_ROW_GROUP_CHECK_COST_BYTES = 4 << 20
+"""The two queries that check a small row group take as long as checking this many bytes."""
 
 
 class FileRequest(NamedTuple):
@@ -78,18 +80,19 @@ def divide_into_files(batches: Batches, sink: Sink, key_range: KeyRange, pipelin
     encoder = Encoder(cursor, columns := tuple(sink.columns[index] for index in indexes), options, context)
     column_indexes = {column.name: index for index, column in enumerate(sink.columns)}
     key_indexes = {name: index for name, index in column_indexes.items() if index not in indexes}
-    row_group_indexes = itertools.count()
+    row_group_indexes, directory_check = itertools.count(), DirectoryCheck(keys, cursor)
 
     def write_until_full(
         row_groups: Iterator[list[pa.RecordBatch]], directory: str, written: StoredRows, assembler: FileAssembler
     ) -> None:
         encoder.write_schema(assembler)
         for row_group in row_groups:
-            check_directory(row_group, keys, directory, cursor)
+            directory_check.add_rows(row_group, directory)
             digests = digest_rows(pa.Table.from_batches(row_group).rename_columns(list(column_indexes)), key_indexes)
             kinds = {("encoded NULL", array.type) for batch in row_group for array in batch.columns if array.null_count}
-            is_sampled = pipeline.is_sampled(next(row_group_indexes), assembler.file.size_bytes, kinds)
-            written.add_batches(row_group, is_sampled)
+            index = next(row_group_indexes)
+            size_bytes = max(assembler.file.size_bytes, index * _ROW_GROUP_CHECK_COST_BYTES)
+            written.add_batches(row_group, pipeline.is_sampled(index, size_bytes, kinds))
             row_group[:] = [batch.select(indexes) for batch in row_group]
             digests += encoder.write_row_group(row_group, assembler, column_indexes)
             pipeline.ledger.settle_rows(tally_digests(digests))
@@ -102,6 +105,7 @@ def divide_into_files(batches: Batches, sink: Sink, key_range: KeyRange, pipelin
             remaining = itertools.chain([first_row_group], row_groups)
             written = StoredRows(columns, cursor, pipeline)
             yield FileRequest(partial(write_until_full, remaining, directory, written), key_range, directory, written)
+    directory_check.check_rows()
 
 
 def _finish_file(path: str, request: FileRequest, assembler: FileAssembler, open_file: ExitStack) -> OutputFile:

@@ -9,7 +9,7 @@ import numpy as np
 
 from partita.model import thresholds
 from partita.model.memory import divide_memory
-from partita.model.plan import ALL_KEYS, BucketedInput, ExchangeInput, FetchInput, Plan, TableSink
+from partita.model.plan import ALL_KEYS, BucketedInput, ExchangeInput, FetchInput, Plan, ScanInput, TableSink
 from partita.model.settings import JobSettings
 from partita.model.status import BucketSummary
 from partita.scheduler.config import SchedulerConfig
@@ -28,6 +28,7 @@ from partita.scheduler.sizing.profile import Keys, SizeProfile, add_profiles, bu
 
 _MEMORY_PER_TASK_BYTE = 3
 """A task of this fraction of the memory limit sorts or joins its rows without spilling."""
+_NEGLIGIBLE_FOOTER_COST_BYTES = 1 << 20
 _MAX_SPARSE_FILE_COUNT = 4096
 """The description of a sparse fetch task lists every file in its range, whether or not it reads that file."""
 _FEW_MERGE_TASK_COUNT = 512
@@ -132,9 +133,13 @@ class StagePlanner:
         is_reader = find_scanned_input(task_set) is None
         max_count = self.config.max_reader_task_count if is_reader else self.config.max_stage_task_count
         max_bytes = sizing.grow_task_limit(max_bytes, profile.total_bytes, max_count, self.config)
-        broadcast_bytes = count_broadcast_bytes(task_set)
+        repeated_bytes = float(count_broadcast_bytes(task_set))
+        for item in stage.inputs:
+            if isinstance(item, ScanInput | FetchInput):
+                footer_bytes = self.plan.sources[item.source_index].footer_cost_bytes
+                repeated_bytes += footer_bytes if footer_bytes > _NEGLIGIBLE_FOOTER_COST_BYTES else 0
         slot_count = self.capacity.slot_count
-        sizes = sizing.choose_task_sizes(profile.total_bytes, slot_count, max_bytes, self.config, broadcast_bytes)
+        sizes = sizing.choose_task_sizes(profile.total_bytes, slot_count, max_bytes, self.config, repeated_bytes)
         file_count = sum(len(item.exchange_index.files) for item in task_set.inputs)
         if is_reader:
             sizes = sizing.limit_reader_count(sizes, file_count, slot_count, max_bytes, self.config)
