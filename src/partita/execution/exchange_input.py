@@ -38,7 +38,7 @@ def open_exchange(
 
 def open_input(item: ExchangeInput | FetchInput, pipeline: Pipeline) -> ExchangeReader:
     exchange, files = pipeline.plan.exchanges[item.exchange_index], pipeline.task.exchange_files[item.relation]
-    key_range = ALL_KEYS if isinstance(item, ExchangeInput) and item.is_broadcast else pipeline.task.key_range
+    key_range = ALL_KEYS if item.is_broadcast else pipeline.task.key_range
     reader = open_exchange(exchange, files, key_range, pipeline.session, pipeline.context, len(pipeline.stage.inputs))
     return pipeline.stack.enter_context(reader)
 

@@ -7,7 +7,7 @@ all row groups of the source, in listing order.
 
 import posixpath
 from collections.abc import Iterable, Sequence
-from typing import Literal, cast
+from typing import ClassVar, Literal, cast
 
 from msgspec.structs import replace
 
@@ -213,6 +213,7 @@ class ScanInput(Record, frozen=True, tag="scan"):
     """The stage only tests whether these text columns are NULL, so they need no decoding if they have no NULLs."""
     is_streamed: bool = False
     """Whether DuckDB receives Arrow batches even if its own reader would fit in memory."""
+    is_broadcast: ClassVar[bool] = False
 
 
 class BucketedInput(Record, frozen=True, tag="bucketed"):
@@ -223,6 +224,7 @@ class BucketedInput(Record, frozen=True, tag="bucketed"):
     column_names: tuple[str, ...]
     routing_key: str
     """UINTEGER SQL expression over the source's columns."""
+    is_broadcast: ClassVar[bool] = False
 
 
 class NarrowQuery(Record, frozen=True):
@@ -260,6 +262,7 @@ class FetchInput(Record, frozen=True, tag="fetch"):
     """The exchange's column that holds the position."""
     is_sparse: bool = False
     """The positions are those that a refresh adds, so most files have none."""
+    is_broadcast: ClassVar[bool] = False
 
 
 StageInput = ScanInput | BucketedInput | ExchangeInput | FetchInput

@@ -43,7 +43,7 @@ class StepPlanner:
         self.indexes: dict[Operator, int] = {}
         self._inputs = inputs
         items = list(inputs.values())
-        divided = [item for item in items if not (isinstance(item, ExchangeInput) and item.is_broadcast)] or items[:1]
+        divided = [item for item in items if not item.is_broadcast] or items[:1]
         self._divided_inputs = {item: (items.index(item),) for item in divided}
 
     def add_probes(self, operator: Operator, may_stop_early: bool = False) -> Operator:

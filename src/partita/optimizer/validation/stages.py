@@ -127,7 +127,7 @@ def _check_inputs(plan: Plan, index: int) -> None:
         require_condition(
             producers and max(producers) < index, f"stage {index} runs before exchange {exchange_index} is written"
         )
-    divided = [item for item in inputs if not (isinstance(item, ExchangeInput) and item.is_broadcast)]
+    divided = [item for item in inputs if not item.is_broadcast]
     are_hashed = (
         isinstance(item, BucketedInput)
         or (isinstance(item, ExchangeInput) and plan.exchanges[item.exchange_index].kind == "hash")

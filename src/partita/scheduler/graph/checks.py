@@ -155,7 +155,7 @@ def _reconcile_input(
         return result.input_row_counts.get(declaration.relation, 0)
 
     subject = f"rows that {task_set.name} read from {set_input.producer_name}"
-    if set_input.is_broadcast:
+    if set_input.declaration.is_broadcast:
         for task in tasks:
             _check_equal(f"{subject} in task {task.manifest.task_id}", get_read_count(task), written_count)
         read_count = written_count

@@ -68,10 +68,6 @@ class ResolvedInput:
     fingerprint: int | None = None
     """Of the rows that the exchange's producers computed."""
 
-    @property
-    def is_broadcast(self) -> bool:
-        return isinstance(self.declaration, ExchangeInput) and self.declaration.is_broadcast
-
 
 @dataclass(frozen=True, eq=False)
 class ResolvedSet:

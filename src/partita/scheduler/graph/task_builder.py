@@ -108,7 +108,7 @@ def count_files(task: Task) -> int:
 def select_exchange_files(task: TaskState, input_index: int) -> tuple[ExchangeFile, ...]:
     set_input, spec = task.task_set.get_resolved().inputs[input_index], task.spec
     index = set_input.exchange_index
-    if set_input.is_broadcast:
+    if set_input.declaration.is_broadcast:
         return index.select_files(ALL_KEYS)
     if input_index == spec.divided_input_index:
         return index.select_files(spec.key_range, spec.part_index, spec.part_count)
@@ -132,6 +132,8 @@ def find_readers(tasks: Iterable[TaskState], producers: Collection[TaskState]) -
             index = RangeIndex(
                 [key_range for file_set in set_input.file_sets for key_range in ranges.get(file_set, ())]
             )
-            read_ranges = [ALL_KEYS if set_input.is_broadcast else task.spec.key_range for task in set_tasks]
+            read_ranges = [
+                ALL_KEYS if set_input.declaration.is_broadcast else task.spec.key_range for task in set_tasks
+            ]
             readers += itertools.compress(set_tasks, index.count_overlapping(read_ranges).tolist())
     return list(dict.fromkeys(readers))

@@ -141,10 +141,6 @@ class SetInput:
     file_sets: list[TaskSet]
     """The sets whose files the tasks open: the producers, or the last merge level."""
 
-    @property
-    def is_broadcast(self) -> bool:
-        return isinstance(self.declaration, ExchangeInput) and self.declaration.is_broadcast
-
     def get_results(self) -> InputResults:
         snapshot = self.snapshot_set.get_result() if self.snapshot_set else None
         results = [task_set.get_result() for task_set in self.file_sets]

@@ -47,7 +47,9 @@ def resolve_set(
     lineage = compute_digest(result.content_digest for result in (*results, *sinks))
     resolved_inputs = list(map(_resolve_input, inputs))
     profiles = {
-        index: build_input_profile(item, plan) for index, item in enumerate(resolved_inputs) if not item.is_broadcast
+        index: build_input_profile(item, plan)
+        for index, item in enumerate(resolved_inputs)
+        if not item.declaration.is_broadcast
     }
     return ResolvedSet(name, kind, plan_index, lineage, resolved_inputs, profiles, _list_sink_files(sinks))
 

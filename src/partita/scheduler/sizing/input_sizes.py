@@ -84,7 +84,7 @@ def get_exchange_profile(set_input: ResolvedInput) -> SizeProfile:
 
 
 def count_broadcast_bytes(task_set: ResolvedSet) -> float:
-    return sum(get_exchange_profile(item).total_bytes for item in task_set.inputs if item.is_broadcast)
+    return sum(get_exchange_profile(item).total_bytes for item in task_set.inputs if item.declaration.is_broadcast)
 
 
 def find_scanned_input(task_set: ResolvedSet) -> ResolvedInput | None:
@@ -94,7 +94,7 @@ def find_scanned_input(task_set: ResolvedSet) -> ResolvedInput | None:
 
 def requires_single_task(task_set: ResolvedSet, plan: Plan) -> bool:
     """A second task would repeat rows: an aggregate without groups returns one row even for no input."""
-    declarations = [set_input.declaration for set_input in task_set.inputs if not set_input.is_broadcast]
+    declarations = [item.declaration for item in task_set.inputs if not item.declaration.is_broadcast]
     return not declarations or any(
         isinstance(declaration, ExchangeInput) and plan.exchanges[declaration.exchange_index].kind == "single"
         for declaration in declarations
@@ -111,7 +111,9 @@ def list_divisible_inputs(task_set: ResolvedSet, plan: Plan) -> list[int]:
     return [
         index
         for index, item in enumerate(task_set.inputs)
-        if isinstance(item.declaration, ExchangeInput) and item.declaration.is_divisible and not item.is_broadcast
+        if isinstance(item.declaration, ExchangeInput)
+        and item.declaration.is_divisible
+        and not item.declaration.is_broadcast
     ]
 
 

@@ -170,7 +170,7 @@ class StagePlanner:
             profile = build_range_profile([ALL_KEYS], [1.0])
         readers = [
             Reader(
-                ALL_KEYS if set_input.is_broadcast else spec.key_range,
+                ALL_KEYS if set_input.declaration.is_broadcast else spec.key_range,
                 spec.part_count if spec.divided_input_index == input_index else 1,
             )
             for spec in specs
@@ -187,5 +187,5 @@ class StagePlanner:
             min_task_count,
             sub_range_bytes,
             self.config,
-            0 if set_input.is_broadcast else other_bytes,
+            0 if set_input.declaration.is_broadcast else other_bytes,
         )
