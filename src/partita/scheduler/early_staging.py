@@ -6,7 +6,7 @@ therefore learns of each: a winner's files must all belong in the output, and a 
 
 from partita.model.assignment import Attempt, StagingDirectory
 from partita.model.job import JobSpec, TaskManifest, TaskRecord
-from partita.model.plan import Sink
+from partita.model.plan import Sink, TableSink
 from partita.model.task import OutputFile
 from partita.scheduler.commands import CreateStaging, LinkSavedFiles
 from partita.scheduler.context import SchedulerContext
@@ -63,7 +63,10 @@ class EarlyStaging:
     def _is_linking(self, task_set: TaskSet, directory: StagingDirectory) -> bool:
         if task_set not in self._linking_sets:
             writes_output = any(item.kind == "compaction" for item in (task_set, *task_set.consumer_sets))
-            if not writes_output or len(task_set.tasks) < self._context.config.min_linking_task_count:
+            config = self._context.config
+            # Early links change no name in a table, and the commit needs serial round trips for each other file.
+            is_remote_table = config.is_storage_remote and isinstance(self._sink, TableSink)
+            if not writes_output or (len(task_set.tasks) < config.min_linking_task_count and not is_remote_table):
                 return False
             self._linking_sets.add(task_set)
             if manifests := list(task_set.manifests.values()):

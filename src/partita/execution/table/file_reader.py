@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import os
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
@@ -29,6 +30,8 @@ from partita.storage.posix import PosixStorage
 
 _BATCH_BYTES = 3 << 20
 _PREFETCHED_ROW_GROUP_COUNT = 16
+_BUFFERED_VALUE_BYTES = 16
+_MAX_OPEN_FILE_COUNT = 32
 _MISMATCH = "its size or row count differs from the log"
 
 
@@ -86,11 +89,21 @@ class TableFileReader:
                 yield batch.append_column(DIGEST_COLUMN, pa.array(digest_rows(batch, column_indexes)))
                 start += len(batch)
 
-        for split in splits:
+        def start_scan(split: FileSplit) -> Batches:
+            """Reads the first batch, and with it the first _PREFETCHED_ROW_GROUP_COUNT row groups."""
             file, start = split.file.table_file, split.first_routing_key << ROW_INDEX_BITS
             assert file is not None
+            batches = scan_file(file, start)
+            batches = itertools.chain(list(itertools.islice(batches, 1)), batches)
             expressions = [f"row_number() OVER () - 1 + {start}", *map(quote_identifier, schema.names[1:])]
-            yield from self.check_rows(scan_file(file, start), file, columns, expressions)
+            return self.check_rows(batches, file, columns, expressions)
+
+        row_count = max((sum(split.file.row_group_row_counts) for split in splits), default=0)
+        file_bytes = row_count * len(columns) * _BUFFERED_VALUE_BYTES
+        step = min(1 + self._pipeline.context.budget.prefetch_bytes // (1 + file_bytes), _MAX_OPEN_FILE_COUNT)
+        for index in range(0, len(splits), step):
+            scans = map_concurrently(start_scan, splits[index : index + step], lambda split: split.file.path)
+            yield from itertools.chain.from_iterable(scans)
 
     def check_rows(
         self, batches: Batches, file: TableFile, columns: tuple[Column, ...], expressions: Sequence[str] = ()
@@ -107,6 +120,8 @@ class TableFileReader:
         counters = self._pipeline.context.counters
         path = resolve_log_path(self._storage.directory, file.log_path)
         with self.translate_errors(file), pa.OSFile(path) as stream:
+            if column_names:
+                os.posix_fadvise(stream.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
             # The hidden columns of many row groups are requested concurrently. Whole rows are streamed.
             step = _PREFETCHED_ROW_GROUP_COUNT if column_names else 1
             reader = pq.ParquetFile(stream, pre_buffer=step > 1, buffer_size=1 << 20, page_checksum_verification=True)

@@ -3,6 +3,7 @@
 import zlib
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -114,16 +115,19 @@ def _claim_runs(store: JobStore, request: SelectionRequest, listed: ListedFiles)
                 state.remove_entry(run.entry)
         elif request.generation < _MAX_GENERATION_COUNT:
             runs.append(run)
-    claimed_matches = []
-    for match in match_runs(runs, listed):
+
+    def claim_run(match: RunMatch) -> RunMatch | None:
         with suppress(OSError):
             state.mark_used(match.run.entry, store.job_id)
             if request.output_table_path:
                 store.storage.create_empty_file(
                     match.run.entry.get_path(format_table_marker(request.output_table_path))
                 )
-            claimed_matches.append(match)
-    return claimed_matches
+            return match
+        return None
+
+    claims = [partial(claim_run, match) for match in match_runs(runs, listed)]
+    return list(filter(None, store.storage.run_concurrently(*claims))) if claims else []
 
 
 def _describe_run(match: RunMatch, segments: Integers, is_compacted: bool) -> SelectedRun:
