@@ -1,5 +1,6 @@
 """Removes the remaining dependent joins, whose right side reads the distinct correlated values of the left side."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import replace
 
@@ -47,8 +48,10 @@ def decorrelate_subqueries(root: Operator, context: PlanContext) -> Operator:
     if not isinstance(root, Join) or root.domain_id is None:
         return map_children(root, lambda child: decorrelate_subqueries(child, context))
     join = replace(root, left=decorrelate_subqueries(root.left, context))
-    measure_narrow_filters(join, context)
-    outer_row_count = estimate_row_count(join.left, context)
+    outer_row_count = math.inf
+    if not context.settings.table:  # The identities of a table's rows must not depend on an estimate.
+        measure_narrow_filters(join, context)
+        outer_row_count = estimate_row_count(join.left, context)
 
     def eliminate_domain(operator: Operator) -> Operator:
         if (

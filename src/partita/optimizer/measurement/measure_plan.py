@@ -54,12 +54,13 @@ class _Measurements:
 def measure_plan(root: Operator, context: PlanContext) -> Operator:
     """The narrow columns come first, because the budget allows more row groups of them.
 
-    A Delta table's layout follows from widths, so its plan takes only the selectivities of narrow filters.
+    A Delta table's layout follows from widths, so its plan takes only the selectivities of narrow filters. They decide
+    broadcasts, which does not justify a sample of the largest source on every night (journal/refresh-speed.md).
     """
     if not isinstance(root, Output) or not _should_measure(root, context):
         return root
     if context.settings.table:
-        measure_narrow_filters(root, context)
+        measure_narrow_filters(root, context, max((source.estimated_bytes for source in context.sources), default=0))
         return root
     widths: dict[Attribute, float] = {}
     distinct_counts: dict[Attribute, float] = {}
@@ -82,9 +83,10 @@ def measure_plan(root: Operator, context: PlanContext) -> Operator:
     return update_widths(root, attributes, context)
 
 
-def measure_narrow_filters(root: Operator, context: PlanContext) -> None:
+def measure_narrow_filters(root: Operator, context: PlanContext, source_limit_bytes: float = math.inf) -> None:
     if _should_measure(root, context):
         probes = collect_probes(root, thresholds.WIDE_VALUE_BYTES, context)
+        probes = [probe for probe in probes if probe.scan.source.estimated_bytes < source_limit_bytes]
         for probe in probes:
             probe.guards, probe.keys, probe.counted_keys = {}, [], []
         _run_probes(probes, context)
