@@ -30,3 +30,12 @@ def test_python_output_column_does_not_move_a_threshold_into_a_measure(crawl):
 def test_stored_origin_is_kept_when_its_only_fetched_column_becomes_narrow(tmp_path):
     """On the second night of this seed, the sampled width of the grouped text falls below WIDE_VALUE_BYTES."""
     assert NightSequence(tmp_path, 59500011).run()["refresh"] > 0
+
+
+def test_threshold_precedes_a_costly_summary_until_it_changes(crawl):
+    for min_id, is_in_derivation in ((1500, True), (1500, True), (1400, False), (1400, False)):
+        query = f"""FROM {crawl.source} WHERE id >= {min_id}
+            QUALIFY row_number() OVER (PARTITION BY md5(lower(text)) ORDER BY id) = 1"""
+        job = crawl.plan_job(query)
+        assert (str(min_id) in job.plan.stages[0].sql) == is_in_derivation
+        assert job.commit().row_count == assert_table_equals(crawl.table_path, query)

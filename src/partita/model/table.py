@@ -95,6 +95,8 @@ class RowLayout(Record, frozen=True):
     """For messages: the fingerprint of each thing whose change prevents reuse, by its description."""
     key_fingerprint: str = ""
     """Of the keys whose hash is KEY_HASH_COLUMN. If it is empty, the comparison ignores that column."""
+    stable_thresholds: tuple[str, ...] = ()
+    """The fingerprints of the range tests that no refresh has changed."""
     digested_key_names: tuple[str, ...] = ()
 
 

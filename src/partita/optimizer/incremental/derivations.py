@@ -1,9 +1,10 @@
 """Gives each scan a stage that only derives narrow values from each row, so that later jobs reuse its exchange.
 
-Thresholds, the clock, positions and other inputs move into the stage that reads that exchange.
+Thresholds, the clock, positions and other inputs move into the stage that reads that exchange. A threshold on narrow
+columns stays if it spares rows a costly summary, until its constant first changes.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import replace
 
 from partita.duckdb_adapter.function_properties import can_fail
@@ -12,12 +13,20 @@ from partita.ir.context import PlanContext
 from partita.ir.expressions import TRUE, Attribute, Call, Expression, build_null_test, find_attributes, walk_expression
 from partita.ir.members import split_row_steps
 from partita.ir.positions import add_position, add_virtual_column, build_row_group_start
-from partita.ir.sharing import calls_python, isolate_shared_subplans, list_shared_ids, list_subplans
+from partita.ir.sharing import (
+    calls_python,
+    isolate_shared_subplans,
+    list_shared_ids,
+    list_subplans,
+    replace_expressions,
+    walk_plan,
+)
 from partita.ir.types import BOOLEAN
+from partita.model import thresholds
 from partita.model.plan import POSITION_COLUMN, ROW_GROUP_ID_COLUMN
 from partita.optimizer.distribution.exchanges import insert_all_exchanges
 from partita.optimizer.estimates import estimate_group_count, estimate_width
-from partita.optimizer.fingerprints import is_repeatable
+from partita.optimizer.fingerprints import compute_fingerprint, is_repeatable
 from partita.optimizer.incremental import summaries
 from partita.optimizer.late_materialization.lift_filters import apply_steps
 from partita.optimizer.late_materialization.row_flow import list_row_inputs
@@ -27,15 +36,20 @@ _MIN_ROUTED_GROUP_COUNT = 1000
 """Fewer groups need a reduction before their exchange, which a retained exchange cannot have."""
 _MAX_DERIVED_WIDTH = 1024
 _RANGE_TESTS = ("<", "<=", ">", ">=", "BETWEEN")
+_CHEAP_CALLS = ("strlen", "length", "len", "octet_length", "struct_extract", "IS NULL", "IS NOT NULL")
 _Keys = tuple[Attribute, ...]
+_Consumers = Mapping[op.Operator, tuple[op.Operator | None, _Keys]]
 
 
-def isolate_derivations(root: op.Operator, context: PlanContext) -> op.Operator:
-    """Returns the plan with all its Shuffles. A derivation is routed by the keys that its rows need next."""
+def isolate_derivations(root: op.Operator, stable_thresholds: Collection[str], context: PlanContext) -> op.Operator:
+    """Returns the plan with all its Shuffles. A derivation is routed by the keys that its rows need next.
+
+    stable_thresholds are the results of fingerprint_thresholds that a derivation may apply.
+    """
     with isolate_shared_subplans(context):
         subplans = list_subplans(insert_all_exchanges(root, context), context)
     consumers = {scan: (top, keys) for subplan in subplans for scan, top, keys in _list_consumers(subplan, None, ())}
-    placer = _Placer(consumers, context)
+    placer = _Placer(consumers, stable_thresholds, context)
     for shared_id in list_shared_ids(root, context):
         context.shared[shared_id] = placer.place_derivations(context.shared[shared_id])
     root = insert_all_exchanges(prune_plan(placer.place_derivations(root), context), context)
@@ -63,8 +77,9 @@ def _list_consumers(
 
 
 class _Placer:
-    def __init__(self, consumers: Mapping[op.Operator, tuple[op.Operator | None, _Keys]], context: PlanContext) -> None:
+    def __init__(self, consumers: _Consumers, stable_thresholds: Collection[str], context: PlanContext) -> None:
         self._consumers = consumers
+        self._stable_thresholds = stable_thresholds
         self._union_keys = {node.attributes: keys for node, (_, keys) in consumers.items() if node.children}
         self._context = context
 
@@ -85,7 +100,8 @@ class _Placer:
     ) -> op.Operator:
         consumer, keys = self._consumers[scan]
         scan, row_group_id = add_virtual_column(scan, ROW_GROUP_ID_COLUMN, self._context)
-        splitter = _StepSplitter(scan, steps, self._context)
+        guards = {item for item in _list_guards(steps) if _fingerprint_threshold(item) in self._stable_thresholds}
+        splitter = _StepSplitter(scan, steps, guards, self._context)
         is_aggregated = isinstance(consumer, op.Aggregate) and aggregate is not None
         reads_position = any(attribute.name == POSITION_COLUMN for attribute in operator.attributes)
         if not splitter.later_steps and (isinstance(consumer, op.Shuffle) or (is_aggregated and not reads_position)):
@@ -102,7 +118,9 @@ class _Placer:
 class _StepSplitter:
     """Divides the filters and projections above a scan into the derivation and the later steps."""
 
-    def __init__(self, scan: op.Scan, steps: list[op.Filter | op.Project], context: PlanContext) -> None:
+    def __init__(
+        self, scan: op.Scan, steps: list[op.Filter | op.Project], guards: set[Expression], context: PlanContext
+    ) -> None:
         self._context = context
         # A Python function must not receive a row that the query removes, so its filters stay below it.
         fixed_count = max((index + 1 for index, step in enumerate(steps) if calls_python(step)), default=0)
@@ -113,12 +131,13 @@ class _StepSplitter:
         self._has_deferred_error = False
         for step in steps[fixed_count:]:
             for predicate in step.predicates if isinstance(step, op.Filter) else ():
-                self._add_predicate(predicate)
+                self._add_predicate(predicate, predicate in guards)
             for attribute, value in step.definitions.items() if isinstance(step, op.Project) else ():
                 self._add_definition(attribute, value)
 
-    def _add_predicate(self, predicate: Expression) -> None:
-        if self._is_derived(predicate) and not self._needs_attempt(predicate) and not self._has_deferred_error:
+    def _add_predicate(self, predicate: Expression, allows_threshold: bool) -> None:
+        is_derived = self._is_derived(predicate, allows_threshold)
+        if is_derived and not self._needs_attempt(predicate) and not self._has_deferred_error:
             self.derivation = _filter_early(self.derivation, predicate)
         else:
             self.later_steps.append(op.Filter(self.derivation, (self._extract_summaries(predicate),)))
@@ -157,11 +176,11 @@ class _StepSplitter:
             )
         return self._attributes[value]
 
-    def _is_derived(self, value: Expression) -> bool:
+    def _is_derived(self, value: Expression, allows_threshold: bool = False) -> bool:
         return (
             find_attributes(value) <= self.derived
             and is_repeatable(value, self._context)
-            and not has_threshold(value)
+            and (allows_threshold or not has_threshold(value))
             and not _has_time_constant(value)
         )
 
@@ -175,6 +194,36 @@ def has_threshold(value: Expression) -> bool:
         return False
     has_bound = value.name in _RANGE_TESTS and not all(map(find_attributes, value.arguments))
     return has_bound or any(map(has_threshold, value.arguments))
+
+
+def fingerprint_thresholds(root: op.Operator, context: PlanContext) -> set[str]:
+    predicates = (item for node in walk_plan(root, context) if isinstance(node, op.Filter) for item in node.predicates)
+    return set(map(_fingerprint_threshold, filter(has_threshold, predicates)))
+
+
+def _fingerprint_threshold(predicate: Expression) -> str:
+    """It identifies columns by name. No result depends on it."""
+    value = replace_expressions(predicate, lambda item: replace(item, id=0) if isinstance(item, Attribute) else item)
+    return compute_fingerprint(value.sql)[:16]
+
+
+def _list_guards(steps: list[op.Filter | op.Project]) -> Iterator[Expression]:
+    """Yields the predicates that depend only on narrow columns, and precede a costly summary."""
+    end = max((i + 1 for i, step in enumerate(steps) if any(map(_has_costly_summary, step.operands))), default=0)
+    wide: set[Attribute] = set()
+    for step in steps[:end]:
+        wide |= {attribute for attribute in step.child.attributes if attribute.width >= thresholds.WIDE_VALUE_BYTES}
+        if isinstance(step, op.Project):
+            wide |= {attribute for attribute, value in step.definitions.items() if wide & find_attributes(value)}
+        else:
+            yield from (predicate for predicate in step.predicates if wide.isdisjoint(find_attributes(predicate)))
+
+
+def _has_costly_summary(value: Expression) -> bool:
+    """A length costs less than decoding the wide value, which no filter avoids."""
+    calls = (node for node in walk_expression(value) if isinstance(node, Call) and node.name not in _CHEAP_CALLS)
+    arguments = (argument for call in calls for argument in call.arguments if isinstance(argument, Attribute))
+    return any(argument.width >= thresholds.WIDE_VALUE_BYTES for argument in arguments)
 
 
 def _has_time_constant(value: Expression) -> bool:

@@ -19,6 +19,7 @@ from partita.model.table import RowLayout
 from partita.optimizer.distribution.distribution import derive_distribution
 from partita.optimizer.distribution.exchanges import insert_all_exchanges
 from partita.optimizer.estimates import estimate_row_count, estimate_width
+from partita.optimizer.incremental.derivations import fingerprint_thresholds
 from partita.optimizer.incremental.identity import (
     Keys,
     list_comparison_keys,
@@ -63,6 +64,9 @@ def divide_query(
     original_subplans = dict(context.shared)
     rows, digested_names = digest_wide_keys(output.child, stored.digested_key_names if stored else None, context)
     rows, origins = trace_origins(rows, context)
+    stable_thresholds = fingerprint_thresholds(rows, context)
+    if stored:
+        stable_thresholds.intersection_update(stored.stable_thresholds)
 
     def choose_projection(projection: Projection, key_fingerprint: str) -> DividedQuery:
         keys = list_comparison_keys(projection, context).get(key_fingerprint, ())
@@ -70,6 +74,7 @@ def divide_query(
             describe_layout(projection, output.names, options, context),
             key_fingerprint=key_fingerprint if keys else "",
             digested_key_names=digested_names,
+            stable_thresholds=tuple(sorted(stable_thresholds)),
         )
         return DividedQuery(output, projection, keys, layout)
 

@@ -38,13 +38,11 @@ from partita.optimizer.distribution.distribution import derive_distribution
 from partita.optimizer.incremental.derivations import isolate_derivations
 from partita.optimizer.incremental.division import DividedQuery, build_core
 from partita.optimizer.incremental.identity import (
-    Keys,
     add_identity,
     complete_identity,
     may_repeat_identities,
 )
 from partita.optimizer.incremental.projection import (
-    Projection,
     Rows,
     apply_projection,
     build_freshness_predicate,
@@ -66,7 +64,7 @@ def build_table_plan(query: DividedQuery, table_source_index: int | None, contex
 
 def _build_root(query: DividedQuery, table_source_index: int | None, context: PlanContext) -> op.Output:
     projection = query.projection
-    rows, identity = add_identity(_plan_core(projection, query.keys, context), projection, context)
+    rows, identity = add_identity(_plan_core(query, context), projection, context)
     keys = query.keys or (next(iter(identity.values())),)
     is_compared = table_source_index is not None or may_repeat_identities(projection, context)
     if is_compared and not derive_distribution(rows, context).is_hashed_on(keys):
@@ -120,8 +118,8 @@ def _copy_rows(rows: op.Project, values: dict[str, Attribute], scan: op.Scan, co
     return fetch, tuple((values | stored).values())
 
 
-def _plan_core(projection: Projection, keys: Keys, context: PlanContext) -> op.Operator:
-    root = build_core(projection, keys, context)
+def _plan_core(query: DividedQuery, context: PlanContext) -> op.Operator:
+    root = build_core(query.projection, query.keys, context)
     operators = (node for node in walk_plan(root, context) if not isinstance(node, op.Filter | op.Project))
     if any(
         a.width >= thresholds.WIDE_VALUE_BYTES
@@ -130,7 +128,7 @@ def _plan_core(projection: Projection, keys: Keys, context: PlanContext) -> op.O
         for a in child.attributes
     ):
         root = prune_plan(materialize_late(root, context), context)
-    return isolate_derivations(root, context).children[0]
+    return isolate_derivations(root, query.layout.stable_thresholds, context).children[0]
 
 
 def _scan_table(source_index: int, columns: tuple[Attribute, ...], context: PlanContext) -> op.Scan:
