@@ -10,6 +10,12 @@ _SAMPLE_STRIDE_BYTES = 8191
 _MIN_NON_ASCII_SHARE = 1 / 16
 """Below it, PyArrow is faster."""
 _MAX_CONTINUATION_COUNT = 3
+_SECOND_BYTE_RULES = (
+    (0xE0, np.less, 0xA0),  # Overlong.
+    (0xED, np.greater, 0x9F),  # A surrogate.
+    (0xF0, np.less, 0x90),  # Overlong.
+    (0xF4, np.greater, 0x8F),  # Above U+10FFFF.
+)
 
 
 def validate_utf8(content: NDArray[np.uint8]) -> None:
@@ -32,30 +38,19 @@ def _is_valid_block(block: NDArray[np.uint8]) -> bool:
     max_byte = block.max()
     if max_byte < 0x80:
         return True
-    # NumPy compares half as fast as it does arithmetic, so these arrays hold their flags in the highest bit.
-    errors = np.zeros(len(block) + _MAX_CONTINUATION_COUNT, np.uint8)
-    is_leading = np.bitwise_and(block, block + block, out=errors[1 : 1 + len(block)])
-    is_continuation = block ^ is_leading
-    for distance, min_leading_byte in ((2, 0xE0), (3, 0xF0)):
+    must_continue = np.zeros(len(block) + _MAX_CONTINUATION_COUNT, bool)
+    for distance, min_leading_byte in enumerate((0xC0, 0xE0, 0xF0), start=1):
         if max_byte >= min_leading_byte:
-            is_leading = is_leading & (is_leading + is_leading)  # Of a character with more than distance bytes.
-            errors[distance : distance + len(block)] |= is_leading
-    errors[: len(block)] ^= is_continuation
-    first, second = block[:-1], block[1:]
+            must_continue[distance : distance + len(block)] |= block >= min_leading_byte
+    is_continuation = block.view(np.int8) < -0x40
     return not (
         max_byte > 0xF4
-        or errors.max() >= 0x80
+        or must_continue[len(block) :].any()
+        or (must_continue[: len(block)] != is_continuation).any()
         or (block ^ 0xC0).min() < 2  # Overlong.
-        # E0 80 to E0 9F are overlong, and ED A0 to ED BF are surrogates.
-        or (max_byte >= 0xE0 and _has_pair(first, second & 0x20, 0xE0, 0xED))
-        # F0 80 to F0 8F are overlong, and F4 90 to F4 BF are above U+10FFFF.
-        or (max_byte >= 0xF0 and _has_pair(first, second & 0x30, 0xF0, 0xF4))
+        or any(
+            ((block[:-1] == leading_byte) & compare(block[1:], limit)).any()
+            for leading_byte, compare, limit in _SECOND_BYTE_RULES
+            if leading_byte <= max_byte
+        )
     )
-
-
-def _has_pair(first: NDArray[np.uint8], bits: np.ndarray, before_zero: int, before_other: int) -> bool:
-    """Whether first is before_zero where bits is 0, or before_other where it is 16 or more. Overwrites bits."""
-    np.minimum(bits, np.full_like(bits, before_zero ^ before_other), out=bits)
-    bits ^= first
-    bits ^= before_zero
-    return not bits.min()
