@@ -13,6 +13,7 @@ _MIN_OVERDUE_SECONDS = 15.0
 _OVERDUE_DURATION_FACTOR = 3
 _MAX_SAMPLED_TASK_COUNT = 64
 _MIN_PROJECTED_PROGRESS = 0.1
+_MIN_PROJECTED_SECONDS = 3.0
 _MAX_ELAPSED_SHARE = 0.9
 """Of a running task's expected duration."""
 
@@ -38,7 +39,7 @@ def estimate_remaining_work(run: JobRun, now: float) -> RemainingWork | None:
         if statistics.timings and _is_overdue(statistics, now):
             return None
         # A task's progress counts bytes, and at first predicts its duration less well than the model.
-        is_new = now - (statistics.started_at or now) < _MIN_OVERDUE_SECONDS
+        is_new = now - (statistics.started_at or now) < _MIN_PROJECTED_SECONDS
         projected_tasks = [] if is_new and is_model_calibrated and task_set in modeled_sets else tasks
         if (rate := _measure_seconds_per_byte(statistics, projected_tasks)) is not None:
             total_seconds[task_set] = rate * (statistics.total_bytes - statistics.committed_bytes)

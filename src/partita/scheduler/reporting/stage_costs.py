@@ -13,7 +13,7 @@ _NARROW_ROW_BYTES = 100
 _NARROW_BYTE_SURCHARGE = 2
 """The first bytes of each row are those that are hashed, compared and sorted."""
 _MIN_POSITION_ROW_BYTES = 16
-_FETCH_AMPLIFICATION = 4
+_FETCH_AMPLIFICATION = 8
 """A fetch decodes whole pages, so it reads about this many rows for each that it returns."""
 _MAX_FAST_ZSTD_LEVEL = 3
 
@@ -34,16 +34,21 @@ def estimate_stage_costs(stage_sets: Sequence[TaskSet], plan: Plan) -> dict[Task
                 size_bytes, share = exchange_bytes[item.exchange_index], 1.0
             else:
                 source, share = plan.sources[item.source_index], 1.0
-                size_bytes = source.estimated_row_count * source.estimate_row_width(item.column_names)
+                row_bytes = source.estimate_row_width(item.column_names)
+                size_bytes = source.estimated_row_count * row_bytes
                 if isinstance(item, FetchInput):
                     max_row_count = exchange_bytes[item.exchange_index] / _MIN_POSITION_ROW_BYTES
                     row_count = measured_row_counts.get(item.exchange_index, max_row_count)
                     share = min(1.0, row_count / max(source.estimated_row_count, 1))
+                elif isinstance(item, ScanInput) and item.null_tested_names:  # Statistics usually answer the test.
+                    share -= source.estimate_row_width(item.null_tested_names) / max(row_bytes, 1)
                 planned_bytes += size_bytes * share
                 if not isinstance(item, FetchInput) and len(stage.inputs) == 1 and task_set.tasks:
                     size_bytes = statistics.total_bytes  # Retained runs can replace most of a scan.
             input_bytes += size_bytes * share
-            read_bytes += size_bytes * min(1.0, share * _FETCH_AMPLIFICATION)
+            read_bytes += size_bytes * (
+                min(1.0, share * _FETCH_AMPLIFICATION) if isinstance(item, FetchInput) else share
+            )
         written_bytes = input_bytes
         if (index := stage.output_exchange_index) is not None:
             written_bytes = exchange_bytes[index] / producer_counts[index] * input_bytes / max(planned_bytes, 1)
