@@ -14,7 +14,8 @@ _ROW_NUMBER_BITS = 40
 _VIRTUAL_COLUMNS = frozenset({"file_index", "file_row_number"})
 _FILE_NUMBER = "__partita_file_number"
 _GROUP_NUMBER = "__partita_row_group_number"
-_ROW_NUMBER = "__partita_row_number"
+ROW_NUMBER = "__partita_row_number"
+"""Within its file."""
 
 
 def build_scan_sql(
@@ -63,17 +64,17 @@ def _build_group_sql(
     first = group[0]
     row_starts = list(itertools.accumulate(first.file.row_group_row_counts, initial=0))
     rows_sql = format_reader_call(source, [split.file.path for split in group])
-    if POSITION_COLUMN in column_names or not is_whole_file(first):
+    if POSITION_COLUMN in column_names or ROW_NUMBER in column_names or not is_whole_file(first):
         if _has_virtual_columns(source):
             rows_sql = (
                 f"(SELECT *, {_build_file_number_sql(source, group)} AS {_FILE_NUMBER}, "
-                f"file_row_number AS {_ROW_NUMBER} FROM {rows_sql})"
+                f"file_row_number AS {ROW_NUMBER} FROM {rows_sql})"
             )
         elif len(group) > 1:
             rows_sql = _number_text_rows(format_reader_call(source, [s.file.path for s in group], _FILE_NUMBER))
         else:
             # The group is one file and the connection has one thread, so the window counts rows in file order.
-            rows_sql = f"(SELECT *, 1 AS {_FILE_NUMBER}, row_number() OVER () - 1 AS {_ROW_NUMBER} FROM {rows_sql})"
+            rows_sql = f"(SELECT *, 1 AS {_FILE_NUMBER}, row_number() OVER () - 1 AS {ROW_NUMBER} FROM {rows_sql})"
     if POSITION_COLUMN in column_names:
         rows_sql = _add_positions(rows_sql, group)
     if ROW_GROUP_ID_COLUMN in column_names:
@@ -91,7 +92,7 @@ def _build_group_sql(
     sql = f"SELECT {select_list} FROM {rows_sql}"
     if not is_whole_file(first):
         start, end = row_starts[first.row_group_start], row_starts[first.row_group_end]
-        sql += f" WHERE {_ROW_NUMBER} >= {start} AND {_ROW_NUMBER} < {end}"
+        sql += f" WHERE {ROW_NUMBER} >= {start} AND {ROW_NUMBER} < {end}"
     return sql
 
 
@@ -109,9 +110,9 @@ def _number_text_rows(rows_sql: str) -> str:
     """A window with PARTITION BY would hold all rows, whereas these stream."""
     is_first_row = f"{_FILE_NUMBER} IS DISTINCT FROM lag({_FILE_NUMBER}) OVER ()"
     first_row_number = f"CASE WHEN {is_first_row} THEN row_number() OVER () END"
-    rows_sql = f"(SELECT *, {first_row_number} AS {_ROW_NUMBER} FROM {rows_sql})"
-    row_number = f"row_number() OVER () - max({_ROW_NUMBER}) OVER (ROWS UNBOUNDED PRECEDING)"
-    return f"(SELECT * REPLACE ({row_number} AS {_ROW_NUMBER}) FROM {rows_sql})"
+    rows_sql = f"(SELECT *, {first_row_number} AS {ROW_NUMBER} FROM {rows_sql})"
+    row_number = f"row_number() OVER () - max({ROW_NUMBER}) OVER (ROWS UNBOUNDED PRECEDING)"
+    return f"(SELECT * REPLACE ({row_number} AS {ROW_NUMBER}) FROM {rows_sql})"
 
 
 def _add_positions(rows_sql: str, group: Sequence[FileSplit]) -> str:
@@ -121,7 +122,7 @@ def _add_positions(rows_sql: str, group: Sequence[FileSplit]) -> str:
         # A text file is one row group of unknown length, which its snapshot records as 0.
         length = _format_lookup([max(counts) or 1 << ROW_INDEX_BITS for counts in layouts], _FILE_NUMBER)
         first_key = _format_lookup([split.first_routing_key for split in group], _FILE_NUMBER)
-        key, row_index = f"{first_key} + {_ROW_NUMBER} // {length}", f"{_ROW_NUMBER} % {length}"
+        key, row_index = f"{first_key} + {ROW_NUMBER} // {length}", f"{ROW_NUMBER} % {length}"
     else:
         first_numbers, keys, starts = list[int](), list[int](), list[int]()
         for file_number, (split, counts) in enumerate(zip(group, layouts, strict=True), start=1):
@@ -132,7 +133,7 @@ def _add_positions(rows_sql: str, group: Sequence[FileSplit]) -> str:
             file_starts = itertools.accumulate(counts, initial=file_number << _ROW_NUMBER_BITS)
             starts += itertools.islice(file_starts, split.row_group_start, split.row_group_end)
         starts.append(1 << 62)  # Ends the search, also if empty row groups make all other starts equal.
-        row = f"({_FILE_NUMBER}::BIGINT * {1 << _ROW_NUMBER_BITS} + {_ROW_NUMBER})"
+        row = f"({_FILE_NUMBER}::BIGINT * {1 << _ROW_NUMBER_BITS} + {ROW_NUMBER})"
         rows_sql = f"(SELECT *, {_format_lookup(first_numbers, _FILE_NUMBER)} AS {_GROUP_NUMBER} FROM {rows_sql})"
         for bit in reversed(
             range(max(split.row_group_end - split.row_group_start - 1 for split in group).bit_length())

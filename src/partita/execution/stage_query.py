@@ -181,7 +181,7 @@ class StageQuery:
 
     def _run_query(self, sql: str, *leading_columns: Column) -> Iterator[pa.RecordBatch]:
         transport = self._cursor.get_transport((*leading_columns, *self._output_columns))
-        query = transport.build_encode_query(sql, ", ".join(filter(None, [_ROW_NUMBER, self._routing_key])))
+        query = transport.build_encode_query(sql, ", ".join(filter(None, [_ROW_NUMBER, self._routing_key])) or None)
         batches = _remove_row_numbers(self._cursor.read_batches(query, self._batch_row_count))
         names = [column.name for column in leading_columns] + self._names
         yield from tally_batches(

@@ -7,7 +7,7 @@ import pyarrow as pa
 from partita.execution.arrow.cursor import Cursor
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import SampleMismatchError
-from partita.model.ledger import Tally
+from partita.model.ledger import Tally, wrap_fingerprint
 from partita.model.plan import Column
 
 _RELATION = "__partita_checked_rows"
@@ -18,13 +18,18 @@ def check_sample(subject: str, actual: Tally, expected: Tally) -> None:
         raise SampleMismatchError(f"{subject} {actual}, expected {expected}")
 
 
+def tally_query(cursor: Cursor, relation: str, term: str = "") -> Tally:
+    """The fingerprint is the sum of term."""
+    total = f"CAST(system.main.sum({term}) AS VARCHAR)" if term else "0"
+    row_count, fingerprint = cursor.read_table(f"SELECT system.main.count_star(), {total} FROM {relation}").columns
+    return Tally(row_count[0].as_py(), wrap_fingerprint(int(fingerprint[0].as_py() or 0)))
+
+
 def hash_query(cursor: Cursor, query: str, columns: tuple[Column, ...]) -> Tally:
     """query returns columns, in order."""
     values = ", ".join(quote_identifier(column.name) for column in columns)
     rows = cursor.get_transport(columns).build_typed_query(query)
-    total = f"CAST(system.main.sum(system.main.hash(system.main.hash({values})) >> 32) AS BIGINT)"
-    row_count, fingerprint = cursor.read_table(f"SELECT system.main.count_star(), {total} FROM ({rows})").columns
-    return Tally(row_count[0].as_py(), fingerprint[0].as_py() or 0)
+    return tally_query(cursor, f"({rows})", f"system.main.hash(system.main.hash({values})) >> 32")
 
 
 def hash_batches(cursor: Cursor, batches: Sequence[pa.RecordBatch], columns: tuple[Column, ...]) -> Tally:

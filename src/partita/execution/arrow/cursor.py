@@ -30,8 +30,7 @@ from partita.model.plan import ROW_INDEX_COLUMN, Column
 ROW_INDEX = Column(ROW_INDEX_COLUMN, "BIGINT")
 MISNUMBERED_ROW_MESSAGE = "a row entered DuckDB with the index of another row"
 _ROW_INDEX_FILTER = (
-    f"QUALIFY CASE WHEN ({ROW_INDEX_COLUMN} >> {DIGEST_BITS}) = row_number() OVER () - 1 THEN true "
-    f"ELSE system.main.error('{MISNUMBERED_ROW_MESSAGE}') END"
+    f"QUALIFY CASE WHEN {{}} = row_number() OVER () THEN true ELSE system.main.error('{MISNUMBERED_ROW_MESSAGE}') END"
 )
 _FILTER_ESTIMATE_DIVISOR = 5
 """DuckDB divides its estimate of the row count by this at _ROW_INDEX_FILTER."""
@@ -81,11 +80,11 @@ class Cursor:
             query = f"SELECT {select_list} FROM {' POSITIONAL JOIN '.join(relations)}"
             self.define_view(name, transport.build_typed_query(query))
             return
-        view_key = (columns, view_schema, checks_sequence)
+        view_key, row_number = (columns, view_schema, checks_sequence), f"({ROW_INDEX_COLUMN} >> {DIGEST_BITS}) + 1"
         if checks_sequence and ROW_INDEX not in columns:
             transport = self.get_transport(columns := (*columns, ROW_INDEX))
             view_schema = None if view_schema is None else view_schema.append(transport.schema.field(-1))
-            open_batches = functools.partial(_add_row_indexes, open_batches)
+            open_batches, row_number = functools.partial(_add_row_numbers, open_batches), ROW_INDEX_COLUMN
         source = self._sources.get(name)
         if source is None or self._view_keys[name] != view_key:
             source = StreamSource(columns, transport.schema, view_schema, self._stream_errors)
@@ -93,7 +92,7 @@ class Cursor:
             register_source(self.connection, source_name, source)
             query = transport.build_decode_query(quote_identifier(source_name))
             if checks_sequence:
-                query = f"SELECT {select_list} FROM ({query}) {_ROW_INDEX_FILTER}"
+                query = f"SELECT {select_list} FROM ({query}) {_ROW_INDEX_FILTER.format(row_number)}"
             self.define_view(name, query)
             self._sources[name], self._view_keys[name] = source, view_key
         source.open_batches = open_batches if view_schema is not None else lambda: map(copy_views, open_batches())
@@ -137,11 +136,10 @@ class Cursor:
         return f"(FROM read_parquet([{{'filename': {quote_string(file.name)}}}], hive_partitioning = false))"
 
 
-def _add_row_indexes(open_batches: BatchOpener) -> Iterator[pa.RecordBatch]:
-    start = 0
+def _add_row_numbers(open_batches: BatchOpener) -> Iterator[pa.RecordBatch]:
+    start = 1
     for batch in open_batches():
-        indexes = np.arange(start, start := start + (len(batch) << DIGEST_BITS), 1 << DIGEST_BITS)
-        yield batch.append_column(ROW_INDEX_COLUMN, pa.array(indexes))
+        yield batch.append_column(ROW_INDEX_COLUMN, pa.array(np.arange(start, start := start + len(batch))))
 
 
 def _has_map(data_type: pa.DataType) -> bool:

@@ -33,7 +33,9 @@ def tally_positions(positions: pa.Table) -> Tally:
     return Tally(len(positions), int(positions[0].to_numpy().view(np.uint32).sum(dtype=np.uint64)))
 
 
-def predict_tally(splits: Sequence[FileSplit], source: Source, key_range: KeyRange) -> Tally:
+def predict_tally(
+    splits: Sequence[FileSplit], source: Source, key_range: KeyRange, sums_row_numbers: bool = False
+) -> Tally:
     """Returns tally_positions of a scan of key_range, from the snapshot, the deletion vectors and the sample alone."""
     tally, sample = Tally(), source.row_group_sample
     for split in splits:
@@ -45,6 +47,7 @@ def predict_tally(splits: Sequence[FileSplit], source: Source, key_range: KeyRan
         for index in range(split.row_group_start, split.row_group_end):
             key, count = split.first_routing_key + index, row_counts[index]
             if key_range.start <= key < key_range.end and (sample is None or sample.includes(key)):
+                key = int(starts[index]) if sums_row_numbers else key
                 deleted = deleted_rows[slice(*deleted_rows.searchsorted(starts[index : index + 2]))] - starts[index]
                 tally += Tally(count, count * key + count * (count - 1) // 2)
                 tally -= Tally(len(deleted), len(deleted) * key + int(deleted.sum()))

@@ -11,7 +11,13 @@ import pyarrow as pa
 
 from partita.duckdb_adapter.profile import read_probes
 from partita.duckdb_adapter.reader_sql import format_reader_call
-from partita.duckdb_adapter.scan_sql import ROW_INDEX_BITS, build_scan_sql, is_whole_file, list_partial_file_boundaries
+from partita.duckdb_adapter.scan_sql import (
+    ROW_INDEX_BITS,
+    ROW_NUMBER,
+    build_scan_sql,
+    is_whole_file,
+    list_partial_file_boundaries,
+)
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.arrow.fingerprint import DIGEST_COLUMN, digest_rows, get_carried_digests, tally_exchange_rows
 from partita.execution.arrow.string_views import apply_view_types
@@ -29,7 +35,7 @@ from partita.execution.scan.row_request import RowGroup
 from partita.execution.scan.snapshot import map_concurrently, verify_unchanged
 from partita.execution.table.file_reader import TableFileReader
 from partita.execution.table.row_fetch import fetch_table_rows
-from partita.execution.value_check import check_sample
+from partita.execution.value_check import tally_query
 from partita.ir.quoting import quote_identifier
 from partita.model import thresholds
 from partita.model.ledger import Tally
@@ -248,30 +254,28 @@ class SourceRelation:
         elif self._can_recount_text() and self._pipeline.is_sampled(1, _TEXT_COST_RATIO * self._source.estimated_bytes):
             self._context.counters.input_bytes += sum(split.file.size_bytes for split in self._splits)
             paths = [split.file.path for split in self._pipeline.task.file_splits[self.name]]
-            row_counts = cursor.read_table(f"SELECT count(*) FROM {format_reader_call(self._source, paths)}")
-            ledger.inputs[self.name] = Tally(row_counts[0][0].as_py())
+            ledger.inputs[self.name] = tally_query(cursor, format_reader_call(self._source, paths))
         for tally in tallies:
             check_equal(f"reading {self._source.description} gave", tally, tallies[0])
         tallies.clear()
 
     def count_view(self, cursor: Cursor, key_range: KeyRange) -> Tally:
         """Counts the rows of define_scan_view. Only a bucketed input has to read a column for that."""
-        relation, has_positions = self.name, POSITION_COLUMN in self._input.column_names
-        if isinstance(self._input, ScanInput):
-            splits = self._select_splits(range(key_range.start, key_range.end))
-            if not has_positions and not all(map(is_whole_file, splits)):
-                relation, has_positions = f"({build_scan_sql(self._source, [POSITION_COLUMN], splits)})", True
-            elif has_positions and len(splits) > 1 and self._pipeline.is_sampled(1, 0, ["positions of several files"]):
-                ascends = f"({POSITION_COLUMN} > lag({POSITION_COLUMN}) OVER ()) IS NOT false"
-                relation = f"(SELECT {POSITION_COLUMN} FROM {relation} QUALIFY {ascends})"
-        total = f"sum(({POSITION_COLUMN} >> 32) + ({POSITION_COLUMN} & {2**32 - 1}))::BIGINT" if has_positions else "0"
-        result = cursor.read_table(f"SELECT count(*), coalesce({total}, 0) FROM {relation}")
-        actual = Tally(result[0][0].as_py(), result[1][0].as_py())
-        if isinstance(self._input, ScanInput):
-            expected = predict_tally(self._listed_splits, self._source, key_range)
-            expected = Tally(expected.row_count, expected.fingerprint * has_positions)
-            check_sample(f"scanning {self._source.description} gave", actual, expected)
-        return actual
+        if not isinstance(self._input, ScanInput):
+            return tally_query(cursor, self.name)
+        splits = self._select_splits(range(key_range.start, key_range.end))
+        has_positions = POSITION_COLUMN in self._input.column_names
+        expected = predict_tally(self._listed_splits, self._source, key_range, sums_row_numbers=not has_positions)
+        relation, term = self.name, f"({POSITION_COLUMN} >> 32) + ({POSITION_COLUMN} & {2**32 - 1})"
+        if not has_positions and all(map(is_whole_file, splits)):
+            term, expected = "", Tally(expected.row_count)
+        elif not has_positions:
+            relation, term = f"({build_scan_sql(self._source, [ROW_NUMBER], splits)})", ROW_NUMBER
+        elif len(splits) > 1:  # The sum would not reveal two files of one size with each other's positions.
+            ascends = f"({POSITION_COLUMN} > lag({POSITION_COLUMN}) OVER ()) IS NOT false"
+            relation = f"(SELECT {POSITION_COLUMN} FROM {relation} QUALIFY {ascends})"
+        check_equal(f"scanning {self._source.description} gave", tally_query(cursor, relation, term), expected)
+        return expected
 
     def count_omitted_rows(self) -> int:
         """Returns the rows of a scan that deletion vectors and the sample of row groups exclude."""
