@@ -2,18 +2,18 @@
 
 import argparse
 import compileall
+import json
 import shutil
 import statistics
 import sys
 import tempfile
 import textwrap
 from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import duckdb
-
 from benchmarks.crawl import ROOT
-from benchmarks.measurement import Measurement, format_seconds, measure_command, select_cores
+from benchmarks.measurement import format_seconds, measure_command, select_cores
 from benchmarks.tpch_data import build_script, read_queries
 
 UNCHECKED_DEFINITIONS = {
@@ -66,21 +66,28 @@ def copy_package(directory: Path, definitions: Mapping[str, str]) -> Path:
     return directory
 
 
-def time_job(script: str, packages: Mapping[str, Path], directory: Path, args: argparse.Namespace) -> None:
-    script_path, output_path = directory / "job.sql", directory / "output"
+def run_job(script: str, package: Path, args: argparse.Namespace) -> dict[str, float]:
+    script_path, output_path, report_path = package / "job.sql", package / "output", package / "report.json"
     script_path.write_text(script.replace("{data}", str(args.data_directory)).replace("{output}", str(output_path)))
-    runs: dict[str, list[Measurement]] = {name: [] for name in packages}
-    row_counts = set()
-    for repeat in range(args.repeats):
-        for name in sorted(packages, reverse=bool(repeat % 2)):
-            command = ["env", f"PYTHONPATH={packages[name]}", sys.executable, "-m", "partita", "run", script_path]
-            runs[name].append(measure_command(command, select_cores(args.cores)))
-            row_counts.add(len(duckdb.read_parquet(str(output_path / "*.parquet"))))
-            shutil.rmtree(output_path)
-    if len(row_counts) > 1:
-        sys.exit(f"the runs wrote different numbers of rows: {row_counts}")
+    command = ["env", f"PYTHONPATH={package}", sys.executable, "-m", "partita", "run", script_path]
+    measurement = measure_command([*command, "--report", report_path], select_cores(args.cores))
+    shutil.rmtree(output_path)
+    return json.loads(report_path.read_text()) | {"wall_seconds": measurement.wall_seconds}
+
+
+def time_job(script: str, packages: Mapping[str, Path], args: argparse.Namespace) -> None:
+    """The CPU time is that of the tasks."""
+    with ThreadPoolExecutor(2 if args.concurrent else 1) as pool:
+        runs: dict[str, list[dict[str, float]]] = {name: [] for name in packages}
+        for repeat in range(args.repeats):
+            names = sorted(packages, reverse=bool(repeat % 2))
+            reports = pool.map(lambda name: run_job(script, packages[name], args), names)
+            for name, report in zip(names, reports, strict=True):
+                runs[name].append(report)
+    if len({report["output_row_count"] for reports in runs.values() for report in reports}) > 1:
+        sys.exit("the runs wrote different numbers of rows")
     for metric in ("wall_seconds", "cpu_seconds"):
-        checked, unchecked = ([getattr(run, metric) for run in runs[name]] for name in packages)
+        checked, unchecked = ([report[metric] for report in runs[name]] for name in packages)
         ratio = statistics.median(first / second for first, second in zip(checked, unchecked, strict=True))
         print(f"{metric}: {ratio - 1:+.1%}; checked {format_seconds(checked)}; unchecked {format_seconds(unchecked)}")
 
@@ -91,6 +98,7 @@ def main() -> None:
     parser.add_argument("jobs", nargs="+", help="SQL files with {data} and {output}, or TPC-H queries such as Q6")
     parser.add_argument("--repeats", type=int, default=6)
     parser.add_argument("--cores", type=int, default=8)
+    parser.add_argument("--concurrent", action="store_true", help="run both at once, for steadier CPU times")
     args, queries = parser.parse_args(), read_queries(1)
     with tempfile.TemporaryDirectory() as directory:
         variants = {"checked": {}, "unchecked": UNCHECKED_DEFINITIONS}
@@ -98,7 +106,7 @@ def main() -> None:
         for job in args.jobs:
             print(job)
             script = build_script(queries[job]) if job in queries else Path(job).read_text()
-            time_job(script, packages, Path(directory), args)
+            time_job(script, packages, args)
 
 
 if __name__ == "__main__":

@@ -121,8 +121,8 @@ def _add_positions(rows_sql: str, group: Sequence[FileSplit]) -> str:
     if all(set(counts[:-1]) <= {max(counts)} for counts in layouts):
         # A text file is one row group of unknown length, which its snapshot records as 0.
         length = _format_lookup([max(counts) or 1 << ROW_INDEX_BITS for counts in layouts], _FILE_NUMBER)
-        first_key = _format_lookup([split.first_routing_key for split in group], _FILE_NUMBER)
-        key, row_index = f"{first_key} + {ROW_NUMBER} // {length}", f"{ROW_NUMBER} % {length}"
+        start = _format_lookup([split.first_routing_key << ROW_INDEX_BITS for split in group], _FILE_NUMBER)
+        position = f"{start} + {ROW_NUMBER} + {ROW_NUMBER} // {length} * ({1 << ROW_INDEX_BITS} - {length})"
     else:
         first_numbers, keys, starts = list[int](), list[int](), list[int]()
         for file_number, (split, counts) in enumerate(zip(group, layouts, strict=True), start=1):
@@ -141,9 +141,9 @@ def _add_positions(rows_sql: str, group: Sequence[FileSplit]) -> str:
             candidate = f"{_GROUP_NUMBER} + {1 << bit}"
             choice = f"if({row} >= {_format_lookup(starts, candidate)}, {candidate}, {_GROUP_NUMBER})"
             rows_sql = f"(SELECT * REPLACE ({choice} AS {_GROUP_NUMBER}) FROM {rows_sql})"
-        key, row_index = _format_lookup(keys, _GROUP_NUMBER), f"{row} - {_format_lookup(starts, _GROUP_NUMBER)}"
-    position = f"CAST({key} AS UBIGINT) * {1 << ROW_INDEX_BITS} + CAST({row_index} AS UBIGINT)"
-    return f"(SELECT *, {position} AS {POSITION_COLUMN} FROM {rows_sql})"
+        shifts = [(key << ROW_INDEX_BITS) - start for key, start in zip(keys, starts, strict=False)]
+        position = f"{row} + {_format_lookup(shifts, _GROUP_NUMBER)}"
+    return f"(SELECT *, CAST({position} AS UBIGINT) AS {POSITION_COLUMN} FROM {rows_sql})"
 
 
 def _format_lookup(values: list[int], number_sql: str, sql_type: str = "BIGINT") -> str:

@@ -5,7 +5,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from partita.execution.arrow.fingerprint import tally_exchange_rows, tally_row_groups
+from partita.execution.arrow.fingerprint import remove_digests, tally_exchange_rows, tally_row_groups
 from partita.execution.arrow.string_views import copy_views
 from partita.execution.exchange.hot_key_filter import filter_hot_keys
 from partita.execution.exchange.hot_key_report import HotKeyCounter
@@ -65,7 +65,7 @@ def _write_exchange_output(batches: Batches, exchange: Exchange, pipeline: Pipel
     )
     report = pipeline.ledger.add_result
     batches = files.count_rows(batches, report) if files else tally_batches(batches, report, measure=tally_row_groups)
-    result = write_exchange(batches, exchange, pipeline.context, hot_keys)
+    result = write_exchange(map(remove_digests, batches), exchange, pipeline.context, hot_keys)
     hot_key_rows = hot_keys.get_row_counts(result.exchange_file.row_count if result.exchange_file else 0)
     pipeline.context.hot_key_values.update(item for item in hot_keys.values.items() if item[0] in hot_key_rows)
     return replace(result, file_tallies=files.get_tallies() if files else {}, hot_key_rows=hot_key_rows or None)

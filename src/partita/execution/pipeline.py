@@ -17,7 +17,7 @@ from partita.model.task import QueryTask
 
 Batches = Iterator[pa.RecordBatch]
 """Rows in transport encoding."""
-_MAX_COMPRESSION_RATIO = 4
+_DECODED_RATIO = 4
 
 
 @dataclass
@@ -46,12 +46,19 @@ class Pipeline:
 
     def compute_sample_share(self, size_bytes: int = 0) -> float:
         """Returns the share of the rows whose values are checked. size_bytes is a lower bound on the job's size."""
+        size_bytes = max(size_bytes, self._input_bytes)
+        return max((thresholds.VALUE_CHECK_BYTES / size_bytes) ** 2, 1 / thresholds.MAX_VALUE_CHECK_RATIO)
+
+    @cached_property
+    def _input_bytes(self) -> int:
+        """Of the largest input. A trial checks the same share as the full job, whose cost it projects."""
+        sizes = [1]
         for source in self.plan.sources:
-            decoded_bytes = source.estimated_row_count * sum(source.estimated_column_widths.values())
-            # A trial checks the share that the full job would, or its projections would be too high.
-            stored_bytes = source.file_sample.total_bytes if source.file_sample else source.estimated_bytes
-            size_bytes = max(size_bytes, stored_bytes, int(decoded_bytes / _MAX_COMPRESSION_RATIO))
-        return max((thresholds.VALUE_CHECK_BYTES / max(size_bytes, 1)) ** 2, 1 / thresholds.MAX_VALUE_CHECK_RATIO)
+            sizes.append(source.file_sample.total_bytes if source.file_sample else source.estimated_bytes)
+            sizes.append(
+                int(source.estimated_row_count * sum(source.estimated_column_widths.values()) / _DECODED_RATIO)
+            )
+        return max(sizes)
 
     def is_sampled(self, index: int | None, size_bytes: int = 0, kinds: Collection[Hashable] = ()) -> bool:
         """Whether to check the values of the task's row group with this index. The stage's first is always checked.

@@ -13,7 +13,14 @@ import pyarrow as pa
 
 from partita.execution.arrow.allocator import release_freed_memory
 from partita.execution.arrow.batches import distribute_indexes, group_batches
-from partita.execution.arrow.fingerprint import Digests, digest_rows, get_carried_digests
+from partita.execution.arrow.fingerprint import (
+    Digests,
+    attach_digests,
+    digest_rows,
+    get_digests,
+    remove_digests,
+    tally_digests,
+)
 from partita.execution.arrow.string_views import cast_text, gather_rows
 from partita.execution.exchange.format import ROUTING_KEY_FIELD
 from partita.execution.exchange.reader import ExchangeReader
@@ -33,6 +40,7 @@ from partita.model.plan import (
     Column,
     ColumnBypass,
     ExchangeInput,
+    ExchangeOutput,
     ExternalSort,
     FetchInput,
     KeyRange,
@@ -145,7 +153,7 @@ class StageQuery:
         batches = self._run_oversized_range(batches)
         if not value_files:
             return batches
-        references = tally_batches(batches, lambda tally: self._ledger.add_result(Tally() - tally))
+        references = tally_batches(map(remove_digests, batches), lambda tally: self._ledger.add_result(Tally() - tally))
         return tally_batches(load_values(references, value_files, self._batch_row_count), self._ledger.add_result)
 
     def _bypass_columns(self, bypass: ColumnBypass, rows: SourceRelation | ExchangeSlice) -> Iterator[pa.RecordBatch]:
@@ -184,9 +192,9 @@ class StageQuery:
         query = transport.build_encode_query(sql, ", ".join(filter(None, [_ROW_NUMBER, self._routing_key])) or None)
         batches = _remove_row_numbers(self._cursor.read_batches(query, self._batch_row_count))
         names = [column.name for column in leading_columns] + self._names
-        yield from tally_batches(
-            (batch.rename_columns(names) for batch in batches), self._ledger.add_result, self._names
-        )
+        for batch in (batch.rename_columns(names) for batch in batches):
+            self._ledger.add_result(tally_digests(digests := digest_rows(batch.select(self._names))))
+            yield attach_digests(batch, digests) if isinstance(self._stage.output, ExchangeOutput) else batch
         self._ledger.add_profile(self._cursor)
 
     def _run_oversized_range(self, batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
@@ -270,7 +278,7 @@ class StageQuery:
 
 def _convert_digests(rows: pa.Table, carried: set[tuple[str, int]], passed: set[tuple[str, int]]) -> Digests:
     """Returns the digests of the passed columns. Each set has pairs of a name in rows and an index to hash it with."""
-    digests = get_carried_digests(rows) - digest_rows(rows, dict(carried - passed))
+    digests = get_digests(rows, dict(carried)) - digest_rows(rows, dict(carried - passed))
     return sum((digest_rows(rows.select([name]), {name: index}) for name, index in passed - carried), digests)
 
 

@@ -99,7 +99,7 @@ VALUE_CHECK_BYTES = 128 << 20
 """Up to this size of the largest input, all values are checked. Their share then falls with the square of the size."""
 SPARSE_VALUE_CHECK_BYTES = 16 << 20
 """From this size of its source, a fetch of few rows checks only as many row groups as its own reads justify."""
-CHECKED_PREFIX_BYTES = 8 << 20
+CHECKED_PREFIX_BYTES = 4 << 20
 """The decoded bytes that the value check reads from the first input row group of a stage or of a kind."""
 MAX_VALUE_CHECK_RATIO = 1024
 """A large job checks one row group in this many."""

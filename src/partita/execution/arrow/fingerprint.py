@@ -15,16 +15,16 @@ from numpy.typing import NDArray
 from partita.execution.arrow.string_views import MAX_INLINE_BYTES, get_unaligned_words, get_views, is_view_type
 from partita.model.ledger import Tally
 
-DIGEST_COLUMN = "__partita_digest"
 DIGEST_BITS = 24
 DIGEST_MASK = (1 << DIGEST_BITS) - 1
 Digests = NDArray[np.uint64]
+_DIGEST_COLUMN = "__partita_digest"
 _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 NULL_SUMMARY = _MULTIPLIER
 _UPPER_HALF_MASK = np.uint64(0xFFFFFFFF << 32)
 _END_MASKS = np.array([0, 0xFF << 56, 0xFFFF << 48, 0xFFFFFF << 40, 2**64 - 1], np.uint64)
 """By length. Only the tail of a short string counts."""
-_MAX_COPIED_CHUNK_BYTES = 16 << 10
+_MAX_COPIED_CHUNK_BYTES = 512 << 10
 
 
 def tally_rows(rows: pa.Table | pa.RecordBatch) -> Tally:
@@ -39,7 +39,7 @@ def tally_row_groups(rows: pa.Table | pa.RecordBatch) -> Tally:
     """Returns what tally_exchange_rows adds to tally_rows."""
     if not pa.types.is_uint64(rows.schema.types[1]):
         return Tally()
-    return Tally(0, int((hash_exchange_rows(rows, digest_rows(rows)) >> 32).sum()) << 32)
+    return Tally(0, int((hash_exchange_rows(rows, get_digests(rows)) >> 32).sum()) << 32)
 
 
 def hash_exchange_rows(rows: pa.Table | pa.RecordBatch, digests: Digests) -> NDArray[np.int64]:
@@ -71,16 +71,23 @@ def digest_rows(rows: pa.Table | pa.RecordBatch, column_indexes: Mapping[str, in
     """column_indexes selects columns of rows by name, and replaces their indexes."""
     digests = np.zeros(len(rows), np.uint64)
     indexes = range(rows.num_columns) if column_indexes is None else map(column_indexes.get, rows.schema.names)
-    for index, column in zip(indexes, rows.columns, strict=True) if len(rows) else ():
+    for own_index, index in enumerate(indexes if len(rows) else ()):
         if index is not None:
-            digests += hash_summaries(_summarize_column(column), index)
+            digests += hash_summaries(_summarize_column(rows.column(own_index)), index)
     return digests
 
 
-def get_carried_digests(rows: pa.Table | pa.RecordBatch) -> Digests:
-    """Rows without a decoded column carry none."""
-    has_digests = rows.schema.names[-1] == DIGEST_COLUMN
-    return rows[DIGEST_COLUMN].to_numpy() if has_digests else np.zeros(len(rows), np.uint64)
+def attach_digests(batch: pa.RecordBatch, digests: Digests) -> pa.RecordBatch:
+    return batch.append_column(_DIGEST_COLUMN, pa.array(digests))
+
+
+def remove_digests(batch: pa.RecordBatch) -> pa.RecordBatch:
+    return batch.remove_column(batch.num_columns - 1) if batch.field(-1).name == _DIGEST_COLUMN else batch
+
+
+def get_digests(rows: pa.Table | pa.RecordBatch, column_indexes: Mapping[str, int] | None = None) -> Digests:
+    """Computes them unless they are attached."""
+    return rows.column(-1).to_numpy() if rows.field(-1).name == _DIGEST_COLUMN else digest_rows(rows, column_indexes)
 
 
 def hash_summaries(summaries: Digests, column_index: int) -> Digests:
@@ -144,18 +151,15 @@ def _summarize_strings(array: pa.Array) -> Digests:
     """The 8 bytes around an offset are the tail of one value and the head of the next."""
     _, offset_buffer, content = array.buffers()
     offsets = np.frombuffer(offset_buffer, np.int64, len(array) + 1, 8 * array.offset)
-    if not content:
-        return np.zeros(len(array), np.uint64)
-    # NumPy gathers two aligned words faster than an unaligned one. No aligned word extends into another memory page.
-    padding = content.address % 8
-    content = pa.foreign_buffer(content.address - padding, padding + len(content) + 7 & -8, content)
-    words, starts = np.frombuffer(content, np.uint64), offsets + (padding - 4)
-    shifts = (starts.astype(np.uint8) * 8 & 63).astype(np.uint64)
-    starts >>= 3
-    ends = words.take(starts, mode="clip") >> shifts
-    starts += 1
-    ends |= words.take(starts, mode="clip") << 64 - shifts
-    return _combine_ends((offsets[1:] - offsets[:-1]).view(np.uint64), ends.view(np.uint32)[1:-1].copy())
+    content = content if content and len(content) >= 8 else bytes(content or b"").ljust(8)
+    starts, max_start = offsets - 4, len(content) - 8
+    first, last = starts.searchsorted((0, max_start)).tolist()
+    first_shifts, last_shifts = -8 * starts[:first], 8 * (starts[last:] - max_start)
+    starts[:first], starts[last:] = 0, max_start
+    words = np.ndarray(max_start + 1, "<u8", content, strides=1)[starts]
+    words[:first] <<= first_shifts.view(np.uint64)
+    words[last:] >>= last_shifts.view(np.uint64)
+    return _combine_ends(np.subtract(offsets[1:], offsets[:-1], starts[1:]), words.view(np.uint32)[1:-1].copy())
 
 
 def _summarize_views(array: pa.Array) -> Digests:
@@ -171,7 +175,7 @@ def _summarize_views(array: pa.Array) -> Digests:
     for group in np.split(indexes, np.flatnonzero(np.diff(buffer_indexes[indexes])) + 1) if len(indexes) else ():
         content = np.frombuffer(buffers[buffer_indexes[group[0]]], np.uint8)
         tails[group] = get_unaligned_words(content)[tail_starts[group]]
-    return _combine_ends(lengths.view(np.uint32), np.stack([heads.view(np.uint32), tails], 1).reshape(-1))
+    return _combine_ends(lengths, np.stack([heads.view(np.uint32), tails], 1).reshape(-1))
 
 
 def _combine_ends(lengths: np.ndarray, ends: NDArray[np.uint32]) -> Digests:
@@ -180,5 +184,5 @@ def _combine_ends(lengths: np.ndarray, ends: NDArray[np.uint32]) -> Digests:
     if lengths.min() < 4:
         values &= _END_MASKS.take(lengths, mode="clip")
     values *= _MULTIPLIER
-    values += lengths
+    values += lengths.view(f"u{lengths.itemsize}")
     return values

@@ -8,7 +8,7 @@ import pyarrow as pa
 import xxhash
 from numpy.typing import NDArray
 
-from partita.execution.arrow.fingerprint import digest_rows, hash_exchange_rows
+from partita.execution.arrow.fingerprint import get_digests, hash_exchange_rows
 from partita.execution.context import TaskCounters
 from partita.execution.exchange.format import CorruptDataError
 from partita.execution.read_errors import track_read, translate_read_errors
@@ -39,7 +39,7 @@ class FileRowCounter:
         for batch in batches:
             indexes = self.find_split_indexes(batch)
             self._row_counts += np.bincount(indexes, minlength=len(self._row_counts))
-            np.add.at(self._fingerprints, indexes, hashes := hash_exchange_rows(batch, digest_rows(batch)))
+            np.add.at(self._fingerprints, indexes, hashes := hash_exchange_rows(batch, get_digests(batch)))
             report(Tally(0, int((hashes >> 32).sum()) << 32))
             yield batch
 

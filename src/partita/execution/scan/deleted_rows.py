@@ -29,8 +29,7 @@ def list_live_positions(split: FileSplit, table_path: str) -> Iterator[np.ndarra
 
 
 def tally_positions(positions: pa.Table) -> Tally:
-    """The fingerprint of a scan is the sum of both halves of each position."""
-    return Tally(len(positions), int(positions[0].to_numpy().view(np.uint32).sum(dtype=np.uint64)))
+    return Tally(len(positions), int(positions[0].to_numpy().view(np.int64).sum()))
 
 
 def predict_tally(
@@ -47,10 +46,10 @@ def predict_tally(
         for index in range(split.row_group_start, split.row_group_end):
             key, count = split.first_routing_key + index, row_counts[index]
             if key_range.start <= key < key_range.end and (sample is None or sample.includes(key)):
-                key = int(starts[index]) if sums_row_numbers else key
+                first = int(starts[index]) if sums_row_numbers else key << ROW_INDEX_BITS
                 deleted = deleted_rows[slice(*deleted_rows.searchsorted(starts[index : index + 2]))] - starts[index]
-                tally += Tally(count, count * key + count * (count - 1) // 2)
-                tally -= Tally(len(deleted), len(deleted) * key + int(deleted.sum()))
+                tally += Tally(count, count * first + count * (count - 1) // 2)
+                tally -= Tally(len(deleted), len(deleted) * first + int(deleted.sum()))
     return tally
 
 

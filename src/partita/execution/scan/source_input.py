@@ -19,7 +19,7 @@ from partita.duckdb_adapter.scan_sql import (
     list_partial_file_boundaries,
 )
 from partita.execution.arrow.cursor import Cursor
-from partita.execution.arrow.fingerprint import DIGEST_COLUMN, digest_rows, get_carried_digests, tally_exchange_rows
+from partita.execution.arrow.fingerprint import attach_digests, digest_rows, get_digests, tally_exchange_rows
 from partita.execution.arrow.string_views import apply_view_types
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.exchange.sorting import merge_files
@@ -94,7 +94,7 @@ class SourceRelation:
             column.name: pipeline.passthrough_indexes.get(column.name, 2**32 + index)
             for index, column in enumerate(self.columns if scans_table else self._stored_columns)
         }
-        """Of the columns that DIGEST_COLUMN covers."""
+        """Of the columns that the attached digests cover."""
         widths = self._source.estimated_column_widths
         self._view_names = {
             name for name in stage_input.column_names if widths.get(name, 0) >= thresholds.MIN_VIEW_VALUE_BYTES
@@ -195,7 +195,7 @@ class SourceRelation:
     def read_batches(self) -> Iterator[pa.RecordBatch]:
         """Yields rows in transport encoding and source order. Wide text columns are string views.
 
-        The caller must compare them with their DIGEST_COLUMN.
+        The caller must compare them with their attached digests.
         """
         if isinstance(self._input, FetchInput):
             assert self._positions is not None
@@ -227,12 +227,12 @@ class SourceRelation:
         batches = fetch_rows(positions, position_column, row_groups, decoder, self._read_ahead)
         columns = (Column(position_column, "UBIGINT"), *self._stored_columns)
         return (
-            batch.append_column(DIGEST_COLUMN, pa.array(decoder.digests.get_digests(batch[position_column].to_numpy())))
+            attach_digests(batch, decoder.digests.get_digests(batch[position_column].to_numpy()))
             for batch in check_decoded_rows(batches, columns, self._source, row_groups, self._pipeline)
         )
 
     def check_digests(self, batch: pa.RecordBatch) -> pa.RecordBatch:
-        is_wrong = digest_rows(batch, self.column_indexes) != get_carried_digests(batch)
+        is_wrong = digest_rows(batch, self.column_indexes) != get_digests(batch, self.column_indexes)
         check_equal(f"the rows of {self._source.description} with values of other rows are", int(is_wrong.sum()), 0)
         return batch
 
@@ -266,7 +266,7 @@ class SourceRelation:
         splits = self._select_splits(range(key_range.start, key_range.end))
         has_positions = POSITION_COLUMN in self._input.column_names
         expected = predict_tally(self._listed_splits, self._source, key_range, sums_row_numbers=not has_positions)
-        relation, term = self.name, f"({POSITION_COLUMN} >> 32) + ({POSITION_COLUMN} & {2**32 - 1})"
+        relation, term = self.name, POSITION_COLUMN
         if not has_positions and all(map(is_whole_file, splits)):
             term, expected = "", Tally(expected.row_count)
         elif not has_positions:

@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 from pyroaring import BitMap64
 
 from partita.duckdb_adapter.scan_sql import ROW_INDEX_BITS
-from partita.execution.arrow.fingerprint import DIGEST_COLUMN, digest_rows
+from partita.execution.arrow.fingerprint import attach_digests, digest_rows
 from partita.execution.parquet.footer import read_footer
 from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.scan.snapshot import map_concurrently
@@ -86,7 +86,7 @@ class TableFileReader:
             for batch in self.read_rows(file, schema.names[1:]):
                 positions = pa.array(np.arange(start, start + len(batch), dtype=np.uint64))
                 batch = batch.append_column(POSITION_COLUMN, positions).select(schema.names).cast(schema)
-                yield batch.append_column(DIGEST_COLUMN, pa.array(digest_rows(batch, column_indexes)))
+                yield attach_digests(batch, digest_rows(batch, column_indexes))
                 start += len(batch)
 
         def start_scan(split: FileSplit) -> Batches:

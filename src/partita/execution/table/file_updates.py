@@ -89,7 +89,8 @@ def update_table_files(pipeline: Pipeline) -> TaskResult:
             content = vectors[change.vector_offset + 4 : change.vector_offset + 4 + change.vector_size_bytes]
             deleted_rows[change.file_index] = deletion_vectors.deserialize_bitmap(bytes(content))
     tallies = (
-        Tally(len(rows), index * len(rows) + int(np.sum(rows.to_array()))) for index, rows in deleted_rows.items()
+        Tally(len(rows), (index << ROW_INDEX_BITS) * len(rows) + int(np.sum(rows.to_array())))
+        for index, rows in deleted_rows.items()
     )
     check_equal("the rows that the new version deletes are", sum(tallies, Tally()), stale_tally)
     result = TaskResult(output_files=tuple(output_files), input_row_counts={positions.relation: stale_tally.row_count})
