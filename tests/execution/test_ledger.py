@@ -378,8 +378,8 @@ UNSAMPLED_FAULTS = {
     "row range": SUBSTITUTIONS["row range"],
     "positions of files": (
         "duckdb_adapter.scan_sql._add_positions",
-        "first_routing_key for split in group]",
-        "first_routing_key for split in group][::-1]",
+        "ROW_INDEX_BITS for split in group]",
+        "ROW_INDEX_BITS for split in group][::-1]",
         NEWEST,
         LATE | {"task_size_bytes": None},
     ),

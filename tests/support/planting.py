@@ -3,6 +3,7 @@
 import inspect
 import itertools
 import pkgutil
+import sys
 import textwrap
 from collections import deque
 from collections.abc import Iterator
@@ -132,6 +133,9 @@ def plant_fault(monkeypatch, target, change_batch, argument_index=None, batch_in
         return function(*arguments, **keywords)
 
     monkeypatch.setattr(target, call_function)
+    for name, module in sys.modules.items():
+        if name.startswith("partita.") and vars(module).get(attribute := target.rpartition(".")[2]) is function:
+            monkeypatch.setattr(module, attribute, call_function)
     return changed_batches
 
 
