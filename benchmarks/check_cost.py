@@ -23,12 +23,13 @@ UNCHECKED_DEFINITIONS = {
     """,
     "execution/arrow/fingerprint.py": """
         digest_rows = lambda rows, *arguments: np.zeros(len(rows), np.uint64)
-        summarize_plain_values = lambda content, offsets: offsets[1:]
+        gather_ends = lambda content, offsets: np.empty(len(offsets) - 1, "V12")
+        summarize_ends = lambda ends: np.zeros(1, np.uint64)
         hash_digests = lambda digests: digests
         hash_exchange_rows = lambda rows, digests: digests.view(np.int64)
     """,
     "execution/scan/decoded_digests.py": """
-        DecodedDigests.add_summaries = DecodedDigests.list_rows = lambda *arguments: None
+        DecodedDigests.add_text = DecodedDigests.list_rows = lambda *arguments: None
         DecodedDigests.add_batches = lambda self, batches, rows: batches
         DecodedDigests.get_digests = lambda self, positions: np.zeros_like(positions)
     """,
@@ -36,7 +37,6 @@ UNCHECKED_DEFINITIONS = {
         NarrowResult.list_dropped_rows = lambda *arguments: []
         NarrowResult._tally_result = lambda self, result: Tally(len(result))
     """,
-    "execution/parquet/text_writer.py": "_summarize_page = lambda *arguments: np.zeros(arguments[-1], np.uint64)",
     "execution/scan/decoding_check.py": "check_decoded_rows = lambda batches, *arguments: batches",
     "execution/pipeline.py": "Pipeline.is_sampled = lambda *arguments: False",
     "execution/arrow/cursor.py": """

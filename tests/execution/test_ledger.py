@@ -58,6 +58,7 @@ def no_value_check(monkeypatch):
         ("sink.encoder.Encoder.write_row_group", 1, swap_values, FILTER, {}),
         ("sink.encoder.Encoder._encode_with_pyarrow", 1, replace_row, FILTER, {}),
         ("parquet.text_writer._list_pages", 0, swap_values, FILTER, {}),
+        ("arrow.cursor.Cursor.read_table", None, drop_row, NEWEST, LATE | {"task_size_bytes": 1}),
         ("stage_query.group_batches", None, drop_row, FILTER, {}),
         ("narrow_query.NarrowResult.join_rows", None, swap_values, FILTER, {}),
         ("narrow_query.NarrowResult.join_rows", None, swap_values, NEWEST, EARLY),

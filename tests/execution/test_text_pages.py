@@ -10,7 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from partita.execution.arrow import utf8
-from partita.execution.arrow.fingerprint import digest_rows, hash_summaries
+from partita.execution.arrow.fingerprint import digest_rows, hash_summaries, summarize_ends
 from partita.execution.arrow.string_views import build_views, validate_string_views
 from partita.execution.parquet import text_reader, text_writer
 from partita.execution.parquet.pages import ColumnChunk
@@ -32,16 +32,16 @@ def decode_file(content):
     metadata = pq.read_metadata(pa.BufferReader(content))
     chunk = metadata.row_group(0).column(0)
     row_count, end = metadata.num_rows, 4 + chunk.total_compressed_size
-    summaries = np.zeros(row_count, np.uint64)
+    ends = np.zeros(row_count, "V12")
     arrays = text_reader.decode_text_chunk(
         lambda start, end: pa.py_buffer(content)[start:end],
         ColumnChunk("text", 0, 4, 4, end, chunk.compression, row_count, row_count, 0, 0, False, True),
         metadata.schema.column(0).max_definition_level > 0,
-        summaries.put,
+        ends.put,
     )
     column = pa.chunked_array(list(map(validate_string_views, arrays)))
     column.validate(full=True)
-    assert hash_summaries(summaries, 0).tolist() == digest_rows(pa.table({"text": column})).tolist()
+    assert hash_summaries(summarize_ends(ends), 0).tolist() == digest_rows(pa.table({"text": column})).tolist()
     return column.to_pylist()
 
 

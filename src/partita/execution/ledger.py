@@ -64,9 +64,11 @@ class Ledger:
     def settle_rows(self, tally: Tally) -> None:
         self.settled += tally
 
-    def add_profile(self, cursor: Cursor) -> None:
-        """Adds what DuckDB counted in the query that cursor has just finished."""
-        for index, metrics in read_probes(cursor.connection, len(self._steps)).items():
+    def add_profile(self, cursor: Cursor, row_count: int | None = None) -> None:
+        """Adds what DuckDB counted in the query that cursor has just finished, of which the caller got row_count."""
+        if (probes := read_probes(cursor.connection, len(self._steps))) and row_count is not None:
+            check_equal("the rows that came from a narrow query are", row_count, probes[max(probes)][0])
+        for index, metrics in probes.items():
             self._probed_indexes.add(index)
             combine = np.add if self._steps[index].divided_inputs else np.maximum
             self._metrics[index, :2] = combine(self._metrics[index, :2], metrics[:2])

@@ -72,7 +72,7 @@ class NarrowResult:
                 result = result.take(indexes.argsort()) if self._names else pa.table([np.sort(indexes)], result.schema)
             result = result.combine_chunks()
             self.tally, self._open_result = self._tally_result(result), result.to_batches
-        pipeline.ledger.add_profile(cursor)
+        pipeline.ledger.add_profile(cursor, self.tally.row_count)
         cursor.release_stream(rows.name)
 
     def join_rows(self, batches: Iterable[pa.RecordBatch]) -> Batches:

@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 
 from partita.execution.arrow.allocator import release_freed_memory
-from partita.execution.arrow.batches import distribute_indexes, group_batches
+from partita.execution.arrow.batches import group_batches
 from partita.execution.arrow.fingerprint import (
     Digests,
     attach_digests,
@@ -21,7 +21,7 @@ from partita.execution.arrow.fingerprint import (
     remove_digests,
     tally_digests,
 )
-from partita.execution.arrow.string_views import cast_text, gather_rows
+from partita.execution.arrow.string_views import cast_text
 from partita.execution.exchange.format import ROUTING_KEY_FIELD
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.exchange.sorting import divide_key_range
@@ -172,10 +172,8 @@ class StageQuery:
             )
             result = NarrowResult(bypass.query, indexed, self._cursor, self._pipeline, self._routing_key)
             self._ledger.add_result(result.tally)
-            if isinstance(rows, SourceRelation) and len(dropped := result.list_dropped_rows(len(table))):
-                for batch, indexes in distribute_indexes(group, dropped):  # The sink checks the digests of the others.
-                    rows.check_digests(gather_rows(batch, indexes) if 4 * len(indexes) < len(batch) else batch)
-                del batch
+            if isinstance(rows, SourceRelation):  # The sink checks the digests of the other rows.
+                rows.check_dropped_rows(group, result.list_dropped_rows(len(table)))
             # The group is emptied, so that the consumer's memory replaces that of its batches.
             batches: Iterable[pa.RecordBatch] = result.join_rows(map(deque.popleft, [group] * len(group)))
             if is_repeatable and self._pipeline.is_sampled(index):

@@ -20,7 +20,9 @@ DIGEST_MASK = (1 << DIGEST_BITS) - 1
 Digests = NDArray[np.uint64]
 _DIGEST_COLUMN = "__partita_digest"
 _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
-NULL_SUMMARY = _MULTIPLIER
+NULL_ENDS = np.array([2**32 - 1, 1, 0], np.uint32).view("V12")
+"""The *ends* of a string are its length, and its first and last four bytes."""
+_NULL_SUMMARY = _MULTIPLIER + (2**32 - 1)
 _UPPER_HALF_MASK = np.uint64(0xFFFFFFFF << 32)
 _END_MASKS = np.array([0, 0xFF << 56, 0xFFFF << 48, 0xFFFFFF << 40, 2**64 - 1], np.uint64)
 """By length. Only the tail of a short string counts."""
@@ -96,12 +98,20 @@ def hash_summaries(summaries: Digests, column_index: int) -> Digests:
     return hashes
 
 
-def summarize_plain_values(content: NDArray[np.uint8], offsets: NDArray[np.int64]) -> Digests:
+def gather_ends(content: NDArray[np.uint8], offsets: NDArray[np.int64]) -> np.ndarray:
     """offsets are the boundaries of strings in Parquet's plain encoding, in which each follows its 4-byte length."""
-    words, tail_offsets = get_unaligned_words(content), offsets[1:] - 4
-    ends = np.empty((len(tail_offsets), 2), np.uint32)
-    ends[:, 0], ends[:, 1] = words[np.minimum(offsets[:-1] + 4, tail_offsets)], words[tail_offsets]
-    return _combine_ends(words[offsets[:-1]], ends.reshape(-1))
+    if len(offsets) < 2:
+        return NULL_ENDS[:0]
+    if offsets[-2] + 12 > len(content):
+        content = np.pad(content, (0, 12))
+    windows, start, end = np.ndarray(len(content) - 11, "V12", content, strides=1), offsets[0], offsets[-1]
+    parts = content[start : start + 8], windows[offsets[1:-1] - 4].view(np.uint8), content[end - 4 : end]
+    return np.concatenate(parts).view("V12")
+
+
+def summarize_ends(ends: np.ndarray) -> Digests:
+    words = ends.view(np.uint32)
+    return _combine_ends(words[::3], np.stack([words[1::3], words[2::3]], 1).reshape(-1))
 
 
 def _summarize_column(column: pa.Array | pa.ChunkedArray) -> Digests:
@@ -119,7 +129,7 @@ def _summarize_values(array: pa.Array) -> Digests:
     if isinstance(array, pa.ExtensionArray):
         return _summarize_values(array.storage)
     if array.null_count == len(array):
-        return np.full(len(array), NULL_SUMMARY)
+        return np.full(len(array), _NULL_SUMMARY)
     if is_view_type(data_type):
         values = _summarize_views(array)
     elif isinstance(array, pa.LargeStringArray | pa.LargeBinaryArray):
@@ -144,7 +154,7 @@ def _summarize_values(array: pa.Array) -> Digests:
             values = values[::2] * _MULTIPLIER + values[1::2]
         elif pa.types.is_uint64(data_type):  # The reader of a retained run replaces the upper half of a position.
             values = values & np.uint64(0xFFFFFFFF)
-    return np.where(array.is_valid().to_numpy(False), values, NULL_SUMMARY) if array.null_count else values
+    return np.where(array.is_valid().to_numpy(False), values, _NULL_SUMMARY) if array.null_count else values
 
 
 def _summarize_strings(array: pa.Array) -> Digests:

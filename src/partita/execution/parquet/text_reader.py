@@ -13,7 +13,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from partita.duckdb_adapter.file_system import RangeReader, VirtualFile
-from partita.execution.arrow.fingerprint import NULL_SUMMARY, Digests, summarize_plain_values
+from partita.execution.arrow.fingerprint import NULL_ENDS, gather_ends
 from partita.execution.arrow.string_views import build_views, get_unaligned_words, take_views
 from partita.execution.parquet import pages
 from partita.execution.parquet.pages import LENGTH_BYTES, decode_runs
@@ -22,25 +22,25 @@ from partita.model import thresholds
 ENCODINGS = frozenset({"PLAIN", "PLAIN_DICTIONARY", "RLE_DICTIONARY", "RLE", "BIT_PACKED"})
 _BLOCK_CODECS = ("snappy", "lz4_raw")
 """They cannot decompress a page in pieces."""
-_Values = tuple[pa.Array, Digests]
-"""Views, and their summaries from the page's bytes."""
-Reporter = Callable[[np.ndarray, Digests], None]
-"""Receives row indexes in the chunk, and their summaries."""
+_Values = tuple[pa.Array, np.ndarray]
+"""Views, and their gather_ends."""
+Reporter = Callable[[np.ndarray, np.ndarray], None]
+"""Receives row indexes in the chunk, and their ends."""
 
 
 def decode_text_chunk(
     read_range: RangeReader, chunk: pages.ColumnChunk, is_optional: bool, report: Reporter
 ) -> Iterator[pa.Array]:
     """Yields binary views. Zeros separate the values in their buffers, as validate_string_views requires."""
-    dictionary = no_values = pa.array([], pa.binary_view()), np.empty(0, np.uint64)
+    dictionary = no_values = pa.array([], pa.binary_view()), NULL_ENDS[:0]
     offset, row_count, codec = chunk.start, chunk.row_count, pages.CODECS[chunk.codec]
     while row_count:
         header = pages.read_page_header(read_range, offset, chunk.end)
         offset = header.body.stop
         if header.type == pages.DICTIONARY_PAGE:
             stream = _open_values(read_range, header.body, codec, header.uncompressed_bytes)
-            arrays, summaries = zip(no_values, *_decode_plain(stream, header.value_count), strict=True)
-            dictionary = pa.concat_arrays(arrays), np.concatenate(summaries)
+            arrays, ends = zip(no_values, *_decode_plain(stream, header.value_count), strict=True)
+            dictionary = pa.concat_arrays(arrays), np.concatenate(ends)
         elif 0 <= header.value_count <= row_count:
             first_row, row_count = chunk.row_count - row_count, row_count - header.value_count
             yield from _decode_data_page(read_range, header, codec, is_optional, dictionary, first_row, report)
@@ -71,8 +71,8 @@ def _decode_data_page(
         raise ValueError("the page has an unusual layout")
     is_valid = decode_runs(levels, 1, header.value_count) > 0 if is_optional else np.ones(header.value_count, bool)
     valid_indexes = np.flatnonzero(is_valid)
-    if len(valid_indexes) < len(is_valid):
-        report(first_row + np.flatnonzero(~is_valid), np.array([NULL_SUMMARY]))
+    if null_count := len(is_valid) - len(valid_indexes):
+        report(first_row + np.flatnonzero(~is_valid), NULL_ENDS.repeat(null_count))
     if not len(valid_indexes) or header.encoding == pages.PLAIN:
         pieces = _decode_plain(stream, len(valid_indexes))
     elif header.encoding in pages.DICTIONARY_ENCODINGS:
@@ -82,8 +82,8 @@ def _decode_data_page(
     else:
         raise ValueError(f"the page has encoding {header.encoding}")
     start = value_count = 0
-    for values, summaries in pieces:
-        report(first_row + valid_indexes[value_count : value_count + len(summaries)], summaries)
+    for values, ends in pieces:
+        report(first_row + valid_indexes[value_count : value_count + len(ends)], ends)
         value_count += len(values)
         end = int(valid_indexes[value_count - 1]) + 1
         mask = is_valid[start:end]
@@ -111,10 +111,10 @@ def _decode_plain(stream: pa.NativeFile, value_count: int) -> Iterator[_Values]:
         offsets = _find_values(content, value_count)
         remainder, value_count = content[offsets[-1] :], value_count + 1 - len(offsets)
         if len(offsets) > 1:
-            summaries = summarize_plain_values(content, offsets)
+            ends = gather_ends(content, offsets)
             get_unaligned_words(content)[offsets[:-1]] = 0
             starts = offsets[:-1] + LENGTH_BYTES
-            yield build_views(content[: offsets[-1]], starts, offsets[1:] - starts), summaries
+            yield build_views(content[: offsets[-1]], starts, offsets[1:] - starts), ends
 
 
 def _read_piece(stream: pa.NativeFile, remainder: NDArray[np.uint8]) -> NDArray[np.uint8]:

@@ -6,7 +6,7 @@ from collections.abc import Callable
 import numpy as np
 import pyarrow as pa
 
-from partita.execution.arrow.fingerprint import NULL_SUMMARY, Digests, summarize_plain_values
+from partita.execution.arrow.fingerprint import NULL_ENDS, Digests, gather_ends, summarize_ends
 from partita.execution.arrow.row_sizes import cut_by_size
 from partita.execution.arrow.string_views import get_view_lengths, take_views
 from partita.execution.file_writer import DurableFileWriter
@@ -32,29 +32,25 @@ def write_text_chunk(
     """
     first_offset = file.size_bytes
     uncompressed_bytes = 0
-    boundaries, summaries = [(first_offset, 0)], []
+    boundaries, levels, value_ends = [(first_offset, 0)], [], []
     for row_count, pieces in _list_pages(column.cast(pa.binary_view()).combine_chunks(), page_bytes or _PAGE_BYTES):
         values = pieces.cast(pa.large_binary())
-        page = values.buffers()[2][: values.total_values_length]
-        summaries.append(
-            _summarize_page(page, np.frombuffer(values.buffers()[1], np.int64, len(values) + 1), row_count)
-        )
+        _, offset_buffer, content = values.buffers()
+        offsets = np.frombuffer(offset_buffer, np.int64, len(values) + 1)
+        page = np.frombuffer(content, np.uint8, offsets[-1])
+        levels.append(np.unpackbits(page[: offsets[1]][-row_count // 8 :], count=row_count, bitorder="little"))
+        value_ends.append(gather_ends(page, offsets[1::2]))
         compressed_page = codec.compress(page)
         file.write(header := encode_plain_page_header(row_count, len(page), len(compressed_page)))
         file.write(compressed_page)
         uncompressed_bytes += len(header) + len(page)
         boundaries.append((file.size_bytes, boundaries[-1][1] + row_count))
-        del values, page, compressed_page  # The next page reuses their memory while it is in the cache.
-    report(np.concatenate(summaries))
+        del values, content, page, compressed_page  # The next page reuses their memory while it is in the cache.
+    ends = NULL_ENDS.repeat(len(column))
+    ends[np.concatenate(levels).view(bool)] = np.concatenate(value_ends)
+    report(summarize_ends(ends))
     metadata = describe_plain_chunk(name, codec.name, len(column), uncompressed_bytes, file.size_bytes - first_offset)
     return metadata | (describe_page_locations(boundaries) if page_bytes else {})
-
-
-def _summarize_page(page: pa.Buffer, piece_offsets: np.ndarray, row_count: int) -> Digests:
-    content, summaries = np.frombuffer(page, np.uint8), np.full(row_count, NULL_SUMMARY)
-    is_valid = np.unpackbits(content[: piece_offsets[1]][-row_count // 8 :], count=row_count, bitorder="little")
-    summaries[is_valid.view(bool)] = summarize_plain_values(content, piece_offsets[1::2])
-    return summaries
 
 
 def _list_pages(values: pa.Array, page_bytes: int) -> list[tuple[int, pa.Array]]:

@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from partita.duckdb_adapter.scan_sql import ROW_INDEX_BITS
-from partita.execution.arrow.fingerprint import Digests, digest_rows, hash_summaries
+from partita.execution.arrow.fingerprint import Digests, digest_rows, hash_summaries, summarize_ends
 from partita.execution.pipeline import Batches
 from partita.execution.scan.parquet_file import ParquetFile
 from partita.execution.scan.row_request import RowGroup
@@ -19,11 +19,12 @@ class DecodedDigests:
         self._keys = np.array([item.routing_key for item in row_groups], np.int64)
         self._shifts = starts[:-1] - (self._keys << ROW_INDEX_BITS)
         self._digests = np.zeros(starts[-1], np.uint64)
+        self._pending_text: dict[str, list[tuple[np.ndarray, np.ndarray]]] = {}
         self.row_numbers = {item[:2]: np.arange(*starts[i : i + 2]) for i, item in enumerate(row_groups)}
         """By file and row group index. They count the rows of all row_groups."""
 
-    def add_summaries(self, file: ParquetFile, index: int, name: str, rows: np.ndarray, summaries: Digests) -> None:
-        self._digests[self.row_numbers[file, index][rows]] += hash_summaries(summaries, self._column_indexes[name])
+    def add_text(self, file: ParquetFile, index: int, name: str, rows: np.ndarray, ends: np.ndarray) -> None:
+        self._pending_text.setdefault(name, []).append((self.row_numbers[file, index][rows], ends))
 
     def list_rows(self, row_groups: Iterable[tuple[ParquetFile, int]]) -> np.ndarray:
         return np.concatenate([self.row_numbers[item] for item in row_groups])
@@ -36,5 +37,8 @@ class DecodedDigests:
             yield batch
 
     def get_digests(self, positions: np.ndarray) -> Digests:
+        for name in list(self._pending_text):
+            rows, ends = map(np.concatenate, zip(*self._pending_text.pop(name), strict=True))
+            self._digests[rows] += hash_summaries(summarize_ends(ends), self._column_indexes[name])
         positions = positions.view(np.int64)
         return np.asarray(self._digests[positions + self._shifts[self._keys.searchsorted(positions >> ROW_INDEX_BITS)]])

@@ -184,7 +184,7 @@ class Decoder:
         arrays = (
             array
             for file, index, _ in request.row_groups
-            for array in file.decode_text(index, name, functools.partial(self.digests.add_summaries, file, index, name))
+            for array in file.decode_text(index, name, functools.partial(self.digests.add_text, file, index, name))
         )
         for array, indexes in distribute_indexes(arrays, request.row_indexes):
             columns = [validate_string_views(take_views(array, indexes))] if is_string else take_rows([array], indexes)

@@ -2,7 +2,7 @@
 
 import itertools
 import resource
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing
 
 import msgspec
@@ -18,9 +18,10 @@ from partita.duckdb_adapter.scan_sql import (
     is_whole_file,
     list_partial_file_boundaries,
 )
+from partita.execution.arrow.batches import concatenate_batches, distribute_indexes
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.arrow.fingerprint import attach_digests, digest_rows, get_digests, tally_exchange_rows
-from partita.execution.arrow.string_views import apply_view_types
+from partita.execution.arrow.string_views import apply_view_types, copy_views, gather_rows
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.exchange.sorting import merge_files
 from partita.execution.ledger import check_equal, tally_batches
@@ -56,6 +57,7 @@ _GROUP_BYTES = 64
 """What an aggregate holds for each group, beside its values."""
 _TEXT_COST_RATIO = 8
 """Parsing a stored byte of CSV or JSON again costs this much more than checking one of Parquet."""
+_DROPPED_BATCH_COUNT = 16
 _POSITION = Column(POSITION_COLUMN, "UBIGINT")
 
 
@@ -77,6 +79,7 @@ class SourceRelation:
         self._scan_tallies: list[Tally] = []
         """Of each complete read_batches of the current query."""
         self._filter_tallies: list[Tally] = []
+        self._dropped_rows: list[pa.RecordBatch] = []
         self._session = session
         self._context = context
         self._budget = context.budget
@@ -236,9 +239,21 @@ class SourceRelation:
         check_equal(f"the rows of {self._source.description} with values of other rows are", int(is_wrong.sum()), 0)
         return batch
 
+    def check_dropped_rows(self, batches: Iterable[pa.RecordBatch], row_indexes: np.ndarray) -> None:
+        """Collects them if they are few, because check_digests has a fixed cost."""
+        for batch, indexes in distribute_indexes(batches, row_indexes) if len(row_indexes) else ():
+            if _DROPPED_BATCH_COUNT * len(indexes) > len(batch):
+                self.check_digests(batch)
+            else:
+                self._dropped_rows.append(copy_views(gather_rows(batch, indexes)))
+        if len(self._dropped_rows) >= _DROPPED_BATCH_COUNT:
+            self.check_digests(concatenate_batches(self._dropped_rows))
+
     def finish_query(self, cursor: Cursor, key_range: KeyRange, was_streamed: bool) -> None:
         """Enters the rows that the query over key_range has read in the ledger."""
         ledger, tallies = self._pipeline.ledger, self._scan_tallies
+        if self._dropped_rows:
+            self.check_digests(concatenate_batches(self._dropped_rows))
         if self._positions is not None:  # Without a tally, DuckDB has stopped early.
             ledger.inputs[self.name] += (
                 tallies[0] if tallies else sum(map(tally_exchange_rows, self._read_positions()), Tally())
