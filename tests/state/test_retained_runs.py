@@ -269,6 +269,20 @@ def test_clock_and_wide_values_are_not_reused(corpus, key):
     assert [corpus.count_reused_files(query) for _ in range(2)] == [0, 0]
 
 
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "FROM {pages} WHERE score * 1000 < year(now()) + 50000 AND length(text) > 1000",
+        "FROM (FROM {pages} UNION ALL FROM {blocklist}) WHERE length(text) > 1000",
+        "FROM {pages} ANTI JOIN {blocklist} USING (score) WHERE length(text) > 1000",
+    ],
+)
+def test_scan_of_text_is_retained_despite_a_clock_union_or_join(corpus, rows):
+    query = NEWEST.replace("{pages}", f"({rows})")
+    first_count, next_count = (corpus.count_reused_files(query, late_materialization="on") for _ in range(2))
+    assert first_count == 0 and next_count >= 4
+
+
 def test_run_of_many_files_is_merged_in_levels(corpus):
     sizes = {"min_task_bytes": 100, "tail_task_bytes": 200, "max_task_bytes": 400, "open_cost_bytes": 1 << 30}
     corpus.cluster.config = SchedulerConfig(**sizes, min_merge_open_count=2, task_cost_open_count=0)

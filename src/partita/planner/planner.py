@@ -77,6 +77,7 @@ from partita.physical.compression import compress_exchanges
 from partita.physical.function_positions import pass_positions_to_functions
 from partita.physical.retention import choose_state_policy
 from partita.planner.fallback import attach_fallback, find_size_limits
+from partita.planner.retained_scans import insert_retainable_exchanges
 from partita.planner.sinks import (
     check_output_settings,
     describe_sink,
@@ -182,19 +183,20 @@ def _plan_job(script: Script, settings: JobSettings, resolve: SourceResolver, st
         if table and (table_root := table.plan_rows(root)):
             root = _apply_rules(TABLE_RULES, table_root, context)
         else:
-            root = _place_exchanges(root, context)
+            root = _place_exchanges(root, context, state_policy)
         plan, builder = assembler.build_plan(root, context)
         if not table and (limits := find_size_limits(builder)):
             with suppress(UnsupportedQueryError):
-                root = _place_exchanges(unmeasured_root, fallback_context)
+                root = _place_exchanges(unmeasured_root, fallback_context, state_policy)
                 other = assembler.build_plan(root, fallback_context, builder.source_indexes)
                 plan = attach_fallback(plan, limits, *other)
         job = PlannedJob(plan, tuple(context.listings[index] for index in builder.source_indexes))
         return table.complete_job(job) if table else job
 
 
-def _place_exchanges(root: Operator, context: PlanContext) -> Operator:
-    root = insert_all_exchanges(_apply_pruned_rules(OUTPUT_RULES, root, context), context)
+def _place_exchanges(root: Operator, context: PlanContext, state_policy: StatePolicy) -> Operator:
+    insert_exchanges = insert_retainable_exchanges if state_policy == "reuse" else insert_all_exchanges
+    root = insert_exchanges(_apply_pruned_rules(OUTPUT_RULES, root, context), context)
     return _apply_rules(PHYSICAL_RULES, root, context)
 
 
