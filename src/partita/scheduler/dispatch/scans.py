@@ -29,6 +29,7 @@ _MIN_COMMON_ROW_GROUP_SHARE = 1 / 8
 _MAX_CACHE_AGE = 0.75
 """The rest of a cache allows for errors in the estimated sizes."""
 _MAX_INSPECTED_RANGE_COUNT = 8
+_MAX_INSPECTED_WORKER_COUNT = 8
 
 
 class ScannedFiles:
@@ -149,7 +150,9 @@ class Scan:
         """Return a task that has never started and that overlaps a read of a free worker, the oldest read first."""
         if not self._ranges or not (self.task_set.is_planned and self.task_set.has_current_inputs):
             return None
-        for worker in self._pool.select_free_workers(self._ranges_by_worker):
+        workers = filter(self._ranges_by_worker.__contains__, self._pool.iterate_free_workers())
+        # Under min_age a worker can fail to match again and again. Otherwise its ranges are then removed.
+        for worker in itertools.islice(workers, _MAX_INSPECTED_WORKER_COUNT if min_age > 0 else None):
             if worker.slow_until > now or worker.worker_id in excluded_ids:
                 continue
             ranges, index = self._ranges_by_worker[worker], 0

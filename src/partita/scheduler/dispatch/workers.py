@@ -1,7 +1,8 @@
 """The workers' slots and health, and the choice of a worker for an attempt."""
 
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
+from itertools import chain
 from typing import Literal
 
 from msgspec.structs import replace
@@ -97,7 +98,7 @@ class WorkerPool:
         """The calls of update_worker."""
         self._config = config
         self._workers_by_free_slots: dict[int, dict[str, Worker]] = {}
-        self._indexed_free_slots: dict[Worker, int] = {}
+        self._indexed_free_slots: dict[str, int] = {}
         self._commit_count = 0
         self._inactive_since: float | None = None
 
@@ -227,19 +228,15 @@ class WorkerPool:
         return Stall(self._inactive_since, now, "no worker is connected")
 
     def iterate_free_workers(self) -> Iterator[Worker]:
-        for free_slot_count in sorted(self._workers_by_free_slots, reverse=True):
-            yield from self._workers_by_free_slots[free_slot_count].values()
-
-    def select_free_workers(self, workers: Mapping[Worker, object]) -> list[Worker]:
-        """The one with the most free slots is first. Takes time in proportion to the smaller of the two sets."""
-        free_workers = self._indexed_free_slots.keys() & workers.keys()
-        return sorted(free_workers, key=lambda worker: (-worker.free_slot_count, worker.worker_id))
+        """Those with the most free slots come first."""
+        groups = self._workers_by_free_slots
+        return chain.from_iterable(groups[count].values() for count in sorted(groups, reverse=True))
 
     def _index_free_slots(self, worker: Worker, free_slot_count: int) -> None:
-        if (previous_count := self._indexed_free_slots.pop(worker, None)) is not None:
+        if (previous_count := self._indexed_free_slots.pop(worker.worker_id, None)) is not None:
             del self._workers_by_free_slots[previous_count][worker.worker_id]
             if not self._workers_by_free_slots[previous_count]:
                 del self._workers_by_free_slots[previous_count]
         if free_slot_count > 0:
-            self._indexed_free_slots[worker] = free_slot_count
+            self._indexed_free_slots[worker.worker_id] = free_slot_count
             self._workers_by_free_slots.setdefault(free_slot_count, {})[worker.worker_id] = worker
