@@ -10,7 +10,7 @@ import itertools
 import math
 from array import array
 from collections import deque
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -173,25 +173,29 @@ class Scan:
 
     def is_cached(self, task: TaskState) -> bool:
         """Whether a worker that accepts tasks holds some of the task's row groups."""
-        key_range, workers = task.spec.key_range, self._pool.active_workers
-        end_index = bisect.bisect_left(self._starts, key_range.end)
-        return any(
-            self._ends[index] > key_range.start
-            and not (read := self._ranges[index].read).is_evicted
-            and workers.get(read.worker.worker_id) is read.worker
-            for index in range(max(end_index - _MAX_INSPECTED_RANGE_COUNT, 0), end_index)
-        )
+        workers = self._pool.active_workers
+        holders = (cached.read.worker for cached in self._iterate_ranges(task.spec.key_range))
+        return any(workers.get(worker.worker_id) is worker for worker in holders)
 
     def subtract_cached_ranges(self, key_range: KeyRange, worker: Worker) -> KeyRange | None:
         """Remove from both ends of key_range what the worker holds. Return None if nothing remains."""
         start, end = key_range.start, key_range.end
-        held = itertools.islice(self._ranges_by_worker.get(worker, ()), _MAX_INSPECTED_RANGE_COUNT**2)
-        for other in (cached.key_range for cached in held if not cached.read.is_evicted):
+        ranges = self._iterate_ranges(key_range, _MAX_INSPECTED_RANGE_COUNT**2)
+        for other in (cached.key_range for cached in ranges if cached.read.worker is worker):
             if other.start <= start < other.end:
                 start = other.end
             elif other.start < end <= other.end:
                 end = other.start
         return KeyRange(start, end) if start < end else None
+
+    def _iterate_ranges(
+        self, key_range: KeyRange, max_count: int = _MAX_INSPECTED_RANGE_COUNT
+    ) -> Iterator[CachedRange]:
+        """Of the last max_count ranges that start below key_range.end, yield the cached ones that overlap it."""
+        end_index = bisect.bisect_left(self._starts, key_range.end)
+        for index in range(max(end_index - max_count, 0), end_index):
+            if self._ends[index] > key_range.start and not self._ranges[index].read.is_evicted:
+                yield self._ranges[index]
 
     def _remove_range(self, cached: CachedRange) -> None:
         index = self._ranges.index(cached, bisect.bisect_left(self._starts, cached.key_range.start))
