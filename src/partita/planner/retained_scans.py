@@ -19,12 +19,12 @@ def insert_retainable_exchanges(root: Operator, context: PlanContext) -> Operato
     scans, is_fetched = [node for node in nodes if isinstance(node, Scan)], any(isinstance(n, Fetch) for n in nodes)
     is_supported = not list_member_branches(root) and not any(scan.bucket_keys for scan in scans)
     if is_fetched and is_supported and any(map(_is_wide, scans)):
-        counts = []
-        for insert_exchanges in (insert_all_exchanges, isolate_derivations):
-            with isolate_shared_subplans(context):
-                counts.append(_count_retained_wide_scans(insert_exchanges(root, context), context))
-        if counts[1] > counts[0]:
-            return isolate_derivations(root, context)
+        with isolate_shared_subplans(context):
+            plain_count = _count_retained_wide_scans(insert_all_exchanges(root, context), context)
+        with isolate_shared_subplans(context):
+            isolated_count = _count_retained_wide_scans(isolate_derivations(root, (), context), context)
+        if isolated_count > plain_count:
+            return isolate_derivations(root, (), context)
     return insert_all_exchanges(root, context)
 
 
