@@ -283,6 +283,15 @@ def test_scan_of_text_is_retained_despite_a_clock_union_or_join(corpus, rows):
     assert first_count == 0 and next_count >= 4
 
 
+def test_default_state_limit_follows_the_size_of_the_file_system(corpus, monkeypatch):
+    corpus.cluster.config, counts = SchedulerConfig(max_state_bytes=None), []
+    for total_bytes in (10, 1 << 30, 0, 0):
+        monkeypatch.setattr("partita.driver.state_commands.shutil", module := mock.Mock())
+        module.disk_usage.return_value.total = total_bytes
+        counts.append(corpus.count_reused_files())
+    assert counts == [0, 0, 4, 4]
+
+
 def test_run_of_many_files_is_merged_in_levels(corpus):
     sizes = {"min_task_bytes": 100, "tail_task_bytes": 200, "max_task_bytes": 400, "open_cost_bytes": 1 << 30}
     corpus.cluster.config = SchedulerConfig(**sizes, min_merge_open_count=2, task_cost_open_count=0)

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import logging
 import os
-import shutil
 import socket
 from collections.abc import Callable
 from functools import partial
@@ -29,14 +28,12 @@ from partita.driver.server import ControlServer
 from partita.model.job import EpochRecord
 from partita.scheduler.config import build_config
 from partita.storage.file_systems import is_network_mounted, is_on_network_mount
-from partita.storage.interface import translate_storage_errors
 from partita.storage.mount import initialize_storage, measure_lookup_seconds, probe_mount
 from partita.storage.mount_points import record_mount_point
 from partita.storage.posix import PosixStorage
 
 _READ_BUFFER_BYTES = 128 << 10
 """With the default of 64 KiB, each manifest of an 8,000-bucket exchange makes asyncio pause and resume the socket."""
-_DEFAULT_STATE_SHARE = 0.1
 _SHUTDOWN_SECONDS = 10.0
 """How long a stopping driver lets storage commands, such as the cleanup of a finished job, complete."""
 
@@ -86,12 +83,6 @@ class DriverNode:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self.active_driver.wait_for_storage_commands(), _SHUTDOWN_SECONDS)
 
-    @translate_storage_errors()
-    def _choose_state_limit(self) -> int:
-        if self._max_state_bytes is not None:
-            return self._max_state_bytes
-        return int(shutil.disk_usage(self._storage.directory).total * _DEFAULT_STATE_SHARE)
-
     async def _serve_epochs(self) -> None:
         # While a failed mount is replaced, a retry would create the directory on the disk below the mount point.
         is_mounted = await run_in_thread(is_network_mounted, self._storage.directory)
@@ -100,7 +91,7 @@ class DriverNode:
         await run_in_thread(record_mount_point, self._storage.directory)
         lookup_seconds = await retry_storage_call(measure_lookup_seconds, self._storage)
         config = build_config(lookup_seconds, await retry_storage_call(is_on_network_mount, self._storage.directory))
-        config = replace(config, max_state_bytes=await retry_storage_call(self._choose_state_limit))
+        config = replace(config, max_state_bytes=self._max_state_bytes)
         while True:
             epoch = await self._election.wait_until_active()
             _logger.info(

@@ -1,5 +1,7 @@
 """Executes the storage commands that add and remove state. No job depends on their success."""
 
+import math
+import shutil
 from contextlib import suppress
 
 from partita.scheduler.commands import PublishRun, TrimState
@@ -10,12 +12,14 @@ from partita.storage.state.runs import publish_run
 from partita.storage.state.selection import format_selection_name
 from partita.storage.state.store import StateStore
 
+_DEFAULT_STATE_SHARE = 0.1
+
 
 def try_publish_run(store: JobStore, command: PublishRun) -> None:
     manifest, files = command.scan.build_run(command.selection, command.scanned, command.final)
-    if files and sum(file.size_bytes for file in manifest.exchange_files) <= command.max_state_bytes:
-        producer_name = format_selection_name(command.scanned.name, command.selection.generation)
-        with suppress(OSError):
+    producer_name = format_selection_name(command.scanned.name, command.selection.generation)
+    with suppress(OSError):
+        if files and sum(file.size_bytes for file in manifest.exchange_files) <= _read_state_limit(store, command):
             publish_run(store, command.scan.fingerprint, producer_name, manifest, files, command.output_table_path)
 
 
@@ -26,4 +30,11 @@ def try_trim_state(store: JobStore, command: TrimState) -> None:
             remove_superseded_runs(state, store.job_id, scan.fingerprint, scan.list_files())
     with suppress(OSError):
         ended_job_id = store.job_id if command.has_job_ended else ""
-        state.evict_entries(command.now, DEFAULT_RETENTION_SECONDS, command.max_state_bytes, ended_job_id)
+        state.evict_entries(command.now, DEFAULT_RETENTION_SECONDS, _read_state_limit(store, command), ended_job_id)
+
+
+def _read_state_limit(store: JobStore, command: PublishRun | TrimState) -> float:
+    """A file service counts only its connected data servers, so its size when the driver starts may be 0."""
+    if command.max_state_bytes is not None:
+        return command.max_state_bytes
+    return shutil.disk_usage(store.storage.resolve_path("")).total * _DEFAULT_STATE_SHARE or math.inf

@@ -112,7 +112,7 @@ class PublishRun(StorageCommand, frozen=True):
     scanned: SetResult
     final: SetResult
     output_table_path: str
-    max_state_bytes: int
+    max_state_bytes: int | None
 
 
 class TrimState(StorageCommand, frozen=True):
@@ -120,7 +120,7 @@ class TrimState(StorageCommand, frozen=True):
 
     scans: tuple[RetainedScan, ...]
     now: float
-    max_state_bytes: int
+    max_state_bytes: int | None
     has_job_ended: bool = True
 
 

@@ -71,7 +71,8 @@ class SchedulerConfig(Record, frozen=True):
     """The files of more scan tasks are merged before they are retained, because each later reader would open all."""
     max_retained_scan_task_count: int = 512
     """A retained stage has more tasks only if they would exceed their size limit: its merge opens each file often."""
-    max_state_bytes: int = 1 << 62
+    max_state_bytes: int | None = 1 << 62
+    """None is a share of the file system."""
 
     small_file_bytes: int = 8 * MEBIBYTE
     """Without FILE_SIZE_BYTES, an output directory is compacted only if its files average less than this."""
