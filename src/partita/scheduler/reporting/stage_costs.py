@@ -15,6 +15,7 @@ _NARROW_BYTE_SURCHARGE = 2
 _MIN_POSITION_ROW_BYTES = 16
 _FETCH_AMPLIFICATION = 8
 """A fetch decodes whole pages, so it reads about this many rows for each that it returns."""
+_MAX_COMPRESSION_RATIO = 3
 _MAX_FAST_ZSTD_LEVEL = 3
 
 
@@ -56,7 +57,9 @@ def estimate_stage_costs(stage_sets: Sequence[TaskSet], plan: Plan) -> dict[Task
                 if statistics.committed_bytes:
                     factor = statistics.total_bytes / statistics.committed_bytes
                     measured_row_counts[index] = factor * statistics.output_row_count
-                exchange_bytes[index] = written_bytes if measured_row_counts.get(index) != 0 else 0.0
+                    stored_bytes = factor * statistics.metrics.shuffle_write_bytes
+                    written_bytes = min(max(written_bytes, stored_bytes), _MAX_COMPRESSION_RATIO * stored_bytes)
+                exchange_bytes[index] = written_bytes
         costs[task_set] = sum(
             factor * (size_bytes + _NARROW_BYTE_SURCHARGE * min(size_bytes, max_narrow_bytes))
             for factor, size_bytes in ((1, read_bytes), (_get_write_factor(stage, plan), written_bytes))
