@@ -90,8 +90,46 @@ per unit, and a stage without a commit uses the progress of its running tasks. T
 
 `narrow_rows` misses a factor of two in its first two seconds, and `exact_text` near its end; neither was diagnosed. At zstd 12
 the model was watched for a minute only. It gave 56 s after 7 s, 171 s after 36 s and 277 s after 58 s, for a job that had taken
-357 s, probably because a task reports progress before it encodes. The division of slots still uses the borrowed rate, since its
-effect on scheduling was not measured.
+357 s, probably because a task reports progress before it encodes.
+
+### One estimator, and a model of fetches and codecs
+
+A driver recorded the estimator's inputs 20 times a second, so that each change could be replayed on the same 20 runs of 17 jobs.
+The division of slots now uses the same estimate; its effect on concurrent jobs was not timed.
+
+| Cause of an error | Change | Effect on the replayed ratio |
+|---|---|---|
+| `narrow_rows`: a sampling scan paid 500 per row although it writes nothing | The first 100 bytes of a row count three times, when read and when written | 0.26 to 0.76 at a tenth of the job |
+| `exact_text`: its fetch of hash collisions counted the whole source, and reads no row | A fetch costs in proportion to its positions | With the next change, 1.77 to 0.94 at 0.4 |
+| Long running tasks lost their elapsed time whenever a short one committed | Each is credited with its own | `exact_text` 2.15 to 0.80 at 0.9 |
+| zstd 3, the default, takes 12.8 ns per byte, and level 1 takes 5.2 | A write costs 5 instead of 2 | `url_history` 0.43 to 0.77 at 0.1 |
+| `newest_text`: a scan does not decode a column that it only tests for NULL | Such a column costs nothing | 0.32 to 1.19, but `url_history`, which does decode it, 0.77 to 2.09 |
+| The first reports of progress misled | The model holds for a stage's first 3 s | `narrow_rows` 2.44 to 1.32 at worst. With 15 s, `url_then_content` stayed under 0.45 for 40% of its time. |
+| The planner's size of an exchange was 5.8 times too large | Written bytes bound it | `short_documents` 2.98 to 1.89 at 0.75 |
+
+Single runs of `benchmarks/remaining_time.py` before the last change, with 4 slots on reserved cores and half of each corpus
+(2.8 and 2.6 GB). The jobs with an asterisk had not been looked at.
+
+| Share of the job's time | Seconds | 0.1 | 0.15 | 0.25 | 0.4 | 0.6 | 0.75 | 0.9 |
+|---|---|---|---|---|---|---|---|---|
+| `clean` | 8.3 | 1.14 | 1.01 | 1.06 | 1.08 | 0.97 | 0.92 | 0.73 |
+| `narrow_rows` | 1.5 | 0.82 | 0.82 | 0.56 | 0.63 | 0.70 | 0.80 | 0.73 |
+| `exact_text` | 11.4 | 1.34 | 1.34 | 1.43 | 0.94 | 0.87 | 0.80 | 0.72 |
+| `host_quality` | 5.3 | 1.66 | 1.71 | 1.80 | 0.81 | 0.71 | 0.76 | 0.67 |
+| `newest_text` | 9.0 | 1.26 | 1.26 | 1.29 | 0.90 | 1.25 | 1.06 | 0.98 |
+| `capture_count`* | 12.6 | 1.20 | 1.23 | 1.27 | 0.88 | 1.03 | 0.90 | 0.78 |
+| `longest_text`* | 22.3 | 0.98 | 0.95 | 0.79 | 0.80 | 1.00 | 0.91 | 0.82 |
+| `text_rules_first`* | 20.0 | 2.77 | 2.79 | 3.00 | 3.56 | 3.29 | 1.06 | 0.91 |
+| Web `best_tenth` | 4.7 | 0.84 | 0.85 | 1.10 | 1.39 | 1.29 | 1.54 | 1.14 |
+| Web `url_then_content` | 24.8 | 0.24 | 0.18 | 0.85 | 0.86 | 1.04 | 0.94 | 0.95 |
+| Web `host_statistics`* | 3.2 | none | 1.36 | 1.67 | 1.75 | 2.31 | 2.84 | 5.27 |
+| Web `short_documents`* | 2.8 | none | 1.59 | 1.75 | 2.60 | 2.50 | 3.10 | 0.76 |
+
+Four of the twelve miss a factor of two. The model knows bytes and no expressions. The scan of `text_rules_first` splits every
+text, and takes 3.0 ns per unit where its fetch takes 0.9; the previous model, which weighed writes less, stayed within 2.2 there.
+`url_then_content` has the reverse, a `regexp_replace` in its last stage. Those two would need the optimizer's cost of each stage's
+expressions in the plan. The last stages of the two short jobs, of under half a second, were modeled far too high. On cores that
+other programs share, the load changes the speed during a job: `exact_text` then reached 2.3, and `host_quality` 2.8.
 
 ### The value of a hot key
 
