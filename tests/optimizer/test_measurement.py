@@ -53,6 +53,8 @@ def run_query(view_sql, query, directory):
         "id % 3 = 0 AND code <> '?' AND code::INTEGER >= 0",
         f"text LIKE '%a%' AND text LIKE '% %' AND length(text) > 9 AND {WORD_COUNT} > 5 AND NOT contains(text, 'z')",
         "length(text) > 1000",
+        "id % 10 = 0",
+        "id % 10 = 1",
     ],
 )
 def test_estimated_bytes_are_close_to_the_filtered_bytes(view_sql, condition):
@@ -60,6 +62,21 @@ def test_estimated_bytes_are_close_to_the_filtered_bytes(view_sql, condition):
     sql = f"{view_sql} SELECT sum(strlen(text)) FROM pages WHERE {condition}"
     ((expected,),) = duckdb.connect().execute(sql).fetchall()
     assert plan.exchanges[0].estimated_bytes == pytest.approx(expected, rel=0.3)
+
+
+@pytest.mark.parametrize(
+    ("key", "key_count"), [("url", 6000), ("md5((id // 2)::VARCHAR)", 3000), ("md5((hash(id) % 700)::VARCHAR)", 700)]
+)
+def test_number_of_groups_is_extrapolated_from_the_sample(view_sql, key, key_count, monkeypatch):
+    monkeypatch.setattr("partita.sources.samples._ROWS_PER_RANGE", (100, 100))
+    (exchange,) = plan_query(view_sql, f"SELECT {key}, count(*) FROM pages GROUP BY ALL").exchanges
+    assert 0.9 <= exchange.estimated_bytes / exchange.estimated_row_bytes / key_count <= 2
+
+
+def test_filter_on_a_rank_precedes_the_fetch(view_sql):
+    ranks = "row_number() OVER (PARTITION BY url ORDER BY id) AS rank, count(*) OVER (PARTITION BY url) AS copy_count"
+    plan = plan_query(view_sql, f"SELECT lower(text), copy_count FROM (SELECT *, {ranks} FROM pages) WHERE rank = 1")
+    assert [stage.description.endswith("filter") for stage in plan.stages] == [False, True, False]
 
 
 def test_width_of_a_computed_value_is_measured(view_sql):
