@@ -11,6 +11,7 @@ from partita.control.descriptors import raise_descriptor_limit
 from partita.model.errors import UsageError
 from partita.model.units import convert_size
 
+_M_MMAP_THRESHOLD = -3
 _WILDCARD_HOSTS = ("", "0.0.0.0", "::")
 
 
@@ -47,6 +48,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # The scheduler uses NumPy, which would start a thread for each core.
     # Imported here, so that other commands can define their arguments without paying for these imports.
     import asyncio
+    import ctypes
 
     from partita.control.logs import configure_logging
     from partita.driver.node import DriverNode
@@ -57,6 +59,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     gc.set_threshold(5000, 5, 1 << 30)  # ActiveDriver chooses the times of full collections.
     # While a thread computes, the event loop waits this long for the GIL after each system call.
     sys.setswitchinterval(0.0001)
+    ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, 1 << 20)  # Each thread's arena would keep its largest arrays.
     host, port = arguments.listen
     with create_listener(host, port) as listener:
         storage = PosixStorage(read_storage_directory(arguments.storage))

@@ -63,7 +63,8 @@ def complete_directory(
     listings = job_directory.run_parallel(
         lambda path: list_if_present(job_directory, staging_path + path), directories, is_latency_bound=True
     )
-    listed_names = {f"{path}/{name}"[1:] for path, names in zip(directories, listings, strict=True) for name in names}
+    prefixes = (f"{path}/"[1:] for path in directories)
+    listed_names = {prefix + name for prefix, names in zip(prefixes, listings, strict=True) for name in names}
     if unexpected_names := listed_names.difference(files, (path[1:] for path in directories)):
         raise OSError(errno.ENOTEMPTY, "the staging directory holds an unexpected entry", min(unexpected_names))
     new_names = [name for name in files if name not in listed_names]

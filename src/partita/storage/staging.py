@@ -106,44 +106,13 @@ def stage_directory(
     obsolete_names: Collection[str],
 ) -> CommitIntent:
     """Complete the directory, and write _manifest.json. Raises LostOutputFilesError or OSError."""
-    spec, plan, _, row_ledger, snapshots, _ = result
+    plan = result.plan
     _check_row_count(result, content)
     _check_file_names(content.files, plan.sink)
     intent = CommitIntent(staging.commit_id, staging.path, time.time(), content.table_intent)
-    manifest_files = tuple(itertools.starmap(_describe_output_file, content.files.items()))
-    manifest = OutputManifest(
-        format_version=FORMAT_VERSION,
-        job_id=spec.job_id,
-        commit_id=staging.commit_id,
-        created_at=intent.decided_at,
-        partita_version=spec.partita_version,
-        engine_version=spec.engine_version,
-        script=spec.script,
-        columns=plan.sink.columns,
-        partition_by=plan.sink.options.partition_by,
-        bucketing=plan.sink.bucketing,
-        is_ordered=plan.sink.is_ordered,
-        row_count=state.change.row_count
-        if (state := content.table_state)
-        else sum(f.row_count for f in manifest_files),
-        row_ledger=tuple(row_ledger),
-        files=manifest_files,
-        inputs=tuple(
-            ManifestInput(source.description, tuple(_describe_input_file(f) for f in files if not f.defect))
-            for source, files in zip(plan.sources, snapshots, strict=True)
-            if content.table_state is None  # A night's commit must not take time for each unchanged input file.
-        ),
-        user=spec.user,
-        writes=spec.earlier_writes | {spec.job_id: spec.request_digest},
-        table=content.table_state,
-        skipped_files={file.path: file.defect for files in snapshots for file in files if file.defect},
-        sample=next((source.file_sample for source in plan.sources if source.file_sample), None),
-        members=tuple(member.name for member in plan.sink.members) if isinstance(plan.sink, SinkGroup) else (),
-    )
+    generated_files = _encode_manifests(result, content, intent)
     with _open_job_directory(store, staging.path) as job_directory:
         # The generated files are written outside the directory, so that its listing need not wait for them.
-        generated_files = {layout.OUTPUT_MANIFEST_NAME: encode_output_manifest(manifest)}
-        generated_files.update(_encode_member_manifests(manifest, plan.sink))
         contents = {**generated_files, **content.private_files}
         paths = {name: get_private_path(staging.path, name) for name in contents}
         job_directory.run_concurrently(
@@ -238,6 +207,42 @@ def select_output_files(output_files: Sequence[OutputFile]) -> list[OutputFile]:
     ordered_files = sorted(output_files, key=lambda file: (file.member_index, file.key_range.start))
     members = (list(files) for _, files in itertools.groupby(ordered_files, lambda file: file.member_index))
     return [file for files in members for file in [f for f in files if f.row_count or f.is_shard] or files[:1]]
+
+
+def _encode_manifests(result: JobResult, content: StagedContent, intent: CommitIntent) -> dict[str, bytes]:
+    spec, plan, _, row_ledger, snapshots, _ = result
+    manifest_files = tuple(itertools.starmap(_describe_output_file, content.files.items()))
+    manifest = OutputManifest(
+        format_version=FORMAT_VERSION,
+        job_id=spec.job_id,
+        commit_id=intent.commit_id,
+        created_at=intent.decided_at,
+        partita_version=spec.partita_version,
+        engine_version=spec.engine_version,
+        script=spec.script,
+        columns=plan.sink.columns,
+        partition_by=plan.sink.options.partition_by,
+        bucketing=plan.sink.bucketing,
+        is_ordered=plan.sink.is_ordered,
+        row_count=state.change.row_count
+        if (state := content.table_state)
+        else sum(f.row_count for f in manifest_files),
+        row_ledger=tuple(row_ledger),
+        files=manifest_files,
+        inputs=tuple(
+            ManifestInput(source.description, tuple(_describe_input_file(f) for f in files if not f.defect))
+            for source, files in zip(plan.sources, snapshots, strict=True)
+            if content.table_state is None  # A night's commit must not take time for each unchanged input file.
+        ),
+        user=spec.user,
+        writes=spec.earlier_writes | {spec.job_id: spec.request_digest},
+        table=content.table_state,
+        skipped_files={file.path: file.defect for files in snapshots for file in files if file.defect},
+        sample=next((source.file_sample for source in plan.sources if source.file_sample), None),
+        members=tuple(member.name for member in plan.sink.members) if isinstance(plan.sink, SinkGroup) else (),
+    )
+    member_manifests = dict(_encode_member_manifests(manifest, plan.sink))
+    return {layout.OUTPUT_MANIFEST_NAME: encode_output_manifest(manifest), **member_manifests}
 
 
 def _encode_member_manifests(manifest: OutputManifest, sink: Sink) -> Iterator[tuple[str, bytes]]:

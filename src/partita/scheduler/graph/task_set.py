@@ -5,7 +5,6 @@ from __future__ import annotations
 import bisect
 import heapq
 import math
-import sys
 from array import array
 from collections import Counter, deque
 from collections.abc import Iterable, Mapping
@@ -309,7 +308,8 @@ class TaskSet:
         self._count_task(task, manifest, 1)
         exchanges = tuple(WrittenExchange(item.file) for item in result.further_exchanges)
         result = msgspec.structs.replace(result, histogram=None, further_exchanges=exchanges, metrics=_NO_METRICS)
-        lineage = sys.intern(manifest.lineage_digest)
+        lineage = manifest.lineage_digest
+        lineage = self.resolved.lineage if self.resolved and self.resolved.lineage == lineage else lineage
         self.manifests[task] = TaskManifest(task.task_id, manifest.generation, "", lineage, result)
         if not self.has_current_inputs:
             self.unchecked_tasks.append(task)
