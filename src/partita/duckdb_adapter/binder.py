@@ -30,10 +30,7 @@ class Binder:
 
     def create_private_catalog(self) -> None:
         """Gives the connection an empty catalog that no other searches, under the name that plain DuckDB uses."""
-        self.run_statement(
-            "ATTACH IF NOT EXISTS ':memory:' AS shared; USE shared; DETACH DATABASE IF EXISTS memory; "
-            "ATTACH ':memory:' AS memory; USE memory"
-        )
+        self.run_statement("DETACH DATABASE IF EXISTS memory; ATTACH ':memory:' AS memory; USE memory")
 
     def run_statement(self, sql: str) -> list[tuple[Any, ...]]:
         try:

@@ -14,8 +14,13 @@ _DATABASE_SETTINGS: dict[str, Any] = {
 _idle_databases: list[duckdb.DuckDBPyConnection] = []
 
 
+def _open_database() -> duckdb.DuckDBPyConnection:
+    """Frees the name "memory" for Binder.create_private_catalog. A connection finds its default catalog by name."""
+    return duckdb.connect(config=_DATABASE_SETTINGS).execute("ATTACH ':memory:' AS shared; USE shared; DETACH memory")
+
+
 def add_idle_database() -> None:
-    _idle_databases.append(duckdb.connect(config=_DATABASE_SETTINGS))
+    _idle_databases.append(_open_database())
 
 
 @contextmanager
@@ -27,7 +32,7 @@ def borrow_database(*, is_reusable: bool = True) -> Iterator[duckdb.DuckDBPyConn
     try:
         database = _idle_databases.pop()
     except IndexError:
-        database = duckdb.connect(config=_DATABASE_SETTINGS)
+        database = _open_database()
     with database.cursor() as connection:
         yield connection
     if is_reusable:
