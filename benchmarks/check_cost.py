@@ -46,9 +46,7 @@ UNCHECKED_DEFINITIONS = {
     "execution/scan/source_input.py": """
         SourceRelation.count_view = lambda self, cursor, keys: predict_tally(self._listed_splits, self._source, keys)
     """,
-    "execution/stage_query.py": """
-        _ROW_NUMBER, _remove_row_numbers = None, iter
-    """,
+    "execution/stage_query.py": "_ROW_NUMBER = '0::TINYINT'",
     "execution/sink/file_check.py": "check_footer = lambda footer: footer.parse_metadata().num_rows",
     "duckdb_adapter/profile.py": "PROFILING_STATEMENT, read_probes = 'SELECT 1', lambda *arguments: {}",
     "physical/steps.py": "StepPlanner._add_probe = lambda self, operator: operator",

@@ -113,8 +113,10 @@ def plant_fault(monkeypatch, target, change_batch, argument_index=None, batch_in
     def change_value(value):
         if isinstance(value, Iterator):
             return (change_value(item) for item in value)
-        if type(value) in (list, tuple, deque):
-            return type(value)(map(change_value, value))
+        if type(value) is tuple:
+            return tuple(map(change_value, value))
+        for index in range(len(value)) if isinstance(value, list | deque) else ():
+            value[index] = change_value(value[index])
         if (
             not isinstance(value, pa.RecordBatch | pa.Table | pa.Array)
             or len(value) < 3

@@ -1,19 +1,19 @@
 """An exchange as the input relation of a stage."""
 
 from collections import deque
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
 
 import pyarrow as pa
 
 from partita.execution.arrow.batches import concatenate_batches, group_batches
 from partita.execution.arrow.cursor import Cursor
-from partita.execution.arrow.fingerprint import Digests, digest_rows, tally_exchange_rows
+from partita.execution.arrow.fingerprint import Digests, digest_rows, tally_exchange_rows, tally_rows
 from partita.execution.arrow.string_views import apply_view_types
 from partita.execution.context import TaskContext
 from partita.execution.exchange.format import ROUTING_KEY_FIELD
 from partita.execution.exchange.reader import ExchangeReader
-from partita.execution.ledger import check_equal, tally_batches
+from partita.execution.ledger import ScanCheck, check_equal, tally_batches
 from partita.execution.narrow_query import IndexedRelation, NarrowResult
 from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.session import Session
@@ -77,7 +77,9 @@ class ExchangeSlice:
     def define_view(self, cursor: Cursor, relation: str, row_weight: float, checks_sequence: bool) -> None:
         """DuckDB's estimate of the row count is multiplied by row_weight."""
         row_count, schema = round(self.estimated_row_count * row_weight), self._build_schema(cursor, self.columns)
-        cursor.define_stream_view(relation, self.columns, self._read_view, row_count, schema, checks_sequence)
+        cursor.define_stream_view(
+            relation, self.columns, self.read_batches, row_count, schema, checks_sequence, self._check_view
+        )
 
     def apply_narrow_query(self, query: NarrowQuery, relation: str, pipeline: Pipeline, batch_row_count: int) -> None:
         """Restricts or extends the rows of read_batches. Its columns are spilled, because they can be of any size."""
@@ -92,22 +94,29 @@ class ExchangeSlice:
         self.columns += query.columns
 
     def read_batches(self) -> Batches:
-        if (result := self._narrow_result) is None:
-            return self._read_all_batches()
-        check = partial(check_equal, "joining a narrow query to its exchange gave", expected=result.tally)
-        return tally_batches(result.join_rows(self._read_all_batches()), check)
+        batches = self._read_all_batches()
+        return self._narrow_result.join_rows(batches) if self._narrow_result else batches
+
+    def get_scan_check(self) -> ScanCheck:
+        names = [ROUTING_KEY_FIELD.name, *(column.name for column in self.columns)]
+        if result := self._narrow_result:
+            report = partial(check_equal, "joining a narrow query to its exchange gave", expected=result.tally)
+            return report, lambda rows: tally_rows(rows.select(names))
+        if self.value_files or self._cached_batches is not None:  # They have been tallied.
+            return lambda _: None, lambda _: Tally()
+        return self._record_scan, lambda rows: tally_exchange_rows(rows.select(names))
 
     def finish(self) -> Tally:
         """Returns the tally of the stored rows, which it reads if no scan was complete. Releases the cache."""
         if self._tally is None:
-            deque(self._read_all_batches(), 0)
+            deque(self._digest_batches(), 0)
         self._cached_batches = self._narrow_result = None
         self.value_files = {}
         assert self._tally is not None
         return self._tally
 
-    def _read_view(self) -> Batches:
-        yield from self.read_batches()
+    def _check_view(self, batches: Iterable[pa.RecordBatch]) -> Batches:
+        yield from tally_batches(batches, *self.get_scan_check())
         self.is_view_exhausted = True
 
     def _record_scan(self, tally: Tally) -> None:
@@ -117,20 +126,20 @@ class ExchangeSlice:
     def _digest_batches(self) -> Iterator[tuple[pa.Table, Digests]]:
         """Without value files, these digests also give the tally of the stored rows."""
         tally = Tally()
-        for batch in self._read_all_batches(should_tally=bool(self.value_files)):
+        for batch in self._read_all_batches():
             tally += tally_exchange_rows(batch, digests := digest_rows(batch))
             yield pa.Table.from_batches([batch]), digests
         if not self.value_files:
             self._record_scan(tally)
 
-    def _read_all_batches(self, should_tally: bool = True) -> Batches:
+    def _read_all_batches(self) -> Batches:
         """Yields the same rows in the same order every time."""
         if self._cached_batches is not None:
             yield from self._cached_batches
             return
         groups = group_batches(self._reader.read_batches(self._key_range), self._group_bytes)
         batches: Batches = (concatenate_batches(group, self._view_names) for group in groups)
-        if should_tally:
+        if self.value_files:
             batches = tally_batches(batches, self._record_scan, measure=tally_exchange_rows)
         for column_name, file in self.value_files.items():
             batches = file.store_values(batches, column_name)

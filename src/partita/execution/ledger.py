@@ -25,17 +25,20 @@ def check_equal(subject: str, actual: object, expected: object) -> None:
 def tally_batches(
     batches: Iterable[pa.RecordBatch],
     report: Callable[[Tally], object],
-    names: Sequence[str] | None = None,
     measure: Callable[[pa.Table], Tally] = tally_rows,
 ) -> Iterator[pa.RecordBatch]:
-    """Yields batches. If the caller takes all of them, reports the tally of the columns in names, or of all."""
+    """Yields batches. If the caller takes all of them, reports their tally."""
     tally, pending, pending_bytes = Tally(), [], 0
     for batch in batches:
-        pending.append(batch if names is None else batch.select(names))
-        if (pending_bytes := pending_bytes + pending[-1].get_total_buffer_size()) >= thresholds.TALLIED_GROUP_BYTES:
+        pending.append(batch)
+        if (pending_bytes := pending_bytes + batch.get_total_buffer_size()) >= thresholds.TALLIED_GROUP_BYTES:
             tally, pending, pending_bytes = tally + measure(pa.Table.from_batches(pending)), [], 0
         yield batch
     report(tally + measure(pa.Table.from_batches(pending)) if pending else tally)
+
+
+ScanCheck = tuple[Callable[[Tally], object], Callable[[pa.Table], Tally]]
+"""The arguments of tally_batches for one scan of a relation. Its consumer applies them, after all other steps."""
 
 
 class Ledger:

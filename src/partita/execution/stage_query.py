@@ -164,8 +164,9 @@ class StageQuery:
         passed = {(name, self._names.index(output_name)) for output_name, name in names.items()}
         # A Python function may be slow, have side effects or return another value each time.
         is_repeatable = not any(function.name.lower() in self._stage.sql.lower() for function in self._plan.functions)
+        (report, measure), tally = rows.get_scan_check(), Tally()
         for index, group in enumerate(group_batches(rows.read_batches(), self._budget.prefetch_bytes // 2)):
-            table = pa.Table.from_batches(group)
+            tally += measure(table := pa.Table.from_batches(group))
             parts = [(table.select([column.name for column in rows.columns]), _convert_digests(table, carried, passed))]
             indexed = IndexedRelation(
                 relation, rows.columns, parts[0][0].schema, len(table), parts.copy, names, self._names
@@ -184,13 +185,16 @@ class StageQuery:
                 self._cursor.release_stream(relation)
             del table, parts, indexed
             yield from batches
+        report(tally)
 
     def _run_query(self, sql: str, *leading_columns: Column) -> Iterator[pa.RecordBatch]:
         transport = self._cursor.get_transport((*leading_columns, *self._output_columns))
-        query = transport.build_encode_query(sql, ", ".join(filter(None, [_ROW_NUMBER, self._routing_key])) or None)
-        batches = _remove_row_numbers(self._cursor.read_batches(query, self._batch_row_count))
-        names = [column.name for column in leading_columns] + self._names
-        for batch in (batch.rename_columns(names) for batch in batches):
+        query = transport.build_encode_query(sql, ", ".join(filter(None, [_ROW_NUMBER, self._routing_key])))
+        names, start = ["", *(column.name for column in leading_columns), *self._names], 1
+        for batch in self._cursor.read_batches(query, self._batch_row_count):
+            is_misnumbered = batch.column(0).to_numpy() != np.arange(start, start := start + len(batch))
+            check_equal("the rows that left DuckDB out of sequence are", np.count_nonzero(is_misnumbered), 0)
+            batch = batch.rename_columns(names).remove_column(0)
             self._ledger.add_result(tally_digests(digests := digest_rows(batch.select(self._names))))
             yield attach_digests(batch, digests) if isinstance(self._stage.output, ExchangeOutput) else batch
         self._ledger.add_profile(self._cursor)
@@ -278,12 +282,3 @@ def _convert_digests(rows: pa.Table, carried: set[tuple[str, int]], passed: set[
     """Returns the digests of the passed columns. Each set has pairs of a name in rows and an index to hash it with."""
     digests = get_digests(rows, dict(carried)) - digest_rows(rows, dict(carried - passed))
     return sum((digest_rows(rows.select([name]), {name: index}) for name, index in passed - carried), digests)
-
-
-def _remove_row_numbers(batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
-    """Checks that the first column counts from 1."""
-    start = 1
-    for batch in batches:
-        is_misnumbered = batch.column(0).to_numpy() != np.arange(start, start := start + len(batch))
-        check_equal("the rows that left DuckDB out of sequence are", np.count_nonzero(is_misnumbered), 0)
-        yield batch.remove_column(0)

@@ -2,7 +2,7 @@
 
 import functools
 import tempfile
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import IO
@@ -65,14 +65,17 @@ class Cursor:
         estimated_row_count: int = 1,
         view_schema: pa.Schema | None = None,
         checks_sequence: bool = False,
+        check_batches: Callable[[Iterable[pa.RecordBatch]], Iterable[pa.RecordBatch]] = iter,
     ) -> None:
         """Makes batches that have at least these columns readable as a view. Each scan calls open_batches again.
 
         String views are copied, unless view_schema states the exact schema of the batches.
         With checks_sequence, DuckDB compares ROW_INDEX with its own row number. It is added unless columns has it.
+        check_batches is the last step before DuckDB.
         """
         transport, select_list = self.get_transport(columns), ", ".join(quote_identifier(c.name) for c in columns)
         if self._map_directory and (map_names := [n for n, f in transport.plain_fields.items() if _has_map(f.type)]):
+            open_batches = functools.partial(lambda open_rows: check_batches(open_rows()), open_batches)
             relations = [self._write_parquet_file(name, [transport.plain_fields[n] for n in map_names], open_batches)]
             if other_columns := tuple(column for column in columns if column.name not in map_names):
                 self.define_stream_view(f"{name}_others", other_columns, open_batches)
@@ -95,7 +98,9 @@ class Cursor:
                 query = f"SELECT {select_list} FROM ({query}) {_ROW_INDEX_FILTER.format(row_number)}"
             self.define_view(name, query)
             self._sources[name], self._view_keys[name] = source, view_key
-        source.open_batches = open_batches if view_schema is not None else lambda: map(copy_views, open_batches())
+        source.open_batches = lambda: check_batches(
+            map(copy_views, open_batches()) if view_schema is None else open_batches()
+        )
         source.estimated_row_count = estimated_row_count * (_FILTER_ESTIMATE_DIVISOR if checks_sequence else 1)
 
     def set_vector_filling(self, is_enabled: bool) -> None:
@@ -139,7 +144,7 @@ class Cursor:
 def _add_row_numbers(open_batches: BatchOpener) -> Iterator[pa.RecordBatch]:
     start = 1
     for batch in open_batches():
-        yield batch.append_column(ROW_INDEX_COLUMN, pa.array(np.arange(start, start := start + len(batch))))
+        yield batch.add_column(0, ROW_INDEX_COLUMN, pa.array(np.arange(start, start := start + len(batch))))
 
 
 def _has_map(data_type: pa.DataType) -> bool:

@@ -24,7 +24,7 @@ from partita.execution.arrow.fingerprint import attach_digests, digest_rows, get
 from partita.execution.arrow.string_views import apply_view_types, copy_views, gather_rows
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.exchange.sorting import merge_files
-from partita.execution.ledger import check_equal, tally_batches
+from partita.execution.ledger import ScanCheck, check_equal, tally_batches
 from partita.execution.pipeline import Pipeline
 from partita.execution.scan.decoder import Decoder
 from partita.execution.scan.decoding_check import check_decoded_rows
@@ -149,14 +149,8 @@ class SourceRelation:
         """key_range is the task's, or one of divide_scan."""
         if self.is_streamed:
             schema = apply_view_types(cursor.get_transport(self.columns).schema, self._view_names)
-            cursor.define_stream_view(
-                self.name,
-                self.columns,
-                lambda: map(self.check_digests, self.read_batches()),
-                self.split_row_count,
-                schema,
-                self._pipeline.checks_sequence,
-            )
+            row_count, checks = self.split_row_count, (self._pipeline.checks_sequence, self._check_view)
+            cursor.define_stream_view(self.name, self.columns, self.read_batches, row_count, schema, *checks)
         else:
             self.define_scan_view(cursor, key_range)
 
@@ -183,12 +177,10 @@ class SourceRelation:
             if row_group.routing_key in keys:
                 row_group.file.counts_progress = True
                 row_group.file.schedule_row_group(row_group.index, [*struct_names, *constants])
-        for (
-            name
-        ) in constants:  # DuckDB interprets the statistics itself, and reads each row group that may have a NULL.
+        for name in constants:  # DuckDB interprets the statistics itself.
             rows = build_scan_sql(self._source, [name], self._select_splits(keys))
-            null_counts = cursor.read_table(f"SELECT count(*) FROM ({rows}) WHERE {quote_identifier(name)} IS NULL")
-            check_equal(f'the NULLs in column "{name}" of {source.description} are', null_counts[0][0].as_py(), 0)
+            nulls = tally_query(cursor, f"({rows}) WHERE {quote_identifier(name)} IS NULL")
+            check_equal(f'the NULLs in column "{name}" of {source.description} are', nulls.row_count, 0)
         query = build_scan_sql(source, self._input.column_names, self._select_splits(keys), self._version_ids)
         if isinstance(self._input, BucketedInput):
             bounds = f"{key_range.start} AND {key_range.end - 1}"
@@ -196,21 +188,18 @@ class SourceRelation:
         cursor.define_view(self.name, query)
 
     def read_batches(self) -> Iterator[pa.RecordBatch]:
-        """Yields rows in transport encoding and source order. Wide text columns are string views.
-
-        The caller must compare them with their attached digests.
-        """
+        """Yields rows in transport encoding and source order, with their digests. Wide text is in string views."""
         if isinstance(self._input, FetchInput):
-            assert self._positions is not None
-            batches = self.fetch_rows(self._read_positions(), self._input.position_column)
-            return tally_batches(batches, self._scan_tallies.append, self._positions.schema.names, tally_exchange_rows)
+            return self.fetch_rows(self._read_positions(), self._input.position_column)
         if self._source.format == "table":
-            batches = TableFileReader(self._source.description, self._pipeline).scan_files(
-                self._splits, self.columns, self.column_indexes
-            )
-        else:
-            batches = self.fetch_rows(map(self._add_row_group_ids, self._list_positions()), POSITION_COLUMN)
-        return tally_batches(batches, self._scan_tallies.append, [POSITION_COLUMN], tally_positions)
+            reader = TableFileReader(self._source.description, self._pipeline)
+            return reader.scan_files(self._splits, self.columns, self.column_indexes)
+        return self.fetch_rows(map(self._add_row_group_ids, self._list_positions()), POSITION_COLUMN)
+
+    def get_scan_check(self) -> ScanCheck:
+        if positions := self._positions:
+            return self._scan_tallies.append, lambda rows: tally_exchange_rows(rows.select(positions.schema.names))
+        return self._scan_tallies.append, lambda rows: tally_positions(rows.select([POSITION_COLUMN]))
 
     def fetch_rows(self, positions: Iterator[pa.RecordBatch], position_column: str) -> Iterator[pa.RecordBatch]:
         if not self._stored_columns:
@@ -297,6 +286,9 @@ class SourceRelation:
         splits = self._listed_splits if isinstance(self._input, ScanInput) else ()
         row_counts = (split.file.row_group_row_counts[split.row_group_start : split.row_group_end] for split in splits)
         return sum(map(sum, row_counts)) - predict_tally(splits, self._source, ALL_KEYS).row_count
+
+    def _check_view(self, batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+        return map(self.check_digests, tally_batches(batches, *self.get_scan_check()))
 
     def _select_splits(self, keys: range) -> list[FileSplit]:
         return [split for split in self._splits if split.first_routing_key + split.row_group_start in keys]
