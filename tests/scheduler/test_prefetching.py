@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from partita.model.state import Retention
 from partita.scheduler.commands import PrefetchInput, StartAttempt
 from tests.scheduler import plans
 from tests.scheduler.fake_cluster import TEST_CONFIG, FakeCluster
@@ -35,3 +36,29 @@ def test_each_slot_runs_the_fetch_task_whose_input_it_was_asked_to_copy(tmp_path
 @pytest.mark.parametrize("options", [{"is_storage_remote": False}, {"position_bytes": 100}])
 def test_local_disk_or_sparse_fetch_gets_no_hints(tmp_path, options):
     assert not any(isinstance(item, PrefetchInput) for item in run_fetch_job(tmp_path, **options))
+
+
+def test_refresh_prefetches_its_new_files_on_the_workers_that_fetch_them(tmp_path):
+    plan = plans.build_fetch_plan()
+    scan, fetch = plan.stages
+    stages = (
+        replace(scan, retention=Retention("0", position_column_index=0)),
+        replace(fetch, inputs=(replace(fetch.inputs[0], is_sparse=True),)),
+    )
+    cluster = FakeCluster(tmp_path, replace(TEST_CONFIG, is_storage_remote=True, min_refresh_task_bytes=1))
+    for worker_id in "abc":
+        cluster.add_worker(worker_id, 2)
+    for job_id, file_count in (("first", 30), ("second", 33)):
+        cluster.submit_job(replace(plan, stages=stages, state_policy="reuse"), job_id, file_count=file_count)
+        cluster.run_to_commit(job_id)
+    scans = [item.task for item in cluster.list_executed("stage0") if item.attempt.job_id == "second"]
+    new_paths = {split.file.path for task in scans for split in task.file_splits["rows"]}
+    hints = [item for item in cluster.commands if isinstance(item, PrefetchInput)]
+    assert len(new_paths) == 3 and {split.file.path for item in hints for split in item.splits} == new_paths
+    assert {item.worker_id for item in hints} == set("abc")
+    cache_modes = {
+        item.cache_mode
+        for item in cluster.list_executed("stage1")
+        if any(split.file.path in new_paths for split in item.task.file_splits["rows"])
+    }
+    assert cache_modes == {"read"}

@@ -1,8 +1,11 @@
 """Keeps storage busy during the key stages: idle slots read the input of the first fetch tasks into the read cache."""
 
+import math
 from collections import deque
 from collections.abc import Sequence
 from functools import partial
+
+import numpy as np
 
 from partita.model.assignment import PREFETCH_MEMORY_SHARE
 from partita.model.plan import FetchInput, KeyRange, Plan
@@ -11,6 +14,7 @@ from partita.scheduler.context import SchedulerContext
 from partita.scheduler.dispatch.scans import Scan
 from partita.scheduler.dispatch.sharing import ReadSharing
 from partita.scheduler.dispatch.workers import Worker
+from partita.scheduler.graph.indexes import SourceIndex
 from partita.scheduler.graph.task_set import TaskSet, TaskState
 from partita.scheduler.graph.transitions import InputResults, resolve_set
 from partita.scheduler.run import JobRun
@@ -31,7 +35,7 @@ class Prefetcher:
 
     def is_prefetched(self, task: TaskState) -> bool:
         scan = self._sharing.scans.get(task.task_set)
-        return scan is not None and task.planned_range in scan.prefetched_ranges
+        return scan is not None and (scan.is_sparse or task.planned_range in scan.prefetched_ranges)
 
     def send_hints(self, runs: Sequence[JobRun]) -> None:
         """Only if all jobs will read these bytes and none has begun to: any other job would keep storage busy."""
@@ -42,7 +46,7 @@ class Prefetcher:
                 and len({self._sharing.runs[item] for item in group}) == len(runs)
                 and _fetches_most_columns(scan.task_set, run.graph.plan)
             ):
-                self._predict_first_tasks(run, scan)
+                (self._predict_added_rows if scan.is_sparse else self._predict_first_tasks)(run, scan)
         for _ in range(min(len(self._unsent_hints), _MAX_HINTS_PER_EVENT)):
             job_id, scan, key_range, worker = self._unsent_hints.popleft()
             if scan in self._sharing.runs and not scan.task_set.is_planned:
@@ -61,14 +65,37 @@ class Prefetcher:
             list_ranges = partial(_list_first_ranges, planner, scan.task_set.plan_index, fetch)
             run.requests.compute(list_ranges, partial(self._assign_ranges, run.spec.job_id, scan))
 
+    def _predict_added_rows(self, run: JobRun, scan: Scan) -> None:
+        """A refresh fetches mostly from the files that no retained run covers."""
+        for stage in run.graph.retained_stages.values():
+            is_selected = stage.selection and stage.selection.runs and stage.scan_set.has_current_inputs
+            if is_selected and stage.snapshot_set is scan.task_set.inputs[0].snapshot_set:
+                scan.is_prefetched, index = True, stage.scan_set.get_resolved().inputs[0].source_index
+                arguments = index, len(self._list_slots()), self._context.config.min_refresh_task_bytes
+                run.requests.compute(
+                    partial(_divide_read_files, *arguments), partial(self._assign_ranges, run.spec.job_id, scan)
+                )
+                return
+
+    def _list_slots(self) -> list[Worker]:
+        return [worker for worker in self._context.pool.active_workers.values() for _ in range(worker.slot_count)]
+
     def _assign_ranges(self, job_id: str, scan: Scan, key_ranges: list[KeyRange]) -> None:
-        workers = (worker for worker in self._context.pool.active_workers.values() for _ in range(worker.slot_count))
-        self._unsent_hints += ((job_id, scan, *pair) for pair in zip(key_ranges, workers, strict=False))
+        slots = self._list_slots()
+        count = min(len(key_ranges), len(slots))
+        self._unsent_hints += ((job_id, scan, key_ranges[i], slots[i * len(slots) // count]) for i in range(count))
+
+
+def _divide_read_files(index: SourceIndex, max_count: int, min_bytes: int) -> list[KeyRange]:
+    """Return ranges that have equally many row groups of the files with is_read."""
+    keys = np.flatnonzero(index.is_read.repeat(np.diff(index.first_keys)))
+    count = min(max_count, len(keys), math.ceil(index.size_bytes / min_bytes))
+    return [KeyRange(int(part[0]), int(part[-1]) + 1) for part in np.array_split(keys, count)] if count else []
 
 
 def _fetches_most_columns(stage_set: TaskSet, plan: Plan) -> bool:
     match [set_input.declaration for set_input in stage_set.inputs]:
-        case [FetchInput(is_sparse=False) as fetch] if plan.sources[fetch.source_index].format == "parquet":
+        case [FetchInput() as fetch] if plan.sources[fetch.source_index].format == "parquet":
             source = plan.sources[fetch.source_index]
             row_width = sum(source.estimated_column_widths.values())
             return source.estimate_row_width(fetch.column_names) >= _MIN_FETCHED_WIDTH_SHARE * row_width

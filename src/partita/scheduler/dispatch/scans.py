@@ -18,7 +18,7 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from partita.model.assignment import compute_cache_bytes
-from partita.model.plan import KeyRange
+from partita.model.plan import FetchInput, KeyRange
 from partita.scheduler.dispatch.workers import Worker, WorkerPool
 from partita.scheduler.graph.indexes import SourceIndex
 from partita.scheduler.graph.task_set import TaskSet, TaskState
@@ -111,6 +111,9 @@ class Scan:
     def __init__(self, task_set: TaskSet, files: ScannedFiles, pool: WorkerPool) -> None:
         self.task_set = task_set
         self.files = files
+        declarations = [item.declaration for item in task_set.inputs]
+        self.is_sparse = any(isinstance(item, FetchInput) and item.is_sparse for item in declarations)
+        """The fetch of a refresh. It has no peers, and its tasks wait for no worker."""
         self.peers: list[Scan] = []
         """The unfinished scans of other jobs that read some of the same bytes."""
         self.new_reads: deque[CachedRead] = deque()

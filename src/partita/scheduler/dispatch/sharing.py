@@ -117,7 +117,7 @@ class ReadSharing:
     def should_wait(self, task: TaskState) -> bool:
         """Whether a busy worker holds the task's input, and the task should wait for it."""
         scan = self.scans.get(task.task_set)
-        if scan is None or task.attempt_count or not scan.is_cached(task):
+        if scan is None or scan.is_sparse or task.attempt_count or not scan.is_cached(task):
             return False
         scan.waiting_since = scan.waiting_since or self._context.now
         is_overdue = self._context.now - scan.waiting_since >= _MAX_WORKER_WAIT_SECONDS
@@ -200,7 +200,7 @@ class ReadSharing:
         plan, retained_stage = run.graph.plan, run.graph.retained_stages.get(task_set.plan_index)
         for set_input in task_set.inputs:
             match set_input.declaration:
-                case (ScanInput() | FetchInput(is_sparse=False)) as item if set_input.snapshot_set:
+                case (ScanInput() | FetchInput()) as item if set_input.snapshot_set:
                     source, snapshot = plan.sources[item.source_index], set_input.snapshot_set.result
                     if source.format != "parquet" or plan.stages[task_set.plan_index].row_limit is not None:
                         break
@@ -217,7 +217,7 @@ class ReadSharing:
             return
         scan = Scan(task_set, files, self._context.pool)
         for other, other_run in self.runs.items():
-            if other_run is not run and files.has_common_bytes(other.files):
+            if other_run is not run and not (scan.is_sparse or other.is_sparse) and files.has_common_bytes(other.files):
                 scan.peers.append(other)
                 other.peers.append(scan)
         scan.new_reads.extend(itertools.chain.from_iterable(self._reads.values()) if scan.peers else ())
