@@ -4,6 +4,7 @@ import duckdb
 import pyarrow.parquet as pq
 import pytest
 
+from partita.execution.arrow.cursor import Cursor
 from partita.model.errors import PermanentTaskError
 from partita.model.plan import ScanInput
 from partita.model.settings import JobSettings
@@ -71,3 +72,16 @@ def test_predicate_that_can_fail_selects_positions(select_list, predicate, pages
 def test_position_filter_does_not_hide_an_error(pages_directory, tmp_path):
     with pytest.raises(PermanentTaskError, match="'none'"):
         check_query("SELECT md5(text) FROM pages WHERE code::INT > 5", pages_directory, tmp_path)
+
+
+def test_result_of_a_join_is_not_buffered(pages_directory, tmp_path, monkeypatch):
+    plans, read_batches = [], Cursor.read_batches
+
+    def record_plan(cursor, query, batch_row_count):
+        plans.append(cursor.connection.execute(f"EXPLAIN (FORMAT json) {query}").fetchall()[0][1])
+        return read_batches(cursor, query, batch_row_count)
+
+    monkeypatch.setattr(Cursor, "read_batches", record_plan)
+    check_query("FROM pages JOIN (VALUES (1, 2), (1, 3)) t(host, weight) USING (host)", pages_directory, tmp_path)
+    assert any('"HASH_JOIN"' in plan for plan in plans)
+    assert not any('"WINDOW"' in plan for plan in plans)

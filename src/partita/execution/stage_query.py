@@ -48,7 +48,7 @@ from partita.model.plan import (
 )
 
 _SORT_KEY = Column("__partita_sort_key", "BLOB")
-_ROW_NUMBER = "row_number() OVER ()"
+_ROW_NUMBER = "system.main.nextval('result_rows')"  # Above a join or a union, a window would buffer all rows.
 _Slices = dict[ExchangeInput, ExchangeSlice]
 
 
@@ -189,6 +189,7 @@ class StageQuery:
 
     def _run_query(self, sql: str, *leading_columns: Column) -> Iterator[pa.RecordBatch]:
         transport = self._cursor.get_transport((*leading_columns, *self._output_columns))
+        self._cursor.connection.execute("CREATE OR REPLACE TEMP SEQUENCE result_rows")
         query = transport.build_encode_query(sql, ", ".join(filter(None, [_ROW_NUMBER, self._routing_key])))
         names, start = ["", *(column.name for column in leading_columns), *self._names], 1
         for batch in self._cursor.read_batches(query, self._batch_row_count):
