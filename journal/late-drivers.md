@@ -13,6 +13,9 @@ Driver B finds no table and reads a link count of 1. A links the entry. B withdr
 | Add links, and accept only a count that includes them | A cached count between two links is ambiguous |
 | **Stage the entry with two names, and accept only the counts 1 and 3** | Chosen. Each can arise in one way only, so its age is irrelevant. One more link per commit. |
 
+The added link changes every schedule, so those seeds prove nothing. A temporary variant of the simulator renamed the table within
+10 ms of half the verdicts, with caches on every mount and many drivers: 6 of 1,500 schedules failed at 535ab1c, and none after.
+
 An entry that 0.4.0 staged has its second name inside the table, so its count of 2 still means failure.
 
 ## The backup directory's parent
@@ -24,6 +27,8 @@ rename now targets an open directory that was checked to be the job's own; the k
 
 Left: if that driver wakes between a local run's removal of the backup and its `rmdir` of the commit directory, the output moves
 there. The `rmdir` then fails and the run reports it. Before, the removal was recursive and deleted that output.
+A driver that pauses inside its cleanup while the id is reused by hand removes the new job's directory. If that job is between its
+renames, its failure now names the backup.
 
 ## A checkpoint without its entry
 

@@ -1,5 +1,7 @@
 """An attempt that ends after the commit must not reach the output through its mount's cached entry."""
 
+from functools import partial
+
 import pytest
 
 from partita.storage.commit_directory import create_staging_directory
@@ -22,15 +24,19 @@ def mount_paths(tmp_path_factory):
         yield paths
 
 
-@pytest.mark.parametrize("paused_method", ["create_empty_file", "link"])
-def test_late_attempt_links_nothing_into_the_published_output(mount_paths, paused_method):
-    driver_root, worker_root = (path / paused_method for path in mount_paths)
+@pytest.mark.parametrize("late_step", ["write", "link"])
+def test_late_attempt_links_nothing_into_the_published_output(mount_paths, late_step):
+    """The permit stops an attempt that writes after the commit, and the removal of its file one that only links."""
+    driver_root, worker_root = (path / late_step for path in mount_paths)
     store = create_job(initialize_storage(driver_root / "storage"), "job", driver_root / "output")
     staging, sink = create_staging_directory(store, 1, overwrite=False), store.read_plan().sink
     worker = JobStore(PosixStorage(worker_root / "storage"), "job")
-    (file, manifest), (_, late_manifest) = write_attempt(worker, "early", 1), write_attempt(worker, "late", 2)
+    file, manifest = write_attempt(worker, "early", 1)
     link_output_files(worker, staging, sink, [manifest])
-    commit = run_before(lambda: commit_files(store, [file], PartialOutput(staging, [file], (), {"late"})))
-    paused = JobStore(intercept_once(worker.storage, paused_method, "", commit), "job")
-    link_output_files(paused, staging, sink, [late_manifest])
+    commit_job = partial(commit_files, store, [file], PartialOutput(staging, [file], (), {"late"}))
+    if late_step == "write":
+        commit_job()
+    else:
+        worker = JobStore(intercept_once(worker.storage, "link", "part-", run_before(commit_job)), "job")
+    link_output_files(worker, staging, sink, [write_attempt(worker, "late", 2)[1]])
     assert len(list(driver_root.glob("output/*.parquet"))) == 1 and read_values(driver_root / "output") == [1]

@@ -11,6 +11,7 @@ from partita.model.errors import StorageUnavailableError
 from partita.model.job import Preconditions
 from partita.sources.errors import ReplacedInputError
 from partita.sources.listing import expand_path
+from partita.storage.cleanup import remove_tree
 from partita.storage.committer import publish_output
 from partita.storage.job_store import JobStore
 from partita.storage.reserve import write_reserved_decisions
@@ -84,3 +85,10 @@ def test_update_of_format_version_1_continues_between_its_renames(storage, store
     history = update.commit_latest_decision(replace(intent, staging_directory="output-1"))
     history = publish_output(update, replace(update.read_spec(), preconditions=preconditions), history)
     assert (read_backup(history) == [1]) if is_path_taken else (read_values(output_path) == [2])
+
+
+def test_failure_names_the_backup_if_the_job_directory_is_removed_between_the_renames(storage, store, output_path):
+    commit_job(store, [1])
+    job = create_job(storage, "new", output_path, overwrite=True)
+    client = intercept_once(storage, "rename", "../", run_before(lambda: remove_tree(storage, job.job_directory)))
+    assert read_backup(publish_output(JobStore(client, "new"), job.read_spec(), commit_intent(job, [2]))) == [1]

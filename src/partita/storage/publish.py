@@ -94,7 +94,8 @@ class _Publication:
             if manifest is None or manifest.commit_id != self._intent.commit_id:
                 if manifest is not None:
                     self._remove_marker()
-                return self._build_failure("the directory that held its staged files was removed from storage")
+                cause = "the directory that held its staged files was removed from storage."
+                return self._build_failure(cause + self._describe_backups())
             is_published = True
         self._remove_marker()
         if is_published:  # Even if the output has since been replaced or removed.
@@ -208,16 +209,18 @@ class _Publication:
             if self._find_manifest() is None:
                 raise refusal  # While a cache hides the other output, a new intent would not replace it either.
         else:
-            reason = self._describe_refusal(refusal)
-            for backup_path in filter(self._holds_old_output, self._backup_paths):
-                if isinstance(refusal, OSError) and refusal is not self._backup_refusal:
-                    raise refusal  # A failed job should leave the old output in place, so this one waits for a repair.
-                reason += f" {BACKUP_NOTICE} {self._storage.resolve_path(backup_path)}."
-            with nullcontext() if BACKUP_NOTICE in reason else ignore_full_storage():
+            reason = self._describe_refusal(refusal) + (notice := self._describe_backups())
+            if notice and isinstance(refusal, OSError) and refusal is not self._backup_refusal:
+                raise refusal  # A failed job should leave the old output in place, so this one waits for a repair.
+            with nullcontext() if notice else ignore_full_storage():
                 create_exclusively(self._storage, self._reason_path, reason.encode(errors="backslashreplace"))
         reach_crash_point(CrashPoint.ABORT_BEFORE_RENAME)
         self._storage.rename(self._staged_path, self._aborted_path)
         reach_crash_point(CrashPoint.ABORT_AFTER_RENAME)
+
+    def _describe_backups(self) -> str:
+        paths = filter(self._holds_old_output, self._backup_paths)
+        return "".join(f" {BACKUP_NOTICE} {self._storage.resolve_path(path)}." for path in paths)
 
     def _holds_old_output(self, backup_path: str) -> bool:
         return is_present(self._storage, f"{backup_path}/{layout.OUTPUT_MANIFEST_NAME}")
