@@ -21,7 +21,9 @@ from partita.scheduler.config import SchedulerConfig
 RESULTS_PATH = Path(__file__).with_name("machine_scaling_results.jsonl")
 FULL_SCALE_RESULTS_PATH = Path(__file__).with_name("full_scale_results.jsonl")
 INPUT_ROW_BYTES = 1840
-FULL_RUN_FETCH_STAGES, REFRESH_FETCH_STAGES = ("stage3",), ("stage5", "stage7")
+FULL_RUN_FETCH_STAGES = ("stage3",)
+REFRESH_FETCH_STAGES = (("stage5", "stage7"), ("stage4", "stage5"))
+"""The fetch and the update, in results with and without two stages that divide the difference."""
 REWRITTEN_SHARE = 0.013
 """Of the table's live rows per night, with a retention window (journal/refresh-at-scale.md)."""
 ASSUMED_READ_ROWS_PER_REWRITTEN_ROW = 2.5
@@ -121,7 +123,8 @@ def describe_runs(results: list[Result], tree: str, cores_per_node: int) -> Iter
 
 def fit_model(runs: list[Workload], listing_seconds_per_file: float) -> CapacityModel:
     def measure_costs(run: Workload) -> tuple[float, ...]:
-        names = REFRESH_FETCH_STAGES if is_refresh(run.result) else FULL_RUN_FETCH_STAGES
+        candidates = REFRESH_FETCH_STAGES if is_refresh(run.result) else (FULL_RUN_FETCH_STAGES,)
+        names = next(names for names in candidates if run.result["stages"].keys() >= set(names))
         fetch_seconds = sum(run.result["stages"][name][-1] for name in names)
         return (
             (run.result["cpu_seconds"] - fetch_seconds) / run.exchange_bytes,

@@ -8,6 +8,7 @@ import pytest
 from deltalake import DeltaTable
 
 from partita.model.errors import CorruptRecordError, PartitaError, PermanentTaskError, UnsupportedQueryError
+from partita.model.table import COMPARISON_STEP_NAME
 from partita.storage.delta.vacuum import vacuum_table
 from tests.delta.forms import FUNCTIONS, FUNCTIONS_AS_MACROS
 from tests.support.delta import assert_table_equals
@@ -36,6 +37,14 @@ def test_rejected_rows_are_not_fetched_again(crawl):
     fetch_results = [r for task, r in job.tasks.results if getattr(task, "stage_index", 0) == fetch_index]
     assert fetch_results and not any(sum(result.input_row_counts.values()) for result in fetch_results)
     assert get_counts(job.commit()) == ("refresh", 1800, 0, 0)
+
+
+def test_comparison_writes_the_positions_of_added_and_stale_rows(crawl):
+    crawl.run_job()
+    stages = crawl.plan_job().plan.stages
+    (comparison,) = (stage for stage in stages if COMPARISON_STEP_NAME in stage.description)
+    read_indexes = [stage.inputs[0].exchange_index for stage in stages if stage.writes_output]
+    assert len(read_indexes) == 2 and comparison.output_exchange_indexes == read_indexes
 
 
 def test_rewritten_file_with_the_same_size_and_time_is_not_reused(crawl):
