@@ -15,12 +15,18 @@ from tools.chaos.history import (
     LostFile,
     NodeExit,
     Observation,
+    TableContent,
     Takeover,
     TaskCommit,
     UncleanedJobs,
 )
 
-REPORT = {"state": "committed", "output_row_count": 10, "ledger": [{"written_row_count": 10, "read_row_count": 10}]}
+REPORT = {
+    "state": "committed",
+    "output_row_count": 10,
+    "skipped_files": {},
+    "ledger": [{"written_row_count": 10, "read_row_count": 10}],
+}
 
 
 def build_command(
@@ -37,6 +43,18 @@ def build_commits(*task_ids: str) -> list[Event]:
 def build_recomputation(set_name: str, cause: str, observed_at: float | None = None) -> list[Event]:
     task_id = f"{set_name}-00000000-ffffffff"
     return [LostFile("a", task_id, 0, "file", cause, observed_at), Execution("a", task_id, 1, set_name, 6)]
+
+
+def build_version(job_id: str, version: int, option: str, digest: Digest | None, table_job_id: str = "") -> list[Event]:
+    """A job whose query has DIGEST, and the table version that holds digest. table_job_id is a generated id."""
+    table_job_id, time = table_job_id or job_id, 20 * version
+    report = {"job_id": table_job_id, "table": {"version": version}, "output_row_count": (digest or DIGEST).row_count}
+    return [
+        Job(job_id, "/table", "clean", ("--output-format", "delta", option), DIGEST),
+        Command(job_id, "run", time, time + 10, 0, "", REPORT | report),
+        Observation("/table", "complete", time + 9, time + 19, 1, table_job_id, f"commit{version}", "", version),
+        TableContent("/table", version, table_job_id, digest),
+    ]
 
 
 TASK_ID = "stage0-00000000-ffffffff"
@@ -56,8 +74,23 @@ SECOND_OUTPUT: list[Event] = [
     Observation("/out", "complete", 22, 40, job_id="b", commit_id="2"),
     Content("b", DIGEST),
 ]
+DOUBLED_DIGEST = replace(DIGEST, row_count=20, hash_sum="246")
+TABLE = build_version("a", 0, "--append", DIGEST)
+APPEND = build_version("b", 1, "--append", DOUBLED_DIGEST)
+JOB_WITH_BAD_FILE = replace(JOB, bad_files=("/bad",))
+SKIPPED: list[Event] = [
+    JOB_WITH_BAD_FILE,
+    build_command("a", "run", 0, 10, 0, skipped_files={"/bad": ""}),
+    COMPLETE,
+    CONTENT,
+]
 
 CORRECT_HISTORIES: dict[str, list[Event]] = {
+    "refreshed": [*TABLE, *build_version("b", 1, "--overwrite", DIGEST)],
+    "appended": [*TABLE, *APPEND],
+    "appended without an id": [*TABLE, *build_version("b", 1, "--append", DOUBLED_DIGEST, "generated")],
+    "file skipped": [*SKIPPED, Execution("a", TASK_ID, 1, "second", 6)],
+    "cancel by another user refused": [*COMMITTED, build_command("a", "cancel_foreign", 1, 2, 2)],
     "committed": COMMITTED,
     "cancelled": CANCELLED,
     "cancel lost": [*COMMITTED, build_command("a", "cancel", 9, 11, 1)],
@@ -91,6 +124,25 @@ CORRECT_HISTORIES: dict[str, list[Event]] = {
     "reader outage": [*COMMITTED, Observation("/out", "error", 21, 22), replace(COMPLETE, last_started_at=30)],
 }
 VIOLATING_HISTORIES: dict[str, tuple[str, list[Event]]] = {
+    "partial version": ("P1", [*TABLE, Observation("/table", "partial", 20, 21, version=0)]),
+    "table vanished": ("P1", [*TABLE, Observation("/table", "absent", 20, 21)]),
+    "version replaced": ("P1", [*TABLE, replace(TABLE[2], commit_id="other")]),
+    "version reported before visible": ("P1", [*TABLE, replace(TABLE[2], last_started_at=31), *APPEND]),
+    "refresh kept stale rows": ("P2", [*TABLE, *build_version("b", 1, "--overwrite", DOUBLED_DIGEST)]),
+    "append lost earlier rows": ("P2", [*TABLE, *build_version("b", 1, "--append", DIGEST)]),
+    "version became unreadable": ("P2", [*TABLE, TableContent("/table", 0, "a", None)]),
+    "retry without an id appended again": ("P2", [TableContent("/table", 0, "killed", DIGEST), *APPEND]),
+    "retry appended again": ("exactly once", [*TABLE, TableContent("/table", 1, "a", DOUBLED_DIGEST)]),
+    "second append reported the first": ("exactly once", [*TABLE, *build_version("b", 0, "--append", DIGEST, "a")]),
+    "committed without a version": ("exactly once", TABLE[:3]),
+    "cancelled with a version": ("exactly once", [TABLE[0], *CANCELLED[1:3], TABLE[3]]),
+    "intact file skipped": ("report", [JOB, *SKIPPED[1:]]),
+    "skipped file not reported": ("report", [JOB_WITH_BAD_FILE, *COMMITTED[1:]]),
+    "recomputed twice for one skipped file": (
+        "P3",
+        [*SKIPPED, Execution("a", TASK_ID, 1, "second", 6), Execution("a", TASK_ID, 2, "third", 7)],
+    ),
+    "cancelled by another user": ("ownership", [*CANCELLED, build_command("a", "cancel_foreign", 1, 2, 0)]),
     "partial output": ("P1", [JOB, RUN, Observation("/out", "partial", 8, 8), COMPLETE, CONTENT]),
     "output vanished": ("P1", [*COMMITTED, Observation("/out", "absent", 21, 22)]),
     "output replaced": ("P1", [*COMMITTED, replace(JOB, job_id="b"), *SECOND_OUTPUT]),

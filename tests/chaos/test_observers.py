@@ -7,8 +7,10 @@ import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from deltalake import CommitProperties, write_deltalake
 
-from tools.chaos.reader import ORDER_COLUMN, find_format_problems, list_stray_files, observe_output
+from tools.chaos.reader import ORDER_COLUMN, find_format_problems, find_mode_problems, list_stray_files, observe_output
+from tools.chaos.table_reader import observe_table, read_version
 from tools.chaos.workload import compute_output_digest
 
 ROWS = "SELECT range AS page_id, repeat('x', 300) || range AS text FROM range(100)"
@@ -90,3 +92,24 @@ def test_format_problems_are_found(
     problems = list(find_format_problems(tmp_path))
     assert len(problems) == (expected_problem is not None)
     assert all(expected_problem in problem for problem in problems)
+
+
+def test_mode_bit_that_the_umask_clears_is_found(tmp_path: Path) -> None:
+    output_path = write_output(tmp_path / "output")
+    for path in (output_path, *output_path.iterdir()):
+        path.chmod(0o750)
+    assert list(find_mode_problems(output_path, 0o027)) == []
+    assert len(list(find_mode_problems(output_path, 0o077))) == 3
+
+
+@pytest.mark.parametrize("damaged_pattern", ["*.parquet", "_delta_log/*.json"])
+def test_table_reader_notices_a_truncated_file(tmp_path: Path, damaged_pattern: str) -> None:
+    table_path, output_path = tmp_path / "table", write_output(tmp_path / "output")
+    assert observe_table(table_path).result == "absent"
+    properties = CommitProperties(custom_metadata={"partita": {"jobId": "a", "commitId": "1"}})
+    write_deltalake(table_path, pq.read_table(output_path / "part.parquet"), commit_properties=properties)
+    assert observe_table(table_path).result == "complete"
+    assert read_version(table_path, 0).digest == compute_output_digest(output_path)
+    next(table_path.glob(damaged_pattern)).write_bytes(b"{")
+    assert observe_table(table_path).result == "partial"
+    assert read_version(table_path, 0).digest is None

@@ -25,8 +25,9 @@ from tests.support.local_job import run_job
 from tests.support.tasks import create_context
 from tools.chaos.checker import check_history
 from tools.chaos.history import Execution, HistoryWriter, read_history
-from tools.chaos.load import SCENARIO_WEIGHTS, LoadOptions, Scenario
+from tools.chaos.load import SCENARIO_WEIGHTS, get_scenario_type
 from tools.chaos.reader import observe_output
+from tools.chaos.scenario import LoadOptions
 from tools.chaos.workload import VALID_SCRIPTS, write_scripts
 from tools.moosefs import get_skip_reason, run_local_moosefs
 
@@ -175,10 +176,13 @@ def test_files_without_a_valid_copy_are_found_together(cluster: MooseFsCluster) 
     assert find_lost_files(store, [(name, size_bytes) for name in "abc"]) == ("a", "c")
 
 
-def test_every_client_scenario_keeps_the_guarantees(cluster: MooseFsCluster, tmp_path: Path) -> None:
+def test_every_client_scenario_keeps_the_guarantees(
+    cluster: MooseFsCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("tools.chaos.table_scenario._STEP_COUNT", 2)
     write_scripts(tmp_path)
     history_path = tmp_path / "history.jsonl"
-    for name in SCENARIO_WEIGHTS:
+    for name in sorted(SCENARIO_WEIGHTS.keys() - {"shared_read", "other_user"}):  # These add nothing for one user.
         options = LoadOptions(
             storage_directory=cluster.storage_directory,
             data_directory=cluster.root / "data",
@@ -191,7 +195,7 @@ def test_every_client_scenario_keeps_the_guarantees(cluster: MooseFsCluster, tmp
             scenario_names=[name],
             use_defaults=False,
         )
-        Scenario(name, options, HistoryWriter(history_path), tmp_path).run()
+        get_scenario_type(name)(name, options, HistoryWriter(history_path), tmp_path).run(name)
     assert check_history(read_history(history_path) + cluster.read_node_events()) == []
 
 

@@ -19,10 +19,11 @@ from pathlib import Path
 from tools.chaos.checker import check_history
 from tools.chaos.faults import run_node
 from tools.chaos.history import HistoryWriter, read_history
-from tools.chaos.load import SCENARIO_WEIGHTS, LoadOptions, run_load
+from tools.chaos.load import SCENARIO_WEIGHTS, run_load
 from tools.chaos.lost_files import find_lost_files
 from tools.chaos.node_logs import read_node_events
 from tools.chaos.retention import FileRetainer
+from tools.chaos.scenario import LoadOptions
 from tools.chaos.summary import summarize_history
 from tools.chaos.workload import VALID_SCRIPTS, write_expected_digests
 from tools.moosefs import MooseFs, wait_until
@@ -47,6 +48,7 @@ def parse_arguments() -> argparse.Namespace:
     load.add_argument("--job-seconds", type=float, default=10, help="typical duration of a job")
     load.add_argument("--scenarios", nargs="+", choices=SCENARIO_WEIGHTS, default=list(SCENARIO_WEIGHTS))
     load.add_argument("--defaults", action="store_true", help="pass no planning options to partita run")
+    load.add_argument("--users", nargs="+", default=[], help="submit as these Unix users of one group; needs root")
     for action in (prepare, load):
         action.add_argument("--queries", nargs="+", choices=VALID_SCRIPTS, default=list(VALID_SCRIPTS))
     retain = actions.add_parser("retain", help="until killed, link every saved file so that it outlasts cleanup")
@@ -85,6 +87,7 @@ def main() -> int:
             query_names=args.queries,
             scenario_names=args.scenarios,
             use_defaults=args.defaults,
+            user_names=args.users,
         )
         with tempfile.TemporaryDirectory() as script_directory:
             run_load(options, HistoryWriter(args.history), Path(script_directory))

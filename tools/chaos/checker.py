@@ -6,8 +6,9 @@ import re
 import signal
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
+from tools.chaos import table_checker
 from tools.chaos.history import (
     SPLIT_WINNER_ID,
     Command,
@@ -15,100 +16,19 @@ from tools.chaos.history import (
     Digest,
     Event,
     Execution,
-    Job,
-    LostFile,
     NodeExit,
-    Observation,
     Takeover,
     TaskCommit,
     UncleanedJobs,
 )
+from tools.chaos.history_index import CLOCK_TOLERANCE_SECONDS, TASK_ID, History, get_outcome
 
-CLOCK_TOLERANCE_SECONDS = 0.5
-"""Applies only between a driver's log and the events of another machine."""
-_OUTCOME_BY_EXIT_CODE = {0: "committed", 1: "failed", 3: "refused", 4: "cancelled"}
 _STALL_FAILURE = re.compile(r"failed: .*stalled")
-_TASK_ID = re.compile(r"(.+)-([0-9a-f]{8})-([0-9a-f]{8})(?:-i(\d+)p(\d+)of(\d+))?")
-_STORAGE_LOSS_CAUSES = ("unreadable", "unreachable")
-EventType = TypeVar("EventType")
 
 
 class Violation(NamedTuple):
     guarantee: str
     description: str
-
-
-class History:
-    def __init__(self, events: Sequence[Event]) -> None:
-        self._events = events
-        self.jobs = {job.job_id: job for job in self.select_events(Job)}
-        self.commands: dict[str, list[Command]] = defaultdict(list)
-        for command in sorted(self.select_events(Command), key=lambda command: command.finished_at):
-            self.commands[command.job_id].append(command)
-        self.observations: dict[str, list[Observation]] = defaultdict(list)
-        for observation in self.select_events(Observation):
-            if observation.result != "error":
-                self.observations[observation.output_path].append(observation)
-        self._lost_files: dict[str, list[LostFile]] = defaultdict(list)
-        for file in self.select_events(LostFile):
-            self._lost_files[file.job_id].append(file)
-
-    def select_events(self, event_type: type[EventType]) -> list[EventType]:
-        return [event for event in self._events if isinstance(event, event_type)]
-
-    def list_outcomes(self, job_id: str) -> list[tuple[str, Command]]:
-        """The outcomes that commands reported, in order."""
-        return [(outcome, command) for command in self.commands[job_id] if (outcome := _get_outcome(command))]
-
-    def get_final_outcome(self, job_id: str) -> str:
-        outcomes = self.list_outcomes(job_id)
-        return outcomes[-1][0] if outcomes else "unknown"
-
-    def list_overwrite_intervals(self, output_path: str) -> list[tuple[float, float]]:
-        """From the first command of each committed job with --overwrite until a command reported its commit."""
-        intervals = []
-        for job in self.jobs.values():
-            ends = [c.finished_at for outcome, c in self.list_outcomes(job.job_id) if outcome == "committed"]
-            if job.output_path == output_path and "--overwrite" in job.options and ends:
-                intervals.append((self.commands[job.job_id][0].started_at, min(ends)))
-        return intervals
-
-    def find_recomputation_cause(self, execution: Execution) -> str | None:
-        """Only a loss in a later stage can need a deleted file, and only a rerun of an earlier one changes an input."""
-        deadline = (execution.dispatched_at or math.inf) + CLOCK_TOLERANCE_SECONDS
-        files = [file for file in self._lost_files[execution.job_id] if (file.observed_at or 0) <= deadline]
-        previous_task = (execution.task_id, execution.generation - 1)
-        causes = {file.cause for file in files if (file.task_id, file.generation) == previous_task}
-        index = _get_task_set_index(execution.task_id)
-        losses = [(_get_task_set_index(file.task_id), file.cause) for file in files]
-        last_loss_index = max((other for other, cause in losses if cause in _STORAGE_LOSS_CAUSES), default=())
-        accepted_causes = list(_STORAGE_LOSS_CAUSES)
-        if index < last_loss_index:
-            accepted_causes.append("deleted")
-        if any(
-            other < index and (cause in _STORAGE_LOSS_CAUSES or (cause == "deleted" and other < last_loss_index))
-            for other, cause in losses
-        ):
-            accepted_causes.append("outdated")
-        return next((cause for cause in accepted_causes if cause in causes), None)
-
-
-def _get_task_set_index(task_id: str) -> tuple[float, ...]:
-    """A topological order: snapshots, each stage after its merge levels, then the compaction."""
-    match [int(number) for number in re.findall(r"\d+", _TASK_ID.fullmatch(task_id)[1])]:
-        case _ if task_id.startswith("snapshot"):
-            return (-1,)
-        case [stage_index, _, depth]:
-            return (stage_index, depth)
-        case [stage_index]:
-            return (stage_index, math.inf)
-    return (math.inf,)
-
-
-def _get_outcome(command: Command) -> str | None:
-    if command.name == "status" and command.report and command.report["state"] in _OUTCOME_BY_EXIT_CODE.values():
-        return command.report["state"]
-    return _OUTCOME_BY_EXIT_CODE.get(command.exit_code) if command.name in ("run", "wait", "resume") else None
 
 
 def check_history(events: Sequence[Event]) -> list[Violation]:
@@ -123,6 +43,8 @@ def _check_atomic_visibility(history: History) -> Iterator[str]:
         for current in observations:
             if current.result == "partial":
                 yield f"{output_path} was partly visible: {current.message}"
+            elif output_path in history.table_paths:
+                continue
             elif previous and previous.result == "complete" and previous.commit_id != current.commit_id:
                 is_overwritten = any(
                     start <= current.first_finished_at and previous.last_started_at <= end
@@ -137,7 +59,7 @@ def _check_commit_durability(history: History) -> Iterator[str]:
     """Every poll that starts after exit code 0, and before any overwrite, sees that job's output."""
     for job in history.jobs.values():
         reported_times = [c.finished_at for outcome, c in history.list_outcomes(job.job_id) if outcome == "committed"]
-        if not reported_times:
+        if not reported_times or job.writes_table:
             continue
         observations = history.observations[job.output_path]
         overwrite_times = [start for start, _ in history.list_overwrite_intervals(job.output_path)]
@@ -158,7 +80,8 @@ def _check_exact_rows(history: History) -> Iterator[str]:
             yield f"{content.job_id} has {content.digest}, expected {job and job.expected}"
     checked_job_ids = {content.job_id for content in contents}
     for job in history.jobs.values():
-        if history.get_final_outcome(job.job_id) == "committed" and job.job_id not in checked_job_ids:
+        is_checked = job.writes_table or job.job_id in checked_job_ids
+        if history.get_final_outcome(job.job_id) == "committed" and not is_checked:
             yield f"{job.job_id} committed, but its rows were not read"
         for command in history.commands[job.job_id]:
             if command.name == "verify" and command.exit_code not in (0, 5):
@@ -177,7 +100,9 @@ def _check_reports(history: History) -> Iterator[str]:
             if outcome != "refused" and (report is None or report["state"] != outcome):
                 yield f"{job.job_id} was {outcome}, but the report's state is {report and report['state']}"
             elif outcome == "committed" and report and isinstance(job.expected, Digest):
-                if report["output_row_count"] != job.expected.row_count:
+                if set(report["skipped_files"]) != set(job.bad_files):
+                    yield f"{job.job_id} skipped {report['skipped_files']}, expected {job.bad_files}"
+                if report["output_row_count"] != job.expected.row_count and "--append" not in job.options:
                     yield f"{job.job_id} reported {report['output_row_count']} rows, expected {job.expected.row_count}"
                 for entry in report["ledger"]:
                     if entry["read_row_count"] != entry["written_row_count"]:
@@ -186,12 +111,17 @@ def _check_reports(history: History) -> Iterator[str]:
 
 def _check_saved_work(history: History) -> Iterator[str]:
     commit_times: dict[tuple[str, str, int], float] = {}
+    unexplained_generations: dict[tuple[str, str], set[int]] = defaultdict(set)
     for commit in sorted(history.select_events(TaskCommit), key=lambda commit: -commit.resolved_at):
         commit_times[commit.job_id, commit.task_id, commit.generation] = commit.resolved_at
     for execution in history.select_events(Execution):
         task = (execution.job_id, execution.task_id, execution.generation)
         if execution.generation > 0 and history.find_recomputation_cause(execution) is None:
-            yield f"{task} was recomputed, although none of its files was found lost"
+            # Skipping a file changes the input of a task once.
+            job, generations = history.jobs.get(execution.job_id), unexplained_generations[task[:2]]
+            generations.add(execution.generation)
+            if len(generations) > (len(job.bad_files) if job else 0):
+                yield f"{task} was recomputed, although none of its files was found lost"
         if execution.dispatched_at is not None and task in commit_times:
             delay = execution.dispatched_at - commit_times[task]
             if delay > CLOCK_TOLERANCE_SECONDS:
@@ -210,7 +140,7 @@ def _check_disjoint_winners(history: History) -> Iterator[str]:
     shares: dict[tuple[str, str], set[tuple[str, str, int, int]]] = defaultdict(set)
     for commit in history.select_events(TaskCommit):
         if commit.winner_id != SPLIT_WINNER_ID:
-            set_name, first_key, last_key, _, part_index, part_count = _TASK_ID.fullmatch(commit.task_id).groups()
+            set_name, first_key, last_key, _, part_index, part_count = TASK_ID.fullmatch(commit.task_id).groups()
             shares[commit.job_id, set_name].add((first_key, last_key, int(part_index or 0), int(part_count or 1)))
     for task_set, set_shares in shares.items():
         for first, second in itertools.combinations(sorted(set_shares), 2):
@@ -231,7 +161,7 @@ def _check_clean_failure(history: History) -> Iterator[str]:
         if node_exit.exit_code not in (0, -signal.SIGKILL, -signal.SIGTERM):
             yield f"a driver or worker crashed with exit code {node_exit.exit_code}"
     for command in history.select_events(Command):
-        is_usage_error = command.exit_code == 2 and command.name != "run_changed"
+        is_usage_error = command.exit_code == 2 and command.name not in ("run_changed", "cancel_foreign")
         if "Traceback" in command.message or is_usage_error or command.exit_code > 5:
             yield f"partita {command.name} for {command.job_id} exited with {command.exit_code}: {command.message}"
     for job in history.jobs.values():
@@ -281,7 +211,7 @@ def _check_outcome_stability(history: History) -> Iterator[str]:
                 command.name == "status"
                 and command.report
                 and command.started_at > ended_at
-                and not _get_outcome(command)
+                and not get_outcome(command)
             ):
                 yield f"{job_id} had ended, but its status was {command.report['state']}"
             if command.name == "run_changed" and command.exit_code not in (2, 5):
@@ -298,6 +228,12 @@ def _check_outcome_stability(history: History) -> Iterator[str]:
                     yield f"{job_id} was reported {earlier_outcome}, then {later_outcome}"
 
 
+def _check_ownership(history: History) -> Iterator[str]:
+    for command in history.select_events(Command):
+        if command.name == "cancel_foreign" and command.exit_code not in (2, 5):
+            yield f"another user's cancel of {command.job_id} exited with {command.exit_code}, expected 2"
+
+
 def _check_cleanup(history: History) -> Iterator[str]:
     for event in history.select_events(UncleanedJobs):
         for job_id in event.job_ids:
@@ -308,7 +244,11 @@ def _check_cleanup(history: History) -> Iterator[str]:
 CHECKS: tuple[tuple[str, Callable[[History], Iterator[str]]], ...] = (
     ("P1", _check_atomic_visibility),
     ("P1", _check_commit_durability),
+    ("P1", table_checker.check_version_durability),
     ("P2", _check_exact_rows),
+    ("P2", table_checker.check_version_rows),
+    ("exactly once", table_checker.check_single_application),
+    ("ownership", _check_ownership),
     ("P3", _check_saved_work),
     ("P4", _check_clean_failure),
     ("P5", _check_no_output_without_commit),

@@ -18,7 +18,7 @@ class Digest(msgspec.Struct, frozen=True):
 
 
 class Job(msgspec.Struct, frozen=True, tag=True):
-    """Written before the job's first command."""
+    """Written before the job's first command. Without --job-id, job_id only labels its events."""
 
     job_id: str
     output_path: str
@@ -27,14 +27,22 @@ class Job(msgspec.Struct, frozen=True, tag=True):
     expected: Digest | Literal["refusal", "failure"]
     allowed_error: str | None = None
     """If the client itself gives the job a cause to fail or be refused: text that the message must contain."""
+    bad_files: tuple[str, ...] = ()
+    """The input files that the client has damaged."""
+
+    @property
+    def writes_table(self) -> bool:
+        return "delta" in self.options
 
 
 class Command(msgspec.Struct, frozen=True, tag=True):
     """One invocation of partita. exit_code is negative if the client killed it."""
 
     job_id: str
-    name: Literal["run", "submit", "run_changed", "wait", "status", "cancel", "resume", "verify", "gc"]
-    """submit is run --detach. run_changed reuses the job id with other settings."""
+    name: Literal[
+        "run", "submit", "run_changed", "wait", "status", "cancel", "cancel_foreign", "resume", "verify", "gc", "vacuum"
+    ]
+    """submit is run --detach. run_changed reuses the job id with other settings. cancel_foreign is another user's."""
     started_at: float
     finished_at: float
     exit_code: int
@@ -53,6 +61,8 @@ class Observation(msgspec.Struct, frozen=True, tag=True):
     job_id: str = ""
     commit_id: str = ""
     message: str = ""
+    version: int = -1
+    """The latest version, if the path holds a Delta table."""
 
 
 class Content(msgspec.Struct, frozen=True, tag=True):
@@ -61,6 +71,16 @@ class Content(msgspec.Struct, frozen=True, tag=True):
     job_id: str
     digest: Digest
     format_problems: tuple[str, ...] = ()
+
+
+class TableContent(msgspec.Struct, frozen=True, tag=True):
+    """The rows that deltalake read from one version of a table. digest is None if they stayed unreadable."""
+
+    output_path: str
+    version: int
+    job_id: str
+    digest: Digest | None
+    message: str = ""
 
 
 class UncleanedJobs(msgspec.Struct, frozen=True, tag=True):
@@ -137,6 +157,7 @@ Event = (
     | Command
     | Observation
     | Content
+    | TableContent
     | UncleanedJobs
     | Execution
     | TaskCommit

@@ -4,7 +4,7 @@ import json
 import os
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -20,15 +20,15 @@ ORDER_COLUMN = "sort_key"
 
 
 @contextmanager
-def poll_output(output_path: Path, history: HistoryWriter) -> Iterator[None]:
+def poll_output(output_path: Path, history: HistoryWriter, observe: Callable[[Path], Observation]) -> Iterator[None]:
     """Polls during the block, and afterwards until one poll has succeeded. The output must have no siblings."""
     stop_event = threading.Event()
 
     def run_polls() -> None:
-        previous = observe_output(output_path)
+        previous = observe(output_path)
         while True:
             is_last = stop_event.wait(POLL_INTERVAL_SECONDS)
-            current = observe_output(output_path)
+            current = observe(output_path)
             if stray_paths := list_stray_files(output_path):
                 current = replace(current, result="partial", message=f"a recursive glob finds {stray_paths[0]}")
             if (current.result, current.commit_id) == (previous.result, previous.commit_id):
@@ -67,6 +67,8 @@ def observe_output(output_path: Path) -> Observation:
             manifest = json.loads((output_path / "_manifest.json").read_bytes())
             fields = {"job_id": manifest["job_id"], "commit_id": manifest["commit_id"]}
             expected_sizes = {entry["path"]: entry["size_bytes"] for entry in manifest["files"]}
+            for name in (f"{member}/_manifest.json" for member in manifest.get("members", ())):
+                expected_sizes[name] = (output_path / name).stat().st_size
             differences = set(list_file_sizes(output_path)) ^ set(expected_sizes.items())
             message = f"listing and manifest differ in {sorted(differences)[:3]}" if differences else ""
         except (FileNotFoundError, json.JSONDecodeError) as error:
@@ -108,6 +110,14 @@ def find_format_problems(output_path: Path) -> Iterator[str]:
             yield f"{name} lacks the commit id"
     if manifest["row_count"] != sum(entry["row_count"] for entry in entries):
         yield f"the manifest's row_count {manifest['row_count']} is not the sum over its files"
+
+
+def find_mode_problems(output_path: Path, umask: int) -> Iterator[str]:
+    """Reports the files and directories of an output that have a mode bit which umask clears."""
+    paths = {output_path / name for name, _ in list_file_sizes(output_path)}
+    for path in sorted(paths | {path.parent for path in paths} | {*output_path.glob("_manifest.json")}):
+        if (mode := path.stat().st_mode & 0o777) & umask:
+            yield f"{path} has mode {mode:o} despite umask {umask:03o}"
 
 
 def list_file_sizes(directory: Path, prefix: str = "") -> Iterator[tuple[str, int]]:

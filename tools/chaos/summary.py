@@ -4,10 +4,16 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import Any
 
-from tools.chaos.checker import History
-from tools.chaos.history import Command, Event, Execution, Fault, Observation, Takeover, TaskCommit
+from tools.chaos.history import Command, Event, Execution, Fault, Observation, TableContent, Takeover, TaskCommit
+from tools.chaos.history_index import History
 
-_COUNTER_NAMES = ("recovered_task_count", "failed_attempt_count", "speculative_attempt_count", "split_task_count")
+_COUNTER_NAMES = (
+    "recovered_task_count",
+    "failed_attempt_count",
+    "speculative_attempt_count",
+    "split_task_count",
+    "reused_file_count",
+)
 
 
 def summarize_history(events: Sequence[Event]) -> dict[str, object]:
@@ -26,6 +32,7 @@ def summarize_history(events: Sequence[Event]) -> dict[str, object]:
         "committed_queries": Counter(history.jobs[job_id].query_name for job_id in reports),
         "exit_codes": Counter(sorted(f"{command.name} {command.exit_code}" for command in commands)),
         "polls": polls,
+        "table_version_count": len({(c.output_path, c.version) for c in history.select_events(TableContent)}),
         "faults": Counter(fault.name for fault in history.select_events(Fault)),
         "epoch_count": len(set(history.select_events(Takeover))),
         "execution_count": len(executions),
@@ -42,7 +49,13 @@ def _count_mechanisms(reports: Sequence[dict[str, Any]]) -> dict[str, object]:
     """A report has the counters of the job's last driver only, so those are lower bounds."""
     stages = [stage for report in reports for stage in report["stages"]]
     skew_actions = [action for stage in stages if stage["buckets"] for action in stage["buckets"]["skew_actions"]]
+    tables = [report["table"] for report in reports if report["table"]]
     return {
+        "table_operations": Counter(table["operation"] for table in tables),
+        "reusing_refresh_count": sum(
+            table["operation"] != "append" and table["reused_row_count"] > 0 for table in tables
+        ),
+        "skipped_file_count": sum(len(report["skipped_files"]) for report in reports),
         "stage_kinds": Counter(stage["kind"] for stage in stages),
         "fetch_stage_count": sum(stage["description"].startswith("fetch") for stage in stages),
         "skew_actions": Counter(action["action"] for action in skew_actions),

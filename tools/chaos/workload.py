@@ -7,11 +7,14 @@ from pathlib import Path
 
 import duckdb
 import msgspec
+import pyarrow as pa
 
 from tools.chaos.history import Digest
 from tools.chaos.reader import ORDER_COLUMN, list_file_sizes
 
-_CLEAN_SCRIPT = (Path(__file__).resolve().parents[2] / "examples" / "clean.sql").read_text()
+_EXAMPLE_DIRECTORY = Path(__file__).resolve().parents[2] / "examples"
+_CLEAN_SCRIPT = (_EXAMPLE_DIRECTORY / "clean.sql").read_text()
+_REASONS_SCRIPT = (_EXAMPLE_DIRECTORY / "clean_with_reasons.sql").read_text()
 _MACROS = _CLEAN_SCRIPT[: _CLEAN_SCRIPT.index("COPY")]
 _PAGES = "read_parquet('{data}/pages/*.parquet')"
 _HOST = "split_part(normalize_url(url), '/', 1)"
@@ -56,7 +59,24 @@ VALID_SCRIPTS = {
     ),
     "empty": _build_script(f"SELECT url, count(*) AS page_count FROM {_PAGES} GROUP BY ALL HAVING min(status) = 201"),
     "url_counts": _build_script(_URL_COUNTS),
+    # _COMPACT_TEXT keeps only the lengths up to 200.
+    "several_outputs": _REASONS_SCRIPT.replace("sum(strlen(text))", "sum(least(strlen(text), 200))"),
 }
+REFRESH_SCRIPTS = {
+    "refresh_clean": _CLEAN_SCRIPT.replace("0.3", "{min_quality}"),
+    # A changed count copies the row from the table.
+    "refresh_counts": _build_script(
+        f"""SELECT page_id, url, language, text, count(*) OVER (PARTITION BY normalize_url(url)) AS copy_count
+        FROM {_PAGES} WHERE quality >= {{min_quality}}
+        QUALIFY row_number() OVER (PARTITION BY normalize_url(url) ORDER BY fetched_at DESC, page_id) = 1""",
+        ", PARTITION_BY (language)",
+    ),
+    "refresh_hosts": _build_script(
+        f"""SELECT {_HOST} AS host, count(*) AS page_count, max(fetched_at) AS last_fetched_at
+        FROM {_PAGES} WHERE quality >= {{min_quality}} GROUP BY ALL"""
+    ),
+}
+_APPEND_SCRIPT = _build_script(f"SELECT page_id, url, text FROM {_PAGES} WHERE hash(page_id, {{batch}}) % 8 = 0")
 _FAILING_SCRIPT = _build_script(
     f"""SELECT host, CAST(CASE WHEN first_page_id = 0 THEN host ELSE '1' END AS INTEGER) AS value
     FROM (SELECT {_HOST} AS host, min(page_id) AS first_page_id FROM {_PAGES} GROUP BY ALL)"""
@@ -65,7 +85,15 @@ _FAILING_SCRIPT = _build_script(
 _REFUSED_SCRIPT = _build_script(f"SELECT url FROM {_PAGES} POSITIONAL JOIN (SELECT status AS other FROM {_PAGES})")
 _CHAINED_SCRIPT = _build_script(_build_join("read_parquet('{url_counts}/*.parquet')"))
 """Reads the output of url_counts, and has the result of skewed_join."""
-SCRIPTS = {**VALID_SCRIPTS, "failure": _FAILING_SCRIPT, "refusal": _REFUSED_SCRIPT, "chained": _CHAINED_SCRIPT}
+SCRIPTS = {
+    **VALID_SCRIPTS,
+    **REFRESH_SCRIPTS,
+    "append": _APPEND_SCRIPT,
+    "read_table": _build_script("FROM delta_scan('{table}')"),
+    "failure": _FAILING_SCRIPT,
+    "refusal": _REFUSED_SCRIPT,
+    "chained": _CHAINED_SCRIPT,
+}
 
 _COMPACT_TEXT = "CASE WHEN strlen(text) <= 200 THEN text ELSE rpad(hash(text)::VARCHAR, 200, '.') END"
 """Idempotent, and keeps the scripts' one predicate on text. It lets DuckDB compute results for input above memory."""
@@ -79,17 +107,27 @@ def write_scripts(directory: Path) -> None:
 def compute_expected_digests(data_directory: Path, query_names: Sequence[str]) -> dict[str, Digest]:
     with tempfile.TemporaryDirectory() as compact_directory, _connect() as connection:
         connection.execute(f"SET temp_directory = '{compact_directory}/spill'")
-        # This rule has returned wrong rows for deduplication queries, so the oracle does without it.
-        connection.execute("SET disabled_optimizers = 'top_n_window_elimination'")
         for name, columns in (("pages", f"* REPLACE ({_COMPACT_TEXT} AS text)"), ("blocklist", "*")):
             query = f"SELECT {columns} FROM read_parquet('{data_directory}/{name}/*.parquet')"
             connection.execute(f"COPY ({query}) TO '{compact_directory}/{name}' (FORMAT parquet, PER_THREAD_OUTPUT)")
-        connection.execute(_MACROS)
-        queries = {name: _extract_query(VALID_SCRIPTS[name]) for name in query_names}
         return {
-            name: _compute_digest(connection, query.replace("{data}", compact_directory))
-            for name, query in queries.items()
+            name: _compute_script_digest(connection, VALID_SCRIPTS[name].replace("{data}", compact_directory))
+            for name in query_names
         }
+
+
+def compute_expected_digest(query_name: str, page_paths: Sequence[Path], variables: dict[str, object]) -> Digest:
+    """Runs the script over page_paths in place of its glob. Raises duckdb.Error during an outage."""
+    script = SCRIPTS[query_name].replace("'{data}/pages/*.parquet'", str([str(path) for path in page_paths]))
+    for name, value in variables.items():
+        script = script.replace(f"{{{name}}}", str(value))
+    with _connect() as connection:
+        return _compute_script_digest(connection, script)
+
+
+def compute_rows_digest(rows: pa.Table) -> Digest:
+    with _connect() as connection:
+        return _compute_digest(connection.register("table_rows", rows), "FROM table_rows")
 
 
 def compute_output_digest(output_path: Path) -> Digest:
@@ -104,7 +142,7 @@ def compute_output_digest(output_path: Path) -> Digest:
 
 def compute_files_digest(paths: Sequence[Path]) -> Digest:
     with _connect() as connection:
-        return _compute_digest(connection, f"FROM read_parquet({[str(path) for path in paths]})")
+        return _compute_digest(connection, f"FROM read_parquet({sorted(map(str, paths))}, union_by_name = true)")
 
 
 def write_expected_digests(data_directory: Path, query_names: Sequence[str] = tuple(VALID_SCRIPTS)) -> None:
@@ -120,8 +158,13 @@ def _connect() -> duckdb.DuckDBPyConnection:
     return duckdb.connect(config={"preserve_insertion_order": False, "enable_external_file_cache": False})
 
 
-def _extract_query(script: str) -> str:
-    return re.findall(r"COPY \((.*)\) TO '", script, re.DOTALL)[0]
+def _compute_script_digest(connection: duckdb.DuckDBPyConnection, script: str) -> Digest:
+    """Several outputs count as their union by column name, and must be in the order of their paths."""
+    # This rule has returned wrong rows for deduplication queries, so the oracle does without it.
+    connection.execute("SET disabled_optimizers = 'top_n_window_elimination'")
+    connection.execute(script[: script.index("COPY")].replace("CREATE", "CREATE OR REPLACE"))
+    queries = re.findall(r"COPY (\(.*?\))\sTO '", script, re.DOTALL)
+    return _compute_digest(connection, f"FROM ({' UNION ALL BY NAME '.join(queries)})")
 
 
 def _compute_digest(connection: duckdb.DuckDBPyConnection, query: str) -> Digest:

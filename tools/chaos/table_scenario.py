@@ -1,0 +1,120 @@
+"""Scenarios that write several versions of one Delta table."""
+
+import os
+import re
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from tools.chaos import workload
+from tools.chaos.scenario import COMMITTED, Scenario, retry_on_storage_error
+from tools.chaos.table_reader import find_latest_version, observe_table, read_version
+
+_STEP_COUNT = 6
+_READ_TIMEOUT_SECONDS = 180
+_TABLE_OPTIONS = ("--output-format", "delta")
+_CONFLICT_ERROR = "another writer committed it first"
+
+
+class TableScenario(Scenario):
+    _observe_output = staticmethod(observe_table)
+    _recorded_version_count = 0
+
+    def remove_table(self) -> None:
+        """First reads the latest version again, which shows what later faults have done to it."""
+        self._recorded_version_count = max(self._recorded_version_count - 1, 0)
+        self._record_content()
+        super()._remove_files()
+
+    def _remove_files(self) -> None:
+        """The table stays until remove_table."""
+
+    def _run_refresh(self) -> None:
+        """Between two refreshes, files are added, removed and replaced, and the threshold may change."""
+        query_name = self._random.choice(["refresh_clean", *workload.REFRESH_SCRIPTS])
+        unused_paths = self._list_page_paths()
+        self._random.shuffle(unused_paths)
+        sources = {f"first-{index}.parquet": unused_paths.pop() for index in range(len(unused_paths) // 2)}
+        retry_on_storage_error(lambda: self._link_input(self._input_directory))
+        for step_index in range(_STEP_COUNT):
+            retry_on_storage_error(lambda: self._link_pages(sources))
+            min_quality = self._random.choice([0.3, 0.3, 0.4, 0.5])
+            expected = self._compute_digest(query_name, list(sources.values()), {"min_quality": min_quality})
+            options = [*_TABLE_OPTIONS, "--overwrite", "--var", f"min_quality={min_quality}"]
+            options += self._random.choices([[], ["--full-refresh"], ["--purge-deleted"]], [18, 1, 1])[0]
+            steps = [self._run_plain, self._run_kill_client, self._run_beside_vacuum]
+            run_step = self._random.choice(steps + [self._run_cancel] * (step_index < _STEP_COUNT - 1))
+            run_step(query_name=query_name, data_directory=self._input_directory, options=options, result=expected)
+            self._record_content()
+            name = self._random.choice(sorted(sources))
+            unused_paths.insert(0, sources.pop(name))
+            sources[self._random.choice([name, f"added-{step_index}.parquet"])] = unused_paths.pop()
+        self._run_child("next", "read_table", options=["--var", f"table={self._output_path}"], result=expected)
+
+    def _run_append(self) -> None:
+        steps = [self._run_plain, self._run_kill_client, self._run_cancel, self._run_beside_vacuum]
+        steps += [self._run_unnamed, self._run_unnamed, self._run_unnamed_twice, self._run_competing_appends]
+        for batch in range(_STEP_COUNT):
+            expected = self._compute_digest("append", self._list_page_paths(), {"batch": batch})
+            options = [*_TABLE_OPTIONS, "--append", "--var", f"batch={batch}"]
+            run_step = self._random.choice(steps if self._recorded_version_count else steps[:-1])
+            run_step(query_name="append", options=options, result=expected)
+            self._record_content()
+
+    def _run_beside_vacuum(self, **definition: Any) -> None:
+        with ThreadPoolExecutor(1) as pool:
+            job = pool.submit(self._run_plain, **definition)
+            while not job.done() and self._recorded_version_count:
+                self._run_command("", "vacuum", [str(self._output_path), "--retention", "0"])
+                time.sleep(1)
+        job.result()
+
+    def _run_unnamed(self, **definition: Any) -> None:
+        """Kills and repeats a command without --job-id, unless it has printed the commit."""
+        job_id, arguments = self._define_unnamed_job(**definition)
+        if self._run_command(job_id, "run", arguments, self._draw_delay() * self._random.random()) == COMMITTED:
+            return
+        if match := re.search(r"job (\S+) committed", self._last_message):
+            self._run_until_known(job_id, "wait", [match[1]])
+            return
+        time.sleep(self._draw_delay() / 2)
+        self._resume_until_final(job_id, self._run_until_known(job_id, "run", arguments), arguments)
+
+    def _run_unnamed_twice(self, **definition: Any) -> None:
+        """After a reported commit, the same command is a second write."""
+        random_state = self._random.getstate()
+        for _ in range(2):
+            self._random.setstate(random_state)
+            job_id, arguments = self._define_unnamed_job(**definition)
+            self._resume_until_final(job_id, self._run_until_known(job_id, "run", arguments), arguments)
+
+    def _run_competing_appends(self, **definition: Any) -> None:
+        define_job = partial(self._define_job, allowed_error=_CONFLICT_ERROR, **definition)
+        self._run_competing_jobs([define_job(), define_job()])
+
+    def _define_unnamed_job(self, **definition: Any) -> tuple[str, list[str]]:
+        job_id, arguments = self._define_job(**definition)
+        self._unlisted_job_ids.add(job_id)
+        return job_id, [argument for argument in arguments if argument not in ("--job-id", job_id)]
+
+    def _link_pages(self, sources: dict[str, Path]) -> None:
+        directory = self._input_directory / "pages"
+        for path in list(directory.iterdir()):
+            if path.name not in sources or not path.samefile(sources[path.name]):
+                path.unlink()
+        for name in sources.keys() - os.listdir(directory):
+            os.link(sources[name], directory / name)
+
+    def _record_content(self) -> None:
+        latest_version = retry_on_storage_error(lambda: find_latest_version(self._output_path))
+        versions = range(self._recorded_version_count, latest_version + 1)
+        for version in versions:
+            deadline = time.monotonic() + _READ_TIMEOUT_SECONDS
+            while not (content := read_version(self._output_path, version)).digest and time.monotonic() < deadline:
+                time.sleep(1)
+            self._history.append_event(content)
+        if versions:
+            self._recorded_version_count = versions.stop
+            self._run_until_known(self.job_ids[-1], "verify", [str(self._output_path)])
