@@ -18,6 +18,7 @@ from partita.ir.operators import (
     SharedScan,
     Unnest,
     map_children,
+    transform_bottom_up,
     walk_operators,
 )
 from partita.ir.widths import MIN_ELEMENT_WIDTH
@@ -69,6 +70,21 @@ def copy_operator(operator: Operator, context: PlanContext) -> tuple[Operator, M
         if isinstance(node, Filter):
             context.copy_selectivities(original.operands, node.predicates)
     return copy, mapping
+
+
+def rename_shared_attributes(root: Operator, context: PlanContext) -> Operator:
+    """Gives the shared subplans new attribute ids. Until then, one reader of each has the ids of the subplan itself."""
+    copies: dict[int, Mapping[Attribute, Attribute]] = {}
+
+    def rename_origins(operator: Operator) -> Operator:
+        if not isinstance(operator, SharedScan):
+            return operator
+        return replace(operator, origins=tuple(copies[operator.shared_id][origin] for origin in operator.origins))
+
+    for shared_id in list_shared_ids(root, context):
+        subplan = transform_bottom_up(context.shared[shared_id], rename_origins)
+        context.shared[shared_id], copies[shared_id] = copy_operator(subplan, context)
+    return transform_bottom_up(root, rename_origins)
 
 
 def has_free_domain(operator: Operator) -> bool:

@@ -18,6 +18,7 @@ from partita.ir.expressions import (
     find_attributes,
 )
 from partita.ir.positions import add_scan_position, add_virtual_column
+from partita.ir.sharing import rename_shared_attributes
 from partita.ir.types import UBIGINT, ScalarType, contains_type, get_fixed_width
 from partita.ir.uniqueness import is_lookup_join, is_unique
 from partita.model.plan import ROW_GROUP_ID_COLUMN
@@ -98,7 +99,8 @@ _Traced = tuple[op.Operator, list[Origin]]
 
 def trace_origins(operator: op.Operator, context: PlanContext) -> _Traced:
     """Returns operator with the attributes of all its origins, and with every attribute that a projection dropped."""
-    return _Tracer(context).trace_operator(operator)
+    # A branch keeps the definitions of a shared subplan, whose ids must not also name the values of another row.
+    return _Tracer(context).trace_operator(rename_shared_attributes(operator, context))
 
 
 @dataclass
