@@ -6,8 +6,9 @@ import msgspec
 import pytest
 
 from partita.client.request import JobRequest
-from partita.execution import runner
+from partita.execution import runner, session
 from partita.execution.pipeline import Pipeline
+from partita.execution.scan import decoding_check
 from partita.model import thresholds
 from partita.model.errors import PermanentTaskError, UsageError
 from partita.model.settings import JobSettings
@@ -438,6 +439,18 @@ def test_large_job_finds_a_fault_outside_the_random_sample(large_jobs, monkeypat
 def test_ledger_finds_a_wrong_value_that_makes_a_filter_drop_its_row(large_jobs, monkeypatch, no_value_check):
     plant_fault(monkeypatch, "scan.decoder.Decoder._decode_text", replace_row)
     large_jobs.expect_failure(f"FROM {PAGES} WHERE suffix(text, md5(id::VARCHAR))")
+
+
+def test_one_task_of_all_executors_checks_each_kind(large_jobs, monkeypatch):
+    def run_in_new_executor(*arguments):
+        session._sessions.clear()
+        return run_task(*arguments)
+
+    run_task, subjects = runner._run_task, []
+    monkeypatch.setattr(runner, "_run_task", run_in_new_executor)
+    monkeypatch.setattr(decoding_check, "check_sample", lambda subject, *_: subjects.append(subject))
+    status = large_jobs.run_query(f"FROM {PAGES}", task_size_bytes=1)
+    assert status.stages[1].task_count == 12 and len(subjects) in (2, 3)  # The first, and with and without NULLs.
 
 
 def test_sample_of_a_sparse_fetch_is_not_empty(large_jobs, monkeypatch):

@@ -1,7 +1,8 @@
 """A query task is a pipeline: a source yields batches, steps transform them, and a sink writes them."""
 
+import os
 from collections.abc import Collection, Hashable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -63,18 +64,29 @@ class Pipeline:
     def is_sampled(self, index: int | None, size_bytes: int = 0, kinds: Collection[Hashable] = ()) -> bool:
         """Whether to check the values of the task's row group with this index. The stage's first is always checked.
 
-        kinds name its code paths. Each executor checks its first row group of each kind, also if index is None.
+        kinds name its code paths. The stage checks one row group of each kind, also if index is None.
         """
         if self.context.memory_failure_count:  # DuckDB's reader may have caused that.
             return False
         checked_kinds = self.session.get_checked_kinds(self.context.job_directory, self.task.stage_index)
-        if not checked_kinds.issuperset(kinds):
+        if new_kinds := set(kinds) - checked_kinds:
             checked_kinds.update(kinds)
-            return True
+            if self._claim_kinds(new_kinds):
+                return True
         if index is None:
             return False
         share = 1 if self.is_first_task and not index else self.compute_sample_share(size_bytes)
         return xxhash.xxh32_intdigest(b"%d" % index, self.task.key_range.start) < share * 2**32
+
+    def _claim_kinds(self, kinds: set[Hashable]) -> bool:
+        """A link names the first task that meets kinds, so all its attempts check them, and no other task does."""
+        digest = xxhash.xxh3_64_hexdigest(ascii((self.task.stage_index, sorted(map(repr, kinds)))).encode())
+        path, owner = self.context.job_directory / f"checked-{digest}", str(self.task.key_range.start)
+        with suppress(OSError):
+            os.symlink(owner, path)
+        with suppress(OSError):
+            return os.readlink(path) == owner
+        return True
 
     @cached_property
     def checks_sequence(self) -> bool:

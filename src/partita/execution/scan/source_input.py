@@ -270,15 +270,17 @@ class SourceRelation:
         splits = self._select_splits(range(key_range.start, key_range.end))
         has_positions = POSITION_COLUMN in self._input.column_names
         expected = predict_tally(self._listed_splits, self._source, key_range, sums_row_numbers=not has_positions)
-        relation, term = self.name, POSITION_COLUMN
-        if not has_positions and all(map(is_whole_file, splits)):
-            term, expected = "", Tally(expected.row_count)
-        elif not has_positions:
-            relation, term = f"({build_scan_sql(self._source, [ROW_NUMBER], splits)})", ROW_NUMBER
-        elif len(splits) > 1:  # The sum would not reveal two files of one size with each other's positions.
-            ascends = f"({POSITION_COLUMN} > lag({POSITION_COLUMN}) OVER ()) IS NOT false"
-            relation = f"(SELECT {POSITION_COLUMN} FROM {relation} QUALIFY {ascends})"
-        check_equal(f"scanning {self._source.description} gave", tally_query(cursor, relation, term), expected)
+        if has_positions:  # Their sum alone would not reveal two files of one size with each other's positions.
+            actual, last_position, sql = Tally(), -1, f"SELECT {POSITION_COLUMN} FROM {self.name}"
+            for batch in cursor.read_batches(sql, thresholds.MAX_BATCH_ROW_COUNT):
+                positions = batch[0].to_numpy().view(np.int64)
+                actual += Tally(int((np.diff(positions, prepend=last_position) > 0).sum()), int(positions.sum()))
+                last_position = positions[-1]
+        elif all(map(is_whole_file, splits)):
+            actual, expected = tally_query(cursor, self.name), Tally(expected.row_count)
+        else:
+            actual = tally_query(cursor, f"({build_scan_sql(self._source, [ROW_NUMBER], splits)})", ROW_NUMBER)
+        check_equal(f"scanning {self._source.description} gave", actual, expected)
         return expected
 
     def count_omitted_rows(self) -> int:
