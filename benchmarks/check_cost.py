@@ -70,11 +70,12 @@ def run_job(script: str, package: Path, args: argparse.Namespace) -> dict[str, f
     command = ["env", f"PYTHONPATH={package}", sys.executable, "-m", "partita", "run", script_path]
     measurement = measure_command([*command, "--report", report_path], select_cores(args.cores))
     shutil.rmtree(output_path)
-    return json.loads(report_path.read_text()) | {"wall_seconds": measurement.wall_seconds}
+    times = {"wall_seconds": measurement.wall_seconds, "busy_seconds": measurement.cpu_seconds}
+    return json.loads(report_path.read_text()) | times
 
 
 def time_job(script: str, packages: Mapping[str, Path], args: argparse.Namespace) -> None:
-    """The CPU time is that of the tasks."""
+    """cpu_seconds are those of the tasks, and busy_seconds those of the cores."""
     with ThreadPoolExecutor(2 if args.concurrent else 1) as pool:
         runs: dict[str, list[dict[str, float]]] = {name: [] for name in packages}
         for repeat in range(args.repeats):
@@ -84,7 +85,7 @@ def time_job(script: str, packages: Mapping[str, Path], args: argparse.Namespace
                 runs[name].append(report)
     if len({report["output_row_count"] for reports in runs.values() for report in reports}) > 1:
         sys.exit("the runs wrote different numbers of rows")
-    for metric in ("wall_seconds", "cpu_seconds"):
+    for metric in ("cpu_seconds",) if args.concurrent else ("wall_seconds", "busy_seconds", "cpu_seconds"):
         checked, unchecked = ([report[metric] for report in runs[name]] for name in packages)
         ratio = statistics.median(first / second for first, second in zip(checked, unchecked, strict=True))
         print(f"{metric}: {ratio - 1:+.1%}; checked {format_seconds(checked)}; unchecked {format_seconds(unchecked)}")

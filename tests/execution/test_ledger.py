@@ -353,8 +353,8 @@ REFRESH_SUBSTITUTIONS = {
     ),
     "rewritten values": (
         "execution.table.file_reader.TableFileReader.read_rows",
-        "yield batch",
-        "yield batch if column_names else batch.set_column(0, batch.field(0), batch[0][::-1])",
+        "convert(batch, row_index)",
+        "(batch := convert(batch, row_index)).set_column(0, batch.field(0), batch[0][:: 1 if column_names else -1])",
     ),
 }
 

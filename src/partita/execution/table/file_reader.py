@@ -4,8 +4,9 @@ import itertools
 import math
 import os
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -33,6 +34,8 @@ _PREFETCHED_ROW_GROUP_COUNT = 16
 _BUFFERED_VALUE_BYTES = 16
 _MAX_OPEN_FILE_COUNT = 32
 _MISMATCH = "its size or row count differs from the log"
+_Converter = Callable[[pa.RecordBatch, int], pa.RecordBatch]
+"""Takes a batch as PyArrow returns it, and the index of its first row. It must digest the rows."""
 
 
 class TableFileReader:
@@ -82,18 +85,16 @@ class TableFileReader:
         """Yields the position and the other columns for every row, even of a deleted one."""
         schema = self._pipeline.session.get_cursor("stage").get_transport(columns).schema
 
-        def scan_file(file: TableFile, start: int) -> Batches:
-            for batch in self.read_rows(file, schema.names[1:]):
-                positions = pa.array(np.arange(start, start + len(batch), dtype=np.uint64))
-                batch = batch.append_column(POSITION_COLUMN, positions).select(schema.names).cast(schema)
-                yield attach_digests(batch, digest_rows(batch, column_indexes))
-                start += len(batch)
+        def add_positions(first_position: int, batch: pa.RecordBatch, first_row: int) -> pa.RecordBatch:
+            positions = pa.array(first_position + first_row + np.arange(len(batch), dtype=np.uint64))
+            batch = batch.append_column(POSITION_COLUMN, positions).select(schema.names).cast(schema)
+            return attach_digests(batch, digest_rows(batch, column_indexes))
 
         def start_scan(split: FileSplit) -> Batches:
             """Reads the first batch, and with it the first _PREFETCHED_ROW_GROUP_COUNT row groups."""
             file, start = split.file.table_file, split.first_routing_key << ROW_INDEX_BITS
             assert file is not None
-            batches = scan_file(file, start)
+            batches = self.read_rows(file, partial(add_positions, start), schema.names[1:])
             batches = itertools.chain(list(itertools.islice(batches, 1)), batches)
             expressions = [f"row_number() OVER () - 1 + {start}", *map(quote_identifier, schema.names[1:])]
             return self.check_rows(batches, file, columns, expressions)
@@ -116,8 +117,8 @@ class TableFileReader:
         with self.translate_errors(file):
             rows.check_file(resolve_log_path(self._storage.directory, file.log_path), file.size_bytes, file.row_count)
 
-    def read_rows(self, file: TableFile, column_names: Sequence[str] | None = None) -> Iterator[pa.RecordBatch]:
-        counters = self._pipeline.context.counters
+    def read_rows(self, file: TableFile, convert: _Converter, column_names: Sequence[str] | None = None) -> Batches:
+        counters, row_index = self._pipeline.context.counters, 0
         path = resolve_log_path(self._storage.directory, file.log_path)
         with self.translate_errors(file), pa.OSFile(path) as stream:
             if column_names:
@@ -140,7 +141,8 @@ class TableFileReader:
                 row_count = math.ceil(share * sum(item.num_rows for item in row_groups))
                 for batch in reader.iter_batches(row_count, list(indexes), column_names, use_threads=False):
                     counters.progress_bytes += batch.nbytes
-                    yield batch
+                    yield convert(batch, row_index)
+                    row_index += len(batch)
 
     @contextmanager
     def translate_errors(self, file: TableFile) -> Iterator[None]:

@@ -9,6 +9,7 @@ from collections import defaultdict
 from collections.abc import Mapping
 
 import numpy as np
+import pyarrow as pa
 import xxhash
 from msgspec.structs import replace
 from pyroaring import BitMap64
@@ -103,10 +104,13 @@ def _read_live_rows(
     stale_indexes, is_live, digests = np.frombuffer(stale_rows.to_array(), np.int64), np.ones(file.row_count, bool), []
     is_live[stale_indexes] = False
     schema = pipeline.session.get_cursor("sink").get_transport(columns).schema
-    batches = (batch.rename_columns(schema.names).cast(schema) for batch in reader.read_rows(file))
-    for batch in reader.check_rows(batches, file, columns):
+
+    def convert_batch(batch: pa.RecordBatch, _: int) -> pa.RecordBatch:
+        digests.append(digest_rows(batch := batch.rename_columns(schema.names).cast(schema)))
+        return batch
+
+    for batch in reader.check_rows(reader.read_rows(file, convert_batch), file, columns):
         mask, is_live = is_live[: len(batch)], is_live[len(batch) :]
-        digests.append(digest_rows(batch))
         yield batch if mask.all() else batch.filter(mask)
     pipeline.ledger.add_result(tally := tally_digests(np.delete(np.concatenate(digests), stale_indexes)))
     pipeline.ledger.inputs[REWRITTEN_COLUMN] += Tally(file.row_count - len(stale_rows), tally.fingerprint)
