@@ -85,3 +85,12 @@ def test_result_of_a_join_is_not_buffered(pages_directory, tmp_path, monkeypatch
     check_query("FROM pages JOIN (VALUES (1, 2), (1, 3)) t(host, weight) USING (host)", pages_directory, tmp_path)
     assert any('"HASH_JOIN"' in plan for plan in plans)
     assert not any('"WINDOW"' in plan for plan in plans)
+
+
+@pytest.mark.parametrize("query", ["SELECT id, code, md5(text) FROM pages", "FROM pages WHERE host = 3"])
+def test_files_may_order_their_columns_differently(query, pages_directory, tmp_path):
+    (directory := tmp_path / "pages").mkdir()
+    for index, step in enumerate([1, -1]):
+        rows = pq.read_table(pages_directory / f"{index}.parquet")
+        pq.write_table(rows.select(rows.column_names[::step]), directory / f"{index}.parquet")
+    assert check_query(query, directory, tmp_path).is_streamed

@@ -203,7 +203,7 @@ class Decoder:
         for batch, indexes in distribute_indexes(self._read_pyarrow(request, names, leaf_indexes), request.row_indexes):
             batch = pa.record_batch(take_rows(batch.columns, indexes), batch.schema)
             batch.validate(full=True)  # The decoder accepts invalid UTF-8.
-            yield batch
+            yield batch.select(sorted(names))  # Each file has its own column order.
 
     def _read_pyarrow(self, request: RowRequest, names: frozenset[str], leaf_indexes: Sequence[int]) -> _Batches:
         for file, items in itertools.groupby(request.row_groups, attrgetter("file")):
