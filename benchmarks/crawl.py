@@ -24,6 +24,7 @@ PEER_REQUIREMENTS = {
 SMALL_ROW_GROUPS = ["--row-group-size", "10240"]
 SYSTEMS = {
     "partita": ("partita", [[]]),
+    "partita-api": ("partita-api", [[]]),
     "partita-payload": ("partita", [["--late-materialization", "off"]]),
     "duckdb": ("duckdb", [[], SMALL_ROW_GROUPS]),
     "duckdb-two-pass": ("duckdb", [["--two-pass"], ["--two-pass", *SMALL_ROW_GROUPS]]),
@@ -39,12 +40,16 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data_directory", type=Path, help="written by examples/generate_crawl.py")
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=list(SYSTEMS))
+    parser.add_argument("--checkouts", nargs="+", default=[], help="of other Partita versions, each with its .venv")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--cores", type=int, default=8)
     parser.add_argument("--codec", choices=["zstd", "snappy"], default="zstd")
     parser.add_argument("--zstd-level", type=int, default=1)
     parser.add_argument("--peer-directory", type=Path, default=ROOT / "build" / "peers", help="virtual environments")
-    return parser.parse_args()
+    args = parser.parse_args()
+    if "partita-api" in args.systems and (args.codec, args.zstd_level) != ("zstd", 1):
+        parser.error("examples/clean.py writes zstd level 1; omit partita-api from --systems")
+    return args
 
 
 def install_peer(engine: str, peer_directory: Path) -> Path:
@@ -59,9 +64,12 @@ def install_peer(engine: str, peer_directory: Path) -> Path:
 def build_command(
     engine: str, options: list[str], script: Path, output: Path, args: argparse.Namespace
 ) -> list[object]:
-    if engine == "partita":
+    if engine == "partita-api":
+        return [sys.executable, ROOT / "examples" / "clean.py", args.data_directory, output]
+    if engine not in PEER_REQUIREMENTS:
+        python = sys.executable if engine == "partita" else Path(engine, ".venv", "bin", "python")
         variables = ["--var", f"data={args.data_directory}", "--var", f"output={output}"]
-        return [sys.executable, "-m", "partita", "run", script, *variables, *options]
+        return [python, "-m", "partita", "run", script, *variables, *options]
     runner = ROOT / "benchmarks" / "peers" / f"run_{engine}.py"
     settings = ["--cores", args.cores, "--codec", args.codec, "--zstd-level", args.zstd_level]
     return [install_peer(engine, args.peer_directory), runner, args.data_directory, output, *settings, *options]
@@ -78,16 +86,17 @@ def main() -> None:
     text = build_script(args)
     expected = fingerprint_script(text, args.data_directory)
     measurements: dict[str, list[Measurement]] = defaultdict(list)
-    candidates = {system: option_lists for system, (_, option_lists) in SYSTEMS.items()}
+    systems = {name: SYSTEMS[name] for name in args.systems} | {path: (path, [[]]) for path in args.checkouts}
+    candidates = {system: option_lists for system, (_, option_lists) in systems.items()}
     floors = []
     with tempfile.TemporaryDirectory() as directory:
         script, output = Path(directory, "clean.sql"), Path(directory, "output")
         script.write_text(text)
 
         def measure_system(system: str, options: list[str]) -> Measurement:
-            engine = SYSTEMS[system][0]
+            engine = systems[system][0]
             measurement = measure_command(build_command(engine, options, script, output, args), cores)
-            actual = fingerprint_output(output, cast_to=None if engine == "partita" else expected)
+            actual = fingerprint_output(output, cast_to=expected if engine in PEER_REQUIREMENTS else None)
             if actual != expected:
                 sys.exit(f"{system} returned {actual}, expected {expected}")
             if system == "partita":
@@ -96,7 +105,7 @@ def main() -> None:
             print(system, *options, measurement, file=sys.stderr, flush=True)
             return measurement
 
-        for system in args.systems * args.repeats:
+        for system in [*systems] * args.repeats:
             trials = [(measure_system(system, options), options) for options in candidates[system]]
             measurement, best_options = min(trials, key=lambda trial: trial[0].wall_seconds)
             measurements[system].append(measurement)
