@@ -84,16 +84,16 @@ class Cluster:
     def start_driver(self) -> None:
         self.drivers.append(Driver(self.world, self.checker))
 
-    def wait_until_settled(self) -> None:
+    def wait_until_finished(self) -> None:
         """Once the faults have ended, every job must finish and be cleaned up, after a resume if it had failed."""
         kernel = self.world.kernel
         deadline = kernel.now + _SETTLE_TIMEOUT_SECONDS
         decision_counts = {job_id: len(self.checker.read_decisions(job_id)) for job_id in self.world.jobs}
-        while unsettled_ids := [job_id for job_id in self.world.jobs if not self._is_settled(job_id)]:
+        while unfinished_ids := [job_id for job_id in self.world.jobs if not self._is_finished(job_id)]:
             if kernel.now > deadline:
-                states = {job_id: self.checker.get_last_decision(job_id) for job_id in unsettled_ids}
+                states = {job_id: self.checker.get_last_decision(job_id) for job_id in unfinished_ids}
                 raise Violation(f"liveness: jobs did not finish without faults: {states}")
-            for job_id in unsettled_ids:
+            for job_id in unfinished_ids:
                 if kernel.now <= kernel.last_delay_end:  # An outage or a pause has not ended yet.
                     decision_counts[job_id] = len(self.checker.read_decisions(job_id))
                 decision = self.checker.get_last_decision(job_id)
@@ -109,7 +109,7 @@ class Cluster:
         self.checker.check_all()
 
     def check_garbage_collection(self) -> None:
-        """After the jobs have settled, gc must leave nothing but their records."""
+        """After the jobs have finished, gc must leave nothing but their records."""
         process = self.clients.collect_garbage(0.0, clock_offset=1e6)
         while process.is_alive:
             self.world.kernel.run_until(self.world.kernel.now + 3.0)
@@ -123,7 +123,7 @@ class Cluster:
         self.checker.check_backups_removed()
         self.checker.check_all()
 
-    def _is_settled(self, job_id: str) -> bool:
+    def _is_finished(self, job_id: str) -> bool:
         is_final = self.checker.get_last_decision(job_id)["type"] in FINAL_DECISIONS
         job_directory = self._find(f"work-{job_id}")
         # A repeated submission that died late can leave an empty directory, which gc removes.

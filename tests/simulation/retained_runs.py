@@ -37,7 +37,7 @@ def run_jobs_with_state(world: World) -> None:
     for _ in range(0 if profile == "kills" else random.choice([0, 3, 10])):
         kernel.call_later(random.uniform(0, duration_seconds), None, partial(_damage_state, world))
     kernel.run_until(kernel.now + duration_seconds)
-    cluster.wait_until_settled()
+    cluster.wait_until_finished()
     kernel.run_delayed_operations()
     cluster.check_garbage_collection()
 

@@ -67,7 +67,7 @@ def _run_jobs_under_faults(world: World) -> None:
     for _ in range(2 * (output_names == "a a")):
         kernel.call_later(4.9, None, partial(cluster.add_update, "a"))
     kernel.run_until(kernel.now + duration_seconds)
-    cluster.wait_until_settled()
+    cluster.wait_until_finished()
     # Paused nodes and delayed operations now act on the finished jobs.
     kernel.run_delayed_operations()
     cluster.check_garbage_collection()

@@ -56,7 +56,9 @@ class TableChecker:
             return
         directory, log = table.entries["_delta_log"], self._logs[table]
         name = f"{len(entries) - 1:020}.checkpoint.{'0' * 36}.json"
-        self._file_system.write_file((directory, name), "\n".join(map(json.dumps, _reconcile(entries))).encode())
+        self._file_system.write_file(
+            (directory, name), "\n".join(map(json.dumps, _reconcile_actions(entries))).encode()
+        )
         for version in range(len(log.expired_entries), len(entries) - 1):
             self._file_system.remove_file((directory, f"{version:020}.json"))
         log.expired_entries = entries[:-1]
@@ -73,7 +75,7 @@ class TableChecker:
     def _check_table(self, table: Directory) -> list[str]:
         """Returns the commit id of each version."""
         entries = self._read_entries(table)
-        files = [action["add"] for action in _reconcile(entries) if "add" in action]
+        files = [action["add"] for action in _reconcile_actions(entries) if "add" in action]
         for entry in entries:
             if self._logs[table].linked_at[entry] + self.retention_seconds > self._world.kernel.now + _LINK_SECONDS:
                 files += (action["remove"] for action in map(json.loads, entry.splitlines()) if "remove" in action)
@@ -95,7 +97,7 @@ def _parse_commit_id(entry: bytes) -> str:
     return json.loads(entry.splitlines()[0])["commitInfo"]["partita"]["commitId"]
 
 
-def _reconcile(entries: list[bytes]) -> list[dict]:
+def _reconcile_actions(entries: list[bytes]) -> list[dict]:
     files, other_actions = {}, []
     for action in (json.loads(line) for entry in entries for line in entry.splitlines()[1:]):
         ((kind, fields),) = action.items()

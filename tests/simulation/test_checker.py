@@ -16,7 +16,7 @@ def test_failure_must_name_the_backup_unless_power_loss_undid_the_rename(is_dura
     with create_world(0) as world:
         cluster, file_system = Cluster(world, worker_count=2), world.file_system
         cluster.add_job("output", "payload")
-        cluster.wait_until_settled()
+        cluster.wait_until_finished()
 
         def kill_driver_after_backup(operation, paths):
             if operation == "rename" and "/replaced-" in paths[-1]:

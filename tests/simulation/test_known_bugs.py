@@ -28,7 +28,7 @@ def run_job(seed: int, shape: str, commit_index: int, inject_fault: Callable[[Cl
                 world.counters["task record"] += 1
 
         world.change_observers.append(observe_change)
-        cluster.wait_until_settled()
+        cluster.wait_until_finished()
         world.kernel.run_delayed_operations()
         cluster.check_garbage_collection()
         assert [decision["type"] for decision in cluster.checker.read_decisions(job_id)] == ["commit", "published"]

@@ -48,7 +48,7 @@ def fail_overwrite_on_full_storage(seed: int) -> str:
     with create_world(seed) as world:
         cluster = Cluster(world, worker_count=2)
         cluster.add_job("a", "payload")
-        cluster.wait_until_settled()
+        cluster.wait_until_finished()
 
         def observe_change(operation: str, paths: tuple[str, ...]) -> None:
             if operation == "rename" and "/replaced-" in paths[-1]:
@@ -60,7 +60,7 @@ def fail_overwrite_on_full_storage(seed: int) -> str:
 
         world.change_observers.append(observe_change)
         job_id = cluster.add_job("a", "payload", overwrite=True)
-        cluster.wait_until_settled()
+        cluster.wait_until_finished()
         return cluster.checker.read_decisions(job_id)[-2]["message"]
 
 

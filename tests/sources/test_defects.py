@@ -43,5 +43,5 @@ def test_file_that_is_restored_after_its_last_read_is_not_skipped(tmp_path):
             time.sleep(0.03)
             path.write_text("correct")
         failure = AttemptFailure("input", "", defects={str(path): append_change_time(str(path), "invalid page")})
-        reaction = retry_policy._handle_input_failure(task, failure, config)
-    assert not is_defect_current(str(path), reaction.defects[str(path)], [])
+        action = retry_policy._handle_input_failure(task, failure, config)
+    assert not is_defect_current(str(path), action.defects[str(path)], [])

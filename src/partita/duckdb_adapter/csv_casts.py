@@ -66,7 +66,7 @@ def find_reader_casts(
     }
     casts = {}
     for node in _walk_plan(optimized):
-        if node["type"] == "LOGICAL_PROJECTION" and (by_reference := _find_sole_casts(node["expressions"])):
+        if node["type"] == "LOGICAL_PROJECTION" and (by_reference := _find_uniform_casts(node["expressions"])):
             scan, columns = _trace_columns(node["children"][0], csv_sources, subquery_indexes)
             if columns:
                 pairs = {(columns[index], cast) for index, cast in by_reference.items()}
@@ -96,7 +96,7 @@ def _casts_scanned_column(node: Json, scan_indexes: Collection[int]) -> bool:
     )
 
 
-def _find_sole_casts(select_list: Sequence[Json]) -> dict[int, ReaderCast | None]:
+def _find_uniform_casts(select_list: Sequence[Json]) -> dict[int, ReaderCast | None]:
     """Maps each referenced column to a cast if a select item is that cast, and all later uses are alike.
 
     Only a list of references and casts qualifies.

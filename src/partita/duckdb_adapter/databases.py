@@ -25,7 +25,7 @@ def add_idle_database() -> None:
 
 @contextmanager
 def borrow_database(*, is_reusable: bool = True) -> Iterator[duckdb.DuckDBPyConnection]:
-    """Lends a connection to a database that no other thread uses.
+    """Yields a connection to a database that no other thread uses.
 
     Pass is_reusable=False to leave anything behind in it, such as a global setting or a Python function.
     """

@@ -56,16 +56,16 @@ class Ledger:
         """By relation, where it is known: whether DuckDB asked for more rows until there were none."""
         self.result = Tally()
         """The rows that the task has to write."""
-        self.settled = Tally()
+        self.consumed = Tally()
         """Those that an output file holds, or that a named step has dropped."""
         self.further_exchanges: dict[int, Tally] = {}
-        """By exchange index. These rows count as settled too."""
+        """By exchange index. These rows count as consumed too."""
 
     def add_result(self, tally: Tally) -> None:
         self.result += tally
 
-    def settle_rows(self, tally: Tally) -> None:
-        self.settled += tally
+    def add_consumed_rows(self, tally: Tally) -> None:
+        self.consumed += tally
 
     def add_profile(self, cursor: Cursor, row_count: int | None = None) -> None:
         """Adds what DuckDB counted in the query that cursor has just finished, of which the caller got row_count."""

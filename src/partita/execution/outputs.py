@@ -39,7 +39,7 @@ def write_stage_output(batches: Batches, output: StageOutput, pipeline: Pipeline
     match output:
         case ExchangeOutput(index) if index != pipeline.stage.output_exchange_index:
             report = partial(pipeline.ledger.further_exchanges.__setitem__, index)
-            batches = tally_batches(map(copy_views, batches), pipeline.ledger.settle_rows)
+            batches = tally_batches(map(copy_views, batches), pipeline.ledger.add_consumed_rows)
             batches = tally_batches(batches, report, measure=tally_exchange_rows)
             written = write_exchange(batches, pipeline.plan.exchanges[index], pipeline.context)
             return TaskResult(further_exchanges=(WrittenExchange(written.exchange_file, written.histogram),))
@@ -73,7 +73,7 @@ def _write_exchange_output(batches: Batches, exchange: Exchange, pipeline: Pipel
 
 def close_ledger(result: TaskResult, pipeline: Pipeline, write_seconds: float) -> TaskResult:
     """Raises IntegrityError unless result has exactly the rows that the task had to write. Adds the step metrics."""
-    forwarded = pipeline.ledger.result - pipeline.ledger.settled
+    forwarded = pipeline.ledger.result - pipeline.ledger.consumed
     exchange_files = iter((result.exchange_file, *(item.file for item in result.further_exchanges)))
     if result.exchange_file is None:
         check_equal(_REMAINDER, forwarded, Tally())

@@ -84,7 +84,7 @@ class Session:
 
 @contextmanager
 def open_session(plan: Plan, context: TaskContext) -> Iterator[Session]:
-    """Lends a cached session. One that raised is closed, because DuckDB may have invalidated it."""
+    """Yields a cached session. One that raised is closed, because DuckDB may have invalidated it."""
     # A Python function may keep state, so its session serves one job only.
     job_directory = context.job_directory if plan.functions else None
     key = (plan.setup_statements, context.spill_directory, job_directory, context.has_repeated_map_keys)

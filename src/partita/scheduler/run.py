@@ -170,7 +170,7 @@ class JobRun:
             if failure.kind in ("storage", "intermediate"):
                 self.storage_failures.record_failure(failure.message, self._context.now)
                 self.retention.handle_storage_failure(failure.message)
-            self._react_to_failure(task, running, failure)
+            self._apply_retry_policy(task, running, failure)
         if failure.path is None or not self.graph.has_file(failure.path) or not self.is_dispatching:
             return
         if failure.kind != "intermediate":
@@ -183,8 +183,8 @@ class JobRun:
     def handle_worker_loss(self, running: RunningAttempt, reason: str) -> None:
         if (task := running.task) is not None:
             self.detach_attempt(running, "failed", reason)
-            reaction = retry_policy.react_to_worker_loss(task, self._context.now, self._context.config)
-            self._apply_reaction(reaction, task, running.worker_id)
+            action = retry_policy.handle_worker_loss(task, self._context.now, self._context.config)
+            self._apply_recovery_action(action, task, running.worker_id)
 
     def handle_file_check(self, event: FilesChecked) -> None:
         paths = self.loss_detector.find_lost_paths(event)
@@ -310,23 +310,23 @@ class JobRun:
         self.progressed_at = self._context.now
         self.adopt_attempts()
 
-    def _react_to_failure(self, task: TaskState, running: RunningAttempt, failure: AttemptFailure) -> None:
+    def _apply_retry_policy(self, task: TaskState, running: RunningAttempt, failure: AttemptFailure) -> None:
         self.detach_attempt(running, "failed", failure.message)
         if not self.is_dispatching or task.wait_reason in ("split", "bad_file"):
             return
         if failure.kind == "memory":
             max_slot_count = self._context.pool.get_max_slot_count()
-            reaction = retry_policy.react_to_memory_failure(
-                task, running, failure.message, max_slot_count, self.graph.plan
-            )
+            action = retry_policy.handle_memory_failure(task, running, failure.message, max_slot_count, self.graph.plan)
         elif failure.defects and self.graph.max_bad_files and (children := isolate_files(task, failure.defects)):
-            reaction = retry_policy.Split(children)  # The other files need not wait until this one is skipped.
+            action = retry_policy.Split(children)  # The other files need not wait until this one is skipped.
         else:
-            reaction = retry_policy.react_to_failure(task, running.worker_id, failure, self._context.config)
-        self._apply_reaction(reaction, task, running.worker_id, failure.log)
+            action = retry_policy.handle_failure(task, running.worker_id, failure, self._context.config)
+        self._apply_recovery_action(action, task, running.worker_id, failure.log)
 
-    def _apply_reaction(self, reaction: retry_policy.Reaction, task: TaskState, worker_id: str, log: str = "") -> None:
-        match reaction:
+    def _apply_recovery_action(
+        self, action: retry_policy.RecoveryAction, task: TaskState, worker_id: str, log: str = ""
+    ) -> None:
+        match action:
             case retry_policy.Retry(delay_seconds) if delay_seconds and task.wait_reason is None:
                 self.delay_task(task, delay_seconds)
             case retry_policy.Split(children):

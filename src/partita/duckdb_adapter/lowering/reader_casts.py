@@ -42,7 +42,7 @@ def apply_reader_casts(
         definitions[column] = Call(_UNCAST_VALUE, (outputs[index],), column.type, ("TRY_CAST(", f" AS {column.type})"))
     if not definitions:
         return relation
-    options = _state_types(source, reader_types)
+    options = _build_typed_options(source, reader_types)
     source = msgspec.structs.replace(source, options=options, columns=tuple(columns), column_expressions=expressions)
     context.sources.append(source)
     context.listings.append(context.listings[scan.source_index])
@@ -77,7 +77,7 @@ def _is_cast_after_reader(cast: ReaderCast, column: Attribute, source: Source) -
     return str(column.type) == "VARCHAR" and source.options.keys().isdisjoint(_FORMAT_OPTIONS) and not has_format
 
 
-def _state_types(source: Source, types: Mapping[str, str]) -> dict[str, str]:
+def _build_typed_options(source: Source, types: Mapping[str, str]) -> dict[str, str]:
     """Returns the source's options, with which the reader returns the named columns in these types."""
     stored_columns = (column for column in source.columns if column.name not in source.generated_column_names)
     columns = [Column(column.name, types.get(column.name, column.type)) for column in stored_columns]

@@ -58,7 +58,7 @@ def filter_hot_keys(
         winners = _select_rows(segment, row_indexes, columns, hot_key_filter, cursor)
         check_equal("the hot keys without a row are", np.setdiff1d(hot_keys, keys[winners]).tolist(), [])
         digests = get_digests(pa.Table.from_batches(segment))
-        ledger.settle_rows(tally_digests(digests[row_indexes & _INDEX_MASK]) - tally_digests(digests[winners]))
+        ledger.add_consumed_rows(tally_digests(digests[row_indexes & _INDEX_MASK]) - tally_digests(digests[winners]))
         is_kept[winners] = True
         if dropped_row_counts is not None and exchange.key_names:
             dropped_keys, counts = np.unique(keys[~is_kept], return_counts=True)

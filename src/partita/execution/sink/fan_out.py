@@ -46,7 +46,7 @@ def write_targets(
 
     with ExitStack() as stack:
         writers = [_Writer(partial(write_rows, output=t.output, pipeline=pipeline), stack) for t in fan_out.targets]
-        for batch in tally_batches(batches, pipeline.ledger.settle_rows, measure=tally_difference):
+        for batch in tally_batches(batches, pipeline.ledger.add_consumed_rows, measure=tally_difference):
             for writer, (names, new_names, condition_name) in zip(writers, routes, strict=True):
                 arrays = [batch[name] for name in names]
                 if condition_name:

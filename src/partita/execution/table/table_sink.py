@@ -68,7 +68,7 @@ def _remove_rejected_rows(
         rejected_rows = pa.Table.from_batches(list(pieces))
         return tally_rows(rejected_rows) - tally_rows(rejected_rows.select(names))
 
-    for batch in tally_batches(batches, ledger.settle_rows, measure=tally_difference):
+    for batch in tally_batches(batches, ledger.add_consumed_rows, measure=tally_difference):
         is_rejected = batch[REJECTED_BY_COLUMN].to_numpy() > 0
         if is_rejected.any():
             rejected_batches.append(batch.select(names).filter(is_rejected))

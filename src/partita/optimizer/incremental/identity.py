@@ -47,7 +47,9 @@ def list_comparison_keys(projection: Projection, context: PlanContext) -> dict[s
     The table stores their hash, which can be inverted. So its columns must determine them too.
     """
     origin, columns = projection.origin, projection.columns
-    known = set(projection.carried).intersection(columns) | (origin.find_disclosed(columns) if origin else set())
+    known = set(projection.carried).intersection(columns) | (
+        origin.find_derivable_attributes(columns) if origin else set()
+    )
     branches = list(zip(fingerprint_branches(projection, context), projection.branches, strict=True))
     candidates: dict[str, Keys] = {}
     for keys in _iterate_keys(projection.core):

@@ -55,7 +55,7 @@ def extract_late_filters(
 
     def may_store(measure: Expression) -> bool:
         """A narrow column that the query drops must not reach the table's files."""
-        return measure.type == BOOLEAN or is_summary(measure) or find_attributes(measure) <= disclosed
+        return measure.type == BOOLEAN or is_summary(measure) or find_attributes(measure) <= derivable
 
     def is_movable(predicate: Expression) -> bool:
         inputs, measures = find_attributes(predicate), list(_list_measures(predicate))
@@ -66,7 +66,7 @@ def extract_late_filters(
         is_derived = bool(inputs) and inputs <= origin.derived and all(is_repeatable(m, context) for m in measures)
         return is_derived and (all(map(may_store, measures)) or was_moved(predicate))
 
-    disclosed, is_summary = origin.find_disclosed(columns), build_cost_test(origin)
+    derivable, is_summary = origin.find_derivable_attributes(columns), build_cost_test(origin)
     is_costly = build_cost_test(origin, _MIN_COSTLY_WIDTH if stored_fingerprints is None else float("inf"))
     path = [core]
     while isinstance(path[0], op.Filter | op.Project | op.Unnest | op.Join):

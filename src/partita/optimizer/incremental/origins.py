@@ -82,16 +82,16 @@ class Origin:
     def attributes(self) -> tuple[Attribute, ...]:
         return (self.position, self.row_group_id, *self.selectors)
 
-    def find_disclosed(self, columns: Sequence[Attribute]) -> set[Attribute]:
+    def find_derivable_attributes(self, columns: Sequence[Attribute]) -> set[Attribute]:
         """Returns the derived attributes that a reader of the output columns could compute."""
-        disclosed = set(self.derived)
+        derivable = set(self.derived)
         for branch in self.branches:
             known = {branch.fingerprints[column] for column in columns if column in self.derived}
             for attribute, value in branch.definitions.items():
                 if all(branch.fingerprints[item] in known for item in find_attributes(value)):
                     known.add(branch.fingerprints[attribute])
-            disclosed = {attribute for attribute in disclosed if branch.fingerprints[attribute] in known}
-        return disclosed
+            derivable = {attribute for attribute in derivable if branch.fingerprints[attribute] in known}
+        return derivable
 
 
 _Traced = tuple[op.Operator, list[Origin]]

@@ -152,10 +152,10 @@ def apply_projection(
     rows have projection.inputs and identity. With several branches, they must be read from a shared subplan.
     """
     results = [_BranchBuilder(projection, branch, rows, context).build_rows(identity) for branch in projection.branches]
-    return unite_rows(results, context) if results else (rows, (*projection.columns, *identity))
+    return build_union(results, context) if results else (rows, (*projection.columns, *identity))
 
 
-def unite_rows(results: Sequence[Rows], context: PlanContext) -> Rows:
+def build_union(results: Sequence[Rows], context: PlanContext) -> Rows:
     if len(results) == 1:
         return results[0]
     branches, origins = [], []

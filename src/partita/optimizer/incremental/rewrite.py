@@ -46,7 +46,7 @@ from partita.optimizer.incremental.projection import (
     Rows,
     apply_projection,
     build_freshness_predicate,
-    unite_rows,
+    build_union,
 )
 from partita.optimizer.late_materialization.materialize_late import materialize_late
 from partita.optimizer.pruning import prune_plan
@@ -98,7 +98,7 @@ def _build_root(query: DividedQuery, table_source_index: int | None, context: Pl
         )
         values = dict(zip(query.output.names, projection.columns, strict=True)) | columns | identity
         copied_rows = op.Project(copied, (copied_position, *projection.carried, *identity.values()), {})
-        result = unite_rows([project_rows(fetched), _copy_rows(copied_rows, values, scan, context)], context)
+        result = build_union([project_rows(fetched), _copy_rows(copied_rows, values, scan, context)], context)
     stale = op.Project(op.Filter(changes, (build_null_test(position, is_null=False),)), (position,), {})
     stale_rows = op.Shuffle(stale, "position", (position,))
     return op.Refresh(*result, names, stale_rows=stale_rows, table_source_index=table_source_index)

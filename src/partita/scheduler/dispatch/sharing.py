@@ -17,9 +17,9 @@ from partita.scheduler.dispatch.workers import Worker
 from partita.scheduler.graph.task_set import TaskSet, TaskState
 from partita.scheduler.run import JobRun
 
-_LENDING_AGE = 0.25
-"""Once a read that a job still needs has this CachedRead.age, the jobs ahead of it lend it their slots."""
-_MAX_LENDING_SLOWDOWN = 3.0
+_REASSIGNMENT_AGE = 0.25
+"""Once a read that a job still needs has this CachedRead.age, it gets the slots of the jobs ahead of it."""
+_MAX_REASSIGNMENT_SLOWDOWN = 3.0
 _MAX_COMPUTE_BOUND_SLOWDOWN = 1.5
 _COMPUTE_BOUND_CPU_SHARE = 0.8
 _MAX_WORKER_WAIT_SECONDS = 10.0
@@ -91,17 +91,17 @@ class ReadSharing:
     def choose_task(
         self, run: JobRun, head: TaskState, runs: Container[JobRun], reserved_ids: Container[str]
     ) -> Choice:
-        """Use a slot that is due to run, whose queue starts with head. One of runs may borrow the slot."""
+        """Use a slot that is due to run, whose queue starts with head. It may be reassigned to one of runs."""
         scan, now = self.scans.get(head.task_set), self._context.now
         if scan is None or head.attempt_count or not head.task_set.has_current_inputs:
             return Choice(run, head)
         for peer in scan.peers:
-            found = self.runs[peer] in runs and peer.find_cached_task(reserved_ids, now, _LENDING_AGE)
-            if found and self._can_borrow(peer, run):
+            found = self.runs[peer] in runs and peer.find_cached_task(reserved_ids, now, _REASSIGNMENT_AGE)
+            if found and self._can_reassign_slot(peer, run):
                 return Choice(self.runs[peer], found[0], found[1].worker)
         if found := scan.find_cached_task(reserved_ids, now):
             return Choice(run, found[0], found[1].worker)
-        head, worker = _peek_uncached_task(scan) or head, self._context.pool.choose_worker(1, reserved_ids, now)
+        head, worker = _find_uncached_task(scan) or head, self._context.pool.choose_worker(1, reserved_ids, now)
         if worker is None or not scan.peers or head.is_deferred:
             return Choice(run, head)
         # A late job first reads what earlier jobs still need, and afterwards what they have passed.
@@ -163,7 +163,7 @@ class ReadSharing:
 
         Jobs cut their tasks at different row groups, so each end of a worker's sequence of reads is read twice.
         """
-        if (head := _peek_uncached_task(scan)) is None or head.is_deferred:
+        if (head := _find_uncached_task(scan)) is None or head.is_deferred:
             return []
         tasks, queue = [], scan.task_set.queue
         if (reads := self._reads.get(worker)) and (last := scan.files.translate_range(*reads[-1][:2])):
@@ -184,15 +184,17 @@ class ReadSharing:
             snapshot_set.is_complete for run in other_runs for snapshot_set in run.graph.snapshot_sets
         )
 
-    def _can_borrow(self, scan: Scan, lender: JobRun) -> bool:
-        """Jobs that lend advance at one rate. The fastest must not lose too much against its own share of the slots."""
+    def _can_reassign_slot(self, scan: Scan, owner: JobRun) -> bool:
+        """The jobs then advance at one rate. The fastest must not lose too much against its own share of the slots."""
         run, metrics = self.runs[scan], scan.task_set.statistics.metrics
-        if run.weight < lender.weight or scan.seconds_per_byte == math.inf:
+        if run.weight < owner.weight or scan.seconds_per_byte == math.inf:
             return False
         costs = [item.seconds_per_byte / self.runs[item].weight for item in (scan, *scan.peers)]
         costs = [cost for cost in costs if cost <= costs[0]]
         is_compute_bound = metrics.cpu_seconds > _COMPUTE_BOUND_CPU_SHARE * metrics.wall_seconds
-        limit = _MAX_COMPUTE_BOUND_SLOWDOWN if is_compute_bound or run.graph.plan.functions else _MAX_LENDING_SLOWDOWN
+        limit = (
+            _MAX_COMPUTE_BOUND_SLOWDOWN if is_compute_bound or run.graph.plan.functions else _MAX_REASSIGNMENT_SLOWDOWN
+        )
         return sum(costs) / len(costs) <= limit * min(costs)
 
     def _index_set(self, run: JobRun, task_set: TaskSet) -> bool:
@@ -234,7 +236,7 @@ class ReadSharing:
         }
 
 
-def _peek_uncached_task(scan: Scan) -> TaskState | None:
+def _find_uncached_task(scan: Scan) -> TaskState | None:
     """Move the tasks whose input a worker holds to the end of the queue, and return its head."""
     for _ in range(_MAX_STEP_COUNT):
         task = scan.task_set.peek_ready_task()

@@ -32,10 +32,10 @@ class Fail(NamedTuple):
     message: str
 
 
-Reaction = Retry | Split | SkipFiles | Fail
+RecoveryAction = Retry | Split | SkipFiles | Fail
 
 
-def react_to_failure(task: TaskState, worker_id: str, failure: AttemptFailure, config: SchedulerConfig) -> Reaction:
+def handle_failure(task: TaskState, worker_id: str, failure: AttemptFailure, config: SchedulerConfig) -> RecoveryAction:
     """For any kind but "memory"."""
     if failure.kind == "permanent":
         return Fail(failure.message)
@@ -54,7 +54,7 @@ def react_to_failure(task: TaskState, worker_id: str, failure: AttemptFailure, c
     return Retry(compute_backoff_seconds(task.failure_count, config))
 
 
-def _handle_input_failure(task: TaskState, failure: AttemptFailure, config: SchedulerConfig) -> Reaction:
+def _handle_input_failure(task: TaskState, failure: AttemptFailure, config: SchedulerConfig) -> RecoveryAction:
     """A file counts as bad only if all attempts agree.
 
     An attempt reads the change time after the content, so only that of an earlier attempt cannot be a restored file's.
@@ -74,7 +74,7 @@ def _handle_input_failure(task: TaskState, failure: AttemptFailure, config: Sche
     return SkipFiles(dict(sorted(task.suspect_defects.items())))
 
 
-def react_to_worker_loss(task: TaskState, now: float, config: SchedulerConfig) -> Retry | Fail:
+def handle_worker_loss(task: TaskState, now: float, config: SchedulerConfig) -> Retry | Fail:
     """Losses in quick succession count once: after a shared fault, a retry can go to a worker that is already dead."""
     if task.worker_lost_at is not None and now < task.worker_lost_at + config.unresponsive_seconds:
         return Retry(config.unresponsive_seconds)
@@ -85,9 +85,9 @@ def react_to_worker_loss(task: TaskState, now: float, config: SchedulerConfig) -
     return Retry()
 
 
-def react_to_memory_failure(
+def handle_memory_failure(
     task: TaskState, running: RunningAttempt, message: str, max_slot_count: int, plan: Plan
-) -> Reaction:
+) -> RecoveryAction:
     """Split first, which keeps all slots in use. Then double the memory, split further, and decode smaller batches."""
     task_set, slot_count = task.task_set, running.attempt.slot_count
     if task_set.resolved is None:

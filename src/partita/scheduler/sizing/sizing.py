@@ -49,7 +49,7 @@ def limit_reader_count(
 ) -> list[float]:
     """Each task opens file_count files. Return fewer tasks if their opens take longer than their computation."""
     total_bytes = sum(sizes)
-    best_count = _balance_opens(total_bytes, file_count, config)
+    best_count = _compute_break_even_task_count(total_bytes, file_count, config)
     task_count = math.ceil(max(best_count, total_bytes / max_bytes, config.min_merge_open_count / max(file_count, 1)))
     if task_count > slot_count:
         task_count += -task_count % slot_count
@@ -78,11 +78,13 @@ def limit_refresh_task_count(
     """Each task opens file_count files, and leaves one in the table, which burdens every later refresh."""
     total_bytes = sum(sizes)
     full_count = total_bytes / (_DECODED_BYTES_PER_STORED_BYTE * table.file_size_bytes)
-    best_count = min(total_bytes / config.min_refresh_task_bytes, _balance_opens(total_bytes, file_count, config))
+    best_count = min(
+        total_bytes / config.min_refresh_task_bytes, _compute_break_even_task_count(total_bytes, file_count, config)
+    )
     return reduce_task_count(sizes, math.ceil(max(full_count, min(best_count, slot_count), 1)))
 
 
-def _balance_opens(total_bytes: float, file_count: int, config: SchedulerConfig) -> float:
+def _compute_break_even_task_count(total_bytes: float, file_count: int, config: SchedulerConfig) -> float:
     """Return the task count at which all opens take as long as one task's computation."""
     return math.sqrt(total_bytes / config.key_bytes_per_second * config.opens_per_second / max(file_count, 1))
 

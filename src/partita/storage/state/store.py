@@ -52,7 +52,7 @@ class StateStore:
         """Write contents by file name, and link each path of linked_sizes under its base name."""
         storage, linked_sizes = self.storage, linked_sizes or {}
         size_bytes = sum(map(len, contents.values())) + sum(linked_sizes.values())
-        incomplete, entry = (self._name_entry(entry_key, size_bytes) for entry_key in (_INCOMPLETE_KEY, key))
+        incomplete, entry = (self._build_entry(entry_key, size_bytes) for entry_key in (_INCOMPLETE_KEY, key))
         if not is_present(storage, layout.STATE_DIRECTORY):  # create_directory would share it with the group again.
             storage.create_directory(layout.STATE_DIRECTORY)
         storage.restrict_mode(layout.STATE_DIRECTORY, 0o077)
@@ -82,7 +82,7 @@ class StateStore:
 
     def remove_entry(self, entry: StateEntry) -> int:
         """Return the number of removed files. The entry may be absent."""
-        removed = entry if entry.key == _REMOVED_KEY else self._name_entry(_REMOVED_KEY, entry.size_bytes)
+        removed = entry if entry.key == _REMOVED_KEY else self._build_entry(_REMOVED_KEY, entry.size_bytes)
         if removed != entry:
             with suppress(FileNotFoundError):
                 self.storage.rename(entry.get_path(), removed.get_path())
@@ -92,7 +92,7 @@ class StateStore:
         """Like remove_entry, but keep an entry that another unfinished job has marked."""
         if self._is_used(entry, ignored_job_id):
             return 0
-        removed = self._name_entry(_REMOVED_KEY, entry.size_bytes)
+        removed = self._build_entry(_REMOVED_KEY, entry.size_bytes)
         with suppress(FileNotFoundError):
             self.storage.rename(entry.get_path(), removed.get_path())
             if self._is_used(removed, ignored_job_id):  # No job can mark it after the rename.
@@ -142,5 +142,5 @@ class StateStore:
             if name.startswith(_JOB_MARKER_PREFIX)
         ]
 
-    def _name_entry(self, key: str, size_bytes: int) -> StateEntry:
+    def _build_entry(self, key: str, size_bytes: int) -> StateEntry:
         return StateEntry(f"{key}-{self.storage.generate_token()}-{size_bytes}", key, size_bytes)
