@@ -37,6 +37,20 @@ Ctrl-C in a local Python session during the commit, which removed the entry alth
 
 The new calls change every schedule, so the seed no longer replays the fault. `test_repeated_writes.py` scripts it.
 
+## The last step of a report
+
+A second reader doubled an append in four ways, each now a test. All removed the entry before the caller had the outcome.
+
+| Sequence | Fix |
+|---|---|
+| Ctrl-C in `Job.wait`. The abandoned thread waits for up to 1 s more, sees the commit and removes the entry. | Reading the status changes nothing; the waiting thread starts the removal |
+| The `rmdir` takes effect, and it or a later call fails. A local run exits with 5, which asks for a retry. | Clear the entry's flag first, which may fail. Then remove it and ignore errors: an entry without the flag only causes a refusal. |
+| A local run is killed while it deletes its storage directory | The entry is removed after that |
+| `status` of an earlier, identical write removes the entries "that it replaced", and so that of a later write | Only while its own entry exists |
+
+A command also ignores SIGTERM once it has seen the commit. SIGKILL between the `rmdir` and the exit remains. Keeping every entry
+would close it, but would refuse each deliberate repetition without `--job-id`, which 0.4.0 allows.
+
 ## A table that has left its path
 
 The entry used to be linked from the version's directory, so a rename took all evidence along. It is now linked from the job

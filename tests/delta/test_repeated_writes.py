@@ -1,5 +1,6 @@
 """Each write is applied once, and only to the output that it was planned for."""
 
+import errno
 import os
 import shutil
 import subprocess
@@ -16,6 +17,7 @@ from deltalake import DeltaTable, write_deltalake
 import partita
 from partita.client import planning
 from partita.client.job import JobClient
+from partita.client.local_storage import LocalStorage
 from partita.model.errors import StorageUnavailableError, UsageError
 from partita.storage.crash_points import CrashPoint
 from partita.storage.delta import publish
@@ -159,6 +161,53 @@ def test_local_append_that_commits_during_an_interrupt_is_not_repeated(path):
         with pytest.raises(UsageError, match="is an identical write"):
             append_row(session, path)
     assert read_ids(path) == [1]
+
+
+def test_status_call_that_outlives_an_interrupted_wait_reports_nothing(cluster, session, path):
+    def call_and_interrupt(function, deadline):
+        cluster.wait_for_job(JobStore(cluster.storage, job.job_id))
+        function()
+        raise KeyboardInterrupt
+
+    job = append_row(session, path, wait=False)
+    with mock.patch("partita.client.job._call_with_deadline", call_and_interrupt), pytest.raises(KeyboardInterrupt):
+        job.wait()
+    job.close()
+    append_row(session, path)
+    assert read_ids(path) == [1]
+
+
+@pytest.mark.parametrize("is_local", [False, True])
+def test_error_after_the_removal_of_a_generated_id_does_not_fail_the_write(cluster, path, is_local):
+    def remove_and_fail(storage, directory):
+        remove_directory(storage, directory)
+        if ".partita-unreported-" in directory:
+            raise OSError(errno.EIO, "injected")
+
+    remove_directory = PosixStorage.remove_directory
+    with partita.connect(slots=1) if is_local else partita.connect(cluster.storage.directory) as session:
+        job = append_row(session, path, wait=False)
+        with mock.patch.object(PosixStorage, "remove_directory", remove_and_fail):
+            assert job.wait().state == "committed"
+
+
+def test_local_append_that_is_killed_during_its_cleanup_is_not_repeated(path):
+    with partita.connect(slots=1) as session:
+        crash = mock.patch.object(LocalStorage, "_remove_directory", side_effect=SimulatedCrash)
+        with crash, pytest.raises(SimulatedCrash):
+            append_row(session, path)
+        with pytest.raises(UsageError, match="is an identical write"):
+            append_row(session, path)
+    assert read_ids(path) == [1]
+
+
+def test_status_of_an_earlier_identical_append_keeps_the_id_of_a_later_one(cluster, session, path):
+    earlier_job = append_row(session, path)
+    interrupt_wait(job := append_row(session, path, wait=False))
+    cluster.wait_for_job(JobStore(cluster.storage, job.job_id))
+    run_command("status", earlier_job.job_id, f"--storage={cluster.storage.directory}")
+    append_row(session, path)
+    assert read_ids(path) == [1, 1]
 
 
 @pytest.mark.parametrize("is_reported", [False, True])
@@ -354,6 +403,34 @@ def test_free_name_of_an_expired_version_does_not_prove_a_commit(path, fault):
             job.publish()
         path = path.rename(path.with_name("renamed"))
     assert (job.publish().state, read_ids(path)) == ("failed", [0, 2])
+
+
+@pytest.mark.parametrize("is_recreated", [False, True])
+@pytest.mark.parametrize("new_name", ["lake/renamed", "lake/archive/table", "archive/table", "archive/2026/renamed"])
+@pytest.mark.parametrize(("is_expired", "expected"), [(True, ("failed", [0, 2])), (False, ("committed", [0, 1]))])
+def test_link_count_does_not_prove_a_commit_to_a_moved_table(tmp_path, is_expired, expected, new_name, is_recreated):
+    def reach_crash_point(point):
+        if point == CrashPoint.VERSION_AFTER_LINK:
+            raise SimulatedCrash
+        if is_expired:
+            write_deltalake(path, pa.table({"id": [2]}), mode="append")
+            expire_log(path)
+
+    path, new_path = tmp_path / "lake/table", tmp_path / new_name
+    path.parent.mkdir()
+    TableJob("SELECT 0::BIGINT AS id", path, append=True).commit()
+    job = TableJob("SELECT 1::BIGINT AS id", path, append=True)
+    with mock.patch.object(publish, "reach_crash_point", reach_crash_point), pytest.raises(SimulatedCrash):
+        job.publish()
+    new_path.parent.mkdir(parents=True, exist_ok=True)
+    path.rename(new_path)
+    if is_recreated:
+        TableJob("SELECT 3 AS id", path).commit()
+    if "2026" in new_name:
+        with pytest.raises(StorageUnavailableError, match="Create a symbolic link"):
+            job.publish()
+        path.with_name("link").symlink_to(new_path)
+    assert (job.publish().state, read_ids(new_path)) == expected
 
 
 def test_commit_is_recognized_after_its_txn_action_has_expired(path):

@@ -1,5 +1,6 @@
 import errno
 import os
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -83,5 +84,23 @@ def test_late_driver_cannot_move_the_new_output_into_a_removed_commit_directory(
     new_store = create_job(storage, "new", output_path, overwrite=True)
     commit_intent(new_store, [2])
     paused_store = JobStore(intercept_once(storage, "rename", "replaced-", run_before(finish_run)), "new")
+    assert publish_output(paused_store, new_store.read_spec(), JobHistory()).state == "committed"
+    assert read_values(output_path) == [2]
+
+
+def test_late_driver_cannot_move_the_new_output_into_an_emptied_commit_directory(storage, store, output_path):
+    def finish_run_around(rename_to_backup):
+        def wake_driver():
+            with suppress(FileNotFoundError):
+                rename_to_backup()
+
+        history = publish_output(new_store, new_store.read_spec(), JobHistory())
+        run_storage = intercept_once(storage, "remove_directory", ".partita-local-commit-", run_before(wake_driver))
+        remove_commit_directory(run_storage, [history.published_commit_id])
+
+    prepare_commit_directory(storage)
+    commit_job(store, [1])
+    commit_intent(new_store := create_job(storage, "new", output_path, overwrite=True), [2])
+    paused_store = JobStore(intercept_once(storage, "rename", "replaced-", finish_run_around), "new")
     assert publish_output(paused_store, new_store.read_spec(), JobHistory()).state == "committed"
     assert read_values(output_path) == [2]

@@ -29,7 +29,12 @@ from partita.storage.output_manifest import read_output_manifest
 from partita.storage.posix import PosixStorage
 from partita.storage.reports import read_status
 from partita.storage.submission import get_user_name
-from partita.storage.unreported_jobs import list_unreported_jobs, remove_unreported_job, set_job_awaited
+from partita.storage.unreported_jobs import (
+    list_unreported_jobs,
+    prepare_commit_report,
+    remove_unreported_job,
+    set_job_awaited,
+)
 
 _FINAL_STATUS_WAIT_SECONDS = 2.0
 _MIN_RETRY_SECONDS = 0.002
@@ -70,9 +75,6 @@ class JobClient:
         """Returns when the job finishes, after wait_seconds, or at once if no driver holds the job."""
         is_finished = (self._history or self.store.read_history()).has_outcome
         status = self.read_recorded_status(None if is_finished else self._request_status(wait_seconds))
-        # A failed job may have been resumed since, and LocalRun reports after its cleanup.
-        if status.state in ("committed", "cancelled") and not self.is_local:
-            self.mark_reported(status.state == "committed")
         return add_hot_key_values(self.store, status)
 
     def read_recorded_status(self, live_status: JobStatus | None) -> JobStatus:
@@ -113,6 +115,8 @@ class JobClient:
             deadline = max(deadline, requested_at + wait_seconds + _MAX_DRIVER_DELAY_SECONDS)
             try:
                 status = _call_with_deadline(partial(self.get_status, wait_seconds), deadline)
+                if status.state in FINAL_JOB_STATES:
+                    finish_report = _call_with_deadline(partial(self.prepare_report, status), deadline)
                 storage_read_at = time.monotonic()
             except (StorageUnavailableError, JobNotFoundError) as error:
                 reason = "the job's records are missing" if isinstance(error, JobNotFoundError) else str(error)
@@ -123,6 +127,9 @@ class JobClient:
                 raise self.build_unknown_outcome_error(str(error)) from error
             on_status(status)
             if status.state in FINAL_JOB_STATES:
+                # A separate call, because the thread of an earlier one continues after an interrupt.
+                with suppress(StorageUnavailableError):
+                    _call_with_deadline(finish_report, time.monotonic() + _MAX_DRIVER_DELAY_SECONDS)
                 return status
             now = time.monotonic()
             if now - started_at >= timeout_seconds:
@@ -192,16 +199,24 @@ class JobClient:
         if self.spec.input_digest and self.spec.user == get_user_name():
             set_job_awaited(self.storage, self.spec, is_awaited)
 
-    def mark_reported(self, is_committed: bool = False) -> None:
-        """From now on, repeating the job's command is a new write."""
+    def mark_reported(self) -> None:
+        """For a detached or cancelled job. From now on, repeating its command is a new write."""
+        if (spec := self.spec).input_digest and spec.user == get_user_name():
+            remove_unreported_job(self.storage, spec.output_path, spec.job_id, spec=spec)
+
+    def prepare_report(self, status: JobStatus) -> Callable[[], None]:
+        """Returns the last step of reporting status. After it, repeating a committed job's command is a new write."""
         spec = self.spec
-        if spec.user != get_user_name():
-            return
-        if spec.input_digest:
-            remove_unreported_job(self.storage, spec.output_path, spec.job_id, is_committed=is_committed, spec=spec)
-        elif is_committed and not spec.request_digest:
-            with translate_storage_errors():
-                remove_tree(self.storage, layout.FORMAT_2_UNREPORTED_PREFIX + self.spec.job_id)
+        # A failed job may have been resumed since, and LocalRun reports after its cleanup.
+        if spec.user == get_user_name() and not self.is_local:
+            if status.state == "cancelled":
+                self.mark_reported()
+            elif status.state == "committed" and spec.input_digest:
+                return prepare_commit_report(self.storage, spec.output_path, spec.job_id, spec)
+            elif status.state == "committed" and not spec.request_digest:
+                with translate_storage_errors():
+                    remove_tree(self.storage, layout.FORMAT_2_UNREPORTED_PREFIX + spec.job_id)
+        return lambda: None
 
     def notify_driver(self) -> None:
         """Saves time only: a driver also finds changed records by itself."""

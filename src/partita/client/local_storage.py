@@ -5,6 +5,7 @@ import os
 import shutil
 import time
 import zlib
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import PurePath
 
@@ -19,7 +20,7 @@ from partita.storage.interface import OUTAGE_ERRNOS, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.mount import create_directories, initialize_storage
 from partita.storage.submission import get_user_name, list_job_ids, list_open_job_ids
-from partita.storage.unreported_jobs import remove_unreported_job
+from partita.storage.unreported_jobs import prepare_commit_report, remove_unreported_job
 
 
 class LocalStorage:
@@ -80,10 +81,11 @@ class LocalStorage:
             for store, history in zip(stores, histories, strict=True):
                 write_table_checkpoint(store, history)
             remove_commit_directory(self.storage, {history.published_commit_id for history in histories})
-            if outcome is not None and outcome.state != "failed":
-                self._mark_reported(outcome)
+            finish_report = self._prepare_report(outcome) if outcome and outcome.state != "failed" else None
             if not job_ids:
                 self._remove_directory()
+            if finish_report is not None:
+                finish_report()
             return bool(job_ids)
         finally:
             self.release_lock()
@@ -91,12 +93,14 @@ class LocalStorage:
     def release_lock(self) -> None:
         os.close(self._descriptor)
 
-    def _mark_reported(self, outcome: JobStatus) -> None:
-        """The slow part of the cleanup comes first: if the command is killed after this, its retry is a new write."""
+    def _prepare_report(self, outcome: JobStatus) -> Callable[[], None] | None:
+        """The slow part of the cleanup comes first: if the command is killed after this, its retry is refused."""
         with suppress(StorageUnavailableError):
             clean_up_job(store := JobStore(self.storage, outcome.job_id), store.read_history())
-        is_committed = outcome.state == "committed"
-        remove_unreported_job(self.storage, outcome.output_path, outcome.job_id, is_committed=is_committed)
+        if outcome.state == "committed":
+            return prepare_commit_report(self.storage, outcome.output_path, outcome.job_id)
+        remove_unreported_job(self.storage, outcome.output_path, outcome.job_id)
+        return None
 
     def _remove_directory(self) -> None:
         """Renames each job away first: a later run with the same job id must not find part of its records."""

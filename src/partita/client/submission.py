@@ -31,7 +31,7 @@ from partita.storage.committer import check_output_path, get_committer
 from partita.storage.hot_key_values import create_value_file
 from partita.storage.posix import PosixStorage
 from partita.storage.submission import get_user_name, list_open_job_ids, submit_job
-from partita.storage.unreported_jobs import add_unreported_job, remove_unreported_job
+from partita.storage.unreported_jobs import add_unreported_job, prepare_commit_report
 
 _MAX_PLANNING_COUNT = 3
 
@@ -50,7 +50,9 @@ def submit_to_cluster(storage_directory: str, request: JobRequest) -> Submission
     script, storage = parse_request(request), wait_for_cluster(storage_directory)
     submission = submit_request(storage, request, script)
     if isinstance(submission, JobStatus):
-        remove_unreported_job(storage, script.output_path, submission.job_id, is_committed=True)
+        finish_report = prepare_commit_report(storage, script.output_path, submission.job_id)
+        check_not_abandoned()
+        finish_report()
         return submission
     job = submission.job
     job.notify_driver()

@@ -150,22 +150,27 @@ class _Publication:
 
     def _rename_to_backup(self, parent: Storage, name: str) -> None:
         if manifest := check_replaceable(parent, name, self._spec):
-            with self._open_backup_parent() as backup_parent:
+            with self._open_backup_parent() as (backup_parent, backup_path):
                 self._create_marker(parent, name, manifest.members)
                 reach_crash_point(CrashPoint.REPLACE_BEFORE_RENAME)
-                parent.rename(name, posixpath.basename(self._backup_paths[-1]), backup_parent)
+                parent.rename(name, backup_path, backup_parent)
                 reach_crash_point(CrashPoint.REPLACE_AFTER_RENAME)
 
     @contextmanager
-    def _open_backup_parent(self) -> Iterator[Storage]:
-        """A later job with this id, or a later local run, has a new directory at its path, without the tombstone."""
+    def _open_backup_parent(self) -> Iterator[tuple[Storage, str]]:
+        """A later job with this id, or a later local run, has a new directory at its path, without the tombstone.
+
+        Also yields the backup's relative path. A local run removes the backup before its parent, so that path leads
+        through the staged directory, which is gone by then.
+        """
+        backup_name = posixpath.basename(self._backup_paths[-1])
         if self._staging_parent == self._store.job_directory:
             with self._store.open_record_directory() as directory:
-                yield directory
+                yield directory, backup_name
         else:
             with self._storage.open_directory(self._staging_parent) as directory:
-                directory.get_info(posixpath.basename(self._staged_path))
-                yield directory
+                directory.get_info(staged_name := posixpath.basename(self._staged_path))
+                yield directory, f"{staged_name}/../{backup_name}"
 
     def _create_marker(self, parent: Storage, name: str, member_names: Sequence[str]) -> None:
         """Keeps a job that lists the parent between the two renames from omitting the output."""

@@ -6,6 +6,7 @@ local runs and every cluster find.
 
 import errno
 import os
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import PurePath
 from typing import NamedTuple
@@ -45,12 +46,9 @@ def add_unreported_job(storage: Storage, spec: JobSpec) -> None:
 
 def set_job_awaited(storage: Storage, spec: JobSpec, is_awaited: bool) -> None:
     """Does nothing if the job has no entry."""
-    old_name, new_name = (_build_entry(spec, value).format_name() for value in (not is_awaited, is_awaited))
     with open_mount(storage, spec.output_path) as (root, output_path):
         for path in _list_directory_paths(root, output_path, spec.user):
-            with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
-                root.rename(f"{path}/{old_name}", f"{path}/{new_name}")
-                root.sync_directory(path)
+            _rename_entry(root, path, _build_entry(spec, is_awaited), is_awaited)
 
 
 def list_unreported_jobs(storage: Storage, output_path: str) -> list[UnreportedJob]:
@@ -72,27 +70,68 @@ def list_unreported_jobs(storage: Storage, output_path: str) -> list[UnreportedJ
 def remove_unreported_job(
     storage: Storage, output_path: str, job_id: str, *, is_committed: bool = False, spec: JobSpec | None = None
 ) -> None:
-    """A committed job also removes the identical ones that it has replaced, whose preconditions no longer hold.
-
-    spec is required unless this process has added or listed the entry, because a cached listing may lack it.
-    """
+    """spec is required unless this process has added or listed the entry, because a cached listing may lack it."""
     with open_mount(storage, output_path) as (root, relative_path):
-        entries: dict[str, list[UnreportedJob]] = {}
-        for path in _list_directory_paths(root, relative_path, spec.user if spec else get_user_name()):
-            with suppress(NotADirectoryError, PermissionError):
-                root.revalidate(path)
-                if is_present(root, path):
-                    own_jobs = [_build_entry(spec, is_awaited) for is_awaited in (False, True)] if spec else []
-                    entries[path] = sorted({*_parse_entries(list_if_present(root, path)), *own_jobs})
-        jobs = [(path, job) for path, jobs in entries.items() for job in jobs]
-        digests = {(job.request_digest, job.input_digest) for _, job in jobs if job.job_id == job_id and is_committed}
-        for path, job in sorted(jobs, key=lambda item: item[1].job_id == job_id):
-            if job.job_id == job_id or (job.request_digest, job.input_digest) in digests:
-                _remove_directory(root, f"{path}/{job.format_name()}")
-        for path in entries:  # An earlier fsync may have failed.
-            with suppress(FileNotFoundError, PermissionError):
-                root.sync_directory(path)
-                _remove_directory(root, path)
+        _remove_entries(root, _select_entries(root, relative_path, job_id, is_committed, spec))
+
+
+def prepare_commit_report(
+    storage: Storage, output_path: str, job_id: str, spec: JobSpec | None = None
+) -> Callable[[], None]:
+    """Clear is_awaited, and return the function that removes the entry. Call that as the last step before success.
+
+    It raises no error, because a command that failed after the removal would be retried as a new write. An entry that
+    it leaves makes an identical request ambiguous, so that is refused.
+    """
+    entries: dict[str, list[UnreportedJob]] = {}
+    with open_mount(storage, output_path) as (root, relative_path):
+        for path, jobs in _select_entries(root, relative_path, job_id, True, spec).items():
+            for job in jobs:
+                _rename_entry(root, path, job, is_awaited=False)
+            entries[os.path.normpath(root.resolve_path(path))] = sorted({j._replace(is_awaited=False) for j in jobs})
+
+    def remove_entries() -> None:
+        with suppress(OSError):
+            _remove_entries(storage, entries)
+
+    return remove_entries
+
+
+def _select_entries(
+    root: Storage, output_path: str, job_id: str, is_committed: bool, spec: JobSpec | None
+) -> dict[str, list[UnreportedJob]]:
+    """By directory. Until a committed job is reported, it has replaced the identical ones, which cannot commit."""
+    entries: dict[str, list[UnreportedJob]] = {}
+    for path in _list_directory_paths(root, output_path, spec.user if spec else get_user_name()):
+        with suppress(NotADirectoryError, PermissionError):
+            root.revalidate(path)
+            if is_present(root, path):
+                entries[path] = _parse_entries(list_if_present(root, path))
+    own_jobs = {job for jobs in entries.values() for job in jobs if job.job_id == job_id}
+    digests = {(job.request_digest, job.input_digest) for job in own_jobs if is_committed}
+    own_jobs |= {_build_entry(spec, is_awaited) for is_awaited in (False, True) if spec}
+    return {  # The job's own entry comes last, because a repeated call finds the others through it.
+        path: sorted({job for job in jobs if (job.request_digest, job.input_digest) in digests} - own_jobs)
+        + sorted(own_jobs)
+        for path, jobs in entries.items()
+    }
+
+
+def _remove_entries(storage: Storage, entries: dict[str, list[UnreportedJob]]) -> None:
+    for path, jobs in entries.items():
+        for job in jobs:
+            _remove_directory(storage, f"{path}/{job.format_name()}")
+        with suppress(FileNotFoundError, PermissionError):  # An earlier fsync may have failed.
+            storage.sync_directory(path)
+            _remove_directory(storage, path)
+
+
+def _rename_entry(root: Storage, path: str, job: UnreportedJob, is_awaited: bool) -> None:
+    old_name, new_name = (job._replace(is_awaited=value).format_name() for value in (not is_awaited, is_awaited))
+    with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
+        with suppress(FileNotFoundError):  # An earlier fsync may have failed.
+            root.rename(f"{path}/{old_name}", f"{path}/{new_name}")
+        root.sync_directory(path)
 
 
 def _build_entry(spec: JobSpec, is_awaited: bool) -> UnreportedJob:

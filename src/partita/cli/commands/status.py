@@ -28,6 +28,7 @@ def run_command(arguments: argparse.Namespace) -> None:
         job = JobClient.open(storage, arguments.job_id)
         status = job.add_saved_task_count(job.get_status())
         print_result(format_json(status) if arguments.json else _format_job(status, job.spec))
+        job.prepare_report(status)()
 
 
 def _format_overview(overview: ClusterOverview) -> str:

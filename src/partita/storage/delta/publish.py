@@ -3,11 +3,13 @@
 The staged directory first moves into the table, where no reader sees it. The drivers then check the job's preconditions
 and compete for a *verdict* record: either the reason to give up, or empty, which allows the link of the log entry from
 the job directory to the version's name. From then on the log holds the outcome. The absence of that name proves
-nothing, because a failed lookup may be cached. If the table has left its path, the entry's link count is the outcome.
+nothing, because a failed lookup may be cached. If the table has left its path, the entry's link count shows whether a
+log has it. Only that log shows whether the link published the version, or took a name that log cleanup had freed.
 """
 
 import posixpath
 import time
+from collections.abc import Iterator
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -34,6 +36,7 @@ _MOVED_REASON = (
 """The entry loses its link if the table is copied to another file system, or if the entry expires."""
 _CONFLICT_REASON = "another writer committed it first. Run the job again."
 _TXN_RETENTION_PROPERTY = "delta.setTransactionRetentionDuration"
+_UNUSABLE_PATH_ERRORS = (FileNotFoundError, NotADirectoryError, PermissionError)
 
 
 def publish_version(store: JobStore, spec: JobSpec, history: JobHistory) -> Published | Failure | CommitIntent:
@@ -78,6 +81,20 @@ def _has_other_files(storage: Storage, table_path: str) -> bool:
     return bool(set(list_if_present(storage, table_path)) - {log.DATA_DIRECTORY, log.LOG_DIRECTORY, log.GUARD_NAME})
 
 
+def _list_nearby_paths(storage: Storage, table_path: str) -> Iterator[str]:
+    """Yield the entries of the table's parent, then the table's name in the directories next to that parent."""
+
+    def list_paths(directory: str) -> list[str]:
+        with suppress(*_UNUSABLE_PATH_ERRORS):
+            return [posixpath.join(directory, entry) for entry in sorted(storage.list_directory(directory))]
+        return []
+
+    parent, name = posixpath.split(table_path)
+    yield from (siblings := list_paths(parent))
+    grandparent = posixpath.dirname(parent)
+    yield from (posixpath.join(directory, name) for directory in (*siblings, grandparent, *list_paths(grandparent)))
+
+
 class _VersionPublication:
     def __init__(self, store: JobStore, table_path: str, intent: CommitIntent) -> None:
         assert intent.table is not None
@@ -98,7 +115,7 @@ class _VersionPublication:
         if self._staged_entry.is_withdrawn():
             return self._withdraw_entry()
         if not is_present(self._storage, self._table_path) and self._staged_entry.is_linked():
-            return ""
+            return self._read_moved_outcome()
         try:
             with open_output_parent(self._storage, f"{self._table_path}/{log.DATA_DIRECTORY}") as table:
                 refusal = self._find_refusal(table).encode()
@@ -143,6 +160,9 @@ class _VersionPublication:
         else:
             with suppress(FileNotFoundError):
                 has_entry = self._holds_own_entry(table)
+        return self._finish_commit(table, has_entry, is_applied)
+
+    def _finish_commit(self, table: Storage, has_entry: bool, is_applied: bool | None) -> str:
         table.sync_directory(log.LOG_DIRECTORY)
         if is_applied is not None:
             if has_entry and not is_applied:
@@ -207,4 +227,16 @@ class _VersionPublication:
 
     def _withdraw_entry(self) -> str:
         """For a table that has left its path."""
-        return _MOVED_REASON if self._staged_entry.withdraw() else ""
+        return _MOVED_REASON if self._staged_entry.withdraw() else self._read_moved_outcome()
+
+    def _read_moved_outcome(self) -> str:
+        """For an entry that a log has."""
+        table_path = self._storage.get_real_path(self._table_path)
+        for path in _list_nearby_paths(self._storage, table_path):
+            with suppress(*_UNUSABLE_PATH_ERRORS), self._storage.open_directory(path) as table:
+                if self._holds_own_entry(table):
+                    return self._finish_commit(table, True, self._read_checkpointed_outcome(table))
+        raise OSError(
+            f"the table {self._table_path} was moved during the commit, and only its log shows the outcome. "
+            f"Create a symbolic link to it, with any new name, in {posixpath.dirname(table_path)}"
+        )
