@@ -33,3 +33,11 @@ def test_changed_filter_does_not_call_error_for_a_former_row(crawl):
     assert crawl.run_job(query).row_count == 1800
     crawl.write_pages("a", "range(2000, 2050)")
     assert crawl.run_job(query).reused_row_count == 1800
+
+
+def test_rows_keep_one_identity_while_a_branch_and_the_key_change(crawl):
+    for key, text in ("url", "text"), ("replace(url, 'site11', 'other')", "upper(text)"), ("upper(url)", "upper(text)"):
+        rows = f"SELECT id, url, text FROM {crawl.source} UNION ALL SELECT id + 1, url, {text} FROM {crawl.source}"
+        newest = f"FROM ({rows}) QUALIFY row_number() OVER (PARTITION BY {key} ORDER BY id) = 1"
+        change = crawl.run_job(f"FROM ({newest}) WHERE strlen(text) >= 200")
+    assert change.reused_row_count == 1800

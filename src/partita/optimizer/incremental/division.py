@@ -89,8 +89,13 @@ def divide_query(
                 yield projection
         yield Projection(rows, output.columns, tuple(dict.fromkeys(output.columns)))
 
+    def match_stored_layout(projection: Projection) -> DividedQuery | None:
+        """Under other keys, a row would be added beside its deleted copy. Without keys, both would later match."""
+        query = stored and choose_projection(projection, stored.key_fingerprint)
+        return query if stored and query and is_compatible(stored, query.layout) else None
+
     for projection in iterate_projections(stored.filter_fingerprints) if stored else ():
-        if stored and is_compatible(stored, (query := choose_projection(projection, stored.key_fingerprint)).layout):
+        if query := match_stored_layout(projection):
             return query
     projection = min(iterate_projections(None), key=lambda item: sum(value.width for value in item.carried))
     if context.settings.late_materialization == "auto" and (
@@ -98,7 +103,7 @@ def divide_query(
     ):
         context.shared = original_subplans
         return reason
-    return choose_projection(projection, _choose_keys(projection, context))
+    return match_stored_layout(projection) or choose_projection(projection, _choose_keys(projection, context))
 
 
 def _has_fetched_columns(projection: Projection) -> bool:
