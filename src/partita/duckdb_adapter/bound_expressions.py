@@ -14,6 +14,7 @@ from partita.duckdb_adapter.function_registry import get_properties
 from partita.duckdb_adapter.randomness import format_random_value
 from partita.duckdb_adapter.session_settings import check_readable_setting
 from partita.duckdb_adapter.types import has_collation, read_type
+from partita.duckdb_adapter.utc_offsets import check_time_conversion, count_zoned_types
 from partita.ir.expressions import (
     NULL,
     NULL_SAFE_EQUAL,
@@ -40,7 +41,7 @@ from partita.ir.expressions import (
     walk_expression,
 )
 from partita.ir.quoting import format_empty_relation
-from partita.ir.types import BLOB, BOOLEAN, DataType, DecimalType, ScalarType, is_nested, walk_type
+from partita.ir.types import BLOB, BOOLEAN, DataType, DecimalType, ScalarType, is_nested
 from partita.model.errors import UnsupportedQueryError
 
 Columns = Sequence[Expression | None]
@@ -224,6 +225,7 @@ class ExpressionReader:
                     self._check_default_cast(arguments[0].type, target_type)
                 keyword = "TRY_CAST" if cast.try_cast else "CAST"
                 value = build_cast(arguments[0], target_type, keyword)
+                check_time_conversion(value, self.binder)
                 return self.cast_results.get(value) or self._mark_invalid_cast(value)
             case "COMPARE_BETWEEN":
                 bounds = bound.decode_node(data, bound.BetweenData)
@@ -244,7 +246,7 @@ class ExpressionReader:
 
     def _check_default_cast(self, source_type: DataType, target_type: DataType) -> None:
         """DuckDB casts the values of an IN or ANY subquery as if TimeZone were UTC."""
-        if source_type == NULL.type or _count_zoned_types(source_type) == _count_zoned_types(target_type):
+        if source_type == NULL.type or count_zoned_types(source_type) == count_zoned_types(target_type):
             return
         if self.binder.evaluate_expression("current_setting('TimeZone') NOT IN ('UTC', 'Etc/UTC')"):
             raise UnsupportedQueryError(
@@ -295,6 +297,7 @@ class ExpressionReader:
                 return self._evaluate_call(call)
         if name == "age" and len(arguments) == 1:
             raise UnsupportedQueryError("age() with one argument", "it reads the clock", "write age(current_date, x)")
+        check_time_conversion(call, self.binder)
         if name == "error":
             return build_cast(replace(call, type=NULL.type), result_type)
         if isinstance(result_type, DecimalType) and name in _ARITHMETIC_OPERATORS:
@@ -368,11 +371,6 @@ def _check_reference(columns: Columns, index: int, node: bound.Reference | bound
     if value is None or (value.type != expected_type and not is_row_identity(value)):
         raise refuse_construct(f"The reference to {node.alias or 'an internal column'}")
     return value
-
-
-def _count_zoned_types(data_type: DataType) -> int:
-    zoned_types = (ScalarType.TIMETZ, ScalarType.TIMESTAMPTZ, ScalarType.TIMESTAMPTZ_NS)
-    return sum(part in zoned_types for part in walk_type(data_type))
 
 
 def _strip_cast(expression: Expression) -> Expression:

@@ -18,6 +18,7 @@ from partita.duckdb_adapter.readers import SOURCE_TABLE_PREFIX, ReaderReplacer
 from partita.duckdb_adapter.script import Script, SetupStatement
 from partita.duckdb_adapter.session_settings import capture_settings, is_semantic_setting
 from partita.duckdb_adapter.tokens import tokenize
+from partita.duckdb_adapter.utc_offsets import check_time_columns
 from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, refuse_virtual_column
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError, UnsupportedQueryError
@@ -78,6 +79,8 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
     replacer.check_calls_unchanged()
     queries = [replacer.replace_readers(output.query) for output in script.outputs]
     sources = add_field_usage(tables.sources, SOURCE_TABLE_PREFIX, queries, script, binder)
+    for source in sources:
+        check_time_columns(source, binder)
     # The clock stands still within a transaction, so every now() that the planner evaluates is the same.
     binder.run_statement("BEGIN")
     return BoundScript(
