@@ -87,6 +87,7 @@ class ActiveDriver:
         self._long_computation_lock = threading.Lock()
         self._thread_starter = ThreadPoolExecutor(1)
         self._messages = CallQueue()
+        self._storage_results = CallQueue()
         self._waiting_worker_ids: set[str] = set()
         self._activity = ActivityPublisher(storage, epoch.epoch)
         self._failure_counts: Counter[str] = Counter()
@@ -229,7 +230,7 @@ class ActiveDriver:
 
     def _track_storage_call(self, call: asyncio.Future[Event | None]) -> None:
         self._storage_calls.add(call)
-        call.add_done_callback(self._finish_storage_call)
+        call.add_done_callback(lambda _: self._storage_results.add_call(partial(self._finish_storage_call, call)))
 
     def _finish_storage_call(self, call: asyncio.Future[Event | None]) -> None:
         self._storage_calls.remove(call)

@@ -36,6 +36,7 @@ from partita.storage.state.file_catalog import compute_catalog_key
 class JobRun:
     def __init__(self, spec: JobSpec, graph: JobGraph, requests: StorageRequests, context: SchedulerContext) -> None:
         self.spec = spec
+        self.submission_id = spec.submission_id
         self.weight = 2.0 ** max(-MAX_PRIORITY, min(spec.priority, MAX_PRIORITY))
         """The job's share of the slots is proportional to this."""
         self.graph = graph
@@ -98,7 +99,7 @@ class JobRun:
     def adopt_attempts(self) -> None:
         for running in self._context.pool.list_attempts(self.spec.job_id):
             is_healthy = self._context.pool.workers[running.worker_id].unhealthy_reason is None
-            if running.task is None and is_healthy and running.attempt.submission_id == self.spec.submission_id:
+            if running.task is None and is_healthy and running.attempt.submission_id == self.submission_id:
                 self.adopt_attempt(running)
 
     def adopt_attempt(self, running: RunningAttempt) -> None:

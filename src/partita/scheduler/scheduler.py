@@ -265,7 +265,7 @@ class Scheduler:
     def _find_run(self, attempt: Attempt) -> JobRun | None:
         job = self._jobs.get(attempt.job_id)
         run = job and job.run
-        return run if run and run.spec.submission_id == attempt.submission_id else None
+        return run if run and run.submission_id == attempt.submission_id else None
 
 
 def _get_attempt_id(record: TaskRecord | None) -> str | None:

@@ -39,7 +39,8 @@ from partita.storage.reserve import find_reserved_decision
 
 _MAX_ADAPTIVE_GENERATION_COUNT = 8
 _SORT_RUN_LENGTH = 20_000
-_LARGE_LISTING_BYTES = 4 << 20
+_LARGE_LISTING_BYTES = 256 << 10
+"""Stored bytes: 600,000 compressed entries may take less than 2 MB."""
 _large_listing_lock = threading.Lock()
 """Concurrent decoding would be no faster, and would leave the driver's event loop a smaller share of the GIL."""
 _TASK_CRASH_POINTS = {

@@ -201,9 +201,7 @@ class Dispatcher:
             return
         run.last_dispatch_number = next(self._attempt_numbers)
         attempt_id = f"{self._attempt_id_prefix}-{run.last_dispatch_number}"
-        attempt = Attempt(
-            run.spec.job_id, task.task_id, task.generation, attempt_id, slot_count, run.spec.submission_id
-        )
+        attempt = Attempt(run.spec.job_id, task.task_id, task.generation, attempt_id, slot_count, run.submission_id)
         assignment = Assignment(
             attempt,
             description,
