@@ -195,3 +195,12 @@ def test_only_some_key_ranges_of_a_task_have_wide_rows(options: str, pages_path:
     with shrink_buffers(16), mock.patch("partita.model.thresholds.NARROW_ROW_BYTES", 512):
         run_script(script, settings, {"output": str(tmp_path / "output")}, memory_limit_bytes=200 << 20)
     assert assert_matches_duckdb(script, tmp_path / "output") == 3000
+
+
+def test_only_some_key_ranges_of_an_exchange_producer_sort_references(pages_path: Path, tmp_path: Path) -> None:
+    rows = f"SELECT id, day, lag(text) {BY_ID} AS text FROM '{pages_path}'"
+    script = f"COPY (SELECT *, count(*) OVER (PARTITION BY day) FROM ({rows})) TO '{{output}}' (FORMAT parquet)"
+    settings = JobSettings(bucket_count=1, task_size_bytes=1 << 30, late_materialization="off")
+    with shrink_buffers(16), mock.patch.object(stage_query, "ValueFile", wraps=ValueFile) as value_file:
+        run_script(script, settings, {"output": str(tmp_path / "output")}, memory_limit_bytes=200 << 20)
+    assert value_file.called and assert_matches_duckdb(script, tmp_path / "output") == 3000

@@ -154,7 +154,7 @@ class StageQuery:
         if not value_files:
             return batches
         references = tally_batches(map(remove_digests, batches), lambda tally: self._ledger.add_result(Tally() - tally))
-        return tally_batches(load_values(references, value_files, self._batch_row_count), self._ledger.add_result)
+        return map(self._add_result, load_values(references, value_files, self._batch_row_count))
 
     def _bypass_columns(self, bypass: ColumnBypass, rows: SourceRelation | ExchangeSlice) -> Iterator[pa.RecordBatch]:
         """One query, which costs about 2 ms, runs for each group of batches."""
@@ -195,10 +195,13 @@ class StageQuery:
         for batch in self._cursor.read_batches(query, self._batch_row_count):
             is_misnumbered = batch.column(0).to_numpy() != np.arange(start, start := start + len(batch))
             check_equal("the rows that left DuckDB out of sequence are", np.count_nonzero(is_misnumbered), 0)
-            batch = batch.rename_columns(names).remove_column(0)
-            self._ledger.add_result(tally_digests(digests := digest_rows(batch.select(self._names))))
-            yield attach_digests(batch, digests) if isinstance(self._stage.output, ExchangeOutput) else batch
+            yield self._add_result(batch.rename_columns(names).remove_column(0))
         self._ledger.add_profile(self._cursor)
+
+    def _add_result(self, batch: pa.RecordBatch) -> pa.RecordBatch:
+        self._ledger.add_result(tally_digests(digests := digest_rows(batch.select(self._names))))
+        has_digests = isinstance(self._stage.output, ExchangeOutput) and not self._is_bypass
+        return attach_digests(batch, digests) if has_digests else batch
 
     def _run_oversized_range(self, batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
         """For a key range that exceeds the memory budget and cannot be cut. batches is its result, not yet started."""
