@@ -38,6 +38,7 @@ UNCHECKED_DEFINITIONS = {
         NarrowResult._tally_result = lambda self, result: Tally(len(result))
     """,
     "execution/scan/decoding_check.py": "check_decoded_rows = lambda batches, *arguments: batches",
+    "execution/outputs.py": "check_routing_keys = lambda batches, *arguments: batches",
     "execution/pipeline.py": "Pipeline.is_sampled = lambda *arguments: False",
     "execution/arrow/cursor.py": """
         _define_view = Cursor.define_stream_view

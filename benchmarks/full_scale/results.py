@@ -28,6 +28,7 @@ from partita.model.task import (
     TaskMetrics,
     TaskResult,
     WrittenExchange,
+    hash_checksums,
 )
 from partita.scheduler.sizing.profile import get_bucket_boundaries
 from partita.storage.records import unframe_payload
@@ -68,7 +69,13 @@ class ResultModel:
         if isinstance(task, CompactionTask):
             first_file, row_count = task.output_files[0], sum(file.row_count for file in task.output_files)
             files = build_output_files(attempt_id, row_count, first_file.key_range, first_file.tag)
-            return TaskResult(TaskMetrics(files_opened=len(task.output_files)), {}, row_count, output_files=files)
+            return TaskResult(
+                TaskMetrics(files_opened=len(task.output_files)),
+                {},
+                row_count,
+                output_files=files,
+                replaced_files_hash=hash_checksums(task.output_files),
+            )
         return self._build_query_result(task, attempt_id)
 
     def compute_duration(self, task: Task) -> float:

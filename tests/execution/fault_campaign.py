@@ -20,7 +20,6 @@ from pathlib import Path
 import cloudpickle
 import pytest
 
-from partita.execution.pipeline import Pipeline
 from partita.model.errors import PermanentTaskError
 from partita.model.table import TableOptions
 from tests.support.delta import assert_table_equals, read_with_deltalake
@@ -36,6 +35,7 @@ from tests.support.planting import (
     TOTALS,
     WINDOW,
     Jobs,
+    disable_samples,
     drop_row,
     plant_fault,
     replace_row,
@@ -81,7 +81,7 @@ def _run_job(plant: bytes, query: str, arguments: dict, sampling: str, directory
     if sampling != "small":
         jobs.sample_like_large_job(patch)
     if sampling == "none":
-        patch.setattr(Pipeline, "is_sampled", lambda *_: False)
+        disable_samples(patch)
     if "table" in arguments:
         jobs.write_pages(3, 20)
         jobs.run_query(query, **arguments)

@@ -7,7 +7,6 @@ import pytest
 
 from partita.client.request import JobRequest
 from partita.execution import runner, session
-from partita.execution.pipeline import Pipeline
 from partita.execution.scan import decoding_check
 from partita.model import thresholds
 from partita.model.errors import PermanentTaskError, UsageError
@@ -28,6 +27,7 @@ from tests.support.planting import (
     TOTALS,
     WINDOW,
     Jobs,
+    disable_samples,
     drop_row,
     edit_source,
     plant_fault,
@@ -44,7 +44,7 @@ def jobs(tmp_path):
 
 @pytest.fixture
 def no_value_check(monkeypatch):
-    monkeypatch.setattr(Pipeline, "is_sampled", lambda *_: False)
+    disable_samples(monkeypatch)
 
 
 @pytest.mark.parametrize(
@@ -208,8 +208,15 @@ def test_ledger_finds_a_divided_scan_that_streams_all_rows_for_each_part(jobs, m
             "py_buffer(positions ^ 1 << 32)",
             False,
         ),
+        (
+            "execution.table.file_updates._read_stale_rows",
+            "return stale_rows",
+            "a, b = sorted(stale_rows.values(), key=len)[:2]; rows = BitMap64([max(a - b), max(b - a)]); "
+            "a ^= rows; b ^= rows; return stale_rows",
+            False,
+        ),
     ],
-    ids=["rewritten file", "deletion vector", "stored rows", "retained mask", "retained positions"],
+    ids=["rewritten file", "deletion vector", "stored rows", "retained mask", "retained positions", "swapped rows"],
 )
 def test_ledger_finds_wrong_code_in_a_refresh(
     jobs, monkeypatch, no_value_check, target, old_text, new_text, purge_deleted
@@ -288,6 +295,7 @@ def test_steps_have_exact_row_counts_under_retries_and_splits(jobs, seed):
 
 PARTITIONED = {"options": ", PARTITION_BY (part)"}
 IDS = f"SELECT id, part FROM {PAGES}"
+ONE_TASK = {"task_size_bytes": 1 << 30}
 SUBSTITUTIONS = {
     "row range": (
         "duckdb_adapter.scan_sql._build_group_sql",
@@ -340,6 +348,63 @@ SUBSTITUTIONS = {
         IDS,
         PARTITIONED,
     ),
+    "file of a reader": (
+        "duckdb_adapter.scan_sql._group_splits",
+        "[-1].append(split)",
+        "[-1].append(previous)",
+        IDS,
+        ONE_TASK,
+    ),
+    "opened file": (
+        "execution.scan.source_input.SourceRelation._open_parquet",
+        "ParquetInput(splits[index]",
+        "ParquetInput(msgspec.structs.replace(splits[index], file=splits[0].file)",
+        IDS,
+        ONE_TASK,
+    ),
+    "routing key": (
+        "execution.stage_query.StageQuery.__init__",
+        "} AS UINTEGER",
+        "} // {1 + (task.key_range.start == 2)} AS UINTEGER",
+        WINDOW,
+        EARLY | {"bucket_count": 3},
+    ),
+    "consumer of a block": (
+        "execution.exchange.file_reader._trim_batch",
+        "get_routing_keys(batch)",
+        "get_routing_keys(batch) // (1 + ('page1' in batch[2].to_pylist()))",
+        WINDOW,
+        EARLY | {"bucket_count": 3},
+    ),
+    "condition of an output": (
+        "execution.sink.fan_out.write_targets",
+        "target.condition_name))",
+        "fan_out.targets[0].condition_name))",
+        GROUP,
+        {},
+    ),
+    "writer of an output": ("execution.sink.fan_out.write_targets", "zip(writers", "zip(writers[::-1]", GROUP, {}),
+    "compacted files": (
+        "scheduler.graph.task_builder.build_task",
+        "sink_files[key_range.start : key_range.end]",
+        "sink_files[:1] * (key_range.end - key_range.start)",
+        IDS,
+        {},
+    ),
+    "compacted pages": (
+        "execution.parquet.assembly.FileAssembler.append_file",
+        "write(content)",
+        "write(vars(self).setdefault(str(len(content)), content))",
+        IDS,
+        {"options": ", COMPRESSION uncompressed"},
+    ),
+    "compacted offsets": (
+        "execution.parquet.assembly.FileAssembler.append_file",
+        "- len(MAGIC)",
+        "- len(MAGIC) + bool(self.row_count)",
+        IDS,
+        {},
+    ),
 }
 REFRESH_SUBSTITUTIONS = {
     "retained files": ("model.position_map.build_segments", "current_keys[order]", "current_keys[order][::-1]"),
@@ -356,6 +421,9 @@ REFRESH_SUBSTITUTIONS = {
         "convert(batch, row_index)",
         "(batch := convert(batch, row_index)).set_column(0, batch.field(0), batch[0][:: 1 if column_names else -1])",
     ),
+    "vector file": ("execution.table.file_updates._write_vector_file", "path = ", "data = data[:-2]; path = "),
+    "vector path": ("storage.delta.entry._VersionBuilder._add_vector_file", ", file_id)", ", file_id[::-1])"),
+    "added path": ("storage.delta.entry._VersionBuilder.add_output_file", "TableFile(path", "TableFile(name"),
 }
 
 
@@ -377,6 +445,14 @@ def test_ledger_finds_a_refresh_fault_that_keeps_the_row_counts(jobs, monkeypatc
     jobs.expect_failure(query, **LATE, table=TableOptions(purge_deleted=name == "rewritten values"))
 
 
+def test_ledger_finds_rewritten_rows_in_another_partition(jobs, monkeypatch):
+    arguments = LATE | PARTITIONED | {"table": TableOptions(purge_deleted=True)}
+    jobs.run_query(NEWEST, **arguments)
+    jobs.write_pages(3, 20)
+    edit_source(monkeypatch, "execution.table.file_updates.update_table_files", "directory, pipe", "'part=0', pipe")
+    jobs.expect_failure(NEWEST, **arguments)
+
+
 SPARSE = f"FROM ({NEWEST}) WHERE id < 250 OR id % 50 IN (21, 22, 23, 42)"
 SELECTION = "execution.parquet.page_selection._build_selection"
 UNSAMPLED_FAULTS = {
@@ -393,6 +469,13 @@ UNSAMPLED_FAULTS = {
         "== 0",
         ">= 0",
         f"SELECT id FROM {PAGES} WHERE text IS NOT NULL",
+        {},
+    ),
+    "filtered positions": (
+        "execution.scan.source_input.SourceRelation._list_positions",
+        "is_wrong = ",
+        "batch = batch.set_column(0, batch.field(0), pa.array(batch[0].to_numpy() ^ 1)); is_wrong = ",
+        f"FROM {PAGES} WHERE id % 3 > 0",
         {},
     ),
     "selected rows": (SELECTION, "row_counts * ~is_selected)", "row_counts * ~is_selected) + 1", SPARSE, LATE),
@@ -439,6 +522,11 @@ def test_large_job_finds_a_fault_outside_the_random_sample(large_jobs, monkeypat
 def test_ledger_finds_a_wrong_value_that_makes_a_filter_drop_its_row(large_jobs, monkeypatch, no_value_check):
     plant_fault(monkeypatch, "scan.decoder.Decoder._decode_text", replace_row)
     large_jobs.expect_failure(f"FROM {PAGES} WHERE suffix(text, md5(id::VARCHAR))")
+
+
+def test_ledger_finds_the_text_of_another_row_group(large_jobs, monkeypatch, no_value_check):
+    edit_source(monkeypatch, "execution.scan.parquet_file.ParquetFile.decode_text", "[row_group_index]", "[0]")
+    large_jobs.expect_failure(f"FROM {PAGES}", **ONE_TASK)
 
 
 def test_one_task_of_all_executors_checks_each_kind(large_jobs, monkeypatch):

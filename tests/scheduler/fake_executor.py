@@ -25,6 +25,7 @@ from partita.model.task import (
     Task,
     TaskMetrics,
     TaskResult,
+    hash_checksums,
 )
 from tests.scheduler.plans import ROW_BYTES
 
@@ -62,7 +63,12 @@ class FakeExecutor:
         if isinstance(task, CompactionTask):
             rows = [row for file in task.output_files for row in self._read_file(file.path)]
             files = tuple(self._write_output(rows, file.key_range, attempt_id) for file in task.output_files[:1])
-            return TaskResult(TaskMetrics(), output_row_count=len(rows), output_files=files)
+            return TaskResult(
+                TaskMetrics(),
+                output_row_count=len(rows),
+                output_files=files,
+                replaced_files_hash=hash_checksums(task.output_files),
+            )
         return self._execute_query(task, attempt_id)
 
     def _execute_query(self, task: QueryTask, attempt_id: str) -> TaskResult:

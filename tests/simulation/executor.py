@@ -30,6 +30,7 @@ from partita.model.task import (
     Task,
     TaskMetrics,
     TaskResult,
+    hash_checksums,
 )
 from partita.storage.job_store import JobStore
 from tests.simulation.workloads import ROW_BYTES, ROWS_PER_GROUP, Relations, Row, Workload
@@ -60,7 +61,12 @@ class TaskExecutor:
         if isinstance(task, CompactionTask):
             rows = [row for file in task.output_files for row in self._read_file(file, Row)]
             files = tuple(self._write_output(rows, file.key_range) for file in task.output_files[:1])
-            return TaskResult(TaskMetrics(), output_row_count=len(rows), output_files=files)
+            return TaskResult(
+                TaskMetrics(),
+                output_row_count=len(rows),
+                output_files=files,
+                replaced_files_hash=hash_checksums(task.output_files),
+            )
         return self._execute_query(task)
 
     def _execute_query(self, task: QueryTask) -> TaskResult:

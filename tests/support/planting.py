@@ -80,6 +80,11 @@ class Jobs:
         assert sorted(self.output_path.rglob("*.json")) == published
 
 
+def disable_samples(monkeypatch):
+    monkeypatch.setattr("partita.execution.pipeline.Pipeline.is_sampled", lambda *_: False)
+    monkeypatch.setattr("partita.execution.outputs.check_routing_keys", lambda batches, *_: batches)
+
+
 def drop_row(batch):
     return batch[1:]
 

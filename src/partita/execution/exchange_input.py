@@ -11,7 +11,7 @@ from partita.execution.arrow.cursor import Cursor
 from partita.execution.arrow.fingerprint import Digests, digest_rows, tally_exchange_rows, tally_rows
 from partita.execution.arrow.string_views import apply_view_types
 from partita.execution.context import TaskContext
-from partita.execution.exchange.format import ROUTING_KEY_FIELD
+from partita.execution.exchange.format import ROUTING_KEY_FIELD, get_routing_keys
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.ledger import ScanCheck, check_equal, tally_batches
 from partita.execution.narrow_query import IndexedRelation, NarrowResult
@@ -19,6 +19,7 @@ from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.session import Session
 from partita.execution.spill import ValueFile
 from partita.model import thresholds
+from partita.model.errors import IntegrityError
 from partita.model.ledger import Tally
 from partita.model.plan import ALL_KEYS, Column, Exchange, ExchangeInput, FetchInput, KeyRange, NarrowQuery
 from partita.model.task import ExchangeFile
@@ -145,6 +146,8 @@ class ExchangeSlice:
             batches = file.store_values(batches, column_name)
         cached_batches = []
         for batch in batches:
+            if (keys := get_routing_keys(batch)).min() < self._key_range.start or keys.max() >= self._key_range.end:
+                raise IntegrityError(f"an exchange returned rows outside {self._key_range}")
             if self._should_cache:
                 cached_batches.append(batch)
             yield batch

@@ -1,5 +1,6 @@
 """The sink of a pipeline, for each kind of stage output. A sink takes batches, and returns the files that it wrote."""
 
+import copy
 import posixpath
 from functools import partial
 
@@ -17,6 +18,7 @@ from partita.execution.sink.fan_out import write_targets
 from partita.execution.sink.shards import write_shards
 from partita.execution.sink.sink import write_output
 from partita.execution.table.table_sink import write_table_rows
+from partita.execution.value_check import check_routing_keys
 from partita.model.ledger import Tally
 from partita.model.plan import (
     DirectorySink,
@@ -36,6 +38,9 @@ _REMAINDER = "the result, less the written and the dropped rows, is"
 
 
 def write_stage_output(batches: Batches, output: StageOutput, pipeline: Pipeline) -> TaskResult:
+    if isinstance(output, ExchangeOutput):
+        cursor = pipeline.session.get_cursor("exchange")
+        batches = check_routing_keys(batches, pipeline.plan.exchanges[output.exchange_index], cursor)
     match output:
         case ExchangeOutput(index) if index != pipeline.stage.output_exchange_index:
             report = partial(pipeline.ledger.further_exchanges.__setitem__, index)
@@ -103,7 +108,8 @@ def _write_sink(batches: Batches, member_index: int, pipeline: Pipeline) -> tupl
         case TableSink():
             return write_table_rows(batches, sink, pipeline)
         case SinkGroup():
-            member = sink.members[member_index]
+            member, pipeline = sink.members[member_index], copy.copy(pipeline)
+            pipeline.member_index = member_index
             return tuple(
                 replace(
                     file,

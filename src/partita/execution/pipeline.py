@@ -31,6 +31,8 @@ class Pipeline:
     context: TaskContext
     stack: ExitStack
     """Closes when the sink has returned."""
+    member_index: int = 0
+    """Of the output in a SinkGroup. It is added to the digest of each written row."""
 
     def __post_init__(self) -> None:
         self.ledger = Ledger(self.stage.steps)

@@ -34,6 +34,7 @@ from partita.model.task import (
     Task,
     TaskMetrics,
     TaskResult,
+    hash_checksums,
 )
 
 
@@ -76,7 +77,8 @@ def _run_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
         case MergeTask():
             return _run_merge_task(task, plan, context)
         case CompactionTask():
-            return TaskResult(output_files=compact_files(task.output_files, context))
+            files = compact_files(task.output_files, context)
+            return TaskResult(output_files=files, replaced_files_hash=hash_checksums(task.output_files))
 
 
 def _run_query_task(task: QueryTask, plan: Plan, context: TaskContext) -> TaskResult:

@@ -1,6 +1,7 @@
 """Hashes every byte of some rows in DuckDB, to compare those that passed around it with those that it reads itself."""
 
-from collections.abc import Sequence
+import itertools
+from collections.abc import Iterator, Sequence
 
 import pyarrow as pa
 
@@ -8,9 +9,10 @@ from partita.execution.arrow.cursor import Cursor
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import SampleMismatchError
 from partita.model.ledger import Tally, wrap_fingerprint
-from partita.model.plan import Column
+from partita.model.plan import Column, Exchange
 
 _RELATION = "__partita_checked_rows"
+_ROUTED_ROW_COUNT = 256
 
 
 def check_sample(subject: str, actual: Tally, expected: Tally) -> None:
@@ -41,3 +43,19 @@ def hash_batches(cursor: Cursor, batches: Sequence[pa.RecordBatch], columns: tup
     tally = hash_query(cursor, f"FROM {_RELATION}", columns)
     cursor.release_stream(_RELATION)
     return tally
+
+
+def check_routing_keys(
+    batches: Iterator[pa.RecordBatch], exchange: Exchange, cursor: Cursor
+) -> Iterator[pa.RecordBatch]:
+    """Yields batches, and computes the routing keys of their first rows again from the plan's expression."""
+    columns = tuple(column for column in exchange.columns if column.name in exchange.routing_key)
+    for batch in itertools.islice(filter(len, batches), bool(columns) and cursor.get_transport(columns).is_lossless):
+        key, rows = Column(batch.schema.names[0], "UINTEGER"), [batch[:_ROUTED_ROW_COUNT]]
+        cursor.define_stream_view(_RELATION, (key, *columns), rows.copy)
+        misrouted = tally_query(cursor, f"{_RELATION} WHERE {key.name} <> {exchange.routing_key}")
+        cursor.release_stream(_RELATION)
+        check_sample("the rows with a wrong routing key are", misrouted, Tally())
+        yield batch
+        del batch, rows
+    yield from batches

@@ -151,6 +151,10 @@ def count_result_rows(files: Iterable[OutputFile], sink: Sink) -> int:
     return sum(file.row_count for file in files if file.partition_directory not in excluded)
 
 
+def hash_checksums(files: Iterable[OutputFile]) -> int:
+    return xxhash.xxh3_64_intdigest(" ".join(file.checksum for file in files).encode())
+
+
 def merge_geometry_columns(parts: Iterable[Mapping[str, str]]) -> dict[str, str]:
     merged: dict[str, str] = {}
     for part in parts:
@@ -276,6 +280,8 @@ class TaskResult(Record, frozen=True, omit_defaults=True):
     """For the most frequent routing keys: their row count, and how many of those the hot key filter dropped."""
     further_exchanges: tuple[WrittenExchange, ...] = ()
     """For each of Stage.output_exchange_indexes after the first."""
+    replaced_files_hash: int = 0
+    """hash_checksums of the files that a compaction task has concatenated."""
 
     @property
     def exchange_files(self) -> list[ExchangeFile]:

@@ -29,6 +29,7 @@ from partita.execution.arrow.string_views import (
     validate_string_views,
 )
 from partita.execution.context import TaskContext
+from partita.execution.ledger import check_equal
 from partita.execution.parquet.page_selection import PageSelection
 from partita.execution.parquet.schema import ParquetSchema
 from partita.execution.parquet.types import can_pyarrow_read, convert_array, get_parquet_type, merge_leaves
@@ -120,6 +121,10 @@ class Decoder:
                             self._context.counters.progress_bytes += int(measure_batch(batch) * rows_per_result)
                             yielded_count = decoded_count
                             yield batch
+                for file, index, _ in request.row_groups:
+                    check_equal(
+                        "the decoded but unread columns are", file.list_unread_columns(index) & pyarrow_names, set()
+                    )
                 return
             except PYARROW_ERRORS:
                 if not self._reject_failing_column(request, pyarrow_names):

@@ -45,6 +45,7 @@ class ParquetFile(ABC):
         self.leaves = leaves
         self.counts_progress = False
         """Set if a query reads the file itself, so that no decoder counts its rows."""
+        self.is_read = False
         self._context = context
         self._verified_offsets: dict[bool, dict[ColumnChunk, int]] = {False: {}, True: {}}
         self._paged_chunks: set[ColumnChunk] = set()
@@ -96,6 +97,11 @@ class ParquetFile(ABC):
     def list_text_columns(self, row_group_index: int) -> set[str]:
         return {chunk.column_name for chunk in self._row_groups[row_group_index] if chunk.is_text}
 
+    def list_unread_columns(self, row_group_index: int) -> set[str]:
+        """Returns those with a chunk that neither PyArrow nor the text reader has read."""
+        chunks = (chunk for chunk in self._row_groups[row_group_index] if chunk not in self._paged_chunks)
+        return {chunk.column_name for chunk in chunks if chunk not in self._verified_offsets[False]}
+
     def list_chunk_kinds(self, row_group_index: int) -> set[Hashable]:
         """Returns the properties that have chosen the code path of each decoded chunk."""
         return {
@@ -111,7 +117,7 @@ class ParquetFile(ABC):
 
     def read_range(self, start: int, end: int, checks_gzip: bool = False) -> pa.Buffer:
         """Verifies the CRC of each page that the range overlaps. Only DuckDB needs checks_gzip."""
-        offsets = self._verified_offsets[checks_gzip]
+        offsets, self.is_read = self._verified_offsets[checks_gzip], True
         if start >= self._footer_offset:
             return pa.py_buffer(self.footer.content)[start - self._footer_offset : end - self._footer_offset]
         self._context.last_read_path = self.split.file.path

@@ -281,6 +281,10 @@ class SourceRelation:
         else:
             actual = tally_query(cursor, f"({build_scan_sql(self._source, [ROW_NUMBER], splits)})", ROW_NUMBER)
         check_equal(f"scanning {self._source.description} gave", actual, expected)
+        files = {item.file for item in self._row_groups if key_range.start <= item.routing_key < key_range.end}
+        check_equal(
+            "the scanned but unread files are", [file.split.file.path for file in files if not file.is_read], []
+        )
         return expected
 
     def count_omitted_rows(self) -> int:
@@ -334,6 +338,7 @@ class SourceRelation:
         stack.enter_context(closing(self._read_ahead))
         virtual_splits = []
         for file, split in zip(files, splits, strict=True):
+            check_equal("the opened input file is", file.split.file.path, split.file.path)
             virtual_splits.append(file.register_split(self._session.file_system))
             indexes = range(split.row_group_start, split.row_group_end)
             self._row_groups += [RowGroup(file, index, virtual_splits[-1]) for index in indexes]
@@ -352,10 +357,16 @@ class SourceRelation:
         if self._filter:
             (relation, sql), cursor = self._filter, self._session.get_cursor("positions")
             relation.define_scan_view(cursor, ALL_KEYS)
-            batches = cursor.read_batches(sql, thresholds.POSITION_BATCH_ROW_COUNT)
-            yield from tally_batches(batches, self._filter_tallies.append, measure=tally_positions)
+            sql = f"SELECT *, system.main.xor({POSITION_COLUMN}, (row_number() OVER ())::UBIGINT) FROM ({sql})"
+            tally = Tally()
+            for batch in cursor.read_batches(sql, thresholds.POSITION_BATCH_ROW_COUNT):
+                is_wrong = batch[0].to_numpy() ^ batch[1].to_numpy() != np.arange(len(batch)) + tally.row_count + 1
+                check_equal("the positions that a filter did not select are", int(is_wrong.sum()), 0)
+                tally += tally_positions(batch)
+                yield batch.select([0])
+            self._filter_tallies.append(tally)
             row_count = sum(metrics[0] for metrics in read_probes(cursor.connection, 1).values())
-            check_equal("the positions that came from a filter are", self._filter_tallies[-1].row_count, row_count)
+            check_equal("the positions that came from a filter are", tally.row_count, row_count)
             relation.count_view(cursor, ALL_KEYS)
             return
         for split in self._splits:

@@ -18,7 +18,7 @@ from partita.execution.exchange.format import ROUTING_KEY_FIELD
 from partita.execution.ledger import tally_batches
 from partita.execution.pipeline import Batches, Pipeline
 from partita.model.ledger import Tally
-from partita.model.plan import ExchangeOutput, FanOut
+from partita.model.plan import ExchangeOutput, FanOut, SinkOutput
 from partita.model.task import TaskResult
 
 
@@ -39,9 +39,10 @@ def write_targets(
     def tally_difference(rows: pa.Table) -> Tally:
         """In the ledger, what the targets must receive replaces rows."""
         tally = tally_rows(rows)
-        for names, _, condition_name in routes:
-            digests = digest_rows(rows.select(names))
-            tally -= tally_digests(digests[rows[condition_name].to_numpy() != 0] if condition_name else digests)
+        for (names, *_), target in zip(routes, fan_out.targets, strict=True):
+            digests, name = digest_rows(rows.select(names)), target.condition_name
+            digests += target.output.member_index if isinstance(target.output, SinkOutput) else 0
+            tally -= tally_digests(digests[rows[name].to_numpy() != 0] if name else digests)
         return tally
 
     with ExitStack() as stack:

@@ -95,7 +95,7 @@ def divide_into_files(batches: Batches, sink: Sink, key_range: KeyRange, pipelin
             written.add_batches(row_group, pipeline.is_sampled(index, size_bytes, kinds))
             row_group[:] = [batch.select(indexes) for batch in row_group]
             digests += encoder.write_row_group(row_group, assembler, column_indexes)
-            pipeline.ledger.add_consumed_rows(tally_digests(digests))
+            pipeline.ledger.add_consumed_rows(tally_digests(digests + pipeline.member_index))
             if assembler.file.size_bytes >= (options.file_size_bytes or thresholds.OUTPUT_FILE_BYTES):
                 break
 

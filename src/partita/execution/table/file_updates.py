@@ -5,7 +5,7 @@ The stale rows include those that earlier versions deleted. Any other row of a d
 
 import time
 from array import array
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Mapping
 
 import numpy as np
@@ -15,18 +15,13 @@ from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from partita.duckdb_adapter.scan_sql import ROW_INDEX_BITS
-from partita.execution.arrow.fingerprint import (
-    digest_rows,
-    tally_digests,
-    tally_exchange_rows,
-)
+from partita.execution.arrow.fingerprint import digest_rows, hash_summaries, tally_digests, tally_exchange_rows
 from partita.execution.context import TaskContext
 from partita.execution.exchange_input import open_input
 from partita.execution.file_writer import DurableFileWriter
 from partita.execution.ledger import check_equal
 from partita.execution.outputs import close_ledger
 from partita.execution.pipeline import Batches, Pipeline
-from partita.execution.scan.deleted_rows import tally_positions
 from partita.execution.table.file_reader import TableFileReader
 from partita.execution.table.table_sink import select_stored_columns, write_directory
 from partita.model import thresholds
@@ -81,16 +76,25 @@ def update_table_files(pipeline: Pipeline) -> TaskResult:
             batch for i in indexes for batch in _read_live_rows(reader, files[i], stale_rows[i], columns, pipeline)
         )
         output_files += write_directory(batches, sink, directory, pipeline)
+    deleted_rows, row_counts = dict(zip(files, old_vectors, strict=True)), Counter[str]()
+    for output in output_files:
+        row_counts[output.partition_directory] += output.row_count
     if changes:
-        output_files.append(_write_vector_file(bytes(vectors), changes, task.key_range, context))
-    deleted_rows = dict(zip(files, old_vectors, strict=True))
-    for change in changes:
-        deleted_rows[change.file_index] = stale_rows[change.file_index]
-        if change.vector_offset is not None:
-            content = vectors[change.vector_offset + 4 : change.vector_offset + 4 + change.vector_size_bytes]
-            deleted_rows[change.file_index] = deletion_vectors.deserialize_bitmap(bytes(content))
+        output_files.append(output := _write_vector_file(bytes(vectors), changes, task.key_range, context))
+        check_equal("the checksum of the deletion vectors is", output.checksum, xxhash.xxh3_64_hexdigest(vectors))
+        for change in output.file_changes:
+            file, rows = files[change.file_index], stale_rows[change.file_index]
+            if (offset := change.vector_offset) is None:
+                row_counts[_get_directory(file)] -= file.row_count - len(rows)
+            else:
+                rows = deletion_vectors.deserialize_bitmap(
+                    bytes(vectors[offset + 4 : offset + 4 + change.vector_size_bytes])
+                )
+            check_equal(f"the deleted rows of {file.log_path} are", change.deleted_row_count, len(rows))
+            deleted_rows[change.file_index] = rows
+    check_equal("the partitions whose rewritten rows do not balance are", [*+row_counts, *-row_counts], [])
     tallies = (
-        Tally(len(rows), (index << ROW_INDEX_BITS) * len(rows) + int(np.sum(rows.to_array())))
+        _tally_positions(np.frombuffer(rows.to_array(), np.uint64) + (index << ROW_INDEX_BITS))
         for index, rows in deleted_rows.items()
     )
     check_equal("the rows that the new version deletes are", sum(tallies, Tally()), stale_tally)
@@ -117,17 +121,22 @@ def _read_live_rows(
 
 
 def _read_stale_rows(positions: FetchInput, pipeline: Pipeline) -> tuple[defaultdict[int, BitMap64], Tally]:
-    """Returns the row indexes by file index, and their tally_positions."""
+    """Returns the row indexes by file index, and their _tally_positions."""
     stale_rows: defaultdict[int, BitMap64] = defaultdict(BitMap64)
     tally = Tally()
     for batch in open_input(positions, pipeline).read_batches(pipeline.task.key_range):
         pipeline.ledger.inputs[positions.relation] += tally_exchange_rows(batch)
-        tally += tally_positions(batch.select([positions.position_column]))
+        tally += _tally_positions(batch[positions.position_column].to_numpy())
         file_indexes, row_indexes = np.divmod(np.sort(batch[positions.position_column].to_numpy()), 1 << ROW_INDEX_BITS)
         indexes, starts = np.unique(file_indexes, return_index=True)
         for index, rows in zip(indexes.tolist(), np.split(row_indexes, starts)[1:], strict=True):
             stale_rows[index].update(array("Q", rows.tobytes()))
     return stale_rows, tally
+
+
+def _tally_positions(positions: np.ndarray) -> Tally:
+    """A plain sum would not reveal two files that have each other's stale rows."""
+    return tally_digests(hash_summaries(positions, 0))
 
 
 def _choose_merged_files(files: Mapping[int, TableFile], max_bytes: float) -> set[int]:

@@ -12,7 +12,7 @@ from partita.model.errors import IntegrityError
 from partita.model.plan import ROUTING_KEY_COUNT, BucketedInput, KeyRange, Plan, ScanInput
 from partita.model.status import LedgerEntry
 from partita.model.table import CHANGES_DIRECTORY, REJECTED_DIRECTORY
-from partita.model.task import OutputFile
+from partita.model.task import OutputFile, hash_checksums
 from partita.scheduler.graph.layout import TaskSpec
 from partita.scheduler.graph.results import CommittedTask, ResolvedSet
 from partita.scheduler.graph.snapshots import has_limited_scan
@@ -112,8 +112,10 @@ def _check_compaction(task_set: ResolvedSet, tasks: Sequence[CommittedTask]) -> 
         if previous.end > current.start:
             raise IntegrityError(f"two tasks of {task_set.name} replace output file {current.start}")
     for spec, manifest in tasks:
-        expected = _count_directory_rows(task_set.sink_files[spec.key_range.start : spec.key_range.end])
-        actual = _count_directory_rows(manifest.result.output_files)
+        replaced_files = task_set.sink_files[spec.key_range.start : spec.key_range.end]
+        if manifest.result.replaced_files_hash != hash_checksums(replaced_files):
+            raise IntegrityError(f"task {manifest.task_id} has concatenated other files than those that it replaces")
+        expected, actual = map(_count_directory_rows, (replaced_files, manifest.result.output_files))
         for key in expected | actual:
             _check_equal(f"rows that task {manifest.task_id} wrote to ./{key}", actual[key], expected[key])
 

@@ -47,7 +47,8 @@ def arrange_version(result: JobResult, commit_id: str) -> StagedContent:
     if spec.settings.table and (limit := spec.settings.table.max_deleted_percent) is not None:
         _check_deleted_rows(spec.output_path, table, change, limit)
     entry = version.format_entry(spec)
-    check_entry(entry, output_files, compared_files, removed_files)
+    directory = log.get_commit_directory(table.version, commit_id)
+    check_entry(entry, directory, named_files, compared_files, removed_files)
     rejected_files = tuple(file for file in version.list_files() if file.is_rejected)
     return StagedContent(
         named_files,
