@@ -40,6 +40,7 @@ _MAX_BACKUP_SECONDS = 660
 def run_load(options: LoadOptions, history: HistoryWriter, script_directory: Path) -> None:
     """Starts scenarios for duration_seconds, and returns when all have finished."""
     workload.write_scripts(script_directory)
+    script_directory.chmod(0o755)  # For options.user_names.
     deadline = time.monotonic() + options.duration_seconds
     scenarios: list[Scenario] = []
     weights = [SCENARIO_WEIGHTS[name] for name in options.scenario_names]

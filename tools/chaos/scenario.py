@@ -384,6 +384,8 @@ class Scenario:
             # Only the cluster's user can delete the files of a table that was written with umask 022.
             user = pwd.getpwnam(self._user_name) if self._user_name and name != "vacuum" else None
             credentials = {"user": user.pw_uid, "group": user.pw_gid, "extra_groups": []} if user else {}
+            if user:
+                os.chown(directory, user.pw_uid, -1)
             storage = [] if is_standalone else ["--storage", str(self._options.storage_directory)]
             started_at = time.time()
             with subprocess.Popen(
