@@ -13,7 +13,8 @@ MANY_TASKS = JobSettings(task_size_bytes=1)
 
 
 def count_slots(cluster: FakeCluster) -> Counter[str]:
-    return Counter(start.assignment.attempt.job_id for start in cluster.running.values())
+    attempts = (start.assignment.attempt for start in cluster.running.values())
+    return Counter(attempt.job_id for attempt in attempts for _ in range(attempt.slot_count))
 
 
 @pytest.mark.parametrize(("priority", "expected_slot_count"), [(0, 6), (1, 8), (-1, 4), (1000, 11)])
@@ -97,3 +98,44 @@ def test_task_that_needs_a_whole_worker_is_not_starved_by_another_job(cluster):
     cluster.fail_attempt(start, "memory")
     cluster.run_to_commit()
     assert cluster.get_status("other").committed_task_count < 10
+
+
+def advance_with_preemption(cluster: FakeCluster) -> None:
+    for _ in range(6):
+        cluster.advance_time(0.5)
+        abort_stopped_attempts(cluster)
+
+
+def start_large_task(cluster: FakeCluster, job_id: str, priority: int) -> None:
+    """The task runs on all 4 slots of a worker "large", after which the workers "a" and "b" are free."""
+    cluster.add_worker("large", 4)
+    cluster.submit_job(plans.build_shuffle_plan(kind="single"), job_id, priority=priority)
+    cluster.run_to_set("stage1")
+    for _ in range(2):
+        cluster.fail_attempt(*cluster.running.values(), "memory")
+
+
+def test_attempt_with_several_slots_is_not_preempted_repeatedly(cluster):
+    start_large_task(cluster, "first", 0)
+    cluster.submit_job(plans.build_scan_plan(), "urgent", file_count=400, priority=8)
+    advance_with_preemption(cluster)
+    assert count_slots(cluster) == {"first": 4, "urgent": 4}
+    assert not cluster.list_commands(StopAttempt)
+
+
+def test_task_with_several_slots_preempts_the_attempts_of_one_worker(cluster):
+    start_large_task(cluster, "urgent", 8)
+    cluster.submit_job(plans.build_scan_plan(), "other", file_count=200)
+    cluster.kill_worker("large")
+    advance_with_preemption(cluster)
+    assert count_slots(cluster) == {"other": 2, "urgent": 2}
+    assert len(cluster.list_commands(StopAttempt)) == 2
+
+
+def test_last_slot_of_the_lowest_priority_does_not_protect_other_jobs(cluster):
+    cluster.submit_job(plans.build_scan_plan(), "lowest", file_count=1, priority=-8)
+    cluster.submit_job(plans.build_scan_plan(), "large", file_count=200)
+    cluster.submit_job(plans.build_scan_plan(), "urgent", file_count=200, priority=8)
+    cluster.add_worker("c", 1)
+    advance_with_preemption(cluster)
+    assert count_slots(cluster) == {"lowest": 1, "large": 1, "urgent": 3}

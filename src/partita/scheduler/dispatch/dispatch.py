@@ -44,7 +44,7 @@ class Dispatcher:
 
     def handle_timer(self, runs: Sequence[JobRun]) -> None:
         context = self._context
-        preempt_attempts(runs, context)
+        preempt_attempts(runs, context.pool)
         self._share_weights = compute_share_weights(runs, self._sharing, context.now)
         for run in runs:
             tasks = run.sample_running_tasks(math.ceil(_MAX_INSPECTED_TASK_COUNT / len(runs)))
@@ -89,7 +89,7 @@ class Dispatcher:
                 self._remaining_budget -= _ATTEMPT_COST_FILE_COUNT
                 continue
             self._reserve_function_memory(run, task.task_set)
-            slot_count = self._get_slot_count(task)
+            slot_count = pool.get_task_slot_count(task)
             excluded_ids = [*reserved_ids, *self._list_avoided_ids(task)]
             if worker is None or worker.free_slot_count < slot_count:
                 worker = pool.choose_worker(slot_count, excluded_ids, now)
@@ -139,7 +139,7 @@ class Dispatcher:
             if not self._can_duplicate(run, straggler):
                 run.stragglers.remove(straggler)
                 continue
-            slot_count = self._get_slot_count(task)
+            slot_count = pool.get_task_slot_count(task)
             excluded_ids = [*task.failed_worker_ids, *(running.worker_id for running in task.attempts)]
             worker = pool.choose_worker(slot_count, excluded_ids, now)
             if worker is not None and worker.free_slot_count >= slot_count and worker.slow_until <= now:
@@ -171,15 +171,11 @@ class Dispatcher:
         ):
             task_set.slot_count = max(task_set.slot_count, math.ceil(function_bytes / capacity.task_memory_bytes + 0.5))
 
-    def _get_slot_count(self, task: TaskState) -> int:
-        slot_count = max(task.slot_count, task.task_set.slot_count)
-        return slot_count if slot_count == 1 else min(slot_count, self._context.pool.get_max_slot_count())
-
     def _list_avoided_ids(self, task: TaskState) -> Sequence[str]:
         """The workers on which the task failed, as long as another could run it."""
         if not task.failed_worker_ids:
             return ()
-        slot_count = self._get_slot_count(task)
+        slot_count = self._context.pool.get_task_slot_count(task)
         has_alternative = any(
             worker.worker_id not in task.failed_worker_ids and worker.slot_count >= slot_count
             for worker in self._context.pool.active_workers.values()

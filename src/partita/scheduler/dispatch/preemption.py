@@ -3,8 +3,8 @@
 import heapq
 from collections.abc import Sequence
 
-from partita.scheduler.context import SchedulerContext
-from partita.scheduler.graph.task_set import RunningAttempt
+from partita.scheduler.dispatch.workers import Worker, WorkerPool
+from partita.scheduler.graph.task_set import RunningAttempt, TaskState
 from partita.scheduler.run import JobRun
 
 _MIN_GUARANTEED_SLOT_COUNT = 16
@@ -12,35 +12,57 @@ _GUARANTEED_SLOT_SHARE = 1 / 16
 """A job gets the rest of its share as tasks end, which wastes no work."""
 
 
-def preempt_attempts(runs: Sequence[JobRun], context: SchedulerContext) -> None:
+def preempt_attempts(runs: Sequence[JobRun], pool: WorkerPool) -> None:
     """Free slots for the waiting job of the highest priority. The newest attempts are stopped: they lose the least."""
-    waiting_runs = [run for run in runs if run.graph.peek_ready_task() is not None]
-    if context.pool.has_free_slot or not waiting_runs:
-        return
     busy_count = sum(run.busy_slot_count for run in runs)
     guaranteed_count = max(_MIN_GUARANTEED_SLOT_COUNT, round(busy_count * _GUARANTEED_SLOT_SHARE))
-    for run in sorted(waiting_runs, key=lambda run: -run.weight):
+    for run in sorted(runs, key=lambda run: -run.weight):
         victims = [other for other in runs if other.weight < run.weight and other.busy_slot_count]
-        if victims and run.busy_slot_count < guaranteed_count:
-            victim = max(victims, key=lambda other: other.busy_slot_count / other.weight)
-            if _take_slots(run, victim, guaranteed_count, context):
+        if not victims or run.busy_slot_count >= guaranteed_count or (task := run.graph.peek_ready_task()) is None:
+            continue
+        victims.sort(key=lambda other: -other.busy_slot_count / other.weight)
+        if pool.get_task_slot_count(task) > 1:
+            if not run.busy_slot_count and _take_worker(run, task, victims, pool):
                 return
+        elif not pool.has_free_slot and any(_take_slots(run, task, each, guaranteed_count, pool) for each in victims):
+            return
 
 
-def _take_slots(run: JobRun, victim: JobRun, guaranteed_count: int, context: SchedulerContext) -> bool:
-    """Return whether run has fewer slots than it should."""
-    task = run.graph.peek_ready_task()
-    assert task is not None
+def _take_slots(run: JobRun, task: TaskState, victim: JobRun, guaranteed_count: int, pool: WorkerPool) -> bool:
+    """Return whether slots are being freed for run. A victim that fell below its share would get them back."""
     fair_count = (run.busy_slot_count + victim.busy_slot_count) * run.weight / (run.weight + victim.weight)
     missing_count = min(min(max(int(fair_count), 1), guaranteed_count) - run.busy_slot_count, len(task.task_set.queue))
-    stopping_count = sum(
-        running.is_stopping for worker in context.pool.active_workers.values() for running in worker.attempts.values()
-    )
+    if missing_count <= 0:
+        return False
+    freed_count = sum(map(_count_freed_slots, pool.active_workers.values()))
     attempts = (running for item in victim.running_tasks.values() for running in item.attempts)
-    usable_attempts = (running for running in attempts if running.worker_id in context.pool.active_workers)
-    for running in heapq.nlargest(missing_count - stopping_count, usable_attempts, key=_rank_attempt):
-        victim.preempt_attempt(running, run.spec.job_id)
-    return missing_count > 0
+    usable_attempts = (running for running in attempts if running.worker_id in pool.active_workers)
+    for running in heapq.nlargest(missing_count - freed_count, usable_attempts, key=_rank_attempt):
+        if freed_count + running.attempt.slot_count <= missing_count or not (freed_count or run.busy_slot_count):
+            victim.preempt_attempt(running, run.spec.job_id)
+            freed_count += running.attempt.slot_count
+    return freed_count > 0
+
+
+def _take_worker(run: JobRun, task: TaskState, victims: Sequence[JobRun], pool: WorkerPool) -> bool:
+    """Return whether one worker's slots are being freed for task, which needs several."""
+    slot_count, victims_by_id = pool.get_task_slot_count(task), {victim.spec.job_id: victim for victim in victims}
+    for worker in sorted(pool.active_workers.values(), key=_count_freed_slots, reverse=True):
+        attempts = [each for each in worker.attempts.values() if each.task and each.attempt.job_id in victims_by_id]
+        possible_count = _count_freed_slots(worker) + sum(running.attempt.slot_count for running in attempts)
+        if possible_count >= slot_count and worker.worker_id not in task.failed_worker_ids:
+            for running in sorted(attempts, key=_rank_attempt, reverse=True):
+                if _count_freed_slots(worker) < slot_count:
+                    victims_by_id[running.attempt.job_id].preempt_attempt(running, run.spec.job_id)
+            return True
+    return False
+
+
+def _count_freed_slots(worker: Worker) -> int:
+    """Includes those of stopped attempts that have not ended yet."""
+    return worker.free_slot_count + sum(
+        each.attempt.slot_count for each in worker.attempts.values() if each.is_stopping
+    )
 
 
 def _rank_attempt(running: RunningAttempt) -> tuple[bool, float]:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from partita.model.status import WorkerStatus
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.dispatch.blocking import AttemptIndex
-from partita.scheduler.graph.task_set import RunningAttempt
+from partita.scheduler.graph.task_set import RunningAttempt, TaskState
 from partita.scheduler.recovery.stall import Stall
 from partita.scheduler.sizing.stage_planner import Capacity
 
@@ -170,6 +170,10 @@ class WorkerPool:
 
     def get_max_slot_count(self) -> int:
         return max((worker.slot_count for worker in self.workers.values() if not worker.is_draining), default=1)
+
+    def get_task_slot_count(self, task: TaskState) -> int:
+        slot_count = max(task.slot_count, task.task_set.slot_count)
+        return slot_count if slot_count == 1 else min(slot_count, self.get_max_slot_count())
 
     def record_message(self, worker: Worker, now: float) -> None:
         worker.last_message_at = now
