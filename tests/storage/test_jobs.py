@@ -9,10 +9,11 @@ import pytest
 
 from partita.model.errors import JobNotFoundError, UsageError
 from partita.model.job import Cancellation, EpochRecord, Failure, JobHistory, Resumption
-from partita.storage.cleanup import clean_up_job
+from partita.storage.cleanup import clean_up_job, empty_trash
 from partita.storage.cluster import claim_epoch, read_epoch, read_latest_epoch
 from partita.storage.garbage_collection import collect_garbage
 from partita.storage.job_store import JobStore
+from partita.storage.posix import PosixStorage
 from partita.storage.reports import read_logs, read_status, write_log, write_status
 from partita.storage.submission import generate_job_id, list_job_ids, list_open_job_ids, submit_job
 from tests.support.intercepted_storage import fail_after, intercept_once, run_before
@@ -187,6 +188,25 @@ def test_gc_continues_when_a_driver_removes_the_same_directory(storage):
         storage, "get_info", "first", run_before(lambda: storage.remove_directory("trash/job/first"))
     )
     collect_garbage(client, time.time())
+    assert storage.list_directory("trash") == []
+
+
+def test_gc_continues_after_files_that_only_the_user_of_the_cluster_may_remove(storage, output_path, monkeypatch):
+    def remove_file(self, path):
+        if path == "staged":
+            raise PermissionError(errno.EACCES, os.strerror(errno.EACCES))
+        original_remove_file(self, path)
+
+    for job_id in ("first", "second"):
+        store = create_job(storage, job_id, output_path)
+        storage.create_empty_file(f"{store.job_directory}/staged")
+        store.commit_decision(JobHistory(), Cancellation())
+    original_remove_file = PosixStorage.remove_file
+    with monkeypatch.context() as patch:
+        patch.setattr(PosixStorage, "remove_file", remove_file)
+        assert len(collect_garbage(storage, time.time()).problems) == 2
+    assert list_open_job_ids(storage) == []
+    assert empty_trash(storage) == (2, [])
     assert storage.list_directory("trash") == []
 
 

@@ -50,6 +50,7 @@ from partita.scheduler.events import (
     WorkerLost,
 )
 from partita.scheduler.scheduler import Scheduler
+from partita.storage.cleanup import empty_trash
 from partita.storage.job_store import JobStore
 from partita.storage.layout import validate_job_id
 from partita.storage.posix import PosixStorage
@@ -110,7 +111,7 @@ class ActiveDriver:
             self._fire_timer(),
             self._discover_jobs(),
             self._publish_activity(),
-            self._remove_replaced_outputs(),
+            self._poll_trash(),
         )
 
     async def wait_for_storage_commands(self) -> None:
@@ -267,11 +268,12 @@ class ActiveDriver:
         with contextlib.closing(self._activity):
             await run_in_thread(self._activity.run)
 
-    async def _remove_replaced_outputs(self) -> None:
+    async def _poll_trash(self) -> None:
         while True:
             await asyncio.sleep(_TRASH_POLL_SECONDS)
             with contextlib.suppress(StorageUnavailableError):
                 await run_in_thread(remove_queued_outputs, self.storage, time.time())
+                await run_in_thread(empty_trash, self.storage)
 
     async def _discover_jobs(self) -> None:
         """Finds the submissions, cancellations and resumptions of clients that reached storage but no driver."""

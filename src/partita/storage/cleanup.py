@@ -42,7 +42,26 @@ def discard_directory(storage: Storage, path: str) -> int:
             root.rename(path, trash_path)
         reach_crash_point(CrashPoint.CLEANUP_AFTER_RENAME)
         root.sync_directory("")
-        return remove_tree(root, trash_path)
+        with suppress(PermissionError):  # The driver calls empty_trash.
+            return remove_tree(root, trash_path)
+    return 0
+
+
+@translate_storage_errors()
+def empty_trash(storage: Storage) -> tuple[int, list[str]]:
+    """Finish each discard_directory. Return the removed file count, and the paths that this user may not remove.
+
+    Staged output has its submitter's umask, so often only the cluster's user can remove it.
+    """
+    file_count, kept_paths = 0, []
+    for name in list_if_present(storage, layout.TRASH_DIRECTORY):
+        if not name.startswith(layout.REPLACED_PREFIX):
+            path = f"{layout.TRASH_DIRECTORY}/{name}"
+            try:
+                file_count += remove_tree(storage, path)
+            except PermissionError:
+                kept_paths.append(path)
+    return file_count, kept_paths
 
 
 def remove_tree(storage: Storage, path: str, max_retries: int = _MAX_REMOVAL_RETRIES) -> int:

@@ -8,7 +8,7 @@ import msgspec
 from partita.model.errors import CorruptRecordError, FormatVersionError, JobNotFoundError, StorageUnavailableError
 from partita.model.job import Expiration
 from partita.storage import layout
-from partita.storage.cleanup import clean_up_job, discard_directory, remove_tree
+from partita.storage.cleanup import clean_up_job, discard_directory, empty_trash
 from partita.storage.interface import Storage, list_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.replaced_outputs import remove_replaced_output
@@ -49,9 +49,9 @@ def collect_garbage(
     report.removed_file_count += _remove_abandoned_directories(storage, now)
     with suppress(PermissionError):  # Another user runs the cluster, whose driver evicts idle state too.
         report.removed_file_count += StateStore(storage).evict_entries(now, retention_seconds, math.inf)
-    for name in list_if_present(storage, layout.TRASH_DIRECTORY):
-        if not name.startswith(layout.REPLACED_PREFIX):
-            report.removed_file_count += remove_tree(storage, f"{layout.TRASH_DIRECTORY}/{name}")
+    file_count, kept_paths = empty_trash(storage)
+    report.removed_file_count += file_count
+    report.problems += [f"this user may not remove {path}; a driver will try to" for path in kept_paths]
     return report
 
 
