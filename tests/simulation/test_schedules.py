@@ -20,7 +20,15 @@ RARELY_CAUGHT_BUGS = (
 REQUIRED_EVENTS = (
     *(f"{shape} plan" for shape in SHAPES),
     *("reused output", "preemption", "in-place update"),
-    *("merge attempt", "CommitSplit", "recomputation", "DeleteFiles", "PublishOutput", "output replaced"),
+    *(
+        "merge attempt",
+        "CommitSplit",
+        "CommitFallback",
+        "recomputation",
+        "DeleteFiles",
+        "PublishOutput",
+        "output replaced",
+    ),
     *("commit lost", "commit unknown", "resent operation", "effect after error", "lose_power", "compaction attempt"),
     *("stale entry", "stale negative entry", "stale listing", "start_stale_worker", "reused job id", "early link"),
 )

@@ -20,6 +20,8 @@ def find_size_limits(builder: StageBuilder) -> dict[int, tuple[Shuffle, int]]:
     limits = {}
     for shuffle, index in builder.exchange_indexes.items():
         limit = max(builder.exchanges[index].estimated_bytes * _TOLERATED_ERROR_FACTOR, thresholds.MIN_FALLBACK_BYTES)
+        if shuffle.kind == "broadcast":
+            limit = max(limit, builder.context.settings.broadcast_limit_bytes or 0)
         is_sensitive = shuffle.kind == "broadcast" or estimate_width(shuffle.attributes) >= thresholds.WIDE_VALUE_BYTES
         if is_sensitive and estimate_unfiltered_bytes(shuffle, builder.context) > limit:
             limits[index] = shuffle, limit
