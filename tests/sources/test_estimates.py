@@ -78,3 +78,11 @@ def test_prefix_encoding_does_not_hide_the_width(tmp_path: Path) -> None:
     table = pa.table({"url": [f"{'x' * 500}{index}" for index in range(1000)]})
     pq.write_table(table, tmp_path / "0.parquet", use_dictionary=False, column_encoding="DELTA_BYTE_ARRAY")
     assert resolve_directory(tmp_path).estimated_column_widths["url"] == pytest.approx(507, rel=0.1)
+
+
+def test_estimates_extrapolate_from_the_start_of_a_large_footer(tmp_path: Path, monkeypatch) -> None:
+    monkeypatch.setattr("partita.sources.estimates._MAX_CHUNK_COUNT", 10)
+    rows = duckdb.sql("SELECT hash(range) AS id, md5(range::VARCHAR) AS digest FROM range(40000)").to_arrow_table()
+    pq.write_table(rows, tmp_path / "0.parquet", row_group_size=1000)
+    source = resolve_directory(tmp_path)
+    assert (source.estimated_row_count, source.row_groups_per_file) == pytest.approx((40_000, 40), rel=0.05)

@@ -14,6 +14,8 @@ from partita.ir.types import ScalarType, get_fixed_width
 from partita.model.plan import Column
 
 _FOOTER_SAMPLE_SIZE = 3
+_MAX_CHUNK_COUNT = 20_000
+"""Of one footer. DuckDB takes 10 microseconds to list each column chunk."""
 _TEXT_COMPRESSION_RATIO = 4
 _COMPRESSED_EXTENSIONS = (".gz", ".zst")
 _DEFAULT_VARIABLE_WIDTH = 32.0
@@ -34,7 +36,7 @@ SELECT path_in_schema, min(type), sum(if(column_id = 0, row_group_num_rows, 0)),
             - min(TRY_CAST(stats_min_value AS HUGEINT)) FILTER (is_integer),
         max(TRY_CAST(stats_max_value AS DATE)) FILTER (type = 'INT32') - min(TRY_CAST(stats_min_value AS DATE))
     ),
-    2 * count(DISTINCT stats_min_value) > count(*) + 1, count(*)
+    2 * count(DISTINCT stats_min_value) > count(*) + 1, count(*), sum(total_compressed_size)
 FROM (
     SELECT *,
         -- The bounds are text, and a DECIMAL has the physical type of an integer.
@@ -45,7 +47,7 @@ FROM (
         total_compressed_size - (data_page_offset - nullif(dictionary_page_offset, 0)) AS index_bytes,
         (total_uncompressed_size - index_bytes)
             / coalesce(nullif(stats_distinct_count, 0), 2 ** least(8 * index_bytes / num_values, 32)) AS entry_length
-    FROM parquet_metadata({path_list})
+    FROM ({chunks})
 )
 GROUP BY path_in_schema ORDER BY path_in_schema ASC
 """
@@ -83,6 +85,7 @@ class _LeafStatistics:
     is_clustered: bool
     """Most row groups have their own minimum, so their small dictionaries say nothing about the whole column."""
     row_group_count: int
+    compressed_bytes: int
 
     def estimate_decoded_bytes(self) -> float:
         decoded_bytes: float = self.value_count * _PHYSICAL_WIDTHS.get(self.physical_type, _DEFAULT_FIXED_WIDTH)
@@ -122,13 +125,17 @@ def estimate_source(
     member_widths = _sum_leaf_widths(leaves, widths.keys(), sampled_row_count)
     widths |= {name: sum(members.values()) for name, members in member_widths.items() if name in widths}
     struct_widths = {c.name: member_widths.get(c.name, {}) for c in columns if c.type.startswith("STRUCT")}
-    row_count = math.ceil(sampled_row_count * size_bytes / sum(sizes[path] for path in footer_paths))
+    sampled_bytes = file_bytes = sum(sizes[path] for path in footer_paths)
+    if sum(leaf.row_group_count for leaf in leaves) >= _MAX_CHUNK_COUNT:
+        sampled_bytes = sum(leaf.compressed_bytes for leaf in leaves) or file_bytes
+    row_count = math.ceil(sampled_row_count * size_bytes / sampled_bytes)
     distinct_counts = {
         leaf.path: max(1.0, min(distinct_count, float(row_count)))
         for leaf in leaves
         if leaf.path in widths and (distinct_count := leaf.estimate_distinct_count()) is not None
     }
     row_groups_per_file = max((leaf.row_group_count for leaf in leaves), default=0) / len(footer_paths)
+    row_groups_per_file *= file_bytes / sampled_bytes
     return SourceEstimate(
         size_bytes, row_count, widths, distinct_counts, struct_widths, footer_paths, row_groups_per_file
     )
@@ -143,9 +150,10 @@ def _read_footers(
     """
     if not paths:
         return (), []
+    chunks = (f"(FROM parquet_metadata({format_path_list([path])}) LIMIT {_MAX_CHUNK_COUNT})" for path in paths)
     try:
         with use_threads(connection, len(paths)):  # A footer takes DuckDB about 11 serial round trips.
-            rows = connection.execute(_LEAF_STATISTICS_SQL.format(path_list=format_path_list(paths))).fetchall()
+            rows = connection.execute(_LEAF_STATISTICS_SQL.format(chunks=" UNION ALL ".join(chunks))).fetchall()
     except duckdb.Error as error:
         if is_storage_fault(error):
             raise
