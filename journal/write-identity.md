@@ -51,6 +51,14 @@ A second reader doubled an append in four ways, each now a test. All removed the
 A command also ignores SIGTERM once it has seen the commit. SIGKILL between the `rmdir` and the exit remains. Keeping every entry
 would close it, but would refuse each deliberate repetition without `--job-id`, which 0.4.0 allows.
 
+## Local runs on two machines
+
+A local run locked its storage directory with `flock`. Neither FUSE nor NFS forwards that for a directory. On two MooseFS mounts,
+two identical appends shared one job, and in another trial the first of two different ones never ended. One lock file would
+exclude them, but MooseFS kept a file's lock after its mount was killed, and a session lasts for a day, so a rebooted machine
+could not resume. Each host therefore locks its own file and tests the others'. A retry on another host after a crash is refused,
+and the message names the file to remove.
+
 ## A table that has left its path
 
 The entry used to be linked from the version's directory, so a rename took all evidence along. It is now linked from the job

@@ -2,18 +2,18 @@
 
 import fcntl
 import os
-import shutil
+import socket
 import time
 import zlib
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import PurePath
 
 from partita.model.errors import PlanningError, StorageUnavailableError
 from partita.model.job import Cancellation, JobHistory
 from partita.model.status import JobStatus
 from partita.storage import layout
-from partita.storage.cleanup import clean_up_job
+from partita.storage.cleanup import clean_up_job, remove_entries
 from partita.storage.commit_directory import remove_commit_directory
 from partita.storage.committer import publish_output, write_table_checkpoint
 from partita.storage.interface import OUTAGE_ERRNOS, translate_storage_errors
@@ -21,6 +21,8 @@ from partita.storage.job_store import JobStore
 from partita.storage.mount import create_directories, initialize_storage
 from partita.storage.submission import get_user_name, list_job_ids, list_open_job_ids
 from partita.storage.unreported_jobs import prepare_commit_report, remove_unreported_job
+
+_HOST_LOCK_PREFIX = "lock-"
 
 
 class LocalStorage:
@@ -34,25 +36,24 @@ class LocalStorage:
             raise PlanningError(f"the output's directory {parent!r} contains a newline. Choose another path.")
         try:
             create_directories(directory, 0o700)
-            self._descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+            descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
         except OSError as error:
             if error.errno in OUTAGE_ERRNOS:
                 raise
             raise PlanningError(
                 f"cannot create output {output_path}: {error.strerror}: {parent}. Choose a writable directory."
             ) from error
-        try:
-            fcntl.flock(self._descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError as error:
-            os.close(self._descriptor)
-            raise PlanningError(
-                f"another local run is writing {output_path}. Wait for it, or choose another output path."
-            ) from error
-        try:
+        with ExitStack() as locks:
+            locks.callback(os.close, descriptor)
+            if not _acquire_lock(descriptor):
+                raise PlanningError(
+                    f"another local run is writing {output_path}. Wait for it, or choose another output path."
+                )
+            self._host_lock_name = _HOST_LOCK_PREFIX + socket.gethostname()
+            self._host_lock = locks.enter_context(open(f"{directory}/{self._host_lock_name}", "ab"))
+            self._exclude_other_hosts(directory, output_path)
             self.storage = initialize_storage(directory)
-        except BaseException:
-            self.release_lock()
-            raise
+            self._locks = locks.pop_all()
 
     def finish_commits(self, excluded_script: str | None = None) -> list[str]:
         """Publishes any output whose commit is decided, unless its job has excluded_script.
@@ -91,7 +92,24 @@ class LocalStorage:
             self.release_lock()
 
     def release_lock(self) -> None:
-        os.close(self._descriptor)
+        with suppress(OSError):
+            self._locks.close()
+
+    def _exclude_other_hosts(self, directory: str, output_path: str) -> None:
+        """FUSE and NFS lock a directory on one machine only.
+
+        Each host has its own lock file, because MooseFS keeps the locks of a crashed machine for a day.
+        """
+        with suppress(OSError):  # Locks that span machines are not among the requirements on the file system.
+            _acquire_lock(self._host_lock.fileno())
+        for name in os.listdir(directory):
+            if name.startswith(_HOST_LOCK_PREFIX) and name != self._host_lock_name:
+                with suppress(OSError), open(f"{directory}/{name}", "r+b") as file:
+                    if not _acquire_lock(file.fileno()):
+                        raise PlanningError(
+                            f"another local run is writing {output_path} on {name.removeprefix(_HOST_LOCK_PREFIX)}. "
+                            f"Wait for it, or remove {file.name} if that machine has crashed."
+                        )
 
     def _prepare_report(self, outcome: JobStatus) -> Callable[[], None] | None:
         """The slow part of the cleanup comes first: if the command is killed after this, its retry is refused."""
@@ -111,7 +129,10 @@ class LocalStorage:
             ]
             for name in (*job_directories, layout.JOBS_DIRECTORY):
                 storage.rename(name, f"{layout.TRASH_DIRECTORY}/{storage.generate_token()}")
-            shutil.rmtree(storage.directory, ignore_errors=True)  # An executor that is being killed may create a file.
+            remove_entries(storage, "", sorted(set(storage.list_directory("")) - {self._host_lock_name}))
+            self._host_lock.close()  # NFS renames an open file instead of removing it.
+            storage.remove_file(self._host_lock_name)
+            storage.remove_directory("")
 
     def _finish_commit(self, job_id: str, excluded_script: str | None) -> JobHistory:
         store = JobStore(self.storage, job_id)
@@ -120,6 +141,14 @@ class LocalStorage:
         if spec.script == excluded_script and spec.preconditions.commit_id is None and spec.settings.table is None:
             return store.read_history()
         return publish_output(store, spec, JobHistory())
+
+
+def _acquire_lock(descriptor: int) -> bool:
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True
 
 
 def _find_directory(output_path: str) -> str:
