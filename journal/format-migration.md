@@ -27,3 +27,9 @@ cluster, and repeated with the new code. Only in-place updates of 408e014 failed
 | Between the two renames | The precondition was checked in a backup with today's name. The job failed, the output stayed absent, and the message did not name the backup, because there was no fence. | The backup's name follows the intent's |
 | A local run, after its outcome | Applied twice, as by 0.3.0 itself | Any job in a local storage directory counts as unreported |
 | On a cluster, repeated after the driver has finished it | The same | None: a detached job looks the same. The changelog says to use `wait`. |
+
+A second run added jobs that had failed on a bad input file. After the file was restored, `resume` failed with "has changed
+since": the migration treated a restored file like any modified one, and a test required that. The first guess, that only
+0.4.0 was affected, was wrong: version 1 stores no file versions, so it passed only because the backup kept its old time. A
+resumed job now accepts modified files if the paths match the same files as before, which gives the rows of a new job.
+`resume --max-bad-files` still cannot skip a file that is missing at the migration, because the new listing has no entry for it.

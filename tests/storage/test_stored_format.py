@@ -168,11 +168,30 @@ def test_interrupted_job_reads_its_listing_from_its_working_directory(cluster, t
     assert_output_is_exact(tmp_path / "output")
 
 
+def replace_input(store, directory, row_count):
+    write_input(directory / "input.parquet", row_count)
+    os.utime(directory / "input.parquet", (0, store.read_spec().submitted_at + 1))
+
+
 @migration_test
-def test_job_whose_input_changed_fails(cluster, tmp_path):
-    write_input(tmp_path / "input.parquet", 100)
-    store = find_job(cluster, "failed")
-    os.utime(tmp_path / "input.parquet", (0, store.read_spec().submitted_at + 1))
+def test_interrupted_job_whose_input_changed_fails(cluster, tmp_path):
+    replace_input(store := reopen_failed_job(cluster, tmp_path), tmp_path, 100)
+    assert "input.parquet has changed" in continue_job(cluster, "wait", store, exit_code=1).stderr
+    assert not (tmp_path / "output").exists()
+
+
+@migration_test
+def test_resumed_job_reads_a_restored_file(cluster, tmp_path):
+    replace_input(store := find_job(cluster, "failed"), tmp_path, 20)
+    continue_job(cluster, "resume", store)
+    assert_output_is_exact(tmp_path / "output")
+
+
+@migration_test
+def test_resumed_job_fails_if_rows_may_have_moved_to_a_new_file(cluster, tmp_path):
+    edit_records(tmp_path, "spec", "input.parquet", "input*.parquet")
+    replace_input(store := find_job(cluster, "failed"), tmp_path, 10)
+    write_input(tmp_path / "input-added.parquet", 10)
     assert "input.parquet has changed" in continue_job(cluster, "resume", store, exit_code=1).stderr
     assert not (tmp_path / "output").exists()
 

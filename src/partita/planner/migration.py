@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from partita.duckdb_adapter.script import parse_script, parse_setup_statements
 from partita.model.errors import PartitaError, PlanningError, StorageUnavailableError
+from partita.model.job import Resumption
 from partita.model.plan import InputFile, Source
 from partita.model.plan_summary import ListedFile, SinkSummary, SourceSummary
 from partita.planner.planner import plan_job
@@ -60,7 +61,10 @@ def migrate_job(store: JobStore) -> None:
 
     if msgspec.convert(job.plan.sink, SinkSummary, from_attributes=True).table != summary.sink.table:
         raise PlanningError(f"the table {spec.output_path} has changed since. Run the script as a new job.")
-    if paths := (submitted_files.keys() - current_paths) | find_changed_paths(job, submitted_files, spec.submitted_at):
+    paths = (submitted_files.keys() - current_paths) | find_changed_paths(job, submitted_files, spec.submitted_at)
+    # Resuming accepts replaced files, unless their rows may have moved to or from another path.
+    is_resumed = any(isinstance(decision, Resumption) for decision in store.read_history().decisions)
+    if paths and not (is_resumed and current_paths == submitted_files.keys()):
         raise PlanningError(f"input file {min(paths)} has changed since. Run the script as a new job.")
     plan = replace(job.plan, sink=replace(job.plan.sink, umask=summary.sink.umask), submitter=summary.submitter)
     store.commit_migrated_job(replace(job, plan=plan))
