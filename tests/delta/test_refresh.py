@@ -360,3 +360,19 @@ def test_rows_are_fetched_from_a_union_on_the_right_of_a_left_join(crawl):
     crawl.run_job(query)
     crawl.write_pages("n", "range(1500, 2050)")
     assert crawl.run_job(query).reused_row_count == 1050
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        "FROM newest WHERE id % 2 = 0 UNION ALL FROM newest WHERE strlen(text) > 200",
+        "SELECT a.id, b.text FROM newest AS a LEFT JOIN newest AS b ON a.id = b.id + 1",
+        "FROM newest WHERE md5(text) IN (SELECT md5(text) FROM newest WHERE part = 1)",
+    ],
+)
+@pytest.mark.parametrize("key", ["url", "text"])
+def test_subplan_with_two_readers_is_refreshed(crawl, select, key):
+    query = f"WITH newest AS ({crawl.newest.replace('BY url', f'BY {key}')}) {select}"
+    crawl.run_job(query)
+    crawl.write_pages("a", "(SELECT unnest([5, 6, 7, 10010, 10011, 10012])::BIGINT)")
+    assert crawl.run_job(query).reused_row_count > 500
