@@ -84,7 +84,7 @@ PARTS = {
         "true",
         "score >= {score}",
         "strlen(text) >= {length}",
-        "strlen(text) >= {length} + 9 * day AND id % 7 > 0 AND strlen(text) < 3 * {length}",
+        "strlen(text) >= {length} AND id % 7 > 0 AND strlen(text) < 3 * {length}",
         "strlen(text) > {length} AND length(text) / strlen(text) > 2 * {score} AND text NOT LIKE 'w%'",
         "(strlen(text) BETWEEN {length} AND 400 OR score < {score} OR CAST(code AS INTEGER) < 5)",
         "py_count_characters(text) > {length} - 100 AND strlen(text) < 900",

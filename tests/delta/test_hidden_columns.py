@@ -3,8 +3,6 @@
 import duckdb
 import pytest
 
-from tests.support.delta import assert_table_equals
-
 ACCOUNT_IDS = "SELECT range * 7919 + 1000000 AS account_id FROM range(2000)"
 
 
@@ -29,17 +27,3 @@ def test_dropped_column_and_its_hash_are_not_stored(crawl, clause):
     stored = f"SELECT unnest([*COLUMNS(*)]) FROM (SELECT COLUMNS('^__partita')::VARCHAR FROM {files})"
     dropped = f"SELECT unnest([account_id::VARCHAR, hash(account_id)::VARCHAR]) FROM ({ACCOUNT_IDS})"
     assert duckdb.sql(f"{stored} INTERSECT {dropped} LIMIT 3").fetchall() == []
-
-
-@pytest.mark.parametrize("predicate", ["strlen(text) / (part + 1) > {}", "strlen(text) < {} OR part = 1"])
-def test_filter_on_text_and_a_dropped_column_reads_the_text_once(crawl, predicate):
-    previous_ids = set()
-    for night, threshold in enumerate((100, 100, 20, 200, 100, 20)):
-        crawl.write_pages(night, f"range({10000 + 7 * night}, {10007 + 7 * night})")
-        query = f"SELECT id, text FROM ({crawl.newest}) WHERE {predicate.format(threshold)}"
-        job, ids = crawl.plan_job(query), set(duckdb.sql(f"SELECT id FROM ({query})").fetchall())
-        assert "text" not in job.plan.stages[0].inputs[0].column_names
-        change = job.commit()
-        assert assert_table_equals(crawl.table_path, query) == change.row_count
-        assert (change.added_row_count, change.deleted_row_count) == (len(ids - previous_ids), len(previous_ids - ids))
-        previous_ids = ids

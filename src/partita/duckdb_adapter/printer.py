@@ -199,18 +199,17 @@ def _format_correlated_source(rows: Select) -> str:
 
 def _build_difference(difference: Difference, left: Select, right: Select) -> Select:
     """A join costs a third of any form that allows repeated keys."""
-    conditions = [f"{key.left.sql} = {key.right.sql}" for key in difference.keys]
-    conditions += [f"({condition.sql})" for condition in difference.conditions]
+    equalities = [f"{key.left.sql} = {key.right.sql}" for key in difference.keys]
     left_key, right_key, right_rows = difference.keys[0].left.sql, difference.keys[0].right.sql, right.format_source()
     if difference.may_repeat:
         number = f"row_number() OVER (PARTITION BY {format_list(key.right for key in difference.keys)})"
         right_rows = f"(SELECT *, {number} = 1 AS is_first FROM {right_rows})"
-        conditions.append(f"({left_key} IS NOT NULL) = is_first")
+        equalities.append(f"({left_key} IS NOT NULL) = is_first")
     group = ", ".join(f"coalesce({key.left.sql}, {key.right.sql})" for key in difference.group_keys)
     results = {result: f"{call.sql} OVER (PARTITION BY {group})" for result, call in difference.group_calls.items()}
     return Select(
         {attribute: attribute.sql for attribute in difference.attributes} | results,
-        f"{left.format_source()} FULL JOIN {right_rows} ON {' AND '.join(conditions)}",
+        f"{left.format_source()} FULL JOIN {right_rows} ON {' AND '.join(equalities)}",
         (f"({left_key} IS NULL OR {right_key} IS NULL)",),
     ).expose_attributes()
 

@@ -303,8 +303,6 @@ class Difference(Operator):
     left: Operator
     right: Operator
     keys: tuple[JoinKey, ...]
-    conditions: tuple[Expression, ...] = ()
-    """Matching rows also satisfy these. Of right rows with equal keys, at most one does."""
     may_repeat: bool = False
     """Right rows may have equal keys. Only one of them then matches."""
     group_keys: tuple[JoinKey, ...] = ()
@@ -322,7 +320,7 @@ class Difference(Operator):
     @property
     def operands(self) -> tuple[Expression, ...]:
         keys = (attribute for key in self.keys for attribute in (key.left, key.right))
-        return (*keys, *self.conditions, *(operand for call in self.group_calls.values() for operand in call.operands))
+        return (*keys, *(operand for call in self.group_calls.values() for operand in call.operands))
 
     def replace_children(self, children: Sequence[Operator]) -> Self:
         return replace(self, left=children[0], right=children[1])

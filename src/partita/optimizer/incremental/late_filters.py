@@ -2,7 +2,7 @@
 
 Their inputs are then decoded once, and a Python function receives only rows that the query passes to it. The table
 stores the *measures* that each filter compared, such as strlen(text), also for rejected rows. A refresh applies the
-current thresholds to those. A number or date that the query drops is *withheld* from the table: the core supplies it.
+current thresholds to those.
 """
 
 from collections.abc import Callable, Collection, Iterator
@@ -14,7 +14,7 @@ from partita.ir import operators as op
 from partita.ir.context import PlanContext
 from partita.ir.expressions import NULL, Attribute, Call, Expression, find_attributes, walk_expression
 from partita.ir.sharing import replace_expressions
-from partita.ir.types import BOOLEAN, DATE, DOUBLE, FLOAT, HUGEINT, INTEGER_TYPES, UHUGEINT, ScalarType, get_fixed_width
+from partita.ir.types import BOOLEAN, DATE, DOUBLE, FLOAT, HUGEINT, INTEGER_TYPES, UHUGEINT, ScalarType
 from partita.optimizer.fingerprints import compute_fingerprint, fingerprint_expression, is_repeatable
 from partita.optimizer.incremental.derivations import has_threshold
 from partita.optimizer.incremental.origins import Origin
@@ -31,7 +31,7 @@ class LateFilter:
     measures: tuple[Expression, ...]
     """Computed for the rows that pass the earlier filters."""
     predicates: tuple[Expression, ...]
-    """They read the source row only through these measures, earlier ones and withheld columns."""
+    """They read the source row only through these measures and earlier ones."""
     fingerprint: str
     """Of the measures of the first predicate."""
 
@@ -57,15 +57,6 @@ def extract_late_filters(
         """A narrow column that the query drops must not reach the table's files."""
         return measure.type == BOOLEAN or is_summary(measure) or find_attributes(measure) <= derivable
 
-    def is_withheld(measure: Expression) -> bool:
-        """No estimate decides it, so that the stored measures stay the same."""
-        inputs = find_attributes(measure)
-        is_dropped = measure.type != BOOLEAN and inputs <= origin.derived and not inputs <= derivable
-        return may_withhold and is_dropped and all(_is_fixed_width_column(item, origin) for item in inputs)
-
-    def list_stored_measures(predicate: Expression) -> list[Expression]:
-        return [measure for measure in _list_measures(predicate) if not is_withheld(measure)]
-
     def is_movable(predicate: Expression) -> bool:
         inputs, measures = find_attributes(predicate), list(_list_measures(predicate))
         if any(map(has_threshold, measures)) and not has_python_filter:
@@ -73,11 +64,8 @@ def extract_late_filters(
         if is_volatile(replace_expressions(predicate, lambda value: NULL if value in measures else value)):
             return False  # The test of stored measures runs under TRY, which rejects error().
         is_derived = bool(inputs) and inputs <= origin.derived and all(is_repeatable(m, context) for m in measures)
-        stored = list_stored_measures(predicate)
-        return is_derived and bool(stored) and (all(map(may_store, stored)) or was_moved(predicate))
+        return is_derived and (all(map(may_store, measures)) or was_moved(predicate))
 
-    # Copying rows and numbering repeated ones need to know, before the comparison, whether a stored row is current.
-    may_withhold = origin.derived.issuperset(columns) and not context.function_identities
     derivable, is_summary = origin.find_derivable_attributes(columns), build_cost_test(origin)
     is_costly = build_cost_test(origin, _MIN_COSTLY_WIDTH if stored_fingerprints is None else float("inf"))
     path = [core]
@@ -97,18 +85,11 @@ def extract_late_filters(
     filters: list[LateFilter] = []
     for predicate in (predicate for predicates in moved.values() for predicate in predicates):
         known = {measure for item in filters for measure in item.measures}
-        if measures := tuple(dict.fromkeys(m for m in list_stored_measures(predicate) if m not in known)):
+        if measures := tuple(dict.fromkeys(m for m in _list_measures(predicate) if m not in known)):
             filters.append(LateFilter(measures, (predicate,), fingerprint_predicate(predicate)))
         else:
             filters[-1] = replace(filters[-1], predicates=(*filters[-1].predicates, predicate))
     return operator, filters
-
-
-def _is_fixed_width_column(attribute: Attribute, origin: Origin) -> bool:
-    return bool(get_fixed_width(attribute.type)) and all(
-        branch.fingerprints[attribute] in map(branch.fingerprints.get, branch.scan.outputs)
-        for branch in origin.branches
-    )
 
 
 def build_cost_test(origin: Origin, min_width: float = _MIN_COSTLY_WIDTH) -> Callable[[Expression], bool]:

@@ -45,8 +45,6 @@ class Projection:
     filters: tuple[LateFilter, ...] = ()
     precomputed: tuple[Attribute, ...] = ()
     """Costly values of the source row that the core needs itself, and passes on."""
-    withheld: tuple[Attribute, ...] = ()
-    """The source columns that filters read outside their measures."""
 
     @property
     def branches(self) -> tuple[Branch, ...]:
@@ -54,7 +52,7 @@ class Projection:
 
     @property
     def inputs(self) -> tuple[Attribute, ...]:
-        return (*(self.origin.attributes if self.origin else ()), *self.carried, *self.precomputed, *self.withheld)
+        return (*(self.origin.attributes if self.origin else ()), *self.carried, *self.precomputed)
 
     @property
     def can_copy_rows(self) -> bool:
@@ -118,10 +116,7 @@ def extract_projection(
     available = {a for a in computed & origin.derived if is_costly(a) and a.width < thresholds.WIDE_VALUE_BYTES}
     definitions = {a: value for a, value in origin.branches[0].definitions.items() if a not in available} | mixed
     inputs = list_inputs((*columns, *(measure for item in filters for measure in item.measures)), definitions)
-    stored = {measure: NULL for item in filters for measure in item.measures}
-    withheld = tuple(list_inputs((value for item in filters for value in _replace_measures(item, stored)), {}))
-    precomputed = tuple(a for a in inputs if a in available)
-    return Projection(core, columns, carried, origin, tuple(filters), precomputed, withheld)
+    return Projection(core, columns, carried, origin, tuple(filters), tuple(a for a in inputs if a in available))
 
 
 def list_inputs(values: Iterable[Expression], definitions: Mapping[Attribute, Expression]) -> list[Attribute]:
@@ -190,8 +185,8 @@ def build_freshness_predicate(
     return Call("TRY", (test,), test.type, ("TRY(", ")")) if can_fail(test) else test
 
 
-def _replace_measures(item: LateFilter, values: Mapping[Expression, Expression]) -> list[Expression]:
-    return list(replace_expressions(item.predicates, lambda value: values.get(value, value)))
+def _replace_measures(item: LateFilter, attributes: Mapping[Expression, Attribute]) -> list[Expression]:
+    return list(replace_expressions(item.predicates, lambda value: attributes.get(value, value)))
 
 
 def _build_rejection_test(predicate: Expression) -> Expression:

@@ -13,7 +13,6 @@ from partita.ir.expressions import (
     NULL,
     AggregateCall,
     Attribute,
-    Expression,
     build_case,
     build_cast,
     build_coalesce,
@@ -160,18 +159,13 @@ def _compare_rows(
     if not query.keys:  # Older rows may have the hash of a key that the query no longer has.
         del pairs[KEY_HASH_COLUMN]
         stored = op.Shuffle(scan, "hash", scan.outputs[:1])
-    conditions: list[Expression] = []
     if query.projection.filters:
         *measures, rejected_by = list(columns.values())[len(identity) :]
-        conditions.append(build_freshness_predicate(query.projection, measures, rejected_by))
-    if conditions and not query.projection.withheld:
-        pair = pairs[ORIGIN_ROW_COLUMN]
-        value = build_case([(conditions.pop(), pair.right)], build_cast(NULL, pair.right.type))
+        is_current, pair = build_freshness_predicate(query.projection, measures, rejected_by), pairs[ORIGIN_ROW_COLUMN]
+        value = build_case([(is_current, pair.right)], build_cast(NULL, pair.right.type))
         stored, current_row = context.define_attribute(stored, "current_row", value)
         pairs[ORIGIN_ROW_COLUMN] = replace(pair, right=current_row)
-    difference = op.Difference(
-        rows, stored, tuple(pairs.values()), tuple(conditions), may_repeat=bool(context.function_identities)
-    )
+    difference = op.Difference(rows, stored, tuple(pairs.values()), may_repeat=bool(context.function_identities))
     changes: op.Operator = difference
     copied_position = None
     if query.projection.origin and query.projection.carried:
