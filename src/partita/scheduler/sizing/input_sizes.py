@@ -14,7 +14,9 @@ from partita.scheduler.sizing.profile import Keys, SizeProfile, Sizes, build_pro
 
 _MAX_UNPACKED_FILE_COUNT = 16_384
 """The row groups of a file that holds less than one part in this many of its source count as equal in size."""
-_ROWS_PER_PAGE = 256
+_ROWS_PER_PAGE = 1024
+_DECODING_SHARE = 0.3
+"""Of the time to fetch and write all rows of a row group (journal/refresh-speed.md)."""
 _MAX_SCATTERED_SHARE = 0.03
 """Of a full run's tasks. More would write too many small files."""
 _MIN_REWRITTEN_STALE_SHARE = 0.5
@@ -39,7 +41,7 @@ def build_input_profile(set_input: ResolvedInput, plan: Plan) -> SizeProfile:
     segments = np.fromiter(points, np.float64).reshape(-1, 2)
     boundaries, sizes = np.concatenate(([0], np.cumsum(segments[:, 0]))).astype(np.int64), segments[:, 1]
     if isinstance(declaration, FetchInput) and declaration.is_sparse:
-        sizes = sizes * _estimate_fetched_shares(set_input, boundaries) + 1  # An empty range would get no task.
+        sizes = _estimate_fetch_costs(set_input, boundaries, sizes) + 1  # An empty range would get no task.
     return build_profile(boundaries, sizes)
 
 
@@ -55,11 +57,14 @@ def _build_rewrite_profile(set_input: ResolvedInput, expansion: float, purge_del
     return build_profile(index.first_keys, sizes + stale_counts * _STALE_ROW_COST_BYTES + _TABLE_FILE_COST_BYTES)
 
 
-def _estimate_fetched_shares(set_input: ResolvedInput, boundaries: Keys) -> Sizes:
-    """Between adjacent boundaries. Scattered rows cost more than they write, because each needs its whole page."""
+def _estimate_fetch_costs(set_input: ResolvedInput, boundaries: Keys, sizes: Sizes) -> Sizes:
+    """sizes lie between adjacent boundaries. Scattered rows cost more than they write: each needs its whole page."""
     row_counts = get_exchange_profile(set_input).scale_to(set_input.row_count).get_range_sizes(boundaries)
     shares = row_counts / np.diff(boundaries) * int(boundaries[-1]) / max(set_input.source_index.row_count, 1)
-    return np.asarray(shares + np.minimum(shares * _ROWS_PER_PAGE, _MAX_SCATTERED_SHARE))
+    page_shares = np.minimum(shares * _ROWS_PER_PAGE, 1)
+    costs = sizes * (shares * (1 - _DECODING_SHARE) + page_shares * _DECODING_SHARE)
+    total_bytes = (sizes * (shares + np.minimum(page_shares, _MAX_SCATTERED_SHARE))).sum()
+    return np.asarray(costs * total_bytes / (costs.sum() or 1))
 
 
 def _iterate_segments(index: SourceIndex, expansion: float) -> Iterator[tuple[int, float]]:
