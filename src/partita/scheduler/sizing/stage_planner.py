@@ -12,6 +12,7 @@ from partita.model.memory import divide_memory
 from partita.model.plan import ALL_KEYS, BucketedInput, ExchangeInput, FetchInput, Plan, ScanInput, TableSink
 from partita.model.settings import JobSettings
 from partita.model.status import BucketSummary
+from partita.model.table import TableOutput
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.graph.layout import MergeLevel, StageLayout, TaskSpec
 from partita.scheduler.graph.results import ResolvedInput, ResolvedSet
@@ -138,6 +139,9 @@ class StagePlanner:
             if isinstance(item, ScanInput | FetchInput):
                 footer_bytes = self.plan.sources[item.source_index].footer_cost_bytes
                 repeated_bytes += footer_bytes if footer_bytes > _NEGLIGIBLE_FOOTER_COST_BYTES else 0
+        table = self._get_refreshed_table()
+        if table and is_reader and not stage.writes_output:  # Each exchange costs a task as much as min_task_bytes.
+            repeated_bytes += (len(stage.inputs) + len(stage.output_exchange_indexes)) * self.config.min_task_bytes
         slot_count = self.capacity.slot_count
         sizes = sizing.choose_task_sizes(profile.total_bytes, slot_count, max_bytes, self.config, repeated_bytes)
         file_count = sum(len(item.exchange_index.files) for item in task_set.inputs)
@@ -145,9 +149,13 @@ class StagePlanner:
             sizes = sizing.limit_reader_count(sizes, file_count, slot_count, max_bytes, self.config)
         if stage.retention:
             sizes = sizing.limit_retained_scan_count(sizes, slot_count, max_bytes, self.config)
-        if stage.writes_output and isinstance(sink := self.plan.sink, TableSink) and sink.table.operation == "refresh":
-            return sizing.limit_refresh_task_count(sizes, file_count, slot_count, sink.table, self.config)
+        if stage.writes_output and table:
+            return sizing.limit_refresh_task_count(sizes, file_count, slot_count, table, self.config)
         return sizes if stage.writes_output else sizing.limit_producer_count(sizes, max_bytes, self.config)
+
+    def _get_refreshed_table(self) -> TableOutput | None:
+        sink = self.plan.sink
+        return sink.table if isinstance(sink, TableSink) and sink.table.operation == "refresh" else None
 
     def _align_with_bucketed_files(
         self, task_set: ResolvedSet, profile: SizeProfile, cuts: Keys, task_bytes: float
