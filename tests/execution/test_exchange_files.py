@@ -94,6 +94,16 @@ def test_any_key_range_returns_its_rows_in_stable_order(context: TaskContext) ->
             assert reader.count_rows(key_range) == expected.num_rows
 
 
+@pytest.mark.parametrize("should_spill", [False, True])
+def test_string_views_give_the_same_file(context: TaskContext, should_spill: bool, monkeypatch) -> None:
+    rows = generate_rows(1)
+    expected = write_rows(rows, context)
+    if should_spill:
+        force_spilling(monkeypatch)
+    actual = write_rows(rows.set_column(2, "text", rows["text"].cast(pa.string_view())), context)
+    assert actual.checksum == expected.checksum
+
+
 def test_file_count_may_exceed_the_descriptor_limit(context: TaskContext) -> None:
     rows, key_range = generate_rows(1), KeyRange(1 << 31, (1 << 31) + (1 << 24))
     descriptor_limit = 4 * len(os.listdir("/proc/self/fd")) + 64

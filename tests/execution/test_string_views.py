@@ -2,7 +2,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from partita.execution.arrow.string_views import copy_views, take_rows
+from partita.execution.arrow.string_views import compact_views, copy_views, take_rows
 from partita.model.settings import JobSettings
 from tests.support.inline import run_script
 from tests.support.oracle import assert_matches_duckdb, run_in_duckdb
@@ -20,6 +20,18 @@ def test_take_rows_of_a_sliced_view_array(indexes):
 def test_few_selected_rows_release_the_other_text():
     (selected,) = take_rows([pa.array(["x" * 1000] * 100).cast(pa.string_view())], np.array([3]))
     assert selected.get_total_buffer_size() < 2000
+
+
+@pytest.mark.parametrize(
+    ("buffer_count", "row_count", "is_copied"), [(1, 4000, False), (1, 2000, True), (40, 4000, True)]
+)
+def test_compaction_copies_only_small_or_partly_unused_buffers(buffer_count, row_count, is_copied):
+    pieces = np.split(np.arange(4000), buffer_count)
+    text = pa.concat_arrays([pa.array([f"{i:1000}" for i in piece]).cast(pa.string_view()) for piece in pieces])
+    batch = pa.record_batch([text[:row_count]], ["text"])
+    actual = compact_views(batch)
+    assert actual == batch
+    assert (actual["text"].buffers()[2].address != text.buffers()[2].address) == is_copied
 
 
 @pytest.mark.parametrize("late_materialization", ["on", "off"])

@@ -12,12 +12,11 @@ from numpy.typing import NDArray
 from partita.execution.arrow.allocator import release_freed_memory
 from partita.execution.arrow.batches import concatenate_batches, measure_batch
 from partita.execution.arrow.row_sizes import compute_row_sizes, cut_by_size
-from partita.execution.arrow.string_views import VIEW_TYPES, copy_views, gather_rows
+from partita.execution.arrow.string_views import MAX_VIEW_BUFFER_BYTES, VIEW_TYPES, copy_views, gather_rows
 from partita.execution.context import TaskContext
 from partita.execution.spill import SpillFile
 from partita.model import thresholds
 
-_MAX_VIEW_BUFFER_BYTES = (1 << 31) - 1
 _SORT_BYTES_PER_ROW = 48
 """The keys, permutation and row sizes that sorting and cutting blocks hold beside a row."""
 _get_value = methodcaller("as_py")
@@ -79,7 +78,7 @@ def _list_wide_strings(table: pa.Table) -> list[str]:
         if column.type in VIEW_TYPES
         and column.num_chunks > 1
         and column.nbytes >= thresholds.WIDE_SORTED_VALUE_BYTES * len(column)
-        and all(chunk.get_total_buffer_size() <= _MAX_VIEW_BUFFER_BYTES for chunk in column.chunks)
+        and all(chunk.get_total_buffer_size() <= MAX_VIEW_BUFFER_BYTES for chunk in column.chunks)
     ]
 
 

@@ -7,7 +7,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from partita.execution.arrow.fingerprint import remove_digests, tally_exchange_rows, tally_row_groups
-from partita.execution.arrow.string_views import copy_views
+from partita.execution.arrow.string_views import compact_views, copy_views
 from partita.execution.exchange.hot_key_filter import filter_hot_keys
 from partita.execution.exchange.hot_key_report import HotKeyCounter
 from partita.execution.exchange.retained_rows import FileRowCounter
@@ -65,9 +65,8 @@ def _write_exchange_output(batches: Batches, exchange: Exchange, pipeline: Pipel
     retention = pipeline.stage.retention
     files = FileRowCounter(retention, *pipeline.task.file_splits.values()) if retention else None
     cursor, hot_keys = pipeline.session.get_cursor("exchange"), HotKeyCounter(exchange)
-    batches = filter_hot_keys(
-        map(copy_views, batches), exchange, cursor, pipeline.ledger, files, hot_keys.dropped_row_counts
-    )
+    batches = map(copy_views if exchange.hot_key_filter else compact_views, batches)
+    batches = filter_hot_keys(batches, exchange, cursor, pipeline.ledger, files, hot_keys.dropped_row_counts)
     report = pipeline.ledger.add_result
     batches = files.count_rows(batches, report) if files else tally_batches(batches, report, measure=tally_row_groups)
     result = write_exchange(map(remove_digests, batches), exchange, pipeline.context, hot_keys)

@@ -79,6 +79,8 @@ MIN_EXCHANGE_BLOCK_BYTES = 16 << 10
 MIN_BYTE_PLANE_ROW_COUNT = 1024
 """For a smaller block, the fixed cost of each plane outweighs the saved bytes."""
 WIDE_SORTED_VALUE_BYTES = 512
+MIN_VIEW_BUFFER_BYTES = 512 << 10
+"""Text in smaller buffers is copied before a sort, because each gather lists all buffers."""
 MAX_EXTENT_BYTES = 4 << 20
 EXCHANGE_TAIL_BYTES = 32 << 10
 """The first read of a file, which holds the index of a file of up to 600 MB."""

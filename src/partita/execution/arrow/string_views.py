@@ -11,11 +11,15 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from partita.execution.arrow.utf8 import validate_utf8
+from partita.model import thresholds
 
 VIEW_TYPES = {pa.large_string(): pa.string_view(), pa.large_binary(): pa.binary_view()}
 _COPY_TYPES = {view_type: copy_type for copy_type, view_type in VIEW_TYPES.items()}
 _VIEW_TYPE_IDS = {view_type.id for view_type in _COPY_TYPES}
 MAX_INLINE_BYTES = 12
+MAX_VIEW_BUFFER_BYTES = (1 << 31) - 1
+_MIN_SORTED_FRACTION = 0.75
+"""The memory budget of a sort counts only the used part of a buffer."""
 _MIN_USED_FRACTION = 0.25
 """Below this, copying the selected text is cheap, and frees the buffers of the rest."""
 
@@ -106,6 +110,17 @@ def copy_views(batch: pa.RecordBatch) -> pa.RecordBatch:
         return batch
     arrays = [array.cast(_COPY_TYPES[array.type]) if is_view_type(array.type) else array for array in batch.columns]
     return pa.record_batch(arrays, batch.schema.names)
+
+
+def compact_views(batch: pa.RecordBatch) -> pa.RecordBatch:
+    """Copies each column of views whose buffers are small or partly unused. Its type stays."""
+    arrays = batch.columns
+    for index, array in enumerate(arrays):
+        if is_view_type(array.type):
+            buffer_bytes = max(array.get_total_buffer_size(), thresholds.MIN_VIEW_BUFFER_BYTES * len(array.buffers()))
+            if get_view_lengths(array).sum() < min(_MIN_SORTED_FRACTION * buffer_bytes, MAX_VIEW_BUFFER_BYTES):
+                arrays[index] = array.cast(_COPY_TYPES[array.type]).cast(array.type)
+    return pa.record_batch(arrays, batch.schema)
 
 
 def get_views(array: pa.Array) -> np.ndarray:

@@ -6,8 +6,8 @@ import numpy as np
 import pyarrow as pa
 
 from partita.execution.arrow.allocator import release_freed_memory
-from partita.execution.arrow.batches import concatenate_batches
 from partita.execution.arrow.row_sizes import compute_row_sizes
+from partita.execution.arrow.string_views import copy_views
 from partita.execution.context import TaskContext, TaskCounters
 from partita.execution.exchange.format import compute_checksum, encode_block, encode_index
 from partita.execution.exchange.histogram import HistogramBuilder
@@ -18,6 +18,7 @@ from partita.model import thresholds
 from partita.model.plan import Compression, Exchange, KeyRange
 from partita.model.task import ExchangeFile, TaskResult
 
+_BLOCKS_PER_GATHER = 16
 _BLOCKS_PER_READER = 4
 _READER_COUNTS = (16, 128)
 """The bounds on the assumed readers of a file. The scheduler merges files rather than let many more tasks read them."""
@@ -104,12 +105,16 @@ class _BlockWriter:
         self._decoded_bytes = int(ends[-1])
         block_numbers = (ends - sizes) // self._block_bytes
         starts = [0, *(np.flatnonzero(block_numbers[1:] != block_numbers[:-1]) + 1).tolist()]
+        span_end = 0
         for start, end in zip(starts, [*starts[1:], len(sizes)], strict=True):
+            if start == span_end:
+                span_start, span_end = start, int(block_numbers.searchsorted(block_numbers[start] + _BLOCKS_PER_GATHER))
+                span = copy_views(rows.gather_rows(start, span_end))
             if block_numbers[start] != self._open_block_number:
                 self._flush_block()
                 self._open_block_number = block_numbers[start]
             self._counters.progress_bytes += int(ends[end - 1] - ends[start] + sizes[start])
-            self._open_block.append(rows.gather_rows(start, end))
+            self._open_block.append(span[start - span_start : end - span_start])
 
     def finish(self, path: str) -> ExchangeFile:
         self._flush_block()
@@ -125,7 +130,7 @@ class _BlockWriter:
 
     def _flush_block(self) -> None:
         pieces, self._open_block = self._open_block, []
-        stored, entry = encode_block(concatenate_batches(pieces), self._compression, self._file.size_bytes)
+        stored, entry = encode_block(pa.concat_batches(pieces), self._compression, self._file.size_bytes)
         self._file.write(stored)
         self._entries.append(entry)
         self._file.write(bytes(-stored.size % 8))  # Keeps the buffers of an uncompressed block aligned.
