@@ -48,8 +48,10 @@ A second reader doubled an append in four ways, each now a test. All removed the
 | A local run is killed while it deletes its storage directory | The entry is removed after that |
 | `status` of an earlier, identical write removes the entries "that it replaced", and so that of a later write | Only while its own entry exists |
 
-A command also ignores SIGTERM once it has seen the commit. SIGKILL between the `rmdir` and the exit remains. Keeping every entry
-would close it, but would refuse each deliberate repetition without `--job-id`, which 0.4.0 allows.
+A command also ignores SIGTERM once it has seen the commit. SIGKILL between the `rmdir` and the exit remains, and is not rare:
+in 162 retried writes on three MooseFS mounts, one of 42 kills, all within a second of the submission, came just before the outcome
+was printed, and its retry doubled an update. A command now prints first. Keeping every entry would close the gap, but would refuse
+each deliberate repetition without `--job-id`, which 0.4.0 allows. A process that removes the entry after the exit would die with its container.
 
 ## Local runs on two machines
 

@@ -210,6 +210,22 @@ def test_status_of_an_earlier_identical_append_keeps_the_id_of_a_later_one(clust
     assert read_ids(path) == [1, 1]
 
 
+@pytest.mark.parametrize("is_local", [False, True])
+def test_command_that_is_killed_before_it_prints_the_outcome_is_not_repeated(cluster, path, is_local):
+    script_path = path.with_name("job.sql")
+    script_path.write_text(f"COPY (SELECT 1 AS id) TO '{path}' (FORMAT parquet)")
+    target = "--slots=1" if is_local else f"--storage={cluster.storage.directory}"
+    arguments = ["run", script_path, "--output-format=delta", "--append", target]
+    program = (
+        "import os, partita.cli.main, partita.cli.outcome\n"
+        "partita.cli.outcome.print_outcome = lambda text: os.kill(os.getpid(), 9)\n"
+        "partita.cli.main.main()"
+    )
+    assert subprocess.run([sys.executable, "-c", program, *arguments]).returncode == -9
+    assert "is an identical write" in run_command(*arguments, exit_code=2).stderr
+    assert read_ids(path) == [1]
+
+
 @pytest.mark.parametrize("is_reported", [False, True])
 def test_cached_listing_of_unreported_jobs_decides_nothing(cluster, session, path, is_reported):
     def list_directory(storage, directory):

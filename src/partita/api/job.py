@@ -17,7 +17,7 @@ from partita.client.local_cluster import ClusterSize, LocalCluster
 from partita.client.local_run import LocalRun
 from partita.client.request import JobRequest
 from partita.client.submission import submit_to_cluster
-from partita.client.watchdog import call_unless_blocked
+from partita.client.watchdog import call_unless_blocked, check_not_abandoned
 from partita.model.errors import PartitaError, StorageUnavailableError, UsageError
 from partita.model.status import JobStatus
 from partita.storage import layout
@@ -78,6 +78,7 @@ class Job:
             timeout_seconds = float("inf") if timeout is None else timeout
             status = waiter.wait(on_progress or self._log_stall, timeout_seconds=timeout_seconds)
             self.close()
+            waiter.finish_report()
         if status.state == "failed":
             raise JobFailedError(status)
         if status.state == "cancelled":
@@ -196,6 +197,8 @@ class JobLauncher:
             raise
         if submission is None:
             run.close()
+            check_not_abandoned()
+            run.finish_report()
             assert run.final_status is not None
             return Job(run.final_status, run)
         self._local_jobs.append(Job(submission.job, run))

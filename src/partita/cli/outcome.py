@@ -14,17 +14,11 @@ from partita.model.units import format_duration, format_size
 
 def follow_job(job: JobClient, arguments: argparse.Namespace) -> ExitCode:
     """For a job on a shared cluster, which continues without this process."""
-
-    def show_status(status: JobStatus) -> None:
-        display.show_status(status)
-        if status.state == "committed":  # The generated id is removed next, so a retry would be a new write.
-            for signal_number in (signal.SIGINT, signal.SIGTERM):
-                signal.signal(signal_number, signal.SIG_IGN)
-
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
         with open_progress_display() as display:
-            status = job.wait(show_status, interval_seconds=display.interval_seconds)
+            status = job.wait(display.show_status, interval_seconds=display.interval_seconds)
+            ignore_interrupts()
     except KeyboardInterrupt:
         print_message(
             f"interrupted: job {job.spec.job_id} continues on the cluster.\n"
@@ -35,7 +29,13 @@ def follow_job(job: JobClient, arguments: argparse.Namespace) -> ExitCode:
     exit_code = report_outcome(status, arguments)
     if status.state == "failed":
         print_message(f"For the task logs: {job.format_command('logs')}")
+    job.finish_report()
     return exit_code
+
+
+def ignore_interrupts() -> None:
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, signal.SIG_IGN)
 
 
 def report_detached_job(job: JobClient, arguments: argparse.Namespace) -> ExitCode:

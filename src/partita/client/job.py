@@ -55,6 +55,7 @@ class JobClient:
         self._history: JobHistory | None = None
         """From the last call, if the job was unfinished then."""
         self._lock_file: BinaryIO | None = None
+        self._remove_generated_id: Callable[[], None] | None = None
 
     @classmethod
     def open(cls, storage: PosixStorage, job_id: str) -> Self:
@@ -104,7 +105,7 @@ class JobClient:
         """Returns the final status, across driver restarts. Calls on_status at least every interval_seconds or so.
 
         Raises TimeoutError after timeout_seconds, and OutcomeUnknownError if storage fails or blocks for the job's
-        stall timeout.
+        stall timeout. Call finish_report once the status has reached the user.
         """
         started_at = storage_read_at = progress_at = time.monotonic()
         status = self._build_empty_status("pending")
@@ -116,7 +117,7 @@ class JobClient:
             try:
                 status = _call_with_deadline(partial(self.get_status, wait_seconds), deadline)
                 if status.state in FINAL_JOB_STATES:
-                    finish_report = _call_with_deadline(partial(self.prepare_report, status), deadline)
+                    _call_with_deadline(partial(self.prepare_report, status), deadline)
                 storage_read_at = time.monotonic()
             except (StorageUnavailableError, JobNotFoundError) as error:
                 reason = "the job's records are missing" if isinstance(error, JobNotFoundError) else str(error)
@@ -127,9 +128,6 @@ class JobClient:
                 raise self.build_unknown_outcome_error(str(error)) from error
             on_status(status)
             if status.state in FINAL_JOB_STATES:
-                # A separate call, because the thread of an earlier one continues after an interrupt.
-                with suppress(StorageUnavailableError):
-                    _call_with_deadline(finish_report, time.monotonic() + _MAX_DRIVER_DELAY_SECONDS)
                 return status
             now = time.monotonic()
             if now - started_at >= timeout_seconds:
@@ -204,19 +202,23 @@ class JobClient:
         if (spec := self.spec).input_digest and spec.user == get_user_name():
             remove_unreported_job(self.storage, spec.output_path, spec.job_id, spec=spec)
 
-    def prepare_report(self, status: JobStatus) -> Callable[[], None]:
-        """Returns the last step of reporting status. After it, repeating a committed job's command is a new write."""
+    def prepare_report(self, status: JobStatus) -> None:
         spec = self.spec
         # A failed job may have been resumed since, and LocalRun reports after its cleanup.
         if spec.user == get_user_name() and not self.is_local:
             if status.state == "cancelled":
                 self.mark_reported()
             elif status.state == "committed" and spec.input_digest:
-                return prepare_commit_report(self.storage, spec.output_path, spec.job_id, spec)
+                self._remove_generated_id = prepare_commit_report(self.storage, spec.output_path, spec.job_id, spec)
             elif status.state == "committed" and not spec.request_digest:
                 with translate_storage_errors():
                     remove_tree(self.storage, layout.FORMAT_2_UNREPORTED_PREFIX + spec.job_id)
-        return lambda: None
+
+    def finish_report(self) -> None:
+        """From now on, repeating the command of a committed job is a new write."""
+        if self._remove_generated_id is not None:
+            with suppress(StorageUnavailableError):
+                _call_with_deadline(self._remove_generated_id, time.monotonic() + _MAX_DRIVER_DELAY_SECONDS)
 
     def notify_driver(self) -> None:
         """Saves time only: a driver also finds changed records by itself."""

@@ -24,6 +24,8 @@ class LocalRun:
         """After close, None means that the job was interrupted before its outcome."""
         self.kept_directory: str | None = None
         """After close: the storage directory, if it holds work that a repeated run would resume."""
+        self.finish_report: Callable[[], None] = lambda: None
+        """After close: like JobClient.finish_report."""
 
     def submit(self, request: JobRequest) -> Submission | None:
         """Returns None and sets final_status if an earlier run has applied the request."""
@@ -95,6 +97,7 @@ class LocalRun:
                 self._job.set_awaited(False)
         if local_storage.close(self.final_status if is_reported else None):
             self.kept_directory = local_storage.storage.directory
+        self.finish_report = local_storage.finish_report
 
     def _supervise_cluster(self) -> None:
         assert self._job is not None and self._local_storage is not None

@@ -30,6 +30,7 @@ class LocalStorage:
 
     @translate_storage_errors()
     def __init__(self, output_path: str) -> None:
+        self.finish_report: Callable[[], None] = lambda: None
         directory = _find_directory(output_path)
         parent = os.path.dirname(directory)
         if "\n" in parent:  # The nodes read their storage directory as one line.
@@ -73,7 +74,7 @@ class LocalStorage:
     def close(self, outcome: JobStatus | None = None) -> bool:
         """Removes the directory unless it holds an unfinished job. Returns whether it was kept.
 
-        The cluster must have stopped. The caller is about to report outcome.
+        The cluster must have stopped. The caller reports outcome, and then calls finish_report.
         """
         try:
             job_ids = self.finish_commits()
@@ -82,11 +83,10 @@ class LocalStorage:
             for store, history in zip(stores, histories, strict=True):
                 write_table_checkpoint(store, history)
             remove_commit_directory(self.storage, {history.published_commit_id for history in histories})
-            finish_report = self._prepare_report(outcome) if outcome and outcome.state != "failed" else None
+            if outcome is not None and outcome.state != "failed":
+                self._prepare_report(outcome)
             if not job_ids:
                 self._remove_directory()
-            if finish_report is not None:
-                finish_report()
             return bool(job_ids)
         finally:
             self.release_lock()
@@ -111,14 +111,14 @@ class LocalStorage:
                             f"Wait for it, or remove {file.name} if that machine has crashed."
                         )
 
-    def _prepare_report(self, outcome: JobStatus) -> Callable[[], None] | None:
+    def _prepare_report(self, outcome: JobStatus) -> None:
         """The slow part of the cleanup comes first: if the command is killed after this, its retry is refused."""
         with suppress(StorageUnavailableError):
             clean_up_job(store := JobStore(self.storage, outcome.job_id), store.read_history())
         if outcome.state == "committed":
-            return prepare_commit_report(self.storage, outcome.output_path, outcome.job_id)
-        remove_unreported_job(self.storage, outcome.output_path, outcome.job_id)
-        return None
+            self.finish_report = prepare_commit_report(self.storage, outcome.output_path, outcome.job_id)
+        else:
+            remove_unreported_job(self.storage, outcome.output_path, outcome.job_id)
 
     def _remove_directory(self) -> None:
         """Renames each job away first: a later run with the same job id must not find part of its records."""

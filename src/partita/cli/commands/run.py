@@ -93,7 +93,7 @@ def _run_on_shared_cluster(arguments: argparse.Namespace) -> ExitCode:
 
 def _run_on_local_cluster(cluster: LocalCluster, arguments: argparse.Namespace) -> ExitCode:
     _load_planner()
-    from partita.cli.outcome import report_outcome
+    from partita.cli.outcome import ignore_interrupts, report_outcome
     from partita.cli.progress import open_progress_display
     from partita.client.local_run import LocalRun
 
@@ -111,8 +111,7 @@ def _run_on_local_cluster(cluster: LocalCluster, arguments: argparse.Namespace) 
     except KeyboardInterrupt:
         pass
     finally:
-        for signal_number in (signal.SIGINT, signal.SIGTERM):
-            signal.signal(signal_number, signal.SIG_IGN)
+        ignore_interrupts()
         with exit_when_blocked():
             run.close()
     if run.final_status is None:
@@ -122,6 +121,7 @@ def _run_on_local_cluster(cluster: LocalCluster, arguments: argparse.Namespace) 
         exit_code = report_outcome(run.final_status, arguments)
     if run.kept_directory is not None:
         print_message(f"Repeat the command to resume, or delete the saved work in {run.kept_directory}")
+    run.finish_report()
     return exit_code
 
 

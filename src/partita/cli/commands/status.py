@@ -28,7 +28,8 @@ def run_command(arguments: argparse.Namespace) -> None:
         job = JobClient.open(storage, arguments.job_id)
         status = job.add_saved_task_count(job.get_status())
         print_result(format_json(status) if arguments.json else _format_job(status, job.spec))
-        job.prepare_report(status)()
+        job.prepare_report(status)
+        job.finish_report()
 
 
 def _format_overview(overview: ClusterOverview) -> str:
