@@ -99,6 +99,22 @@ def test_failed_row_becomes_null_and_is_counted(session, input_glob, tmp_path, k
     assert results == [None if id == BAD_ID else id for id in range(3000)]
 
 
+@pytest.mark.parametrize("method_name", ["write_delta", "write_parquet"])
+def test_next_job_repeats_a_call_that_timed_out(session, input_glob, tmp_path, method_name):
+    marker_path = tmp_path / "has_blocked"
+
+    def compute_score(page_id: int) -> int:
+        if page_id == 7 and not marker_path.exists():
+            marker_path.touch()
+            backtrack_forever()
+        return page_id
+
+    session.create_function("score", compute_score, version="1", timeout=2, on_error="null")
+    rows = session.sql(f"SELECT id, count(*) OVER (PARTITION BY id) AS n FROM '{input_glob}' WHERE score(id) < 10")
+    statuses = [getattr(rows, method_name)(tmp_path / "output", overwrite=True).get_status() for _ in range(2)]
+    assert [(status.function_error_count, status.output_row_count) for status in statuses] == [(1, 9), (0, 10)]
+
+
 def test_missing_package_never_becomes_null(session, input_glob):
     with pytest.raises(partita.JobFailedError, match="No module named"):
         define_checked_ids(session, input_glob, lambda: __import__("absent_model"), on_error="null").to_arrow()

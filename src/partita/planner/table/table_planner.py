@@ -11,7 +11,7 @@ from partita.ir.expressions import Call, walk_expression
 from partita.ir.operators import Output
 from partita.ir.sharing import walk_plan
 from partita.model.errors import PlanningError
-from partita.model.functions import explain_missing_version
+from partita.model.functions import explain_unreusable_results
 from partita.model.plan import PlannedJob, TableSink
 from partita.model.table import (
     HIDDEN_COLUMN_PREFIX,
@@ -86,7 +86,7 @@ class TablePlanner:
             node for item in walk_plan(output, context) for value in item.operands for node in walk_expression(value)
         )
         names = {node.name.lower() for node in nodes if isinstance(node, Call) and node.is_python}
-        reason = explain_missing_version(item for item in self._script.functions if item.name.lower() in names)
+        reason = explain_unreusable_results(item for item in self._script.functions if item.name.lower() in names)
         query = reason or divide_query(output, self._script.options, state.row_layout if state else None, context)
         if isinstance(query, str):
             self._note = query
