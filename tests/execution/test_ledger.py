@@ -13,6 +13,7 @@ from partita.model.errors import PermanentTaskError, UsageError
 from partita.model.settings import JobSettings
 from partita.model.table import TableOptions
 from partita.scheduler.config import SchedulerConfig
+from tests.fuzz.scaling import shrink_buffers
 from tests.support.in_process_cluster import InProcessCluster, draw_scaled_config
 from tests.support.oracle import assert_matches_duckdb
 from tests.support.planting import (
@@ -384,6 +385,13 @@ SUBSTITUTIONS = {
         {},
     ),
     "writer of an output": ("execution.sink.fan_out.write_targets", "zip(writers", "zip(writers[::-1]", GROUP, {}),
+    "written partition": (
+        "execution.sink.sink._finish_file",
+        "request.partition_directory",
+        "'part=0'",
+        IDS,
+        PARTITIONED,
+    ),
     "compacted files": (
         "scheduler.graph.task_builder.build_task",
         "sink_files[key_range.start : key_range.end]",
@@ -527,6 +535,12 @@ def test_ledger_finds_a_wrong_value_that_makes_a_filter_drop_its_row(large_jobs,
 def test_ledger_finds_the_text_of_another_row_group(large_jobs, monkeypatch, no_value_check):
     edit_source(monkeypatch, "execution.scan.parquet_file.ParquetFile.decode_text", "[row_group_index]", "[0]")
     large_jobs.expect_failure(f"FROM {PAGES}", **ONE_TASK)
+
+
+def test_ledger_finds_a_lost_row_of_a_cached_broadcast(jobs, monkeypatch, no_value_check):
+    edit_source(monkeypatch, "execution.exchange_input.ExchangeSlice._read_all_batches", "(batch)\n", "(batch[1:])\n")
+    with shrink_buffers(256):
+        jobs.expect_failure(f"FROM {PAGES} ANTI JOIN '{{directory}}/blocklist.csv' USING (url)", **ONE_TASK)
 
 
 def test_one_task_of_all_executors_checks_each_kind(large_jobs, monkeypatch):

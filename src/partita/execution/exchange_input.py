@@ -104,7 +104,7 @@ class ExchangeSlice:
             report = partial(check_equal, "joining a narrow query to its exchange gave", expected=result.tally)
             return report, lambda rows: tally_rows(rows.select(names))
         if self.value_files or self._cached_batches is not None:  # They have been tallied.
-            return lambda _: None, lambda _: Tally()
+            return self._check_row_count, lambda rows: Tally(len(rows))
         return self._record_scan, lambda rows: tally_exchange_rows(rows.select(names))
 
     def finish(self) -> Tally:
@@ -119,6 +119,9 @@ class ExchangeSlice:
     def _check_view(self, batches: Iterable[pa.RecordBatch]) -> Batches:
         yield from tally_batches(batches, *self.get_scan_check())
         self.is_view_exhausted = True
+
+    def _check_row_count(self, tally: Tally) -> None:
+        check_equal("the cached rows of an exchange are", tally.row_count, (self._tally or tally).row_count)
 
     def _record_scan(self, tally: Tally) -> None:
         self._tally = self._tally or tally

@@ -13,6 +13,7 @@ import pyarrow as pa
 from partita.execution.arrow.fingerprint import digest_rows, tally_digests
 from partita.execution.context import TaskContext
 from partita.execution.file_writer import DurableFileWriter
+from partita.execution.ledger import check_equal
 from partita.execution.parquet.assembly import FileAssembler
 from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.sink.encoder import Encoder
@@ -60,11 +61,12 @@ def create_output_files(requests: Iterable[FileRequest], context: TaskContext) -
                 file = stack.enter_context(DurableFileWriter(context.job_directory / path))
                 request.write_row_groups(assembler := FileAssembler(file))
                 unfinished.append(pool.submit(_finish_file, path, request, assembler, stack.pop_all()))
-            written_rows.append(request.rows)
+            written_rows.append((request.partition_directory, request.rows))
             if len(unfinished) == _MAX_UNFINISHED_FILE_COUNT:
                 files.append(unfinished.popleft().result())
         files += [future.result() for future in unfinished]
-    for output_file, rows in zip(files, written_rows, strict=True):
+    for output_file, (directory, rows) in zip(files, written_rows, strict=True):
+        check_equal(f"the directory of {output_file.path} is", output_file.partition_directory, directory)
         if rows is not None:
             rows.check_file(output_file.path, output_file.size_bytes, output_file.row_count)
     context.counters.output_bytes += sum(file.size_bytes for file in files)
