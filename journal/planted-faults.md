@@ -11,7 +11,8 @@ process. Each ran through the real scheduler and commit (`InProcessCluster`), on
 3. With the sampling of a large job (`VALUE_CHECK_BYTES = 1`).
 
 The goal was that none commits. **It was missed.** At first 20 committed in a small job, and 28 with sampling. The first changes left 3 and 14.
-Now none commits in a small job, and 3 do with sampling.
+The second left 0 and 3, and the third found those three.
+**Of a second reader's 43 further faults, 4 still commit in a large job.**
 A dash marks a fault whose first form did not fire or changed no row. It was corrected after the changes below.
 
 | | Fault | Committed at first | Commits now |
@@ -27,10 +28,10 @@ A dash marks a fault whose first form did not fire or changed no row. It was cor
 | 9 | Divided scan: the last part is omitted | - | no |
 | 10 | Divided scan: a part includes the next one's first file | - | no |
 | 11 | Delta scan: deleted rows are off by one | no | no |
-| 12 | Fetch: one row gets the next row's values | - | **if large** |
+| 12 | Fetch: one row gets the next row's values | - | no |
 | 13 | Fetch: every batch has rotated values | no | no |
 | 14 | Fetch: one position replaces another | no | no |
-| 15 | Decoder: two texts are swapped in one batch | **if large** | **if large** |
+| 15 | Decoder: two texts are swapped in one batch | **if large** | no |
 | 16 | Page selection: indexes after a skipped page are off by one | **if large** | no |
 | 17 | Page selection: the previous page is read, in one chunk | **if large** | no |
 | 18 | Text decoder: NULLs move by one row | **if large** | no |
@@ -51,7 +52,7 @@ A dash marks a fault whose first form did not fire or changed no row. It was cor
 | 33 | Retained run: files of one size get each other's positions | **always** | no |
 | 34 | Retained run: row groups are rotated among the rows | - | no |
 | 35 | Sink: a row group is lost at the start of one file | no | no |
-| 36 | Encoder: texts are rotated in one chunk | **if large** | **if large** |
+| 36 | Encoder: texts are rotated in one chunk | **if large** | no |
 | 37 | Encoder: texts are rotated in chunks with a NULL | **if large** | no |
 | 38 | Fan-out: one batch has a rotated condition | no | no |
 | 39 | Fan-out: files go to the other output's directory | **always** | no |
@@ -114,7 +115,7 @@ The wider fingerprints first failed correct jobs: the driver took their maximum 
   retry checks every row group. A speculative attempt that is already running does not.
 - A whole row group for each kind and executor would be too much for a refresh, so the check reads a prefix of 8 MiB.
 
-## Cost
+## Cost after the second changes
 
 Thread CPU time inside the checks' functions, with the main job on the reference crawl in one process, on a machine with
 a load of 45 to 75. It omits the probes and sequence numbers inside DuckDB, and the samples of further executors.
@@ -136,9 +137,84 @@ helps only strings that are not views; the noise of the other rows hid that gain
 gathers with shifts, and a prefetching gather were not faster at all widths. Not tried: digesting a text while its page is
 in the cache. Omitting a text's tail would hide a swap of texts with one length and prefix.
 
-## What remains
+## Third changes
 
-Faults 12, 15 and 36 move a value in one batch of a kind that the executor has already checked. Only a second decoding ties
-a value to its row. Not built: a digest of a narrow column that travels with each position, which would find 12 but not 15.
+Faults 12, 15 and 36 move a value in one batch of a kind that was already checked. We had concluded that only a second
+decoding could tie a value to its row. That was wrong: ef73e44 digests each value where the decoder produces it, by its
+stored row number, and the sink takes its digests from the page that it is about to compress. A second reader planted
+the three faults again, and reverted a50e757. All four jobs fail, even with the sample disabled.
+Since 3e1e13c, one task of a stage checks each kind, and since f8482d1 a mismatch ends the job instead of causing a retry.
 
-`tests/execution/test_ledger.py` keeps variants of 25 of the faults.
+## A fault in every function
+
+`tests/execution/fault_campaign.py` drops a row, replaces a row and swaps two values in each argument and result that is
+annotated as Arrow rows, without any sample. In its eight scenarios of plain jobs, faults commit at three sites:
+
+| Site | Fault | Why |
+|---|---|---|
+| Argument of `DecodedDigests.add_batches` | Replaced row, swapped values | It is a wrong answer of PyArrow, before the first digest |
+| Result of `ExchangeSlice._digest_batches` | Replaced row, swapped values | After the last digest before DuckDB |
+| Result of `ExchangeSlice._check_view` | Swapped values | The same |
+
+Moving a digest only moves these sites. The last two are outside the sample as well.
+The campaign's limit: it changes batches, never the choice of a file, chunk or destination. And it does not plant a fault
+again that one scenario has detected, so it missed the positions of a scan's filter, which share `Cursor.read_batches`.
+
+## A second reader's faults
+
+47 faults were planted by editing the source, with the sampling of a large job, and again in a copy that raises no
+`IntegrityError`. Four changed no row there. Of the other 43, **13 committed, and 4 still do.**
+
+| Fault that committed | Check that finds it now |
+|---|---|
+| Scan: a file replaces its neighbour of equal size in DuckDB's list (two variants) | DuckDB must have read each file |
+| Scan: another file is opened for a split | The opened path is compared with the task's |
+| Scan: a filter's positions are off by one in one batch. The stage's own filter then drops those rows. | DuckDB also returns each position XOR its sequence number |
+| Fetch: the text comes from the previous row group | Each chunk of a request must have been read |
+| Sink: two files get each other's partition directories | The result is compared with the request |
+| Fan-out: one output gets another's condition | The expected tally takes the condition from the plan |
+| Fan-out: two outputs get each other's rows in one batch | The output's index is added to each digest |
+| Compaction: one file's pages replace another's of equal size | The new file's checksum is predicted from the bytes that were read |
+| Decoder: one page's NULL levels are rotated | **Only the sample** |
+| Encoder: a row group gets the previous one's chunk of a narrow column | **Only the sample** |
+| Encoder: a compressed text page is written in place of the next | **Only the sample** |
+| File writer: bytes change in its buffer | **Only the sample**, the read-back on a network mount, and `partita verify` |
+
+Two more were found only because they fell into the sample: two columns with each other's chunks, and a repeated row from
+PyArrow during a table's rewrite. So were a row lost from a cached broadcast, which is now counted, and PyArrow reading
+the neighbouring row group, which now leaves a chunk unread.
+Finding the four in every row group needs a second decoding of the input's levels or of the whole output, or a second
+checksum of it. None was built, because the checks already exceed their [budget](row-ledger.md#cost-of-version-050).
+
+The 30 that never committed hit a scan's union and row groups (3), a fetch (5), text views (1), exchanges and their sort (7), the
+sink (4), compaction (3) and table updates (7). Two of them end in an exception other than `IntegrityError`. These checks
+were added just before, so the 13 understate what the earlier code committed:
+
+- Each producer computes the routing keys of its first 256 rows again, for 2.5 ms. A consumer's rows must lie in its key range.
+- A compaction reports which files it has read, and its footer must locate their chunks.
+- Rewritten rows balance in each partition. The log entry is compared by path and by the extent of each deletion vector.
+- Stale positions are hashed. Their plain sum stayed the same if two files exchanged a row number.
+- The file of deletion vectors must have the checksum of the vectors that were decoded. A draft read it back from
+  storage instead, which cost a refresh one more open for each task.
+
+## Review of the tests whose target had moved
+
+| Test | Finding |
+|---|---|
+| Partition directory, shards, divided scan, positions of files | The same fault as before |
+| Hot-key filter | Weaker: it dropped a row of the blocklist, which has no hot key. A case on the pages was added. |
+| Rewritten values | Weaker: the fault had moved behind the digest, so nothing tested that sample. The earlier fault was added again. |
+| A row dropped before the encoder, now a replaced row | The dropped row still fails the job, but with NumPy's `ValueError` |
+
+The fixture that disables the sample also disables the check of routing keys. That check's query would otherwise receive
+the faults that are planted in the first stream into DuckDB.
+
+## Audit
+
+Reading the same code found no wrong result, and one crash. Since 81033a8 a producer's batches carried their digests,
+except in a key range that sorted references to wide values, so a task with both kinds of range failed in `cast_text`.
+
+62 directed jobs ran over files that differed in column order, letter case, nullability, struct field order and integer
+width. Five differed from DuckDB, all with a predicate on a column with NaN; the two that were repeated with
+`can_have_nan` matched. 3,000 sliced casts, 120 external sorts, 23 types of routing key and the file writer at its buffer
+boundaries were exact.

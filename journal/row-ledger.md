@@ -57,6 +57,41 @@ The timers of the first version attributed 1.8% to the two fingerprints of the f
 0.9% to the value check, 0.4% to counting views and 0.2% to reading profiles. The fingerprints are bound by NumPy's passes
 and cache misses; only native code or fewer covered bytes would cut them further.
 
+## Cost of version 0.5.0
+
+**The checks cost 3.8%, and still miss the goal of 3%.** That is `benchmarks.check_cost --concurrent` at 7dff400: the median
+of four pairs on the reference crawl and 8 cores, while the machine's other cores were overloaded.
+
+| CPU seconds of the tasks | Checked | Unchecked |
+|---|---|---|
+| Both at once | 84.2, 79.8, 77.7, 74.8 | 81.2, 74.1, 76.7, 72.0 |
+| Alternately | 89.6, 80.7, 96.0, 70.5 | 75.7, 71.9, 73.1, 72.5 |
+
+The alternating pairs have a median of 15%, and 10% in wall time. But they range from -3 to 31%, and the checked job alone
+took between 11.8 and 20.7 s, so they measure the other load. A quiet machine has not been tried.
+
+Timers around the checks' functions, in one process, give 3.3 of 84.7 s, or 3.9%. They omit the probes and sequence numbers
+inside DuckDB.
+
+| Part | Seconds | Calls |
+|---|---|---|
+| Ends and digests of decoded text | 0.53 | 3,200 pages |
+| Digests of the other decoded columns | 0.26 | 350 |
+| Ends of encoded text | 0.33 | 1,990 pages |
+| Digests of the other encoded columns | 0.32 | 289 |
+| Digests of query results | 0.23 | 127 |
+| Tallies of exchange inputs and of a fetch's positions | 0.40 | 569 |
+| Counts of scans | 0.25 | 24 |
+| Rows that a filter dropped | 0.23 | 308 |
+| DuckDB's profiles | 0.14 | 364 |
+| Value check | 0.14 | 3 |
+| Tallies of narrow queries | 0.12 | 324 |
+| Routing keys | 0.10 | 40 |
+| Others | 0.26 | |
+
+No part exceeds 0.7%, so reaching 3% means removing about 0.8 s: for example both digests of the text, which are what finds
+[faults 12, 15 and 36](planted-faults.md). We kept them. Native code would remove NumPy's passes, but the project is Python only.
+
 ## Size
 
 The ledger, the tagged unions and the single narrow query added about 1,150 lines to `execution/`, `physical/` and

@@ -74,6 +74,7 @@ def no_value_check(monkeypatch):
         ("arrow.cursor.Cursor.read_batches", None, repeat_row, CLEAN, LATE),
         ("arrow.cursor.Cursor.read_batches", None, drop_row, FILTER, {}),
         ("outputs.filter_hot_keys", None, drop_row, CLEAN, LATE),
+        ("outputs.filter_hot_keys", None, drop_row, NEWEST, LATE),
         ("exchange.sorting.SortedRows.gather_rows", None, swap_values, NEWEST, EARLY),
         ("exchange.file_reader._trim_batch", None, replace_row, CLEAN, LATE),
         ("sink.encoder.Encoder.cut_row_groups", None, swap_values, FILTER, {}),
@@ -424,6 +425,11 @@ REFRESH_SUBSTITUTIONS = {
         "dtype=np.uint64)",
         "dtype=np.uint64)[::-1]",
     ),
+    "rewritten values before their digest": (
+        "execution.table.file_reader.TableFileReader.read_rows",
+        "convert(batch,",
+        "convert(batch if column_names else batch.set_column(0, batch.field(0), batch[0][::-1]),",
+    ),
     "rewritten values": (
         "execution.table.file_reader.TableFileReader.read_rows",
         "convert(batch, row_index)",
@@ -450,7 +456,7 @@ def test_ledger_finds_a_refresh_fault_that_keeps_the_row_counts(jobs, monkeypatc
     (jobs.directory / "pages-3.parquet").unlink()
     jobs.write_pages(4, 20)
     edit_source(monkeypatch, *REFRESH_SUBSTITUTIONS[name])
-    jobs.expect_failure(query, **LATE, table=TableOptions(purge_deleted=name == "rewritten values"))
+    jobs.expect_failure(query, **LATE, table=TableOptions(purge_deleted=name.startswith("rewritten")))
 
 
 def test_ledger_finds_rewritten_rows_in_another_partition(jobs, monkeypatch):
