@@ -21,6 +21,8 @@ from partita.scheduler.config import SchedulerConfig
 RESULTS_PATH = Path(__file__).with_name("machine_scaling_results.jsonl")
 FULL_SCALE_RESULTS_PATH = Path(__file__).with_name("full_scale_results.jsonl")
 INPUT_ROW_BYTES = 1840
+MIN_LISTED_FILE_COUNT = 100_000
+"""With fewer files, start-up time would count as listing time."""
 FULL_RUN_FETCH_STAGES = ("stage3",)
 REFRESH_FETCH_STAGES = (("stage5", "stage7"), ("stage4", "stage5"))
 """The fetch and the update, in results with and without two stages that divide the difference."""
@@ -141,6 +143,7 @@ def fit_model(runs: list[Workload], listing_seconds_per_file: float) -> Capacity
 def measure_listing_cost(runs: list[Workload]) -> float:
     """Returns the longest time before a first task, per file, among the runs with the most files."""
     file_count = max(run.file_count for run in runs)
+    assert file_count >= MIN_LISTED_FILE_COUNT, f"--results has no run over {MIN_LISTED_FILE_COUNT:,} files or more"
     return max(run.result["stages"]["snapshot0"][1] for run in runs if run.file_count == file_count) / file_count
 
 

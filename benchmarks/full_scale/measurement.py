@@ -28,7 +28,7 @@ _DRIVER_ARGUMENTS = ("--state-limit", "100TB")
 _TRIM_SECONDS = 5.0
 """The driver removes superseded runs after the job has ended."""
 _PRINT_SECONDS = 10.0
-_TIMEOUT_SECONDS_PER_JOB = 1800.0
+_TIMEOUT_SECONDS_PER_JOB = 3600.0
 
 
 class Measurement(NamedTuple):
