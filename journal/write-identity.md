@@ -84,6 +84,11 @@ A Parquet output's precondition is checked in the backup too: with only the chec
 A job that loses that race leaves the other job's output in its backup directory. Renaming it back would empty the directory,
 so a paused driver could move it again.
 
+That race needs no fault. Three clients that updated one output on MooseFS reached it in the third short run: two threads of one
+driver passed the check together, and the output stayed absent, without a marker, so a glob would have omitted it. A driver now
+publishes serially for each path, reads the commit id again just before the rename, and keeps the marker if it still loses.
+Restoring the output from hard links was not built: it needs another single-winner step, or a late driver could restore it twice.
+
 ## Commit time
 
 Vacuum and Delta's time travel take an entry's modification time for the commit time, and that was the time of staging. The

@@ -2,11 +2,13 @@
 
 import errno
 import re
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+from partita.driver.effects import publish_serially
 from partita.model.errors import StorageUnavailableError
 from partita.model.job import Preconditions
 from partita.sources.errors import ReplacedInputError
@@ -29,6 +31,33 @@ def test_update_fails_if_another_job_commits_between_its_check_and_its_rename(st
     client = intercept_once(storage, "rename", "replaced-", run_before(lambda: commit_job(other, [2])))
     spec = replace(update.read_spec(), preconditions=preconditions)
     assert read_backup(publish_output(JobStore(client, "update"), spec, commit_intent(update, [3]))) == [2]
+    with pytest.raises(ReplacedInputError):
+        expand_path(f"{output_path.parent}/*/*.parquet", "parquet", "")
+
+
+def test_update_leaves_an_output_that_was_committed_during_its_checks(storage, store, output_path):
+    preconditions = Preconditions(commit_job(store, [1]).published_commit_id)
+    update, other = (create_job(storage, name, output_path, overwrite=True) for name in ("update", "other"))
+    client = intercept_once(storage, "create_directory", "replacing-", run_before(lambda: commit_job(other, [2])))
+    spec = replace(update.read_spec(), preconditions=preconditions)
+    assert publish_output(JobStore(client, "update"), spec, commit_intent(update, [3])).state == "failed"
+    assert read_values(output_path) == [2] and not list(output_path.parent.glob(".partita-*"))
+
+
+def test_driver_publishes_the_updates_of_one_output_serially(storage, store, output_path):
+    def start_second_update():
+        futures.append(pool.submit(publish_update, second, [3]))
+        wait(futures, timeout=0.5)
+
+    def publish_update(job, values):
+        return publish_serially(job, replace(job.read_spec(), preconditions=preconditions), commit_intent(job, values))
+
+    preconditions, futures = Preconditions(commit_job(store, [1]).published_commit_id), []
+    _, second = (create_job(storage, name, output_path, overwrite=True) for name in ("first", "second"))
+    client = intercept_once(storage, "rename", "replaced-", run_before(start_second_update))
+    with ThreadPoolExecutor() as pool:
+        assert publish_update(JobStore(client, "first"), [2]).state == "committed"
+    assert futures[0].result().state == "failed" and read_values(output_path) == [2]
 
 
 @pytest.mark.parametrize("name", [".reason", "decision-1"])

@@ -1,8 +1,11 @@
 """Executes the scheduler's storage commands. The driver's threads and the simulator both run this code."""
 
+import threading
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from operator import attrgetter
+from weakref import WeakValueDictionary
 
 from partita.driver.migration import read_or_migrate_plan
 from partita.driver.state_commands import try_publish_run, try_trim_state
@@ -15,7 +18,7 @@ from partita.model.errors import (
     PlanningError,
     StorageUnavailableError,
 )
-from partita.model.job import Failure, JobHistory, TaskManifest
+from partita.model.job import Failure, JobHistory, JobSpec, TaskManifest
 from partita.model.plan import InputFile
 from partita.model.status import JobStatus
 from partita.scheduler import commands, events
@@ -36,11 +39,25 @@ from partita.storage.state.file_catalog import save_catalog
 from partita.storage.state.removal import purge_runs
 from partita.storage.state.selection import commit_selection
 
+_Publisher = Callable[[JobStore, JobSpec, JobHistory], JobHistory]
+_output_locks: WeakValueDictionary[str, threading.Lock] = WeakValueDictionary()
+_output_locks_mutex = threading.Lock()
 
-def run_storage_command(storage: Storage, command: commands.StorageCommand) -> events.StorageEvent:
+
+def publish_serially(store: JobStore, spec: JobSpec, history: JobHistory) -> JobHistory:
+    """Of two simultaneous in-place updates, the one that fails could move the other's output to its backup."""
+    with _output_locks_mutex:
+        lock = _output_locks.setdefault(spec.output_path, threading.Lock())
+    with lock:
+        return publish_output(store, spec, history)
+
+
+def run_storage_command(
+    storage: Storage, command: commands.StorageCommand, publish: _Publisher = publish_output
+) -> events.StorageEvent:
     """Block until the command ends. A storage error is returned as an event, and the command may then be repeated."""
     try:
-        return _run_command(JobStore(storage, command.job_id, command.submission_id), command)
+        return _run_command(JobStore(storage, command.job_id, command.submission_id), command, publish)
     except StorageUnavailableError as error:
         return events.StorageCommandFailed(command, str(error), "unavailable")
     except (CorruptRecordError, IntegrityError, MigrationError, PlanningError) as error:
@@ -49,7 +66,7 @@ def run_storage_command(storage: Storage, command: commands.StorageCommand) -> e
         return events.StorageCommandFailed(command, str(error), "unknown_job")
 
 
-def _run_command(store: JobStore, command: commands.StorageCommand) -> events.StorageEvent:
+def _run_command(store: JobStore, command: commands.StorageCommand, publish: _Publisher) -> events.StorageEvent:
     match command:
         case commands.ReadHistory():
             return events.HistoryRead(command, store.read_history(command.known_history), store.submission_id)
@@ -100,9 +117,9 @@ def _run_command(store: JobStore, command: commands.StorageCommand) -> events.St
             with suppress(StorageUnavailableError):  # The commit links what is missing.
                 link_output_files(store, command.staging, command.sink, command.manifests)
         case commands.CommitJob():
-            return _commit_job(store, command)
+            return _commit_job(store, command, publish)
         case commands.PublishOutput():
-            return events.HistoryRead(command, publish_output(store, store.read_spec(), command.history))
+            return events.HistoryRead(command, publish(store, store.read_spec(), command.history))
         case commands.FailJob():
             _try_write_status(store, command.history, command.status)
             failure = Failure(command.message, command.decided_at)
@@ -131,7 +148,7 @@ def _find_skipped_files(saved_work: SavedWork) -> dict[str, str]:
     return defects
 
 
-def _commit_job(store: JobStore, command: commands.CommitJob) -> events.StorageEvent:
+def _commit_job(store: JobStore, command: commands.CommitJob, publish: _Publisher) -> events.StorageEvent:
     history = store.read_history(command.history)
     if history == command.history:
         if command.plan.state_policy == "purge":
@@ -146,7 +163,7 @@ def _commit_job(store: JobStore, command: commands.CommitJob) -> events.StorageE
         except LostOutputFilesError as error:
             return events.FilesChecked(command, error.paths)
         history = store.commit_decision(history, intent)
-    return events.HistoryRead(command, publish_output(store, command.spec, history))
+    return events.HistoryRead(command, publish(store, command.spec, history))
 
 
 def _try_write_status(store: JobStore, history: JobHistory, status: JobStatus) -> None:

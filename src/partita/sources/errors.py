@@ -19,7 +19,8 @@ class ReplacedInputError(PlanningError):
     def __init__(self, path: str, marker_path: str) -> None:
         super().__init__(
             f"the input {path} is absent while a job replaces it. Let that job finish, or repeat its command if it "
-            f"was interrupted. If the output was removed on purpose, remove {marker_path} too."
+            "was interrupted. If it has failed, its message names the directory to move back. "
+            f"If the output was removed on purpose, remove {marker_path} too."
         )
 
 

@@ -97,13 +97,14 @@ class _Publication:
                 cause = "the directory that held its staged files was removed from storage."
                 return self._build_failure(cause + self._describe_backups())
             is_published = True
-        self._remove_marker()
         if is_published:  # Even if the output has since been replaced or removed.
+            self._remove_marker()
             with suppress(FileNotFoundError):
                 _capture_refusal(lambda: self._storage.sync_directory(posixpath.dirname(self._spec.output_path)))
             return Published(time.time())
         with self._storage.open_directory(self._staging_parent) as directory:
             reason = read_recomputable_record(directory, posixpath.basename(self._reason_path))
+        self._remove_marker(is_output_moved=BACKUP_NOTICE.encode() in (reason or b""))
         if self._spec.overwrite and not reason:
             return restage_output(self._store, self._intent, self._aborted_path)
         return self._build_failure((reason or b"it already exists, or its parent is not writable").decode())
@@ -152,6 +153,9 @@ class _Publication:
         if manifest := check_replaceable(parent, name, self._spec):
             with self._open_backup_parent() as (backup_parent, backup_path):
                 self._create_marker(parent, name, manifest.members)
+                if self._spec.preconditions.commit_id is not None:  # The steps above take longer than another commit.
+                    parent.revalidate(name)
+                    self._check_commit_id(find_manifest_header(parent, name))
                 reach_crash_point(CrashPoint.REPLACE_BEFORE_RENAME)
                 parent.rename(name, backup_path, backup_parent)
                 reach_crash_point(CrashPoint.REPLACE_AFTER_RENAME)
@@ -184,9 +188,17 @@ class _Publication:
                 raise
             raise PlanningError(f"{error.strerror}. Free space, then resume the job.") from error
 
-    def _remove_marker(self) -> None:
+    def _remove_marker(self, is_output_moved: bool = False) -> None:
+        """The marker stays if a failed job leaves the path absent, so that no glob omits the output in its backup."""
+
+        def remove_marker() -> None:
+            if is_output_moved:
+                self._storage.revalidate(self._spec.output_path)
+            if not is_output_moved or is_present(self._storage, self._spec.output_path):
+                remove_tree(self._storage, self._marker_path)
+
         if self._spec.overwrite:
-            _capture_refusal(lambda: remove_tree(self._storage, self._marker_path))
+            _capture_refusal(remove_marker)
 
     def _occupy_backup_path(self) -> None:
         """Readers find no output between the renames, so skip the tombstone's fsync if the old output is there."""
@@ -195,15 +207,18 @@ class _Publication:
 
     def _check_replaced_commit(self) -> None:
         """The path can change between its check and the rename, so only the backup shows what the job replaces."""
-        if (commit_id := self._spec.preconditions.commit_id) is not None:
+        if self._spec.preconditions.commit_id is not None:
             try:
                 with self._storage.open_directory(self._backup_paths[-1]) as backup:
                     manifest = find_manifest_header(backup, "")
             except PermissionError as error:
                 raise PlanningError("the driver may not read the manifest of the output that this job read.") from error
-            if manifest is None or manifest.commit_id != commit_id:
-                reason = "the output that this job read was removed or replaced. Run the job again."
-                raise self._backup_refusal or PlanningError(reason)
+            self._check_commit_id(manifest)
+
+    def _check_commit_id(self, manifest: ManifestHeader | None) -> None:
+        if manifest is None or manifest.commit_id != self._spec.preconditions.commit_id:
+            reason = "the output that this job read was removed or replaced. Run the job again."
+            raise self._backup_refusal or PlanningError(reason)
 
     def _abort(self, refusal: _Refusal) -> None:
         if self._spec.overwrite:
