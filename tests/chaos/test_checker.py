@@ -95,6 +95,11 @@ CORRECT_HISTORIES: dict[str, list[Event]] = {
     "cancelled": CANCELLED,
     "cancel lost": [*COMMITTED, build_command("a", "cancel", 9, 11, 1)],
     "resumed": [JOB, STALLED, build_command("a", "resume", 3, 10, 0), COMPLETE, CONTENT],
+    "resumed after a stall with a long stack": [
+        JOB,
+        build_command("a", "run", 0, 2, 1, "line 198 in main", error={"message": "stalled for 10 seconds"}),
+        *(build_command("a", "resume", 3, 10, 0), COMPLETE, CONTENT),
+    ],
     "overwritten": [*COMMITTED, replace(JOB, job_id="b", options=("--overwrite",)), *SECOND_OUTPUT],
     "speculative attempt lost": [
         *COMMITTED,

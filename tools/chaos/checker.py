@@ -172,7 +172,9 @@ def _check_clean_failure(history: History) -> Iterator[str]:
             yield f"{job.job_id} ended as {final_outcome}"
         for outcome, command in history.list_outcomes(job.job_id):
             is_explained = job.allowed_error is not None and job.allowed_error in command.message
-            is_stall = _STALL_FAILURE.search(command.message)
+            # The recorded message is truncated, and a stalled task's stack can fill it.
+            reason = command.report["error"]["message"] if command.report and command.report.get("error") else ""
+            is_stall = _STALL_FAILURE.search(command.message) or reason.startswith("stalled for")
             if outcome in ("failed", "refused") and command.name != "status" and not (is_explained or is_stall):
                 yield f"{job.job_id} was {outcome} for another reason than a stall: {command.message[-400:]}"
 

@@ -204,7 +204,7 @@ class Scenario:
         data_directory = self._input_directory
         hidden_path = data_directory / "pages" / "part-00001.parquet"
         retry_on_storage_error(lambda: self._link_input(data_directory))
-        job_id, arguments = self._define_job(data_directory=data_directory, allowed_error=str(hidden_path))
+        job_id, arguments = self._define_job(None, data_directory, str(hidden_path), ["--max-bad-files", "0"])
         self._run_until_known(job_id, "submit", arguments)
         time.sleep(self._draw_delay() / 6)
         retry_on_storage_error(lambda: hidden_path.unlink(missing_ok=True))
