@@ -2,6 +2,7 @@ import ctypes
 import functools
 import os
 import re
+import subprocess
 import time
 import uuid
 
@@ -161,3 +162,14 @@ def test_functions_and_macros_can_be_replaced(session, pages):
 def test_invalid_option_is_refused(session, options):
     with pytest.raises(partita.UsageError, match=f"{next(iter(options))} is"):
         session.create_function("convert", abs, ["BIGINT"], "BIGINT", **options)
+
+
+def test_paused_executor_does_not_turn_a_row_into_null(session, input_glob, tmp_path):
+    def pause_once():
+        if not (tmp_path / "paused").exists():
+            (tmp_path / "paused").touch()
+            subprocess.run(f"kill -STOP {os.getpid()}; sleep 3; kill -CONT {os.getpid()}", shell=True)
+        return BAD_ID
+
+    rows = define_checked_ids(session, input_glob, pause_once, on_error="null", timeout=2).to_arrow()
+    assert sorted(rows["result"].drop_null().to_pylist()) == list(range(3000))

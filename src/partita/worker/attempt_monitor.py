@@ -41,7 +41,9 @@ class AttemptMonitor:
         if (activity := (0 if call else progress, record.call_count, call is None)) != self._activity:
             self._activity, self._idle_seconds, self._cpu_seconds = activity, 0.0, None
             self._is_interrupted = self._is_stalled = False
-        if call and call.timeout_seconds and self._idle_seconds > call.timeout_seconds:
+        if call and call.timeout_seconds and self._idle_seconds and self._executor.is_stopped():
+            self.set_failure(AttemptFailure("aborted", "the executor was paused during a call with a timeout"))
+        elif call and call.timeout_seconds and self._idle_seconds > call.timeout_seconds:
             if not self._is_interrupted:
                 self._is_interrupted = True
                 record.expire_call(call)

@@ -77,6 +77,12 @@ class ExecutorHandle:
             return sum(self._process.cpu_times()[:2]) if self._process else 0.0
         return 0.0
 
+    def is_stopped(self) -> bool:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            status = self._process.status() if self._process else None
+            return status in (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP)
+        return False
+
     def trim_log(self) -> None:
         """Moves the end of the executor's output into a bounded buffer."""
         size = os.fstat(self._log_descriptor).st_size
