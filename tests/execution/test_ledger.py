@@ -3,6 +3,8 @@
 import random
 
 import msgspec
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from partita.client.request import JobRequest
@@ -15,6 +17,7 @@ from partita.model.table import TableOptions
 from partita.scheduler.config import SchedulerConfig
 from tests.fuzz.scaling import shrink_buffers
 from tests.support.in_process_cluster import InProcessCluster, draw_scaled_config
+from tests.support.inline import run_script
 from tests.support.oracle import assert_matches_duckdb
 from tests.support.planting import (
     CLEAN,
@@ -576,3 +579,11 @@ def test_sample_mismatch_ends_the_job_although_no_driver_receives_it(large_jobs,
         large_jobs.cluster.run_job(job)
     with pytest.raises(UsageError, match="cannot be resumed"):
         job.resume()
+
+
+def test_scan_of_whole_and_partial_files_is_counted_without_virtual_columns(jobs):
+    path = jobs.directory / "numbered.parquet"
+    pq.write_table(pa.table({"file_row_number": range(1000, 0, -1)}), path, row_group_size=100)
+    script = jobs.format_script(f"FROM read_parquet({[str(path)] * 5})")
+    run_script(script, JobSettings(task_size_bytes=path.stat().st_size * 5 // 2))
+    assert assert_matches_duckdb(script, jobs.output_path) == 5000

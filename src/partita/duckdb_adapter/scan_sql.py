@@ -37,7 +37,7 @@ def build_scan_sql(
     has_file_numbers = _has_virtual_columns(source) or (
         source.format != "parquet" and len({split.file.path for split in splits}) == len(splits)
     )
-    groups = _group_splits(splits, has_file_numbers or POSITION_COLUMN not in column_names)
+    groups = _group_splits(splits, has_file_numbers or {POSITION_COLUMN, ROW_NUMBER}.isdisjoint(column_names))
     return _build_union([_build_group_sql(source, column_names, group, version_ids) for group in groups])
 
 
