@@ -236,3 +236,76 @@ lasted 575 s. **The checker reported no violation, and all 75 committed outputs 
 
 - Not exercised: a full file system, and the last three kinds of evidence for a recomputation. Jobs with merge levels met
   failing storage servers only on one machine, in two runs with 226 jobs, 8 merge levels and no violation.
+
+## The run on 0.5.0
+
+44 virtual machines with 74 cores, for 38.9 core-hours: a master and 20 chunkservers under the durability settings with two
+copies, 2 drivers, 14 workers with 28 slots (four without `mfsfileinfo`), 6 clients and an observer. The mounts had the default
+caches and `mfstimeout=30`. The nodes ran as one unprivileged user, and three other users submitted with four umasks.
+18 scenarios ran at once, on 0.9 GB (two clients) and 64 MB (four); three clients passed no planning option.
+
+**No output or table version was wrong or lost. The run found one defect, in `gc`.**
+
+| | Phase a: 8a746d2, 570 s | Phase b: 5745343, 590 s |
+|---|---|---|
+| Jobs; committed; of those during the faults | 305; 257; 246 | 328; 280; 255 |
+| Fewest commits in one minute of faults | 6 | 8 |
+| Table versions | 179 | 196 |
+| Power loss of the master and all chunkservers (second) | 45, 550 | 50, 150, 360, 530, 580 |
+| Of all chunkservers; of the master | 200; 335 | 100, 440; 205, 230 |
+| Of all drivers and workers; of one worker | 290; 20 | 151 |
+| Partitions (duration) | Workers from drivers 90 (15); each driver from storage 125 and 145 (20); two workers and a client from all 165 (20); halves 480 (25) | Storage to drivers, workers and clients, one way, 260 (45); each driver with half of the workers 485 (30) |
+| Full file system | A quota 245 (15); all chunkserver disks 410 (35) | |
+| Killed mounts | Both drivers 375 (5) | All workers 405 (5) |
+| Read cache | | 61,807 times, an entry was overwritten in part, truncated or given another entry's content |
+
+The loads were named `a37` to `a42` and `b37` to `b42`. Both phases together had 220 random signals, 24 driver epochs, 137 killed
+commands, 82 cancelled jobs, 773 runs of `vacuum --retention 0` beside a writer, 27 lost commit races and 264,000 polls.
+
+| Exercised | |
+|---|---|
+| Table versions | 66 creations, 150 appends, 108 refreshes that reused rows, and 51 rewrites. 49 were reported within 10 s before a power loss of storage servers, and 39 table jobs ran across one. Each table's last version was read again when its load ended. |
+| Retained state | 170 jobs reused 2,778 files |
+| Skipped files; jobs with several outputs | 22; 29 |
+| Files that differed although `fsync` had succeeded | 5 output files and 8 exchange files, all rejected by their writers. No saved file was lost. |
+| Preemption | Not logged, so only inferred: one job of priority -8 had 262 attempts for 74 tasks, of which 4 failed and 10 were duplicates. |
+
+Not exercised: a lost exchange file or retained run, inputs above 0.9 GB, and a power loss of a client.
+
+**The `gc` defect.** Staged output has the submitter's umask and belongs to the cluster's user. When a member's `gc` renamed a
+finished job's directory into the trash before the driver did, it could not delete those files. Nothing else emptied the
+trash, so 112 MB stayed, and every later `gc` of a member exited with 5. The checker has no rule for this, because 5 is a valid
+answer during faults. It showed as scenarios that repeated `gc` without end, which also thinned the load of the last minutes of
+phase a. `gc` now reports such a directory and continues, and the driver empties the trash. I installed that fix on the
+running cluster; the loads of phase a then ended, and the trash was empty apart from one queue entry.
+
+**The checker's 13 reports** are errors of the test.
+
+- 12 concern two jobs of the resume scenario, which hides an input file. The random options now include `--max-bad-files`, so
+  the jobs rightly skipped it. Both digests equal DuckDB's without that file. The scenario now passes `--max-bad-files 0`.
+- One `status` exited with 70 on an `ImportError` while I replaced its source files between the phases.
+
+I changed one rule after the run. A job with `--stall-timeout 10s` failed with a stack so long that the recorded message had lost
+the word "stalled", so the rule now also reads the report's error. Before the run, a rehearsal showed that the other users could
+neither read the scripts nor write reports. Six changes to that rehearsal's history (a wrong hash, a second version of one job, an
+unreadable version, a rollback, an unexpected skip and an accepted foreign cancel) were each reported.
+
+`gc` took 31 to 56 s with 600 finished jobs, several of them at once, because it repeats each job's cleanup.
+
+### Directed attempts
+
+| Attempt | Result |
+|---|---|
+| Pause only the executor during a call with `timeout` and `on_error="null"` | **A wrong row**: the pause counted towards the timeout, and the job committed a NULL. Only a pause of the whole worker was discounted. The attempt is now aborted and repeated. Stopping the clock instead would let a stopped executor hold its slot forever. |
+| A victim whose task has several slots | **An endless loop**: preemption counted attempts, so the victim fell below its share, got the slots back and was stopped at the next timer event. It now counts slots. |
+| A job of high priority whose task needs several slots | **It did not start**, because one free slot ended preemption. It now frees slots on one worker. |
+| Three priorities | **No preemption** once the lowest job had only one slot, because only that victim was considered |
+| Damage a page but keep the modification time, after its keys were retained: plain job, refresh, shards, `LIMIT`, `NOT IN`, bucketed and Delta inputs, several outputs, gzip CSV and JSON; restore it | Exact |
+| Skip a file that another source of the job names through `..` or another glob | Exact. Through a symbolic link it counts as another file, which the docs now say. |
+| A failed cast beside extreme timestamps, dates and blobs, with `--max-bad-files` | No file is skipped |
+| Refresh with `--max-bad-files` a table whose own file is damaged | Fails, and asks for `--full-refresh` |
+| A warm read cache, and an input that is changed in place or replaced with its size, time and footer, damaged, restored, or made unreadable | Exact, or refused |
+| Users share state but differ in time zone, spelling of the path or read permission; a user changes another's table | Exact, or refused |
+
+Two statements of the docs were too strong. A storage error during submission exits with 5 at once, not after the stall timeout.
+A refresh applies the submitter's umask only to the files that it creates.
