@@ -60,7 +60,9 @@ def test_snapshot_waits_while_a_rewrite_could_keep_the_modification_time(
 ):
     path = tmp_path / "a.csv"
     path.write_text("value\n1\n")
-    os.utime(path, ns=(0, (int(time.time()) - age_seconds) * 10**9 + fraction_ns))
+    now_ns = time.time_ns()
+    os.utime(path, ns=(0, (now_ns // 10**9 - age_seconds) * 10**9 + fraction_ns))
+    monkeypatch.setattr(snapshot_task, "_read_earlier_time", lambda *_: now_ns)
     delays = []
     monkeypatch.setattr(snapshot_task.time, "sleep", delays.append)
     plan_copy(tmp_path, f"'{path}'").run()
