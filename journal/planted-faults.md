@@ -156,7 +156,8 @@ annotated as Arrow rows, without any sample. In its eight scenarios of plain job
 | Result of `ExchangeSlice._digest_batches` | Replaced row, swapped values | After the last digest before DuckDB |
 | Result of `ExchangeSlice._check_view` | Swapped values | The same |
 
-Moving a digest only moves these sites. The last two are outside the sample as well.
+Moving a digest only moves these sites. No sample covers the last two. The three refresh scenarios ran later, with
+most of the checks below. Of their 613 faults, 352 failed a check, 52 crashed, 205 changed no row, and 4 committed, at the same sites.
 The campaign's limit: it changes batches, never the choice of a file, chunk or destination. And it does not plant a fault
 again that one scenario has detected, so it missed the positions of a scan's filter, which share `Cursor.read_batches`.
 
@@ -211,10 +212,13 @@ the faults that are planted in the first stream into DuckDB.
 
 ## Audit
 
-Reading the same code found no wrong result, and one crash. Since 81033a8 a producer's batches carried their digests,
+Reading the same code found no wrong result, but a crash. Since 81033a8 a producer's batches carried their digests,
 except in a key range that sorted references to wide values, so a task with both kinds of range failed in `cast_text`.
+200 fuzzed queries found another: the count of a scan did not bind if its task had a partial file and two whole ones, and a
+stored column such as `file_row_number` hid DuckDB's virtual one. After the fix, 194 matched and 6 were refused.
 
 62 directed jobs ran over files that differed in column order, letter case, nullability, struct field order and integer
 width. Five differed from DuckDB, all with a predicate on a column with NaN; the two that were repeated with
-`can_have_nan` matched. 3,000 sliced casts, 120 external sorts, 23 types of routing key and the file writer at its buffer
+`can_have_nan` matched, and so did 106 further jobs with that option.
+3,000 sliced casts, 120 external sorts, 23 types of routing key and the file writer at its buffer
 boundaries were exact.
