@@ -124,7 +124,11 @@ def _bind_schema(
         pinned_options["filename"] = quote_string(filename_column)
     file_columns = [column for column in columns if column.name not in generated_names]
     resampled_file_count = 0
-    if "columns" in options:
+    # With stated columns, DuckDB still detects one CSV dialect for all files, such as the absence of quotes.
+    detects_dialect = (
+        file_format == "csv" and evaluate_option(connection, options, "auto_detect", "BOOLEAN") is not False
+    )
+    if "columns" in options and (is_union or not detects_dialect):
         pass
     elif file_format == "json" and _can_state_json_types(connection, paths[:schema_file_count], options, file_columns):
         pinned_options |= {"columns": format_type_struct(file_columns), "union_by_name": "false"}
