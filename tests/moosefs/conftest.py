@@ -19,12 +19,14 @@ HAS_CLIENT_CACHES = os.environ.get("MOOSEFS_CLIENT_CACHES") != "off"
 
 
 @pytest.fixture(scope="session")
-def crawl_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
+def crawl_directory(tmp_path_factory: pytest.TempPathFactory, request: pytest.FixtureRequest) -> Path:
+    """An indirect parameter sets the file count and the rows per file."""
     if reason := get_skip_reason():
         pytest.skip(reason)
     directory = tmp_path_factory.mktemp("crawl")
     generator_path = Path(__file__).parents[2] / "examples" / "generate_crawl.py"
-    options = ["--files=16", "--rows-per-file=500", "--hot-fraction=0.1", "--processes=2"]
+    file_count, row_count = getattr(request, "param", (16, 500))
+    options = [f"--files={file_count}", f"--rows-per-file={row_count}", "--hot-fraction=0.1", "--processes=2"]
     subprocess.run([sys.executable, generator_path, directory, *options], check=True)
     write_expected_digests(directory)
     return directory

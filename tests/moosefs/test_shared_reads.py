@@ -1,14 +1,21 @@
 """Concurrent jobs on the real file service share their reads and key scans, and stay independent."""
 
 import json
+import os
 from pathlib import Path
+
+import pytest
 
 from tests.moosefs.cluster import NODE_NAMES, MooseFsCluster
 from tools.chaos import workload
 
+SITE_CUSTOMIZATION = "from partita.model import thresholds; thresholds.VALUE_CHECK_BYTES = 1"
+"""Samples like a large job. Otherwise each job's value check reads the whole input again, bypassing the read cache."""
 
-def test_three_jobs_read_the_input_less_than_twice_while_a_fourth_fails(
-    cluster: MooseFsCluster, tmp_path: Path
+
+@pytest.mark.parametrize("crawl_directory", [(96, 500)], indirect=True)
+def test_three_jobs_share_their_reads_while_a_fourth_fails(
+    cluster: MooseFsCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     for name in NODE_NAMES[1:]:
         cluster.nodes[name].kill()
@@ -21,6 +28,8 @@ def test_three_jobs_read_the_input_less_than_twice_while_a_fourth_fails(
         options = "--detach", f"--job-id={job_id}", "--late-materialization=on", f"--task-size={index + 1}MB"
         result = cluster.run_command("run", str(path), *variables, *options)
         assert result.returncode == 0, result.stderr
+    (tmp_path / "sitecustomize.py").write_text(SITE_CUSTOMIZATION)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     for name in NODE_NAMES[1:]:
         cluster.start_node(name)
 
@@ -31,4 +40,5 @@ def test_three_jobs_read_the_input_less_than_twice_while_a_fourth_fails(
     stages = [stage for report in reports for stage in report["stages"] if stage["name"] == "stage0"]
     assert sum(stage["input_row_count"] > 0 for stage in stages) == 1
     input_bytes = sum(path.stat().st_size for path in data_directory.glob("pages/*.parquet"))
-    assert input_bytes < sum(report["input_bytes"] for report in reports) < 2 * input_bytes
+    # The ratio is about 1.35. It is 1.7 if tasks ignore which worker holds their input, and 3.1 without a cache.
+    assert input_bytes < sum(report["input_bytes"] for report in reports) < 1.6 * input_bytes
