@@ -91,3 +91,4 @@ rows: 2 million pages against 200,000 ranges take 4.6 s on 2 slots, and 8.1 s in
 
 Planning the remaining stages again. It would help where no sample is possible: a Python filter that keeps 1% of the pages,
 or a join side that a guessed `HAVING` makes look small enough to broadcast.
+[Fallback plans](fallback-plans.md) were built later instead.
