@@ -27,6 +27,17 @@ Only the last was built, so the others have no measurements.
 
 The fuzzer forces switches and compares the results with DuckDB's. The simulator requires that its seeds reach one.
 
+## Measurement
+
+A deduplication by `md5(text)` on the reference crawl had a filter that was built to reject the sampled ranges, and kept 85%
+of the pages. The plan expected an exchange of 125 MB, and the driver projected 9.9 GB before compression. Single runs on 8
+cores of a busy machine, with equal outputs:
+
+| | Wall seconds | Exchanged MB |
+|---|---|---|
+| Without a fallback | 36.2 | 5,963 |
+| With it | 27.7 | 197, and at least 268 before the switch |
+
 ## Not covered
 
 Delta tables have no fallback. An overestimate causes no switch. The second plan does not use the measured size, so a job

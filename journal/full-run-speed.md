@@ -1,0 +1,103 @@
+# Full runs beside DuckDB
+
+## Problem
+
+Each job of `benchmarks/forms` and `benchmarks/web_forms` should run at 1.25 times the speed of tuned DuckDB, with a median
+of 1.6. The median was 1.18. **Both targets are still missed.**
+
+All runs here had 8 reserved cores of a virtual machine whose other 24 cores and disk were saturated. The same job varied
+by up to 30%. Only Partita fsyncs its output, so the busy disk counts against it.
+
+## Changes
+
+| Commit | Change | Gain by itself |
+|---|---|---|
+| 71d60c3 | [Faster forms of calls on text](text-calls.md) | In that entry |
+| c53d20f | A scan that computes from long text uses our decoder. DuckDB spends 36% of `host_statistics` on validating UTF-8, and we 11%. | That job's scan, alternating: 49.8, 41.4, 42.9 CPU s with DuckDB's reader, and 41.0, 40.9, 37.4 with ours |
+| eb7358d | An exchange sorts string views without copying them first, and gathers 16 blocks at a time | The producers of `global_shuffle` on 1.5 GB: 21.7, 19.9, 21.1 to 20.3, 17.5, 19.0 CPU s. Narrow exchanges: within the noise. |
+| 8ce7f5c | The ledger numbers a result with a sequence. Above a join or union, `row_number() OVER ()` buffered all rows. | Not isolated |
+| dd1a73f, bb50235 | Small output files share a directory check, and fewer get a value check. Huge footers are parsed less often. | Not isolated. A file with 30,000 row groups takes 20.7 s, against DuckDB's 8.2. |
+| 8f33b3f | Estimates of distinct keys, filtered widths and compression | Estimated MB: `good_hosts` 144 to 35, `short_documents` 1,260 to 78, `ordered_distinct_on` 10,019 to 4,300 |
+| de84def | [Fallback plans](fallback-plans.md) | In that entry |
+
+## Result
+
+Single runs of eb7358d, each followed by DuckDB. All outputs had DuckDB's row count and sum of row hashes. The median is
+1.25, and 10 of 20 reach 1.25 before rounding. Every estimate is within a factor of 2.
+
+| Job | Partita s | DuckDB s | Speedup | Estimated MB | Exchanged MB |
+|---|---|---|---|---|---|
+| Crawl `capture_count` | 22.6 | 21.6 | 0.96 | 567 | 559 |
+| Crawl `host_cap` | 16.9 | 19.5 | 1.15 | 867 | 728 |
+| Crawl `join_back` | 20.4 | 19.4 | 0.95 | 819 | 783 |
+| Crawl `joined_weight` | 23.0 | 23.8 | 1.03 | 573 | 582 |
+| Crawl `longest_text` | 27.4 | 34.4 | 1.26 | 541 | 542 |
+| Crawl `ordered_distinct_on` | 26.0 | 35.2 | 1.35 | 4,300 | 4,524 |
+| Crawl `text_rules_first` | 30.2 | 37.7 | 1.25 | 449 | 470 |
+| Crawl `two_crawls` | 22.0 | 25.9 | 1.18 | 769 | 723 |
+| Crawl `url_then_content` | 51.7 | 46.7 | 0.90 | 1,000 | 958 |
+| Crawl `clean` | 14.5 | 23.1 | 1.59 |  | 554 |
+| Web `best_tenth` | 10.7 | 21.7 | 2.03 | 781 | 1,028 |
+| Web `good_hosts` | 17.3 | 24.0 | 1.39 | 35 | 35 |
+| Web `heuristic_filters` | 10.9 | 18.5 | 1.70 | 0 | 0 |
+| Web `host_cap` | 13.9 | 17.0 | 1.22 | 172 | 206 |
+| Web `host_statistics` | 8.8 | 7.5 | 0.85 | 199 | 296 |
+| Web `near_duplicates` | 30.2 | 26.5 | 0.88 | 476 | 549 |
+| Web `several_blocklists` | 19.1 | 27.6 | 1.45 | 396 | 387 |
+| Web `short_documents` | 7.5 | 16.3 | 2.17 | 78 | 135 |
+| Web `url_history` | 23.9 | 32.8 | 1.37 | 587 | 909 |
+| Web `url_then_content` | 17.6 | 38.0 | 2.16 | 664 | 753 |
+
+Other processes used the reserved cores during three pairs: `join_back` (22.0 and 50.9 s), `longest_text` (40.3 and 59.9) and
+the crawl's `url_then_content`. For the first two, the table has earlier runs under `perf`, four minutes apart. The third is unreliable.
+
+## Why each miss remains
+
+Shares of all `perf` samples, in percent. Compression counts only zstd's match finder and sequence encoder, so it is a lower bound.
+
+| Job | Compression | All of libarrow, with decompression | DuckDB | Python and NumPy | Kernel |
+|---|---|---|---|---|---|
+| `join_back` | 56 | 74 | 5 | 8 | 7 |
+| `longest_text` | 46 | 68 | 4 | 8 | 12 |
+| `near_duplicates` | 46 | 65 | 4 | 13 | 6 |
+| `good_hosts` | 48 | 68 | 3 | 13 | 7 |
+| Web `host_cap` | 40 | 61 | 6 | 17 | 5 |
+| `host_statistics` | 0 | 30 | 11 | 31 | 9 |
+
+- **Jobs that keep most of the text** are bound by the codec. They state no level, so both systems compress at level 3. In
+  DuckDB's own run of `join_back`, the same two functions take 58%. A program that did nothing else would be 1.7 times
+  as fast, before it decompressed a page. The other crawl jobs that miss write the same text, and were not profiled.
+- **`longest_text` and the crawl's `url_then_content`** also decode the text twice, where DuckDB holds it in memory. For
+  `longest_text` the first pass is 31 of 178 CPU s. Exchanging the text would write it to storage instead.
+- **`host_statistics`** spends 38% on decompression, 11% on validation and 3% on finding the values. Its CPU time equals
+  DuckDB's. About 0.7 s before the job, 0.4 s after it and 0.7 s in two small stages make it slower.
+- **Short texts.** With 100 to 700 characters in 1.1 GB of Snappy files, five jobs took 5.3, 5.5, 6.5, 4.2 and 4.2 s against
+  DuckDB's 4.0, 3.9, 4.1, 1.5 and 2.0: a key of five regular expressions, a content hash, changed versions, two `NOT IN`
+  with few survivors, and a plain filter. Start-up and exit are about 1 s of each. No function of ours exceeds 4%, and the
+  key stages wait for the disk about as long as they compute. 5 GB of short texts were not tried.
+- **`global_shuffle`.** Alternating, it takes 38.9, 41.2 and 38.5 s, against 37.7, 36.4 and 34.7 at 408e014, so **that target is
+  missed** by 7%. Its producers take 79 to 85 CPU s against 68 to 77. They now plan the range search again for each group of
+  batches, and that query is 7% of their samples. The command also ends 0.5 to 1.2 s later after the commit. `explain` gives
+  4.6 GB for 6.3 exchanged.
+- **2,000 output partitions of 100 rows** take 7.8, 8.1 and 9.0 s on two slots, where 0.4.0 takes 5.2, 6.3 and 5.3 and DuckDB
+  1.4 to 2.8. That is a regression. The value check is 16% of the executors' samples, creating files 15%, the footer check 8%
+  and fsync 7%. The checks were kept.
+
+## Tried and not kept
+
+None of these was committed.
+
+| Option | Result |
+|---|---|
+| Smaller output pages at level 3 | On busy cores, 128 KiB compressed 1.6 times as fast as 4 MiB, into 6 to 11% more bytes. On reserved cores, 1 MiB gained 5% of the codec's time for 0.5 to 2.3% more bytes, which a storage-bound cluster would pay for. |
+| Level 1 by default | Not measured: it would no longer be DuckDB's output. |
+| python-zstandard or cramjam at level 3 | 88 and 84 MB/s against PyArrow's 107 on ASCII; 94 and 98 against 93 on the web corpus. Neither decompresses faster. |
+| cramjam to compress Snappy | 273 against 269 MB/s |
+| Huge pages for zstd's tables and the pages | 1 to 9% in a loop. Web `host_cap` took 89, 92 and 97 task CPU s, against 98, 81 and 84. |
+| UTF-8 validation in reused arrays, skipping the rules of absent leading bytes | 1,760 against 1,480 MB/s in a loop. The scan of `host_statistics` took 38.5, 41.7 and 36.8 CPU s, against 37.2, 39.4 and 33.9. |
+| Our decoder and encoder from 320 bytes per row, for short texts | The plain filter took 16.4 and 16.8 CPU s, against 11.7 and 13.2. |
+| `struct.unpack_from` to find the values | 92 to 99 against 104 ns per value |
+| The range search without `CASE` | 5.5 against 4.7 ms for 8,000 rows. One row takes as long, so the cost is planning. |
+| Removing local exchange files on 8 threads | 0.09 to 0.11 against 0.12 to 0.17 s for 600 MB |
+
+The variants with huge pages and lower thresholds had no compiled bytecode, which added a little to their start-up.
