@@ -30,6 +30,7 @@ from tests.support.command import run_command
 from tests.support.delta import SimulatedCrash, TableJob, read_with_deltalake
 
 EXPIRING_LOG = {"delta.logRetentionDuration": "interval 0 days"}
+KILL_CALL = "os.kill(os.getpid(), 9)"
 
 
 @pytest.fixture(scope="module")
@@ -210,20 +211,57 @@ def test_status_of_an_earlier_identical_append_keeps_the_id_of_a_later_one(clust
     assert read_ids(path) == [1, 1]
 
 
+def build_append_arguments(path, value="1", setup=""):
+    script_path = path.with_name("job.sql")
+    script_path.write_text(f"{setup} COPY (SELECT {value} AS id) TO '{path}' (FORMAT parquet)")
+    return ["run", script_path, "--output-format=delta", "--append"]
+
+
+def run_patched_command(target, body, arguments):
+    """Returns the exit code. body replaces the function named target, and may call original(*arguments)."""
+    program = (
+        f"import os, partita.cli.main, partita.cli.outcome\ndef replacement(*arguments): {body}\n"
+        f"original, {target} = {target}, replacement\npartita.cli.main.main()"
+    )
+    return subprocess.run([sys.executable, "-c", program, *arguments]).returncode
+
+
 @pytest.mark.parametrize("is_local", [False, True])
 def test_command_that_is_killed_before_it_prints_the_outcome_is_not_repeated(cluster, path, is_local):
-    script_path = path.with_name("job.sql")
-    script_path.write_text(f"COPY (SELECT 1 AS id) TO '{path}' (FORMAT parquet)")
-    target = "--slots=1" if is_local else f"--storage={cluster.storage.directory}"
-    arguments = ["run", script_path, "--output-format=delta", "--append", target]
-    program = (
-        "import os, partita.cli.main, partita.cli.outcome\n"
-        "partita.cli.outcome.print_outcome = lambda text: os.kill(os.getpid(), 9)\n"
-        "partita.cli.main.main()"
-    )
-    assert subprocess.run([sys.executable, "-c", program, *arguments]).returncode == -9
+    arguments = [*build_append_arguments(path), "--slots=1" if is_local else f"--storage={cluster.storage.directory}"]
+    assert run_patched_command("partita.cli.outcome.print_outcome", KILL_CALL, arguments) == -9
     assert "is an identical write" in run_command(*arguments, exit_code=2).stderr
     assert read_ids(path) == [1]
+
+
+def test_retry_of_a_local_run_that_is_killed_before_it_prints_the_outcome_is_not_repeated(cluster, path):
+    arguments = [*build_append_arguments(path), f"--storage={cluster.storage.directory}"]
+    target = "partita.storage.unreported_jobs.prepare_commit_report"
+    assert run_patched_command(target, KILL_CALL, [*build_append_arguments(path), "--slots=1"]) == -9
+    assert run_patched_command("partita.cli.outcome.print_outcome", KILL_CALL, arguments) == -9
+    assert "is an identical write" in run_command(*arguments, exit_code=2).stderr
+    assert read_ids(path) == [1]
+
+
+def test_error_after_the_removal_of_a_generated_id_does_not_fail_a_detachment(cluster, path):
+    arguments = [*build_append_arguments(path), f"--storage={cluster.storage.directory}", "--detach"]
+    target = "partita.storage.unreported_jobs._remove_entries"
+    assert run_patched_command(target, "original(*arguments); raise OSError(5, 'injected')", arguments) == 0
+    with mock.patch(target, side_effect=OSError(errno.EIO, "injected")) as remove_entries:
+        with partita.connect(cluster.storage.directory) as session:
+            append_row(session, path.with_name("other"), wait=False)
+        remove_entries.assert_called_once()
+
+
+def test_unreported_append_whose_variable_reads_a_file_is_not_taken_for_a_retry(cluster, path):
+    setup = f"SET VARIABLE day = (FROM '{path}.parquet');"
+    arguments = [*build_append_arguments(path, "getvariable('day')", setup), f"--storage={cluster.storage.directory}"]
+    duckdb.execute(f"COPY (SELECT 1) TO '{path}.parquet'")
+    assert run_patched_command("partita.client.job.JobClient.prepare_report", KILL_CALL, arguments) == -9
+    duckdb.execute(f"COPY (SELECT 2) TO '{path}.parquet'")
+    assert "SET VARIABLE" in run_command(*arguments, exit_code=2).stderr
+    run_command(*arguments, "--job-id=second-day")
+    assert read_ids(path) == [1, 2]
 
 
 @pytest.mark.parametrize("is_reported", [False, True])

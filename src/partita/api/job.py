@@ -122,7 +122,8 @@ class Job:
     def _detach(self) -> None:
         """Like `run --detach`: repeating a request whose outcome the program never asked for is a new write."""
         if self._client is not None and not self._is_awaited:
-            call_unless_blocked(self._client.mark_reported)
+            call_unless_blocked(self._client.prepare_detachment)
+            self._client.finish_report()
 
     def _mark_not_awaited(self) -> None:
         if self._client is not None and self._client.spec.input_digest:

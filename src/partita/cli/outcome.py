@@ -39,8 +39,10 @@ def ignore_interrupts() -> None:
 
 
 def report_detached_job(job: JobClient, arguments: argparse.Namespace) -> ExitCode:
-    job.mark_reported()
-    return print_job_id(job.spec.job_id, arguments)
+    job.prepare_detachment()
+    exit_code = print_job_id(job.spec.job_id, arguments)
+    job.finish_report()
+    return exit_code
 
 
 def print_job_id(job_id: str, arguments: argparse.Namespace) -> ExitCode:

@@ -5,6 +5,8 @@ from contextlib import suppress
 from partita.client.errors import AmbiguousWriteError
 from partita.client.job import JobClient, add_output_size
 from partita.client.request import JobRequest
+from partita.duckdb_adapter.front_end import has_file_variable
+from partita.duckdb_adapter.script import Script
 from partita.model.errors import JobNotFoundError, UsageError
 from partita.model.job import AppliedWrite
 from partita.model.status import JobStatus
@@ -38,13 +40,13 @@ def find_applied_request(storage: PosixStorage, request: JobRequest, output_path
 
 
 def find_unreported_write(
-    storage: PosixStorage, request: JobRequest, output_path: str, input_digest: str | None
+    storage: PosixStorage, request: JobRequest, script: Script, input_digest: str | None
 ) -> JobClient | JobStatus | None:
     """Returns the job of an identical, unnamed request whose commit is decided. None matches any input_digest.
 
-    Raises UsageError if the submitter of that job may have ended successfully.
+    Raises UsageError if the submitter of that job may have ended successfully, or if input_digest omits an input.
     """
-    request_digest = request.compute_digest()
+    request_digest, output_path = request.compute_digest(), script.output_path
     for entry in list_unreported_jobs(storage, output_path):
         if entry.request_digest != request_digest or input_digest not in (None, entry.input_digest):
             continue
@@ -56,6 +58,8 @@ def find_unreported_write(
         if is_publishing or status:
             if request.may_accumulate and not entry.is_awaited:
                 raise AmbiguousWriteError(entry.job_id, _NOT_AWAITED_REASON)
+            if request.may_accumulate and has_file_variable(script):
+                raise AmbiguousWriteError(entry.job_id, "the files that SET VARIABLE reads may have changed since")
             return job or status
     return None
 

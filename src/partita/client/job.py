@@ -202,6 +202,11 @@ class JobClient:
         if (spec := self.spec).input_digest and spec.user == get_user_name():
             remove_unreported_job(self.storage, spec.output_path, spec.job_id, spec=spec)
 
+    def prepare_detachment(self) -> None:
+        """Like prepare_report, for a caller that succeeds without the outcome."""
+        self.set_awaited(False)
+        self._remove_generated_id = self.mark_reported
+
     def prepare_report(self, status: JobStatus) -> None:
         spec = self.spec
         # A failed job may have been resumed since, and LocalRun reports after its cleanup.
@@ -215,7 +220,7 @@ class JobClient:
                     remove_tree(self.storage, layout.FORMAT_2_UNREPORTED_PREFIX + spec.job_id)
 
     def finish_report(self) -> None:
-        """From now on, repeating the command of a committed job is a new write."""
+        """From now on, repeating the command of a committed or detached job is a new write."""
         if self._remove_generated_id is not None:
             with suppress(StorageUnavailableError):
                 _call_with_deadline(self._remove_generated_id, time.monotonic() + _MAX_DRIVER_DELAY_SECONDS)

@@ -1,5 +1,6 @@
 """Submits a request as a new job, or continues the identical job that an earlier submission left unfinished."""
 
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Literal, NamedTuple
 
@@ -46,12 +47,16 @@ def parse_request(request: JobRequest) -> Script:
     return msgspec.structs.replace(parse_script(request.script), functions=request.functions)
 
 
-def submit_to_cluster(storage_directory: str, request: JobRequest) -> Submission | JobStatus:
+def submit_to_cluster(
+    storage_directory: str, request: JobRequest, report_commit: Callable[[JobStatus], None] = lambda status: None
+) -> Submission | JobStatus:
+    """A returned status is first passed to report_commit, while its job's generated id still exists."""
     script, storage = parse_request(request), wait_for_cluster(storage_directory)
     submission = submit_request(storage, request, script)
     if isinstance(submission, JobStatus):
         finish_report = prepare_commit_report(storage, script.output_path, submission.job_id)
         check_not_abandoned()
+        report_commit(submission)
         finish_report()
         return submission
     job = submission.job
@@ -142,7 +147,7 @@ def _find_repeated_job(
                 return Submission(job, "resumed")
     if not (spec.input_digest if spec else request.overwrite):
         return None
-    found = find_unreported_write(storage, request, script.output_path, spec.input_digest if spec else None)
+    found = find_unreported_write(storage, request, script, spec.input_digest if spec else None)
     return Submission(found, "resumed") if isinstance(found, JobClient) else found
 
 

@@ -182,9 +182,14 @@ def _check_variables(statements: Sequence[SetupStatement]) -> None:
         variable_names.add(statement.name.lower())
 
 
+def has_file_variable(script: Script) -> bool:
+    """Whether a SET VARIABLE statement may read files. They are in no listing."""
+    return any(item.kind == "variable" and "from" in _list_names(item.body) for item in script.setup_statements)
+
+
 def _is_unrepeatable(script: Script) -> bool:
-    """Looks at the text, because DuckDB evaluates some calls while it binds. A variable may also read a file."""
-    if any(item.kind == "variable" and "from" in _list_names(item.body) for item in script.setup_statements):
+    """Looks at the text, because DuckDB evaluates some calls while it binds."""
+    if has_file_variable(script):
         return True
     texts = (*(output.query for output in script.outputs), *(statement.body for statement in script.setup_statements))
     return any(_list_names(text) & _UNREPEATABLE_NAMES for text in texts)

@@ -72,20 +72,27 @@ def _load_planner() -> None:
 
 def _run_on_shared_cluster(arguments: argparse.Namespace) -> ExitCode:
     _load_planner()
-    from partita.cli.outcome import follow_job, print_job_id, report_detached_job, report_outcome
+    from partita.cli.outcome import follow_job, ignore_interrupts, print_job_id, report_detached_job, report_outcome
     from partita.client.submission import submit_to_cluster
     from partita.model.status import JobStatus
+
+    def report_commit(status: JobStatus) -> None:
+        ignore_interrupts()
+        print_message(f"job {status.job_id} {_ACTION_DESCRIPTIONS['committed']}")
+        if arguments.detach:
+            print_job_id(status.job_id, arguments)
+        else:
+            report_outcome(status, arguments)
 
     try:
         request = _read_request(arguments)
         with exit_when_blocked(request.stall_timeout_seconds):
-            submission = submit_to_cluster(arguments.storage, request)
+            submission = submit_to_cluster(arguments.storage, request, report_commit)
     except KeyboardInterrupt:
         print_message("interrupted during submission. `partita status` shows whether the job exists.")
         return ExitCode.INTERRUPTED
     if isinstance(submission, JobStatus):
-        print_message(f"job {submission.job_id} {_ACTION_DESCRIPTIONS['committed']}")
-        return print_job_id(submission.job_id, arguments) if arguments.detach else report_outcome(submission, arguments)
+        return ExitCode.SUCCESS
     _announce_submission(submission)
     is_detached = arguments.detach and submission.action != "cancelled"
     return (report_detached_job if is_detached else follow_job)(submission.job, arguments)
