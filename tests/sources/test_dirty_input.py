@@ -133,6 +133,7 @@ JSON_VALUES = [
     ([1], [1, 1.5], "v"),
     ("2024-01-01", "2024-01-01 10:00:00", "v"),
     ("2024-01-01 10:00:00", "2024-01-01T10:00:00+02:00", "v"),
+    ("2024-01-01 10:00:00", "2024-01-01 10:00:00 Asia/Tokyo", "v"),
     ([{"a": [1]}], [{"a": [1]}, {"a": [2, 2.5]}], "v.a"),
     ({"a": 0.5}, {"a": 1, "A": None}, None),
     (0.5, 2, None),
@@ -154,7 +155,62 @@ def test_json_value_after_the_sample(first_value, later_value, lost_field, is_sa
     Path("0.jsonl").write_text(first_line)
     Path("1.jsonl").write_text(first_line * SAMPLED_ROW_COUNT * is_same_file + later_line)
     query = f"FROM read_json('*.jsonl', maximum_sample_files = {1 + is_same_file})"
-    check_query(query, lost_field and rf'1\.jsonl.*column "{lost_field}".*sample_size')
+    check_query(query, lost_field and rf'1\.jsonl.*column "{lost_field}".*(sample_size|several formats)')
+
+
+@pytest.mark.parametrize("template", ['"{}"', '"{} 03:04:05"', '[{{"day": "{}"}}]'])
+@pytest.mark.parametrize("later_date", ["24-01-02", "13-02-2024"])
+@pytest.mark.parametrize("options", ["", ", ignore_errors = true"])
+def test_json_date_format_after_the_sample(template, later_date, options):
+    for index, date in enumerate(["2024-01-02", later_date]):
+        Path(f"{index}.jsonl").write_text(f'{{"id": 1, "v": {template.format(date)}}}')
+    source = f"read_json('*.jsonl', maximum_sample_files = 1{options})"
+    check_query(f"FROM {source}", rf"1\.jsonl.*{later_date}.*several formats")
+    check_query(f"SELECT id FROM {source}")
+
+
+def test_json_date_with_short_year_and_day():
+    Path("0.jsonl").write_text('{"id": 1, "v": "24-1-2"}')
+    check_query("FROM '0.jsonl'")
+
+
+@pytest.mark.parametrize(
+    ("contents", "options"),
+    [
+        (['{"v": "a"}', "{}"], ""),
+        (['{"v": "a"}', "{}"], ", columns = {v: 'VARCHAR'}"),
+        (['{"v": "a"}', '{"v": "b"}\n1\n'], ", ignore_errors = true"),
+        (['"a"', '{"v": "b"}'], ", columns = {v: 'VARCHAR'}"),
+        (["", '{"v": "b"}'], ", columns = {v: 'VARCHAR'}"),
+    ],
+)
+@pytest.mark.parametrize("sampled_file_count", [1, 2])
+def test_record_detection_of_single_json_column(contents, options, sampled_file_count):
+    for index, content in enumerate(contents):
+        Path(f"{index}.jsonl").write_text(content)
+    check_query(f"FROM read_json('*.jsonl', maximum_sample_files = {sampled_file_count}{options})")
+
+
+def test_geojson_extension_of_first_file_applies_to_all():
+    feature = {"type": "Feature", "geometry": {"type": "Point", "coordinates": [1, 2]}, "properties": {"v": "a"}}
+    for name in ("0.geojson", "1.json"):
+        Path(name).write_text(json.dumps(feature))
+    check_query("SELECT v FROM read_json('*json')")
+
+
+@pytest.mark.parametrize(
+    ("options", "suffix", "compress"),
+    [
+        ("header = true", "", bytes),
+        ("names = ['a', 'b']", "", bytes),
+        ("header = true, union_by_name = true", ".gz", gzip.compress),
+        ("header = true, union_by_name = true", ".zst", zstandard.compress),
+    ],
+)
+def test_empty_csv_file_with_stated_header(options, suffix, compress):
+    for index, content in enumerate([b"id,v\n1,x\n", b""]):
+        Path(f"{index}.csv{suffix}").write_bytes(compress(content))
+    check_query(f"FROM read_csv('*.csv{suffix}', {options})")
 
 
 def test_json_key_in_another_case():

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 from duckdb.sqltypes import DuckDBPyType
 
-from partita.duckdb_adapter.text_casts import format_text_change_condition
+from partita.duckdb_adapter.text_casts import NON_ISO_DATE_PATTERN, format_text_change_condition
 from partita.duckdb_adapter.type_members import get_children
 from partita.ir.quoting import quote_string, quote_string_list
 from partita.model.plan import FieldUsage
@@ -27,6 +27,8 @@ class JsonLossFormatter:
     ignores_case: bool
     has_renamed_keys: bool
     """Whether the reader may present the key url as the column url_1 beside URL, and an empty key as C0."""
+    iso_type_ids: frozenset[str]
+    """The date and timestamp types for which the reader knows only the ISO format."""
 
     def format_record(self, json_sql: str, columns: Mapping[str, DuckDBPyType]) -> str:
         columns = {name: sql_type for name, sql_type in columns.items() if name.lower() not in self.generated_names}
@@ -52,6 +54,8 @@ class JsonLossFormatter:
             return f"list_any_value(list_transform(json_extract({json_sql}, '{pattern}'), lambda item: {loss}))"
         text = f"({json_sql} ->> '$')"
         is_lost = f"{text} IS NOT NULL" if planned.id == "null" else format_text_change_condition(text, planned)
+        if planned.id in self.iso_type_ids:
+            is_lost += f" OR regexp_matches({text}, '^{NON_ISO_DATE_PATTERN}')"
         return f"CASE WHEN {is_lost} THEN [{quote_string('.'.join(path))}, {quote_string(str(planned))}, {text}] END"
 
     def _format_object(self, json_sql: str, path: tuple[str, ...], fields: Mapping[str, DuckDBPyType]) -> str:

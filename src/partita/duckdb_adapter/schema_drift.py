@@ -3,6 +3,7 @@
 The file's own schema is compared with the source's. Values are read only for the fields in which the two differ.
 """
 
+import re
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
@@ -14,11 +15,11 @@ from duckdb.sqltypes import DuckDBPyType
 from partita.duckdb_adapter.csv_guesses import check_csv_guesses
 from partita.duckdb_adapter.json_drift import JsonLossFormatter
 from partita.duckdb_adapter.reader_options import FILE_OPTIONS, evaluate_option
-from partita.duckdb_adapter.reader_sql import format_function_call, format_path_list
-from partita.duckdb_adapter.text_casts import format_text_change_condition
+from partita.duckdb_adapter.reader_sql import format_function_call, format_path_list, format_type_struct
+from partita.duckdb_adapter.text_casts import NON_ISO_DATE_PATTERN, NONZERO_OFFSET_PATTERN, format_text_change_condition
 from partita.duckdb_adapter.type_members import get_children
 from partita.ir.quoting import quote_identifier
-from partita.model.plan import Source
+from partita.model.plan import Column, Source
 
 _Fields = Mapping[str, DuckDBPyType]
 _EXAMPLE_LENGTH = 60
@@ -28,6 +29,7 @@ _EXACT_CASTS = frozenset(
 _LOSSLESS_OPTIONS = {"parquet": {}, "csv": {"all_varchar": "true"}, "json": {"sample_size": "-1"}}
 _JSON_FRAMING_OPTIONS = ("compression", "format", "hive_partitioning", "ignore_errors", "maximum_object_size")
 _UNNAMED_FIELD_REMEDY = "SQL has no type for a field with an empty name, so select the other fields by name."
+_DATE_FORMAT_REMEDY = "Its dates have several formats, so state VARCHAR with columns = {...} and call strptime."
 _REMEDIES = {
     "parquet": "Pass union_by_name = true, or select only the columns that the job needs.",
     "csv": "Pass union_by_name = true and sample_size = -1, or state the type with types = {...}.",
@@ -57,12 +59,18 @@ class DriftFinder:
         ignores_case = evaluate_option(connection, source.options, "case_insensitive_keys", "BOOLEAN")
         is_case_sensitive = source.format == "json" and not ignores_case
         self._normalize_name: Callable[[str], str] = str if is_case_sensitive else str.lower
+        iso_type_ids = frozenset(
+            type_id
+            for type_id in ("date", "timestamp")
+            if "columns" in source.options and not source.options.keys() & {f"{type_id}format", f"{type_id}_format"}
+        )
         self._json_formatter = JsonLossFormatter(
             source.field_usage,
             self._is_used,
             self._generated_names,
             bool(ignores_case),
             "columns" not in source.options,
+            iso_type_ids,
         )
 
     def check_file(self, path: str, is_decompressed: bool = False) -> bool:
@@ -73,7 +81,7 @@ class DriftFinder:
         call = format_function_call(self._source.format, format_path_list([path]), self._options | overrides)
         if self._source.format == "json":
             with suppress(duckdb.Error):  # Detection is the faster check, but it can fail on an unused field.
-                if not self._list_differences(call):
+                if not self._list_differences(call) and not self._may_have_other_date_formats(path, overrides):
                     return True
             self._check_json_records(path, self._options | overrides)
             return False
@@ -93,6 +101,20 @@ class DriftFinder:
             return [_Difference(("json",), None, "file.json")]
         return list(self._compare_fields("file", (), fields, self._planned_fields))
 
+    def _may_have_other_date_formats(self, path: str, overrides: Mapping[str, str]) -> bool:
+        """Equal detected types do not imply equal formats."""
+        columns = [
+            Column(name, "JSON")
+            for name, sql_type in self._planned_fields.items()
+            if self._is_used((name,)) and _contains_type(sql_type, self._json_formatter.iso_type_ids)
+        ]
+        if not columns:
+            return False
+        options = {**self._options, **overrides, "columns": format_type_struct(columns), "records": "'true'"}
+        call = format_function_call("json", format_path_list([path]), options)
+        condition = f"""regexp_matches(concat(*COLUMNS(*)), '"{NON_ISO_DATE_PATTERN}|{NONZERO_OFFSET_PATTERN}')"""
+        return bool(self._connection.execute(f"SELECT bool_or({condition}) FROM {call}").fetchall()[0][0])
+
     def _check_json_records(self, path: str, options: Mapping[str, str]) -> None:
         options = {name: value for name, value in options.items() if name in _JSON_FRAMING_OPTIONS}
         call = format_function_call("json_objects_auto", format_path_list([path]), options)
@@ -105,6 +127,8 @@ class DriftFinder:
         effect = "lacks that column" if planned_type is None else f"reads it as {planned_type}"
         origin = "of the job" if self._source.format == "parquet" else "detected in the first rows"
         remedy = _UNNAMED_FIELD_REMEDY if field_path.endswith(".") else _REMEDIES[self._source.format]
+        if str(planned_type).lower() in self._json_formatter.iso_type_ids and re.match(NON_ISO_DATE_PATTERN, value):
+            remedy = _DATE_FORMAT_REMEDY
         example = value[:_EXAMPLE_LENGTH]
         return f'column "{field_path}" holds {example!r}, which would be lost: the schema {origin} {effect}. {remedy}'
 
@@ -166,3 +190,7 @@ class DriftFinder:
                 sql = f"replace({sql}, {self._options['thousands']}, '')"
             return format_text_change_condition(sql, planned)
         return f"TRY_CAST(TRY_CAST({sql} AS {planned}) AS {own}) IS DISTINCT FROM {sql}"
+
+
+def _contains_type(sql_type: DuckDBPyType, type_ids: frozenset[str]) -> bool:
+    return sql_type.id in type_ids or any(_contains_type(child, type_ids) for child in get_children(sql_type).values())

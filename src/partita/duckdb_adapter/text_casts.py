@@ -5,7 +5,9 @@ from duckdb.sqltypes import DuckDBPyType
 from partita.ir.types import INTEGER_TYPES
 
 _EXACT_NUMBER_TYPES = {sql_type.value for sql_type in INTEGER_TYPES} | {"DECIMAL"}
-_NONZERO_OFFSET_PATTERN = r":[0-9.]+ ?[+-][0:]*[1-9]"
+NONZERO_OFFSET_PATTERN = r":[0-9.]+ ?[+-][0:]*[1-9]"
+NON_ISO_DATE_PATTERN = r"(\s*\d\d?-\d\d?-\d|[-\d T]+:[\d:.]+ [A-Za-z])"
+"""JSON detection reads 20-01-02 as 2020. The columns option casts it to the year 20, and drops a zone's name."""
 
 
 def format_text_change_condition(text_sql: str, planned: DuckDBPyType) -> str:
@@ -22,7 +24,7 @@ def format_text_change_condition(text_sql: str, planned: DuckDBPyType) -> str:
         case "date":
             is_changed = f"TRY_CAST({text_sql} AS TIMESTAMP) != TRY_CAST({converted_sql} AS TIMESTAMP)"
         case "timestamp":
-            is_changed = f"regexp_matches({text_sql}, '{_NONZERO_OFFSET_PATTERN}')"
+            is_changed = f"regexp_matches({text_sql}, '{NONZERO_OFFSET_PATTERN}')"
         case "time":
             is_changed = f"NOT regexp_full_match({text_sql}, '[0-9:. ]+(Z|[+-][0:]+)?')"
         case type_id if type_id.upper() in _EXACT_NUMBER_TYPES:

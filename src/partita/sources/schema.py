@@ -17,6 +17,7 @@ from partita.duckdb_adapter.reader_sql import (
     format_schema_map,
     format_type_struct,
 )
+from partita.duckdb_adapter.text_casts import NON_ISO_DATE_PATTERN
 from partita.duckdb_adapter.type_members import format_without_unnamed_fields
 from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.errors import UnsupportedQueryError
@@ -26,7 +27,7 @@ from partita.sources.union_schema import select_union_paths
 
 MAX_SCHEMA_FILE_COUNT = 256
 """Applies where no option can pin what DuckDB detected, so that every task samples the schema files again."""
-_SHORT_DATE = re.compile(r'"\d\d?-\d\d?-\d\d')
+_SHORT_DATE = re.compile(f'"{NON_ISO_DATE_PATTERN}')
 _TEXT_SAMPLE_SIZE = 100
 _MAX_SEARCHED_ROW_COUNT = 100_000
 _FOOTER_THREAD_COUNT = 32
@@ -125,13 +126,16 @@ def _bind_schema(
     file_columns = [column for column in columns if column.name not in generated_names]
     resampled_file_count = 0
     # With stated columns, DuckDB still detects one CSV dialect for all files, such as the absence of quotes.
-    detects_dialect = (
+    # If it samples only one JSON file, that file decides for all whether their values are records.
+    detects_dialect = (file_format == "json" and schema_file_count == 1) or (
         file_format == "csv" and evaluate_option(connection, options, "auto_detect", "BOOLEAN") is not False
     )
     if "columns" in options and (is_union or not detects_dialect):
         pass
     elif file_format == "json" and _can_state_json_types(connection, paths[:schema_file_count], options, file_columns):
         pinned_options |= {"columns": format_type_struct(file_columns), "union_by_name": "false"}
+        if len(file_columns) == 1:  # DuckDB would detect for each file whether that column is a key or the whole value.
+            pinned_options["records"] = "'true'"
     elif file_format != "json" and is_union:
         pinned_options |= {"schema": format_schema_map(file_columns), "union_by_name": "false"}
         pinned_options.pop("auto_detect", None)  # union_by_name overrides it.
@@ -174,7 +178,8 @@ def _can_state_json_types(
 ) -> bool:
     """Whether the columns option reads as detection does. It knows only ISO dates, and records with these very keys."""
     names = {column.name.lower() for column in columns}
-    if names <= {"json"} or options.keys() & {"array", "geojson", "records"}:
+    has_geojson_file = any(".geojson" in os.path.basename(path).lower() for path in paths)
+    if names <= {"json"} or has_geojson_file or options.keys() & {"array", "columns", "geojson", "records"}:
         return False
     file_options = {name: value for name, value in options.items() if name in FILE_OPTIONS["json"]}
 

@@ -46,9 +46,11 @@ class ContentChecker:
             self._lossless_schemas.add(schema)
 
     def check_text_file(self, path: str, size_bytes: int) -> None:
+        """Empty content has no value to lose, and DuckDB's sniffer rejects it if header or names are stated."""
         codec = infer_codec(path, self._compression_option)
         if codec is None:
-            self._check_values(path, path)
+            if size_bytes:
+                self._check_values(path, path)
             return
         if not size_bytes:
             raise ValueError(f"it is empty, which no {codec} stream is. Restore the file.")
@@ -56,7 +58,8 @@ class ContentChecker:
         spare_bytes = shutil.disk_usage(self._context.spill_directory).free * _MAX_COPY_DISK_SHARE
         max_copy_bytes = min(spare_bytes, _MAX_COPY_BYTES) if self._has_detected_types and codec == "gzip" else 0
         is_copied = self._decompress_file(path, codec, max_copy_bytes)
-        self._check_values(path, self._copy.name if is_copied else path)
+        if not is_copied or os.path.getsize(self._copy.name):
+            self._check_values(path, self._copy.name if is_copied else path)
 
     @cached_property
     def _copy(self) -> IO[bytes]:
