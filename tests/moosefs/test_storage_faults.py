@@ -182,7 +182,8 @@ def test_every_client_scenario_keeps_the_guarantees(
     monkeypatch.setattr("tools.chaos.table_scenario._STEP_COUNT", 2)
     write_scripts(tmp_path)
     history_path = tmp_path / "history.jsonl"
-    for name in sorted(SCENARIO_WEIGHTS.keys() - {"shared_read", "other_user"}):  # These add nothing for one user.
+    # preemption runs shared_read with priorities. Without a second Unix user, other_user only submits and waits.
+    for name in sorted(SCENARIO_WEIGHTS.keys() - {"shared_read", "other_user"}):
         options = LoadOptions(
             storage_directory=cluster.storage_directory,
             data_directory=cluster.root / "data",

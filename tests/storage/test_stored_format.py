@@ -80,9 +80,9 @@ def continue_job(cluster, command, store, exit_code=0):
     return run_command(command, store.job_id, "--storage", cluster.storage.directory, exit_code=exit_code)
 
 
-def assert_output_is_exact(path):
+def assert_output_is_exact(path, expected_rows=EXPECTED_ROWS):
     assert verify_output(path).problems == ()
-    assert duckdb.read_parquet(f"{path}/*.parquet").order("key").fetchall() == EXPECTED_ROWS
+    assert duckdb.read_parquet(f"{path}/*.parquet").order("key").fetchall() == expected_rows
 
 
 def test_output(fixture_directory, cluster):
@@ -181,10 +181,26 @@ def test_interrupted_job_whose_input_changed_fails(cluster, tmp_path):
 
 
 @migration_test
-def test_resumed_job_reads_a_restored_file(cluster, tmp_path):
-    replace_input(store := find_job(cluster, "failed"), tmp_path, 20)
+def test_resumed_job_reads_a_replaced_file(cluster, tmp_path):
+    replace_input(store := find_job(cluster, "failed"), tmp_path, 100)
     continue_job(cluster, "resume", store)
-    assert_output_is_exact(tmp_path / "output")
+    assert_output_is_exact(tmp_path / "output", [(key, 95 + key) for key in range(5)])
+
+
+@pytest.mark.parametrize("reads_clock", [False, True])
+@migration_test
+def test_new_clock_does_not_filter_the_partitions_of_the_earlier_clock(cluster, tmp_path, reads_clock):
+    for day in (1, 2):
+        (tmp_path / f"day={day}").mkdir()
+        shutil.copy2(tmp_path / "input.parquet", tmp_path / f"day={day}")
+    day = "if(year(now()) > 2000, 2, 1)" if reads_clock else "1"
+    edit_records(tmp_path, "spec", "input.parquet'", f"day=*/input.parquet' WHERE day = {day}")
+    edit_records(tmp_path, "listings", "input.parquet", "day=1/input.parquet")
+    result = continue_job(cluster, "resume", find_job(cluster, "failed"), exit_code=int(reads_clock))
+    if reads_clock:
+        assert "other partitions" in result.stderr and not (tmp_path / "output").exists()
+    else:
+        assert_output_is_exact(tmp_path / "output")
 
 
 @migration_test
