@@ -81,3 +81,30 @@ from trials: DuckDB also simplifies `x - 1 > 4` and `length(x) > 0`. A guard tha
 
 Resuming was only read: a job's fingerprint hashes the script, settings and listings, and not the plan. Python functions and
 damaged files under a sample were not tried.
+
+## A third reader
+
+This reader read the round's last changes, and ran 137 directed jobs. No refresh and no retained run gave a wrong row. The faults
+were in the upgrade and in retried appends. Each was found by reading, and then reproduced.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| A migrated job of 0.4.0 with a clock filter on a hive key committed no rows | The new clock filtered a listing that the old clock had pruned | The migration fails |
+| After the upgrade, a repeated append exited with 0 and wrote nothing | 0.4.0 kept the marker of a reported append | Refused if the earlier release recorded the commit |
+| After a killed client, an append whose `SET VARIABLE` read a changed file wrote nothing | That file is in no listing | Refused as ambiguous |
+| A killed local append was retried on a cluster, and killed before it printed. The next retry doubled it. | That path still removed the generated id first | It prints first |
+| `--detach` exited with 5 after it had removed the id, so a later retry was a new write | The same order | The same steps as after a commit |
+
+Hashing the variable's value was rejected: an unordered `list` or the clock differs in a true retry, which would double it.
+
+Equal to DuckDB: CSV files with stated columns while the first file changes; a failed refresh, resumed after files were replaced;
+a job queued across a rebuild of its runs; files listed several times; order-dependent aggregates after renames; renamed and linked
+hive directories; changed partition values in an input's log; a skipped and then restored page; a count as partition column.
+
+Left as they are:
+
+- After `--full-refresh` with another key, another program's restore, a refresh and a second change of the key, each refresh fails
+  as corrupt until `--full-refresh`. The restored files have the earlier key's hash.
+- The retry of an unreported append is reported as committed even if `current_date` has changed. Refusing it would also refuse
+  every retry of a job that only stores `now()`.
+- By reading: DuckDB itself reads the files of `SET VARIABLE`, so no listing check or precondition covers them.

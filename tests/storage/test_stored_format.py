@@ -14,6 +14,7 @@ import xxhash
 from partita.client.request import JobRequest
 from partita.client.submission import parse_request, submit_request
 from partita.duckdb_adapter.functions import PYTHON_VERSION
+from partita.model.errors import UsageError
 from partita.model.job import FORMAT_VERSION
 from partita.model.status import JobStatus
 from partita.storage.cluster import read_latest_epoch
@@ -281,6 +282,22 @@ def test_repeated_append_is_applied_once(scenario_cluster, name):
     scenario_cluster.wait_for_cleanup(store)
     with connect_session(scenario_cluster) as session:
         session.submit(SCENARIOS[name].script, **SCENARIOS[name].options, force=True).wait()
+    assert read_scenario_rows(name) == compute_scenario_rows(name)
+
+
+@pytest.mark.parametrize("name", ["publishing_append"])
+@scenario_migration_test
+def test_append_that_an_earlier_release_committed_is_not_taken_for_unreported(scenario_cluster, name):
+    store, scenario = find_job(scenario_cluster, "publishing"), SCENARIOS[name]
+    scenario_cluster.start_driver()
+    scenario_cluster.start_worker()
+    scenario_cluster.wait_for_cleanup(store)
+    path = Path("storage", store.record_directory, "decision-1")
+    path.write_bytes(path.read_bytes().replace(b"partita %d " % FORMAT_VERSION, b"partita 2 "))
+    with connect_session(scenario_cluster) as session:
+        with pytest.raises(UsageError, match=f"pass --job-id {store.job_id} "):
+            session.submit(scenario.script, **scenario.options, force=True)
+        session.submit(scenario.script, **scenario.options, force=True, job_id=store.job_id).wait()
     assert read_scenario_rows(name) == compute_scenario_rows(name)
 
 

@@ -144,7 +144,10 @@ def _find_repeated_job(
                 and _is_same_request(job, request, script)
                 and is_continued_by(job, planned_job, may_reuse)
             ):
-                return Submission(job, "resumed")
+                if request.overwrite or job.is_local or not job.store.is_committed_in_earlier_format():
+                    return Submission(job, "resumed")
+                if request.may_accumulate:  # Without overwrite, format version 2 kept the marker of a reported job.
+                    raise AmbiguousWriteError(job_id, "an earlier release did not record whether it was reported")
     if not (spec.input_digest if spec else request.overwrite):
         return None
     found = find_unreported_write(storage, request, script, spec.input_digest if spec else None)

@@ -110,6 +110,12 @@ class JobStore:
         return has_earlier_format(self.storage.read_file(f"{self.record_directory}/{layout.SPEC_NAME}"))
 
     @translate_storage_errors()
+    def is_committed_in_earlier_format(self) -> bool:
+        history = self.read_history()
+        path = f"{self.record_directory}/{_format_decision_name(JobHistory(history.decisions[:-1]))}"
+        return history.state == "committed" and has_earlier_format(self.storage.read_file(path))
+
+    @translate_storage_errors()
     def commit_migrated_job(self, job: PlannedJob) -> None:
         """Of two concurrent calls, a plan is committed only beside the listings that it was planned with."""
         for name, record in ((layout.LISTINGS_NAME, job.listings), (layout.PLAN_NAME, job.plan)):
