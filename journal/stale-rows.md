@@ -84,7 +84,7 @@ damaged files under a sample were not tried.
 
 ## A third reader
 
-This reader read the round's last changes, and ran 137 directed jobs. No refresh and no retained run gave a wrong row. The faults
+This reader read the round's last changes, and submitted about 150 directed jobs. No refresh and no retained run gave a wrong row. The faults
 were in the upgrade and in retried appends. Each was found by reading, and then reproduced.
 
 | Finding | Cause | Fix |
@@ -99,7 +99,8 @@ Hashing the variable's value was rejected: an unordered `list` or the clock diff
 
 Equal to DuckDB: CSV files with stated columns while the first file changes; a failed refresh, resumed after files were replaced;
 a job queued across a rebuild of its runs; files listed several times; order-dependent aggregates after renames; renamed and linked
-hive directories; changed partition values in an input's log; a skipped and then restored page; a count as partition column.
+hive directories; changed partition values in an input's log; a skipped and then restored page; a count as partition column;
+exchanges of long text and blobs with NULL and empty values.
 
 Left as they are:
 

@@ -114,7 +114,9 @@ class _User:
         """Returns the id of the committed job."""
         is_append = self._script.startswith("append")
         request = JobRequest(self._script, JobSettings(table=TableOptions(is_append)), self._job_id, not is_append)
-        script = SimpleNamespace(output_path=TABLE_PATH, members=(), text=self._script, storage=storage)
+        script = SimpleNamespace(
+            output_path=TABLE_PATH, members=(), setup_statements=(), text=self._script, storage=storage
+        )
         try:
             result = submission.submit_request(storage, request, script)
         except UsageError as error:
