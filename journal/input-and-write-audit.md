@@ -75,3 +75,29 @@ directory of its own submission, and files are deleted only while the staged ent
   while the records are removed by hand and the id is reused, could move the current output there. Since [fixed](late-drivers.md).
 - A log with a checkpoint and no entry is not recognized as a table. Since [fixed](late-drivers.md).
 - A named append whose rows a restore has removed still counts as applied, as any Delta `txn` does.
+
+## Second audit: what a reader detects
+
+Generated listings of 2 to 12 small files drifted in dialect, header, types, date formats, column order, field ids and hive
+values, under random reader options. About 10,000 were read file by file and compared with one DuckDB scan; every difference,
+and 600 further listings, ran as jobs. They found one wrong result. Directed attempts after reading DuckDB's JSON binder found the others.
+
+| Finding | Fix |
+|---|---|
+| Tasks state the detected JSON types with `columns`. With one column, DuckDB then detects for each file whether it holds records, so a file with `{}`, a scalar or 300 keys gave whole records as text | `records = true`. A stated column with one sampled file is sampled again. |
+| `columns` casts dates, and detection parses them. After 32 files of ISO dates, `24-01-02` became the year 24, and under `ignore_errors` `13-02-2024` became NULL | The content check fails the job. It reads `DATE` and `TIMESTAMP` fields once more: 35 to 39 ms of its 85 to 102 ms of CPU time for 41 MB. |
+| A `.geojson` file makes DuckDB flatten the later `.json` files too | Such a listing is sampled again |
+| The content check rejected an empty CSV file under `header = true` or `names` | Empty content is not checked |
+
+Sampling again for every date column would equal DuckDB, but every task would read 32 more files, a union of more than 256
+would be refused, and DuckDB reads `01-02-2020` as January or February depending on the neighbouring rows. Pinning `records`
+for a stated column was built and was wrong: with two or more sampled files, DuckDB 2.0.1 itself decides for each file.
+
+No finding: 34 range searches, 56 queries with rewritten or shared text calls under forced sampling, and 20 key types
+through the check of routing keys.
+
+Left:
+
+- A CSV union fails, unlike DuckDB, if a file lacks a column that `types` or `names` states, holds only a byte order mark
+  under `header = true`, or has a quoted line break under `null_padding`.
+- A later `2024/01/02` in a JSON `DATE`, or a date in a `TIMESTAMP`, is read. DuckDB fails, or gives NULL under `ignore_errors`.
