@@ -134,6 +134,8 @@ JSON_VALUES = [
     ("2024-01-01", "2024-01-01 10:00:00", "v"),
     ("2024-01-01 10:00:00", "2024-01-01T10:00:00+02:00", "v"),
     ("2024-01-01 10:00:00", "2024-01-01 10:00:00 Asia/Tokyo", "v"),
+    ("2024-01-01 10:00:00", "2024-01-02", "v"),
+    ("2024-01-01 10:00:00", "2024-01-01 10:00:00.1234567", "v"),
     ([{"a": [1]}], [{"a": [1]}, {"a": [2, 2.5]}], "v.a"),
     ({"a": 0.5}, {"a": 1, "A": None}, None),
     (0.5, 2, None),
@@ -159,7 +161,7 @@ def test_json_value_after_the_sample(first_value, later_value, lost_field, is_sa
 
 
 @pytest.mark.parametrize("template", ['"{}"', '"{} 03:04:05"', '[{{"day": "{}"}}]'])
-@pytest.mark.parametrize("later_date", ["24-01-02", "13-02-2024"])
+@pytest.mark.parametrize("later_date", ["24-01-02", "13-02-2024", "24/01/02", "2024/01/02"])
 @pytest.mark.parametrize("options", ["", ", ignore_errors = true"])
 def test_json_date_format_after_the_sample(template, later_date, options):
     for index, date in enumerate(["2024-01-02", later_date]):
@@ -167,6 +169,14 @@ def test_json_date_format_after_the_sample(template, later_date, options):
     source = f"read_json('*.jsonl', maximum_sample_files = 1{options})"
     check_query(f"FROM {source}", rf"1\.jsonl.*{later_date}.*several formats")
     check_query(f"SELECT id FROM {source}")
+
+
+@pytest.mark.parametrize("time", [" 03:04:05", " 03:04:05.123456", "T03:04:05", "T03:04:05.5Z", "T03:04:05+00:00"])
+def test_json_timestamp_format_that_detection_accepts(time):
+    """The later id has another type, so the content check reads the records."""
+    Path("0.jsonl").write_text('{"id": 0.5, "v": "2024-01-02 03:04:05", "day": "2024-01-02"}')
+    Path("1.jsonl").write_text(f'{{"id": 1, "v": "2024-01-02{time}", "day": "2024-1-3"}}')
+    check_query("FROM read_json('*.jsonl', maximum_sample_files = 1)")
 
 
 def test_json_date_with_short_year_and_day():

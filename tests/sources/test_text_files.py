@@ -130,6 +130,7 @@ def test_try_cast_on_which_duckdb_drops_rows_is_refused(tmp_path):
     [
         *("WHERE p = 1", "WHERE p IN (1, 3, 5, 7, 9, 11, 13)", "WHERE p = 2 OR filename LIKE '%=1%'", "WHERE p > 0"),
         *("WHERE p = 1 AND k > ''", "WHERE p < length(k)", "WHERE k = 'optional'", "ORDER BY k LIMIT 2"),
+        *("WHERE random() < p", "WHERE CASE WHEN p > 2 THEN error('unknown key') ELSE true END"),
     ],
 )
 def test_only_a_filter_on_files_lets_a_cast_reach_the_csv_reader(tmp_path, clause):

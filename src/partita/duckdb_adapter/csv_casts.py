@@ -12,6 +12,7 @@ from typing import Any
 
 from partita.duckdb_adapter import bound_plan as bound
 from partita.duckdb_adapter.binder import Binder
+from partita.duckdb_adapter.function_registry import list_function_names
 from partita.duckdb_adapter.types import Json, read_type
 from partita.ir.types import DataType
 from partita.model.errors import PlanningError, UnsupportedQueryError
@@ -23,6 +24,7 @@ _TABLE_ONLY_OPTIMIZERS = (
 )
 """These need statistics, row ids or a serializable scan, which a CSV reader lacks, or would hide a file filter."""
 _OPTIONAL_FILTER = re.compile(r"'(filter_type|name)': '\w*optional", re.IGNORECASE)
+_VOLATILE_NAMES = list_function_names("random", "side_effect")
 
 
 @dataclass(frozen=True)
@@ -142,8 +144,8 @@ def _trace_columns(
 
 
 def _trace_scan(node: Json, csv_sources: Mapping[str, Source]) -> tuple[Json, list[int]]:
-    """A CSV reader absorbs the filters on hive keys and file names, and the optional filter of a Top-N."""
-    if node["type"] == "LOGICAL_FILTER":
+    """A CSV reader absorbs the deterministic filters on hive keys and file names, and a Top-N's optional filter."""
+    if node["type"] == "LOGICAL_FILTER" and not _calls_volatile_function(node["expressions"]):
         scan, columns = _trace_scan(node["children"][0], csv_sources)
         projection, references = node["projection_map"], [_find_references(item) for item in node["expressions"]]
     elif node["type"] == "LOGICAL_GET" and (node.get("function_data") or {}).get("table") in csv_sources:
@@ -170,3 +172,12 @@ def _find_references(node: Any) -> set[int]:
             else _find_references(list((node | {"lambda_expr": None}).values()))
         )
     return set().union(*map(_find_references, node)) if isinstance(node, list) else set()
+
+
+def _calls_volatile_function(node: Any) -> bool:
+    match node:
+        case {"qname": {"path": [*_, name]}} if name in _VOLATILE_NAMES:
+            return True
+        case dict():
+            return _calls_volatile_function(list(node.values()))
+    return isinstance(node, list) and any(map(_calls_volatile_function, node))

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 from duckdb.sqltypes import DuckDBPyType
 
-from partita.duckdb_adapter.text_casts import NON_ISO_DATE_PATTERN, format_text_change_condition
+from partita.duckdb_adapter.text_casts import format_date_format_condition, format_text_change_condition
 from partita.duckdb_adapter.type_members import get_children
 from partita.ir.quoting import quote_string, quote_string_list
 from partita.model.plan import FieldUsage
@@ -55,7 +55,7 @@ class JsonLossFormatter:
         text = f"({json_sql} ->> '$')"
         is_lost = f"{text} IS NOT NULL" if planned.id == "null" else format_text_change_condition(text, planned)
         if planned.id in self.iso_type_ids:
-            is_lost += f" OR regexp_matches({text}, '^{NON_ISO_DATE_PATTERN}')"
+            is_lost += f" OR {format_date_format_condition(text, planned)}"
         return f"CASE WHEN {is_lost} THEN [{quote_string('.'.join(path))}, {quote_string(str(planned))}, {text}] END"
 
     def _format_object(self, json_sql: str, path: tuple[str, ...], fields: Mapping[str, DuckDBPyType]) -> str:

@@ -3,7 +3,6 @@
 The file's own schema is compared with the source's. Values are read only for the fields in which the two differ.
 """
 
-import re
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
@@ -127,7 +126,7 @@ class DriftFinder:
         effect = "lacks that column" if planned_type is None else f"reads it as {planned_type}"
         origin = "of the job" if self._source.format == "parquet" else "detected in the first rows"
         remedy = _UNNAMED_FIELD_REMEDY if field_path.endswith(".") else _REMEDIES[self._source.format]
-        if str(planned_type).lower() in self._json_formatter.iso_type_ids and re.match(NON_ISO_DATE_PATTERN, value):
+        if str(planned_type).lower() in self._json_formatter.iso_type_ids:
             remedy = _DATE_FORMAT_REMEDY
         example = value[:_EXAMPLE_LENGTH]
         return f'column "{field_path}" holds {example!r}, which would be lost: the schema {origin} {effect}. {remedy}'

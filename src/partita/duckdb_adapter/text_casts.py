@@ -8,6 +8,14 @@ _EXACT_NUMBER_TYPES = {sql_type.value for sql_type in INTEGER_TYPES} | {"DECIMAL
 NONZERO_OFFSET_PATTERN = r":[0-9.]+ ?[+-][0:]*[1-9]"
 NON_ISO_DATE_PATTERN = r"(\s*\d\d?-\d\d?-\d|[-\d T]+:[\d:.]+ [A-Za-z])"
 """JSON detection reads 20-01-02 as 2020. The columns option casts it to the year 20, and drops a zone's name."""
+_ISO_TIME_PATTERNS = {"date": "", "timestamp": r"( +\d+:\d+:\d+(\.\d{1,6})?|T\d+:\d+:\d+((\.\d{1,6})?(Z|[+-][0:]+))?)"}
+
+
+def format_date_format_condition(text_sql: str, planned: DuckDBPyType) -> str:
+    """Whether the columns option casts a JSON date that detection parses to another value, or rejects, as 24/01/02."""
+    iso_pattern = rf"\D*|\s*\d{{4}}-\d+-\d+{_ISO_TIME_PATTERNS[planned.id]}\s*"
+    is_cast = f"NOT regexp_full_match({text_sql}, '{iso_pattern}') AND TRY_CAST({text_sql} AS {planned}) IS NOT NULL"
+    return f"(regexp_matches({text_sql}, '^{NON_ISO_DATE_PATTERN}') OR ({is_cast}))"
 
 
 def format_text_change_condition(text_sql: str, planned: DuckDBPyType) -> str:
