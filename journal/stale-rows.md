@@ -109,3 +109,28 @@ Left as they are:
 - The retry of an unreported append is reported as committed even if `current_date` has changed. Refusing it would also refuse
   every retry of a job that only stores `now()`.
 - By reading: DuckDB itself reads the files of `SET VARIABLE`, so no listing check or precondition covers them.
+
+## A fourth reader
+
+This reader took up the last two items above, and the migration. Each finding came from reading, and was then reproduced on a cluster.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| A job that read its Parquet output only in `SET VARIABLE` was applied twice by its retry, and replaced a concurrent job's output | The client did not see that read, so the job had no generated id and no precondition | The variable's readers are resolved like any others before DuckDB evaluates it. With several `COPY` statements, such a read is refused. |
+| After an unreported append, the next one with a later clock was reported as committed and wrote nothing | The clock is in no digest | Refused as ambiguous, also for a job of 0.4.0 |
+| After `Session.execute("SET VARIABLE r = random()")`, two jobs wrote 0.39 and 0.13. DuckDB keeps one value. | Each job's script repeats the statement | Refused for `FROM`, the clock and random values, also through a macro |
+| A migrated job with `WHERE value = getvariable('latest')` committed no rows, where DuckDB returns one at either time | The variable read a new file that the stored listing lacks. The earlier fix covered only partitioned inputs. | No job that pins the clock is migrated. It would have recomputed all tasks anyway. |
+
+Rejected options:
+
+- Refusing a retry only after the date has changed would still lose the rows of an hourly job. The price of the chosen rule is that
+  an unnamed job that only stores `now()` needs `--job-id` for its retry.
+- Replacing a session's variable by its value would change the script, so a retried program would append twice.
+
+Sixteen table jobs equalled DuckDB while a variable from a file changed, became NULL and changed back. It was a threshold, an
+aggregate's argument, a list, and part of a macro. `delta_scan` in a variable fails without DuckDB's extension, which was not tried.
+
+Left as they are, by reading:
+
+- DuckDB lists a variable's files again after the check, and the checks of tasks do not apply to them. `glob` and `read_text` are not resolved.
+- If the clock selects other partitions at a retry, the input has changed, so the retry is a new write.

@@ -264,6 +264,33 @@ def test_unreported_append_whose_variable_reads_a_file_is_not_taken_for_a_retry(
     assert read_ids(path) == [1, 2]
 
 
+def test_unreported_append_that_reads_the_clock_is_not_taken_for_a_retry(cluster, session, path):
+    rows = session.sql("SELECT epoch_us(current_timestamp) AS id")
+    interrupt_wait(job := rows.write_delta(path, append=True, wait=False))
+    cluster.wait_for_job(JobStore(cluster.storage, job.job_id))
+    with pytest.raises(UsageError, match="reads the clock"):
+        rows.write_delta(path, append=True)
+    for job_id, row_count in [(job.job_id, 1), (None, 2)]:
+        rows.write_delta(path, append=True, job_id=job_id)
+        assert len(read_ids(path)) == row_count
+
+
+def build_variable_update(path):
+    return (
+        f"SET VARIABLE latest = (SELECT max(id) FROM '{path}/*.parquet');"
+        f"COPY (SELECT getvariable('latest') + 10 AS id) TO '{path}' (FORMAT parquet)"
+    )
+
+
+def test_unreported_update_through_a_variable_is_not_applied_again(cluster, session, path):
+    session.sql("SELECT 1 AS id").write_parquet(path)
+    interrupt_wait(job := session.submit(build_variable_update(path), overwrite=True))
+    cluster.wait_for_job(JobStore(cluster.storage, job.job_id))
+    with pytest.raises(UsageError, match="is an identical write"):
+        session.submit(build_variable_update(path), overwrite=True).wait()
+    assert duckdb.sql(f"FROM '{path}/*.parquet'").fetchall() == [(11,)]
+
+
 @pytest.mark.parametrize("is_reported", [False, True])
 def test_cached_listing_of_unreported_jobs_decides_nothing(cluster, session, path, is_reported):
     def list_directory(storage, directory):
@@ -365,13 +392,31 @@ def submit_before_commit(session, monkeypatch, script, other_script):
     return session.submit(script, overwrite=True)
 
 
-def test_parquet_update_fails_if_its_input_was_replaced(session, path, monkeypatch):
+@pytest.mark.parametrize("has_variable", [False, True])
+def test_parquet_update_fails_if_its_input_was_replaced(session, path, monkeypatch, has_variable):
     session.sql("SELECT 1 AS id").write_parquet(path)
     script = f"CREATE VIEW old AS FROM '{path}/*.parquet'; COPY (FROM old WHERE false) TO '{path}' (FORMAT parquet)"
+    script = build_variable_update(path) if has_variable else script
     job = submit_before_commit(session, monkeypatch, script, f"COPY (SELECT 2 AS id) TO '{path}' (FORMAT parquet)")
     with pytest.raises(partita.JobFailedError, match="has replaced the output that this job read"):
         job.wait()
     assert duckdb.sql(f"FROM '{path}/*.parquet'").fetchall() == [(2,)]
+
+
+def test_variable_cannot_read_one_of_several_outputs(session, path):
+    script = f"COPY (SELECT 1 AS id) TO '{path}/watermark' (FORMAT parquet)"
+    other_copy = f"COPY (SELECT 1 AS id) TO '{path}/rows' (FORMAT parquet)"
+    session.submit(f"{script}; {other_copy}").wait()
+    with pytest.raises(partita.PlanningError, match="whose COPY statements write it"):
+        session.submit(f"{build_variable_update(path / 'watermark')}; {other_copy}", overwrite=True)
+
+
+@pytest.mark.parametrize("value", ["random()", "current_date", "yesterday()", "(FROM '{path}')"])
+def test_session_refuses_a_variable_that_could_differ_between_its_jobs(session, path, value):
+    duckdb.execute(f"COPY (SELECT 1) TO '{path}.parquet'")
+    session.execute("CREATE MACRO yesterday() AS today() - 1; SET VARIABLE threshold = 1 + 1")
+    with pytest.raises(UsageError, match="each job would evaluate"):
+        session.execute(f"SET VARIABLE cutoff = {value}", path=f"{path}.parquet")
 
 
 def test_overwrite_keeps_outputs_that_its_script_does_not_write(session, path, monkeypatch):

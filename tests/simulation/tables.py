@@ -115,7 +115,7 @@ class _User:
         is_append = self._script.startswith("append")
         request = JobRequest(self._script, JobSettings(table=TableOptions(is_append)), self._job_id, not is_append)
         script = SimpleNamespace(
-            output_path=TABLE_PATH, members=(), setup_statements=(), text=self._script, storage=storage
+            output_path=TABLE_PATH, members=(), setup_statements=(), outputs=(), text=self._script, storage=storage
         )
         try:
             result = submission.submit_request(storage, request, script)

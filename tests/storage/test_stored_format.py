@@ -199,9 +199,19 @@ def test_new_clock_does_not_filter_the_partitions_of_the_earlier_clock(cluster, 
     edit_records(tmp_path, "listings", "input.parquet", "day=1/input.parquet")
     result = continue_job(cluster, "resume", find_job(cluster, "failed"), exit_code=int(reads_clock))
     if reads_clock:
-        assert "other partitions" in result.stderr and not (tmp_path / "output").exists()
+        assert "the clock" in result.stderr and not (tmp_path / "output").exists()
     else:
         assert_output_is_exact(tmp_path / "output")
+
+
+@pytest.mark.parametrize("value", ["year(current_date)", "(SELECT max(value) FROM '{}/input*.parquet')"])
+@migration_test
+def test_new_value_of_a_variable_does_not_filter_the_earlier_listing(cluster, tmp_path, value):
+    edit_records(tmp_path, "spec", "input.parquet'", "input*.parquet' WHERE value = getvariable('latest')")
+    edit_records(tmp_path, "spec", '"script":"', f'"script":"SET VARIABLE latest = {value.format(tmp_path)};')
+    write_input(tmp_path / "input-added.parquet", 10_000)
+    assert "as a new job" in continue_job(cluster, "resume", find_job(cluster, "failed"), exit_code=1).stderr
+    assert not (tmp_path / "output").exists()
 
 
 @migration_test

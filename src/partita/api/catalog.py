@@ -7,6 +7,7 @@ import duckdb
 
 from partita.api.definition import Definition
 from partita.duckdb_adapter.binder import Binder
+from partita.duckdb_adapter.front_end import is_unrepeatable_variable
 from partita.duckdb_adapter.functions import register_functions, remove_function
 from partita.duckdb_adapter.script import parse_setup_statements
 from partita.duckdb_adapter.tokens import tokenize
@@ -42,6 +43,13 @@ class Catalog:
                 raise UsageError(f"{statement.name} is already defined as a Python function. Choose another name.")
             if key in self._definitions and "REPLACE" not in (token.word for token in tokenize(statement.sql)[:3]):
                 raise UsageError(f"{statement.name} is already defined. Use CREATE OR REPLACE, or another name.")
+            if statement.kind == "variable" and is_unrepeatable_variable(
+                statement, parse_setup_statements(";\n".join(self.statements))
+            ):
+                raise UsageError(
+                    f"variable {statement.name} uses FROM, the clock or random values, and each job would evaluate it "
+                    "again. Compute a constant in Python, or set the variable in the script of Session.submit."
+                )
             self._binder.run_statement(statement.sql)
             self.statements.append(statement.sql)
             if statement.kind in ("macro", "view"):

@@ -5,7 +5,7 @@ from contextlib import suppress
 from partita.client.errors import AmbiguousWriteError
 from partita.client.job import JobClient, add_output_size
 from partita.client.request import JobRequest
-from partita.duckdb_adapter.front_end import has_file_variable
+from partita.duckdb_adapter.front_end import has_clock_call, has_file_variable
 from partita.duckdb_adapter.script import Script
 from partita.model.errors import JobNotFoundError, UsageError
 from partita.model.job import AppliedWrite
@@ -58,10 +58,17 @@ def find_unreported_write(
         if is_publishing or status:
             if request.may_accumulate and not entry.is_awaited:
                 raise AmbiguousWriteError(entry.job_id, _NOT_AWAITED_REASON)
-            if request.may_accumulate and has_file_variable(script):
-                raise AmbiguousWriteError(entry.job_id, "the files that SET VARIABLE reads may have changed since")
+            refuse_unlisted_inputs(request, script, entry.job_id)
             return job or status
     return None
+
+
+def refuse_unlisted_inputs(request: JobRequest, script: Script, job_id: str) -> None:
+    """Raises UsageError if request may select other rows than job_id did from the same listings."""
+    if request.may_accumulate and has_file_variable(script):
+        raise AmbiguousWriteError(job_id, "the files that SET VARIABLE reads may have changed since")
+    if request.may_accumulate and has_clock_call(script):
+        raise AmbiguousWriteError(job_id, "the script reads the clock")
 
 
 def is_retry_of(job: JobClient, request: JobRequest) -> bool:

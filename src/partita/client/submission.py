@@ -6,7 +6,12 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from partita.client.applied_writes import find_applied_request, find_unreported_write, is_retry_of
+from partita.client.applied_writes import (
+    find_applied_request,
+    find_unreported_write,
+    is_retry_of,
+    refuse_unlisted_inputs,
+)
 from partita.client.discovery import wait_for_cluster
 from partita.client.earlier_format import is_continued_by, list_continuable_job_ids
 from partita.client.errors import AmbiguousWriteError
@@ -144,6 +149,7 @@ def _find_repeated_job(
                 and _is_same_request(job, request, script)
                 and is_continued_by(job, planned_job, may_reuse)
             ):
+                refuse_unlisted_inputs(request, script, job_id)
                 if request.overwrite or job.is_local or not job.store.is_committed_in_earlier_format():
                     return Submission(job, "resumed")
                 if request.may_accumulate:  # Without overwrite, format version 2 kept the marker of a reported job.

@@ -29,15 +29,14 @@ SourceResolver = Callable[
 ]
 """Has the signature of resolve_source."""
 
-_UNREPEATABLE_NAMES = list_function_names("clock", "random", "unrepeatable") | {
+_CLOCK_NAMES = list_function_names("clock") | {
     "ago",
     "current_time",
     "current_timestamp",
     "localtime",
     "localtimestamp",
-    "sample",
-    "tablesample",
 }
+_UNREPEATABLE_NAMES = _CLOCK_NAMES | list_function_names("random", "unrepeatable") | {"sample", "tablesample"}
 _VIRTUAL_COLUMN_ERROR = re.compile(f'(?:Referenced column|column named) "({"|".join(VIRTUAL_COLUMNS)})"')
 
 
@@ -74,6 +73,9 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
     _check_variables(script.setup_statements)
     script = _remove_unused_views(script)
     for statement in script.setup_statements:
+        if _is_file_variable(statement):
+            # DuckDB reads these files itself, but resolve must check them and record a read of the job's output.
+            replacer.replace_readers(f"SELECT {statement.body}")
         if statement.kind != "setting" or statement.name not in ignored_settings:
             binder.run_statement(replacer.replace_in_statement(statement))
     replacer.check_calls_unchanged()
@@ -183,16 +185,35 @@ def _check_variables(statements: Sequence[SetupStatement]) -> None:
 
 
 def has_file_variable(script: Script) -> bool:
-    """Whether a SET VARIABLE statement may read files. They are in no listing."""
-    return any(item.kind == "variable" and "from" in _list_names(item.body) for item in script.setup_statements)
+    """Whether a SET VARIABLE statement may read files. They are in no listing of the job."""
+    return any(map(_is_file_variable, script.setup_statements))
+
+
+def has_clock_call(script: Script) -> bool:
+    return bool(_list_script_names(script) & _CLOCK_NAMES)
+
+
+def is_unrepeatable_variable(statement: SetupStatement, earlier_statements: Sequence[SetupStatement]) -> bool:
+    """Whether evaluating the SET VARIABLE statement again could give another value."""
+    names = _list_names(statement.body)
+    for earlier in reversed(earlier_statements):
+        if earlier.kind == "macro" and earlier.name.lower() in names:
+            names |= _list_names(earlier.body)
+    return bool(names & {"from", *_UNREPEATABLE_NAMES})
+
+
+def _is_file_variable(statement: SetupStatement) -> bool:
+    return statement.kind == "variable" and "from" in _list_names(statement.body)
 
 
 def _is_unrepeatable(script: Script) -> bool:
+    return has_file_variable(script) or bool(_list_script_names(script) & _UNREPEATABLE_NAMES)
+
+
+def _list_script_names(script: Script) -> set[str]:
     """Looks at the text, because DuckDB evaluates some calls while it binds."""
-    if has_file_variable(script):
-        return True
     texts = (*(output.query for output in script.outputs), *(statement.body for statement in script.setup_statements))
-    return any(_list_names(text) & _UNREPEATABLE_NAMES for text in texts)
+    return {name for text in texts for name in _list_names(text)}
 
 
 def _list_names(text: str) -> set[str]:

@@ -21,7 +21,6 @@ from partita.planner.planner import plan_job
 from partita.sources.changes import find_changed_paths
 from partita.sources.input_files import add_versions
 from partita.sources.listing import match_glob
-from partita.sources.partitions import list_partition_columns
 from partita.sources.resolve import resolve_source
 from partita.storage.interface import translate_storage_errors
 from partita.storage.job_store import JobStore
@@ -34,7 +33,6 @@ def migrate_job(store: JobStore) -> None:
     spec, summary, inputs = store.read_spec(), store.read_plan_summary(), store.read_submitted_inputs()
     submitted_files = {file.path: file for _, listing in inputs for file in listing}
     current_paths: set[str] = set()
-    partitioned_paths: set[str] = set()
 
     def resolve_submitted_source(
         connection: duckdb.DuckDBPyConnection, function_name: str, paths: Sequence[str], options: Mapping[str, str]
@@ -43,8 +41,6 @@ def migrate_job(store: JobStore) -> None:
             options = {**_find_table_version(summary.sources, paths[0]), **options}
         source, listing = resolve_source(connection, function_name, paths, options)
         current_paths.update(file.path for file in listing)
-        if list_partition_columns(source, listing):
-            partitioned_paths.update(file.path for file in listing)
         if spec.settings.sampled_file_share is None:  # The stored listing of a sample must not be sampled again.
             # A source that the plan does not read has no stored listing.
             listing = tuple(file for file in listing if file.path in submitted_files) or listing
@@ -65,9 +61,12 @@ def migrate_job(store: JobStore) -> None:
 
     if msgspec.convert(job.plan.sink, SinkSummary, from_attributes=True).table != summary.sink.table:
         raise PlanningError(f"the table {spec.output_path} has changed since. Run the script as a new job.")
-    # The stored listing lacks the partitions that a filter excluded under the submission's clock and variables.
-    if job.plan.pins_clock and partitioned_paths - submitted_files.keys():
-        raise PlanningError("the clock or a variable may now select other partitions. Run the script as a new job.")
+    # New constants may select other rows than the submission's, or rows that the stored listing lacks.
+    if job.plan.pins_clock:
+        raise PlanningError(
+            "the clock, random values or a variable from a file would differ from those of the submission. "
+            "Run the script as a new job."
+        )
     paths = (submitted_files.keys() - current_paths) | find_changed_paths(job, submitted_files, spec.submitted_at)
     # Resuming accepts replaced files, unless their rows may have moved to or from another path.
     is_resumed = any(isinstance(decision, Resumption) for decision in store.read_history().decisions)
