@@ -101,3 +101,34 @@ Left:
 - A CSV union fails, unlike DuckDB, if a file lacks a column that `types` or `names` states, holds only a byte order mark
   under `header = true`, or has a quoted line break under `null_padding`.
 - A later `2024/01/02` in a JSON `DATE`, or a date in a `TIMESTAMP`, is read. DuckDB fails, or gives NULL under `ignore_errors`.
+  Fixed below.
+
+## Third audit: casts in readers, and the specifications
+
+About 400 directed jobs were compared with DuckDB as text.
+
+| Wrong result | Fix |
+|---|---|
+| After ISO dates in JSON, `24/01/03` became the year 24 and nanoseconds were cut off, where DuckDB fails. Under `ignore_errors`, `2024/01/03` and a date in a `TIMESTAMP` had a value, where DuckDB has NULL. | The content check listed the bad formats. It now lists the accepted ones, and fails on any other text that the cast accepts. |
+| `x::VARCHAR` of a CSV column was `2.50` instead of `2.5` under `WHERE id > 1 ORDER BY id LIMIT 5`: the filter shared a conjunction with the Top-N's optional one, and was ignored with it | A conjunction is optional only if all its parts are |
+| The same under `WHERE random() < hive_key`, which no reader absorbs | A volatile filter stops the cast |
+| The reverse under a filter on both a hive key and `filename` | The columns of a multi-column filter are read |
+| The same as the second beside the cast of a long `IN` list, which DuckDB turns into a join | Refused if the plans with and without that rewrite have different casts |
+
+No finding:
+
+- Parquet: the page decoder and encoder, read against `Encodings.md` and the page headers of `parquet.thrift`. 24 files with six
+  codecs, both page versions, dictionary fallback and pages of NULLs equalled DuckDB.
+- Delta: reconciliation, deletion vectors and partition values, read against `PROTOCOL.md`. 27 jobs on hand-made logs had widened
+  types under filters, added struct fields, and a partition column that the file also stores.
+- NFS, by reading `fs/nfs/dir.c` only: an exclusive lookup repeats a cached positive entry at the server, but sends nothing for an
+  uncached or negative one. So `confirm_absence` adds no evidence there, and relies on the required `lookupcache=positive`.
+- Dates and timestamps that are mixed in a JSON sample become `VARCHAR`, also with one sampled file.
+
+Left:
+
+- After the sample, a JSON `TIMESTAMP` that mixes a space and a `T` is read. DuckDB fails, or gives NULL under `ignore_errors`, if
+  both are in neighbouring rows. The reference states this.
+- `PROTOCOL.md` expects data files outside directories that start with `_`, and ours are in `_data`. It also asks readers to
+  validate `delta.typeChanges`, and we cast any stored type.
+- `csv_casts.py` imitates an optimizer rule, and four of about 160 queries found a fault in it, so it may have more.

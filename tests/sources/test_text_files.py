@@ -131,6 +131,7 @@ def test_try_cast_on_which_duckdb_drops_rows_is_refused(tmp_path):
         *("WHERE p = 1", "WHERE p IN (1, 3, 5, 7, 9, 11, 13)", "WHERE p = 2 OR filename LIKE '%=1%'", "WHERE p > 0"),
         *("WHERE p = 1 AND k > ''", "WHERE p < length(k)", "WHERE k = 'optional'", "ORDER BY k LIMIT 2"),
         *("WHERE random() < p", "WHERE CASE WHEN p > 2 THEN error('unknown key') ELSE true END"),
+        *("WHERE k > '' ORDER BY k LIMIT 2", "WHERE p < length(filename)"),
     ],
 )
 def test_only_a_filter_on_files_lets_a_cast_reach_the_csv_reader(tmp_path, clause):
@@ -146,6 +147,7 @@ def test_only_a_filter_on_files_lets_a_cast_reach_the_csv_reader(tmp_path, claus
     "query",
     [
         *(f"SELECT ({x})::VARCHAR FROM ROWS" for x in ("CASE WHEN true THEN x END", "k + 0")),
+        "SELECT x::VARCHAR, (k IN (1, 3, 5, 7, 9, 11, 13))::INT FROM ROWS",
         "SELECT x::VARCHAR, ({'a': x}).a::VARCHAR FROM ROWS",
         "WITH t AS MATERIALIZED (SELECT if(1 = 1, x, 0)::VARCHAR FROM ROWS) FROM t UNION ALL FROM t",
     ],
@@ -153,7 +155,7 @@ def test_only_a_filter_on_files_lets_a_cast_reach_the_csv_reader(tmp_path, claus
 def test_cast_that_cannot_be_traced_to_the_csv_reader_is_refused(tmp_path, query):
     (tmp_path / "input.csv").write_text("k,x\n1,2.50\n")
     query = query.replace("ROWS", f"'{tmp_path}/input.csv'")
-    with pytest.raises(UnsupportedQueryError, match="This cast of the CSV column"):
+    with pytest.raises(UnsupportedQueryError, match=r"This cast of (the|a) CSV column"):
         run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
 
 

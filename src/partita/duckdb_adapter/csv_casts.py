@@ -20,10 +20,11 @@ from partita.model.plan import Source
 
 _TABLE_ONLY_OPTIMIZERS = (
     *("statistics_propagation", "late_materialization", "row_group_pruner", "sampling_pushdown"),
-    *("scalar_fn_pushdown", "common_subplan", "window_self_join", "in_clause"),
+    *("scalar_fn_pushdown", "common_subplan", "window_self_join"),
 )
-"""These need statistics, row ids or a serializable scan, which a CSV reader lacks, or would hide a file filter."""
+"""These need statistics, row ids or a serializable scan, which a CSV reader lacks."""
 _OPTIONAL_FILTER = re.compile(r"'(filter_type|name)': '\w*optional", re.IGNORECASE)
+_IN_LIST = re.compile(r"'type': 'COMPARE_(NOT_)?IN'")
 _VOLATILE_NAMES = list_function_names("random", "side_effect")
 
 
@@ -39,12 +40,28 @@ def find_reader_casts(
     """Returns the casts by the table index of the scan, and by the index of the column in its table."""
     if not csv_sources:
         return {}
+    (plan,) = binder.serialize_plan(query)["plans"]
+    # in_clause replaces a long IN list by a join, which stops a cast. A reader absorbs its file filters before that.
+    casts = _find_optimized_casts(query, plan, csv_sources, binder, (*_TABLE_ONLY_OPTIMIZERS, "in_clause"))
+    select_lists = [node["expressions"] for node in _walk_plan(plan) if node["type"] == "LOGICAL_PROJECTION"]
+    if (
+        any(casts.values())
+        and _IN_LIST.search(str(select_lists))
+        and casts != _find_optimized_casts(query, plan, csv_sources, binder, _TABLE_ONLY_OPTIMIZERS)
+    ):
+        raise refuse_cast(
+            "a CSV column", "a long IN list in a select list decides whether DuckDB casts the file's text"
+        )
+    return casts
 
+
+def _find_optimized_casts(
+    query: str, plan: Json, csv_sources: Mapping[str, Source], binder: Binder, disabled_optimizers: Sequence[str]
+) -> dict[int, dict[int, ReaderCast]]:
     def list_scan_indexes(plan: Json) -> list[int]:
         scans = (node for node in _walk_plan(plan) if node["type"] == "LOGICAL_GET")
         return [s["table_index"] for s in scans if (s.get("function_data") or {}).get("table") in csv_sources]
 
-    (plan,) = binder.serialize_plan(query)["plans"]
     nodes, scan_indexes = list(_walk_plan(plan)), list_scan_indexes(plan)
     cte_indexes = [node["cte_index"] for node in nodes if node["type"] == "LOGICAL_CTE_REF"]
     ctes = (node for node in nodes if node["type"] == "LOGICAL_MATERIALIZED_CTE")
@@ -53,7 +70,7 @@ def find_reader_casts(
         cte_indexes.count(c["table_index"]) > 1 and list_scan_indexes(c["children"][0]) for c in ctes
     )
     try:
-        optimized = binder.optimize_query(query, (*_TABLE_ONLY_OPTIMIZERS, *["cte_inlining"] * has_shared_reader))
+        optimized = binder.optimize_query(query, (*disabled_optimizers, *["cte_inlining"] * has_shared_reader))
     except PlanningError:
         optimized = {}
     # The optimized plan is unavailable, or has copies of a scan, each of which may have other casts.
@@ -150,8 +167,9 @@ def _trace_scan(node: Json, csv_sources: Mapping[str, Source]) -> tuple[Json, li
         projection, references = node["projection_map"], [_find_references(item) for item in node["expressions"]]
     elif node["type"] == "LOGICAL_GET" and (node.get("function_data") or {}).get("table") in csv_sources:
         scan, columns = node, [column["index"] for column in node["column_indexes"]]
-        filters = (item for items in node["table_filters"].values() for item in items)
-        references = [{item.get("key", -1)} - {-1} for item in filters if not _OPTIONAL_FILTER.search(str(item))]
+        filters = node["table_filters"]
+        references = [{item["key"]} for item in filters.get("filters", ()) if not _is_optional_filter(item["value"])]
+        references += [set(item["column_indexes"]) for item in filters.get("multi_column_filters", ())]
         projection = node["projection_ids"]
     else:
         return node, []
@@ -162,6 +180,13 @@ def _trace_scan(node: Json, csv_sources: Mapping[str, Source]) -> tuple[Json, li
     if not all(references) or names.difference(source.generated_column_names):
         return scan, []
     return scan, [columns[index] for index in projection] or columns
+
+
+def _is_optional_filter(table_filter: Json) -> bool:
+    """DuckDB combines all filters on a column in one conjunction."""
+    if table_filter["filter_type"].endswith("CONJUNCTION_AND"):
+        return all(map(_is_optional_filter, table_filter["child_filters"]))
+    return bool(_OPTIONAL_FILTER.search(str(table_filter)))
 
 
 def _find_references(node: Any) -> set[int]:
