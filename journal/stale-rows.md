@@ -119,6 +119,7 @@ This reader took up the last two items above, and the migration. Each finding ca
 | A job that read its Parquet output only in `SET VARIABLE` was applied twice by its retry, and replaced a concurrent job's output | The client did not see that read, so the job had no generated id and no precondition | The variable's readers are resolved like any others before DuckDB evaluates it. With several `COPY` statements, such a read is refused. |
 | After an unreported append, the next one with a later clock was reported as committed and wrote nothing | The clock is in no digest | Refused as ambiguous, also for a job of 0.4.0 |
 | After `Session.execute("SET VARIABLE r = random()")`, two jobs wrote 0.39 and 0.13. DuckDB keeps one value. | Each job's script repeats the statement | Refused for `FROM`, the clock and random values, also through a macro |
+| A resumed job computed a share of 2.0 where DuckDB returns 1.0 | It accepted a replaced file, but kept the total that a variable had read from the earlier content | A job with such a variable accepts no replaced file |
 | A migrated job with `WHERE value = getvariable('latest')` committed no rows, where DuckDB returns one at either time | The variable read a new file that the stored listing lacks. The earlier fix covered only partitioned inputs. | No job that pins the clock is migrated. It would have recomputed all tasks anyway. |
 
 Rejected options:
@@ -134,3 +135,4 @@ Left as they are, by reading:
 
 - DuckDB lists a variable's files again after the check, and the checks of tasks do not apply to them. `glob` and `read_text` are not resolved.
 - If the clock selects other partitions at a retry, the input has changed, so the retry is a new write.
+- A failed job that is repeated with its `--job-id` keeps its variables, like its clock, even if a file that only a variable reads has changed.

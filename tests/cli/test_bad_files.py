@@ -3,6 +3,7 @@
 import json
 import os
 
+import duckdb
 import pytest
 
 import partita
@@ -99,6 +100,22 @@ def test_resume_after_a_repair(cluster, workspace, paths, repair):
         assert "now matches other files" in run_command("resume", "night", *storage_option, exit_code=3).stderr
         return
     assert_output_lacks_files(workspace, [paths[9]] if repair == "remove" else [])
+
+
+def test_resume_does_not_combine_a_replaced_file_with_the_earlier_value_of_a_variable(cluster, tmp_path):
+    cluster.start_worker()
+    path = tmp_path / "weights.parquet"
+    duckdb.execute(f"COPY (SELECT 1 AS weight, 'invalid' AS id) TO '{path}'")
+    with partita.connect(cluster.storage.directory) as session:
+        job = session.submit(
+            f"SET VARIABLE total = (SELECT sum(weight) FROM '{path}');"
+            f"COPY (SELECT id::INT, weight / getvariable('total') FROM '{path}') TO '{path}-shares' (FORMAT parquet)"
+        )
+        with pytest.raises(partita.JobFailedError):
+            job.wait()
+        duckdb.execute(f"COPY (SELECT 2 AS weight, '7' AS id) TO '{path}'")
+        with pytest.raises(partita.PlanningError, match="SET VARIABLE may have read"):
+            job.resume()
 
 
 @pytest.mark.parametrize("damage", ["missing", "footer", "page"])

@@ -177,7 +177,7 @@ class JobClient:
 
         if self.store.has_earlier_format():  # The migration checks such a job's input.
             return {}
-        return find_replaced_files(PlannedJob(self.store.read_plan(), self.store.read_listings()))
+        return find_replaced_files(PlannedJob(self.store.read_plan(), self.store.read_listings()), self.spec.script)
 
     def acquire_submitter_lock(self) -> bool:
         """Returns False if another client holds the lock. close releases it, as does the end of the process."""

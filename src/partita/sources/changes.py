@@ -3,6 +3,8 @@
 from collections.abc import Mapping, Sequence
 
 from partita.duckdb_adapter.databases import borrow_database
+from partita.duckdb_adapter.front_end import has_file_variable
+from partita.duckdb_adapter.script import parse_script
 from partita.model.errors import PlanningError
 from partita.model.plan import FileVersion, PlannedJob, Source
 from partita.model.plan_summary import ListedFile
@@ -20,7 +22,7 @@ class ChangedInputError(PlanningError):
 
 
 @translate_storage_errors()
-def find_replaced_files(job: PlannedJob) -> dict[str, FileVersion]:
+def find_replaced_files(job: PlannedJob, script_text: str) -> dict[str, FileVersion]:
     """Returns the current version of each listed file that has another one. Tasks report those that are missing."""
     replaced_files: dict[str, FileVersion] = {}
     for source, listing in zip(job.plan.sources, job.listings, strict=True):
@@ -32,6 +34,8 @@ def find_replaced_files(job: PlannedJob) -> dict[str, FileVersion]:
         if changes:
             _check_source_unchanged(source, list(changes))
         replaced_files |= changes
+    if replaced_files and job.plan.pins_clock and has_file_variable(parse_script(script_text)):
+        raise ChangedInputError(min(replaced_files), "SET VARIABLE may have read its earlier content")
     return replaced_files
 
 
