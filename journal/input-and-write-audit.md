@@ -132,3 +132,32 @@ Left:
 - `PROTOCOL.md` expects data files outside directories that start with `_`, and ours are in `_data`. It also asks readers to
   validate `delta.typeChanges`, and we cast any stored type.
 - `csv_casts.py` imitates an optimizer rule, and four of about 160 queries found a fault in it, so it may have more.
+
+## Fourth audit: a guard for CSV casts
+
+A generator combined readers, subqueries, filters, select items and outer queries, and compared each job's rows with DuckDB's.
+**23 of about 1,300 queries had a wrong result**, such as `1.50` for `1.5`, or 3 for 2. Each time, the plan over the stand-in tables
+differed from the plan over readers:
+
+- A correlated `EXISTS` gets an `IS NOT NULL` filter, but not under the binder's `delim_join_as_cte = false`.
+- A reader does not absorb every filter on a hive key: not a lambda, `TRY`, or `p % 2 = 1` above a view.
+
+`csv_cast_bounds.py` now explains the query over real CSV readers with stated columns, which open no file. If DuckDB pushes no cast,
+neither does the job. If the imitation's counts of columns and scans are outside the bounds that `EXPLAIN` gives, the query is refused.
+
+| Option | Outcome |
+|---|---|
+| Read the types from the serialized plan | `CSVReaderSerialize not implemented` |
+| Compare `EXPLAIN` with and without `type_pushdown` | Used. It misses `x::INT AS x`, because it prints aliases. |
+| Spell the reader's columns in another case | Still misses `COLUMNS(*)::INT`, and names without letters |
+| `EXPLAIN (SQL)`, which fails on a reader with changed types | Used, for whether any cast is pushed |
+| Bound the scans by those below a projection | 4 of 270 queries with several scans stayed wrong: a scan without casts counted for a filtered one. Beside a filtered scan, only visible casts now count. |
+
+Afterwards, the 23 queries equalled DuckDB. Of 650 new ones, none was wrong, and one was refused in which DuckDB pushes a cast that the
+imitation misses. Of 180 with several scans, biased towards those filters, none was wrong and 14 were refused, some needlessly.
+
+Left:
+
+- The guard compares counts, so two opposite errors in one query would pass, as would a missed `x::INT AS x` beside another pushed cast.
+- A filter that excludes all hive partitions does not prevent a pushed cast from failing on the first file. DuckDB returns no rows.
+- Since a reader in `SET VARIABLE` is checked like any other, `WITH ORDINALITY` is refused there too.

@@ -132,13 +132,16 @@ def test_try_cast_on_which_duckdb_drops_rows_is_refused(tmp_path):
         *("WHERE p = 1 AND k > ''", "WHERE p < length(k)", "WHERE k = 'optional'", "ORDER BY k LIMIT 2"),
         *("WHERE random() < p", "WHERE CASE WHEN p > 2 THEN error('unknown key') ELSE true END"),
         *("WHERE k > '' ORDER BY k LIMIT 2", "WHERE p < length(filename)"),
+        *("WHERE TRY(p::INT) > 0", "WHERE len(list_filter([p], lambda v: v > 0)) > 0"),
     ],
 )
-def test_only_a_filter_on_files_lets_a_cast_reach_the_csv_reader(tmp_path, clause):
+@pytest.mark.parametrize("template", ["{}", "(FROM {})"])
+def test_only_a_filter_on_files_lets_a_cast_reach_the_csv_reader(tmp_path, template, clause):
     for key in (1, 2):
         (tmp_path / f"p={key}").mkdir()
         (tmp_path / f"p={key}/input.csv").write_text("k,x\noptional,2.50\n")
-    query = f"SELECT k, x::INT AS y FROM read_csv('{tmp_path}/*/input.csv', filename = true) {clause}"
+    rows = template.format(f"read_csv('{tmp_path}/*/input.csv', filename = true)")
+    query = f"SELECT k, x::INT AS y FROM {rows} {clause}"
     run_script(script := f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
     assert_matches_duckdb(script, tmp_path / "output")
 
@@ -147,7 +150,7 @@ def test_only_a_filter_on_files_lets_a_cast_reach_the_csv_reader(tmp_path, claus
     "query",
     [
         *(f"SELECT ({x})::VARCHAR FROM ROWS" for x in ("CASE WHEN true THEN x END", "k + 0")),
-        "SELECT x::VARCHAR, (k IN (1, 3, 5, 7, 9, 11, 13))::INT FROM ROWS",
+        "SELECT x::VARCHAR, (k IN (1, 3, 5, 7, 9, 11, 13))::INT FROM ROWS UNION ALL SELECT x::VARCHAR, k FROM ROWS",
         "SELECT x::VARCHAR, ({'a': x}).a::VARCHAR FROM ROWS",
         "WITH t AS MATERIALIZED (SELECT if(1 = 1, x, 0)::VARCHAR FROM ROWS) FROM t UNION ALL FROM t",
     ],
@@ -156,6 +159,31 @@ def test_cast_that_cannot_be_traced_to_the_csv_reader_is_refused(tmp_path, query
     (tmp_path / "input.csv").write_text("k,x\n1,2.50\n")
     query = query.replace("ROWS", f"'{tmp_path}/input.csv'")
     with pytest.raises(UnsupportedQueryError, match=r"This cast of (the|a) CSV column"):
+        run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "FROM range(5) r(i) WHERE EXISTS (FROM (SELECT x::INT AS y FROM input_view) WHERE y = i)",
+        "SELECT COLUMNS(*)::INT FROM input_view UNION ALL SELECT k, x::INT AS x FROM input_view",
+    ],
+)
+def test_csv_cast_in_a_subquery_or_under_its_column_name_matches_duckdb(tmp_path, query):
+    (tmp_path / "input.csv").write_text("k,x\n1,2.50\n")
+    setup = f"CREATE MACRO list_sum(a) AS a; CREATE TEMP VIEW IF NOT EXISTS input_view AS FROM '{tmp_path}/input.csv';"
+    setup += "CREATE TEMP VIEW IF NOT EXISTS input_view AS SELECT 1 AS k, 2 AS x;"
+    run_script(script := f"{setup} COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
+    assert_matches_duckdb(script, tmp_path / "output")
+
+
+def test_csv_casts_are_refused_if_duckdb_pushes_only_some_of_them(tmp_path):
+    (tmp_path / "p=1").mkdir()
+    (tmp_path / "p=1/input.csv").write_text("k,x\n1,2.50\n")
+    query = "SELECT x::INT FROM ROWS UNION ALL SELECT x::INT FROM (FROM ROWS) WHERE p % 2 = 1"
+    query += " UNION ALL SELECT 1 FROM ROWS"
+    query = query.replace("ROWS", f"'{tmp_path}/*/input.csv'")
+    with pytest.raises(UnsupportedQueryError, match="This cast of a CSV column"):
         run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
 
 

@@ -23,6 +23,9 @@ LOCATION_FIELDS = ("query_location", "query_location_length")
 class Binder:
     def __init__(self, connection: duckdb.DuckDBPyConnection) -> None:
         self.connection = connection
+        self.apply_settings()
+
+    def apply_settings(self) -> None:
         # A correlated subquery then binds to a DELIM_JOIN, which shows the correlation, instead of two CTEs.
         self.run_statement("SET delim_join_as_cte = false")
         # A PIVOT then always binds to aggregates with FILTER.

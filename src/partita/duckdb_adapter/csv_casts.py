@@ -6,12 +6,13 @@ runs after most others, so its rule is applied to DuckDB's optimized plan over t
 
 import re
 from collections import Counter
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
 from partita.duckdb_adapter import bound_plan as bound
 from partita.duckdb_adapter.binder import Binder
+from partita.duckdb_adapter.csv_cast_bounds import CastBounds, walk_plan
 from partita.duckdb_adapter.function_registry import list_function_names
 from partita.duckdb_adapter.types import Json, read_type
 from partita.ir.types import DataType
@@ -35,15 +36,15 @@ class ReaderCast:
 
 
 def find_reader_casts(
-    query: str, csv_sources: Mapping[str, Source], binder: Binder
+    query: str, csv_sources: Mapping[str, Source], binder: Binder, bounds: CastBounds | None
 ) -> dict[int, dict[int, ReaderCast]]:
     """Returns the casts by the table index of the scan, and by the index of the column in its table."""
-    if not csv_sources:
+    if not csv_sources or bounds == CastBounds(0, 0):
         return {}
     (plan,) = binder.serialize_plan(query)["plans"]
     # in_clause replaces a long IN list by a join, which stops a cast. A reader absorbs its file filters before that.
     casts = _find_optimized_casts(query, plan, csv_sources, binder, (*_TABLE_ONLY_OPTIMIZERS, "in_clause"))
-    select_lists = [node["expressions"] for node in _walk_plan(plan) if node["type"] == "LOGICAL_PROJECTION"]
+    select_lists = [node["expressions"] for node in walk_plan(plan) if node["type"] == "LOGICAL_PROJECTION"]
     if (
         any(casts.values())
         and _IN_LIST.search(str(select_lists))
@@ -52,17 +53,32 @@ def find_reader_casts(
         raise refuse_cast(
             "a CSV column", "a long IN list in a select list decides whether DuckDB casts the file's text"
         )
+    counts = _count_cast_columns(plan, casts, csv_sources)
+    bounds = bounds or CastBounds(0, 0)
+    if sum(counts) < bounds.min_column_count or sum(map(bool, counts)) > bounds.max_scan_count:
+        raise refuse_cast("a CSV column", "DuckDB's plan does not show whether it casts the file's text")
     return casts
+
+
+def _count_cast_columns(
+    plan: Json, casts: Mapping[int, Collection[int]], csv_sources: Mapping[str, Source]
+) -> list[int]:
+    """Returns the number of stored columns that each scan in casts converts."""
+    scans = (node for node in walk_plan(plan) if node["type"] == "LOGICAL_GET" and node["table_index"] in casts)
+    pairs = ((csv_sources[scan["function_data"]["table"]], casts[scan["table_index"]]) for scan in scans)
+    return [
+        sum(source.columns[i].name not in source.generated_column_names for i in indexes) for source, indexes in pairs
+    ]
 
 
 def _find_optimized_casts(
     query: str, plan: Json, csv_sources: Mapping[str, Source], binder: Binder, disabled_optimizers: Sequence[str]
 ) -> dict[int, dict[int, ReaderCast]]:
     def list_scan_indexes(plan: Json) -> list[int]:
-        scans = (node for node in _walk_plan(plan) if node["type"] == "LOGICAL_GET")
+        scans = (node for node in walk_plan(plan) if node["type"] == "LOGICAL_GET")
         return [s["table_index"] for s in scans if (s.get("function_data") or {}).get("table") in csv_sources]
 
-    nodes, scan_indexes = list(_walk_plan(plan)), list_scan_indexes(plan)
+    nodes, scan_indexes = list(walk_plan(plan)), list_scan_indexes(plan)
     cte_indexes = [node["cte_index"] for node in nodes if node["type"] == "LOGICAL_CTE_REF"]
     ctes = (node for node in nodes if node["type"] == "LOGICAL_MATERIALIZED_CTE")
     # To inline a CTE twice, DuckDB would have to serialize its reader.
@@ -84,7 +100,7 @@ def _find_optimized_casts(
         if node["type"] == "LOGICAL_PROJECTION" and node["children"][0].get("table_index") in scan_indexes
     }
     casts = {}
-    for node in _walk_plan(optimized):
+    for node in walk_plan(optimized):
         if node["type"] == "LOGICAL_PROJECTION" and (by_reference := _find_uniform_casts(node["expressions"])):
             scan, columns = _trace_columns(node["children"][0], csv_sources, subquery_indexes)
             if columns:
@@ -99,15 +115,9 @@ def refuse_cast(operand: str, reason: str) -> UnsupportedQueryError:
     return UnsupportedQueryError(f"This cast of {operand}", reason, advice)
 
 
-def _walk_plan(node: Json) -> Iterator[Json]:
-    yield node
-    for child in node["children"]:
-        yield from _walk_plan(child)
-
-
 def _casts_scanned_column(node: Json, scan_indexes: Collection[int]) -> bool:
     """Whether node is a projection with a cast, and reads no scan outside scan_indexes."""
-    scans = [item for item in _walk_plan(node) if item["type"] == "LOGICAL_GET"]
+    scans = [item for item in walk_plan(node) if item["type"] == "LOGICAL_GET"]
     return (
         node["type"] == "LOGICAL_PROJECTION"
         and {scan["table_index"] in scan_indexes for scan in scans} == {True}

@@ -9,6 +9,7 @@ import msgspec
 
 from partita.duckdb_adapter import bound_plan
 from partita.duckdb_adapter.binder import Binder
+from partita.duckdb_adapter.csv_cast_bounds import CastBounds, find_cast_bounds
 from partita.duckdb_adapter.csv_casts import ReaderCast, find_reader_casts
 from partita.duckdb_adapter.field_usage import add_field_usage
 from partita.duckdb_adapter.function_registry import list_function_names
@@ -72,21 +73,25 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
     ignored_settings = [name for name in settings if not is_semantic_setting(name)]
     _check_variables(script.setup_statements)
     script = _remove_unused_views(script)
+    definitions = []
     for statement in script.setup_statements:
         if _is_file_variable(statement):
             # DuckDB reads these files itself, but resolve must check them and record a read of the job's output.
             replacer.replace_readers(f"SELECT {statement.body}")
         if statement.kind != "setting" or statement.name not in ignored_settings:
-            binder.run_statement(replacer.replace_in_statement(statement))
+            binder.run_statement(sql := replacer.replace_in_statement(statement))
+            if statement.kind in ("view", "macro"):
+                definitions.append(msgspec.structs.replace(statement, sql=sql))
     replacer.check_calls_unchanged()
     queries = [replacer.replace_readers(output.query) for output in script.outputs]
     sources = add_field_usage(tables.sources, SOURCE_TABLE_PREFIX, queries, script, binder)
     for source in sources:
         check_time_columns(source, binder)
+    cast_bounds = {q: find_cast_bounds(q, definitions, tables.sources, tables.listings, binder) for q in queries}
     # The clock stands still within a transaction, so every now() that the planner evaluates is the same.
     binder.run_statement("BEGIN")
     return BoundScript(
-        tuple(_bind_query(query, binder, tables.sources) for query in queries),
+        tuple(_bind_query(query, binder, tables.sources, cast_bounds[query]) for query in queries),
         sources,
         tuple(tables.listings),
         capture_settings(binder, filter(is_semantic_setting, settings)),
@@ -95,7 +100,7 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
     )
 
 
-def _bind_query(query: str, binder: Binder, sources: Sequence[Source]) -> BoundQuery:
+def _bind_query(query: str, binder: Binder, sources: Sequence[Source], cast_bounds: CastBounds | None) -> BoundQuery:
     try:
         plan = binder.bind_query(query)
     except PlanningError as error:
@@ -110,7 +115,7 @@ def _bind_query(query: str, binder: Binder, sources: Sequence[Source]) -> BoundQ
     # As in COPY, a subquery renames duplicate columns.
     column_names = tuple(name for name, _ in binder.describe_query(f"FROM ({query}\n)"))
     csv_sources = {f"{SOURCE_TABLE_PREFIX}{i}": source for i, source in enumerate(sources) if source.format == "csv"}
-    return BoundQuery(plan, column_names, find_reader_casts(query, csv_sources, binder))
+    return BoundQuery(plan, column_names, find_reader_casts(query, csv_sources, binder, cast_bounds))
 
 
 class _SourceTables:
