@@ -153,7 +153,7 @@ neither does the job. If the imitation's counts of columns and scans are outside
 | `EXPLAIN (SQL)`, which fails on a reader with changed types | Used, for whether any cast is pushed |
 | Bound the scans by those below a projection | 4 of 270 queries with several scans stayed wrong: a scan without casts counted for a filtered one. Beside a filtered scan, only visible casts now count. |
 
-Afterwards, the 23 queries equalled DuckDB. Of 650 new ones, none was wrong, and one was refused in which DuckDB pushes a cast that the
+Afterwards, the 23 queries equalled DuckDB. Of about 1,550 new ones, none was wrong, and the guard refused one in which DuckDB pushes a cast that the
 imitation misses. Of 180 with several scans, biased towards those filters, none was wrong and 14 were refused, some needlessly.
 
 Left:

@@ -136,3 +136,7 @@ Left as they are, by reading:
 - DuckDB lists a variable's files again after the check, and the checks of tasks do not apply to them. `glob` and `read_text` are not resolved.
 - If the clock selects other partitions at a retry, the input has changed, so the retry is a new write.
 - A failed job that is repeated with its `--job-id` keeps its variables, like its clock, even if a file that only a variable reads has changed.
+
+A fifth reader reviewed these three and changed none. The second is the documented rule for changed input; refusing it would stop each
+nightly append after an unreported one. The third gives the result of the first submission. In one trial, an append with the clock was
+retried while its first job was unfinished. That made two jobs for one table version, and only one committed.
