@@ -140,3 +140,22 @@ Left as they are, by reading:
 A fifth reader reviewed these three and changed none. The second is the documented rule for changed input; refusing it would stop each
 nightly append after an unreported one. The third gives the result of the first submission. In one trial, an append with the clock was
 retried while its first job was unfinished. That made two jobs for one table version, and only one committed.
+
+## A reader of nightly deduplication
+
+This reader **found no wrong result** and changed no source. The reading covered the guard for CSV casts, hot-key filters and their
+retained runs, narrow queries, task splits, the merged readers of several outputs, skipped files, the file catalog and the dataset API.
+
+| Attempts | Tried |
+|---|---|
+| 41 CSV casts | Filters that exclude the first file, `union_by_name`, stated types, views, macros and variables. 38 equalled DuckDB; three were refused for a virtual column or `CREATE TYPE`. |
+| 556 jobs, in sequences of up to four nights with injected faults | Eight forms of deduplication and membership tests. Up to 95% of a file's rows had one key. Keys were NULL, collated, floating-point, nested or intervals. Files were added, replaced, renamed, removed and truncated. 281 jobs reused runs, 175 had three outputs, 118 had bad files, and 260 left ties to the file order. |
+| 14 comparisons through the Python API | A refresh while a function's variable changes, `map_batches` and `limit` under several outputs, shards, buckets and bad files |
+
+Eight results differed from the reference, and none was a fault:
+
+- In seven, DuckDB changed the sign of a zero or a NaN, under `DISTINCT ON` or two deduplications. The job had the same rows with their
+  stored values. The last 316 jobs had no such signs.
+- Two outputs that filter one dataset on its `random()` column overlapped. That is DuckDB's behaviour for a view, and the reference states it.
+
+All inputs were small and on a local disk. The read cache was only read.
