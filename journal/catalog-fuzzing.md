@@ -138,3 +138,6 @@ would also have passed a `sum` that turns an infinity into NaN.
 | 1,000 of `text` from 22,000,000, now with casts | d6be034 | 1 failure: `force_not_null` |
 | 1,000 from 23,000,000 | 10d7a83 | No failure |
 | The old seeds 0 to 2,999 | d6be034 | 65 refusals (2.17%), as before |
+
+Seed 81502241 failed the value check: like `list_select`, `list_zip` pads with NULL structs that keep another row's fields. A join gave 5 of 30 rows.
+`clear_null_elements` now copies those members too. Of 55 expressions that can create a NULL struct, `list_resize` among them, only those with these functions or `list_where` hashed wrongly.

@@ -46,6 +46,11 @@ WRONG_AND_AVOIDING_QUERIES = {
         f"SELECT count(DISTINCT hash([if(e IS NULL, NULL, e) FOR e IN list_select(items, [1])])) FROM {STRUCT_LISTS}",
         2,
     ),
+    "clear_null_elements: a NULL struct of list_zip has the fields of another row's struct": (
+        f"SELECT count(list_zip(items, [1])[1][1].a) FROM {STRUCT_LISTS}",
+        f"SELECT count([if(e[1] IS NULL, NULL, e[1]) FOR e IN list_zip(items, [1])][1].a) FROM {STRUCT_LISTS}",
+        1,
+    ),
     "partition_global_windows: greatest() does not normalize intervals": (
         "SELECT greatest(INTERVAL 1 MONTH, INTERVAL 40 DAY)::VARCHAR",
         "SELECT list_aggregate([INTERVAL 1 MONTH, INTERVAL 40 DAY], 'max')::VARCHAR",
@@ -104,6 +109,29 @@ def test_null_structs_of_list_select_hash_alike_in_every_operator(query, tmp_pat
     query = query.format(items=items, null_items="[NULL::STRUCT(a BIGINT)]")
     run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
     assert read_output(tmp_path / "output")[1] == [("6",)]
+
+
+@pytest.mark.parametrize(
+    "pairs",
+    [
+        "list_zip(if(range % 2 = 0, [struct_pack(a := range)], {default}), [1])",
+        "array_zip(if(range % 2 = 0, [union_value(a := range)], {default}), [1], []::INTEGER[])",
+    ],
+)
+@pytest.mark.parametrize(
+    ("query", "expected"),
+    [
+        ("SELECT count(*) FROM {padded} JOIN {explicit} USING (pairs)", 30),
+        ("SELECT count(*) FROM (FROM {padded} UNION FROM {explicit})", 6),
+        ("SELECT count(*) FROM (SELECT pairs FROM (FROM {padded} UNION ALL FROM {explicit}) GROUP BY pairs)", 6),
+        ("SELECT count(pair[1].a) FROM (SELECT unnest(pairs) AS pair FROM {padded})", 5),
+    ],
+)
+def test_padding_of_list_zip_equals_an_explicit_null(pairs, query, expected, tmp_path):
+    rows = f"(SELECT {pairs} AS pairs FROM range(10))"
+    query = query.format(padded=rows.format(default="[]"), explicit=rows.format(default="[NULL]"))
+    run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
+    assert read_output(tmp_path / "output")[1] == [(str(expected),)]
 
 
 def test_correlated_result_of_a_range_search_is_not_inlined(tmp_path):
