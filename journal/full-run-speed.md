@@ -83,6 +83,38 @@ Shares of all `perf` samples, in percent. Compression counts only zstd's match f
   1.4 to 2.8. That is a regression. The value check is 16% of the executors' samples, creating files 15%, the footer check 8%
   and fsync 7%. The checks were kept.
 
+## Two reported workloads over their limits
+
+Both return the correct rows, and **both limits are missed**. No small fix was found that keeps every check, so the source is
+unchanged. These runs alternated on shared, busy cores, with two slots against two DuckDB threads. Times are in seconds.
+
+| Workload | Limit | DuckDB | Commit | Command | Job | Ratio of medians |
+|---|---|---|---|---|---|---|
+| A filter over one zstd JSONL file with 3.1 GB of text | 3 times | 3.0, 2.6, 3.0 | 58171a2 | 12.5, 11.5, 11.7 | 11.6, 10.8, 10.1 | 3.9 |
+| The same | | | 89de69d | 11.4, 13.0, 10.8 | 10.6, 12.2, 10.0 | 3.8 |
+| 2,000 output partitions of 100 rows | 5 times | 1.4, 1.3, 1.7 | 58171a2 | 13.7, 14.7, 10.1 | 11.4, 9.5, 7.7 | 9.7 |
+
+**The JSONL file is read three times, in sequence.** The snapshot stage takes 5.8 to 6.8 s and the scan 4.3 to 4.7. Timed alone
+on one thread, the snapshot's two passes take 0.9 s to verify the zstd stream and 6.2 s to detect the types of all rows
+(`sample_size = -1`), which finds values that the planned schema would lose.
+
+- Wrong guess: that c171872, cc4828a or efb2fed added a pass, because an earlier run of 89de69d met the limit. That commit is
+  as slow here, with a snapshot stage of 5.6 to 7.3 s. The pass that c171872 added needs a date or timestamp column, and
+  this file has none.
+- Not tried: verifying the stream concurrently with detection would save at most 0.9 s of the 2.7 s excess. Running the
+  check concurrently with the scan could meet the limit, but changes the order of the stages.
+
+**Each output partition costs two fsyncs and a guard directory.** The writing stage takes 5.7 to 8.8 s, and its profile is
+above. `strace` shows what follows it:
+
+- Before the commit, about 6,000 `linkat` calls and 2,000 more fsyncs. For each partition, the staged directory and its
+  [guard directory](recursive-globs.md) each receive a link.
+- After the commit, the removal of 2,000 task files, and then of the 2,000 guard directories, which `remove_entries` visits
+  sequentially. Under `strace` these took about 1.5 and 8 s, including a stall of about 3 s. A local run reports only after
+  this cleanup. Without `strace`, the command exceeds the job's time by 2.3 to 5.2 s, of which 0.7 to 1.0 s is start-up.
+- Not tried: removing the guard directories in parallel. The job's own median is already 6.7 times DuckDB's, so no change to
+  the cleanup meets the limit.
+
 ## Tried and not kept
 
 None of these was committed.
