@@ -159,3 +159,12 @@ Eight results differed from the reference, and none was a fault:
 - Two outputs that filter one dataset on its `random()` column overlapped. That is DuckDB's behaviour for a view, and the reference states it.
 
 All inputs were small and on a local disk. The read cache was only read.
+
+## A needless rewrite in random nights
+
+Seed 80200102 rewrote its table on the fifth and last night, and named a changed filter although the query was the same. The rows
+equalled DuckDB's on every night. `id % 7 > 0` was a late filter, and its early copy under `TRY` had stayed in the core. Both have one
+fingerprint, so repeating the stored choice moved both and never matched. Estimates gave the stored layout again until the sampled
+width of the text fell from 278 to 100 bytes. The planner now also tries the stored fingerprints without those that moved too many
+filters, under the same compatibility check. That night reuses all three rows. Separate fingerprints would have changed stored
+layouts. A directed test with a simpler query passed without the fix, so the regression test runs the seed.

@@ -39,3 +39,8 @@ def test_threshold_precedes_a_costly_summary_until_it_changes(crawl):
         job = crawl.plan_job(query)
         assert (str(min_id) in job.plan.stages[0].sql) == is_in_derivation
         assert job.commit().row_count == assert_table_equals(crawl.table_path, query)
+
+
+def test_late_filter_with_an_early_copy_is_kept_when_the_text_becomes_narrow(tmp_path):
+    """On the last night of this seed, the sampled width of text falls from 278 to 100 bytes."""
+    assert NightSequence(tmp_path, 80200102).run()["refresh"] == 3

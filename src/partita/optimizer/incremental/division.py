@@ -1,5 +1,6 @@
 """Chooses the origin, the late filters and the comparison keys of a query that writes a table."""
 
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
@@ -89,12 +90,20 @@ def divide_query(
                 yield projection
         yield Projection(rows, output.columns, tuple(dict.fromkeys(output.columns)))
 
+    def iterate_stored_projections(fingerprints: tuple[str, ...]) -> Iterator[Projection]:
+        """A filter shares its fingerprint with its early copy under TRY, which may have stayed in the core."""
+        for projection in iterate_projections(fingerprints):
+            yield projection
+            surplus = Counter(item.fingerprint for item in projection.filters) - Counter(fingerprints)
+            if not surplus.keys().isdisjoint(fingerprints):
+                yield from iterate_projections(tuple(item for item in fingerprints if item not in surplus))
+
     def match_stored_layout(projection: Projection) -> DividedQuery | None:
         """Under other keys, a row would be added beside its deleted copy. Without keys, both would later match."""
         query = stored and choose_projection(projection, stored.key_fingerprint)
         return query if stored and query and is_compatible(stored, query.layout) else None
 
-    for projection in iterate_projections(stored.filter_fingerprints) if stored else ():
+    for projection in iterate_stored_projections(stored.filter_fingerprints) if stored else ():
         if query := match_stored_layout(projection):
             return query
     projection = min(iterate_projections(None), key=lambda item: sum(value.width for value in item.carried))
