@@ -1,6 +1,6 @@
 # Measurements of 0.2.0 and 0.3.0
 
-All runs behind the summary in [performance](../docs/performance.md#figures-of-earlier-versions), with the targets of the
+All runs behind the summary in [another entry](unrepeated-measurements.md#figures-of-earlier-versions), with the targets of the
 time. Unless stated otherwise, they used one virtual machine with 32 AMD EPYC cores and a local disk.
 
 ## Other jobs
