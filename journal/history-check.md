@@ -309,3 +309,23 @@ unreadable version, a rollback, an unexpected skip and an accepted foreign cance
 
 Two statements of the docs were too strong. A storage error during submission exits with 5 at once, not after the stall timeout.
 A refresh applies the submitter's umask only to the files that it creates.
+
+### The repeat on 371dd7e
+
+The same layout of 44 machines ran new seeds (`c37` to `c42`) for 400 s, and used about 17 core-hours. No rule was changed.
+**The checker reported no violation.** Of 274 jobs, 230 committed (202 during the faults), 39 were cancelled and 5 were refused as
+expected. They published 151 table versions.
+
+| Fault | Second (duration) |
+|---|---|
+| Power loss | The master and all chunkservers 50, 150; all chunkservers 100; the master 205, 230; all drivers and workers 151, 395; one worker 345 |
+| Partitions | Workers from drivers 255 (15); halves 280 (25) |
+| Full file system | A quota 325 (15); all chunkserver disks 352 (35) |
+| Random signals | 67 in all. The run had 11 driver epochs. |
+
+- 21 commands reported a failed job: 13 lost races for an output or table version, 4 stall timeouts of 10 s, and 4 errors that the
+  scenario had caused. The quota made 17 more exit with 5. All 31 runs of `gc` exited with 0.
+- Writers rejected 4 output files and 3 exchange files that differed although `fsync` had succeeded.
+- The summary lists 262 recomputations without a cause. All were the first of their task, in 7 jobs that skipped a damaged input.
+- Unexplained: the `run` of `c42-2-6-0` returned 55 s after its commit, when the faults had ended. Its output was exact.
+- Not exercised: a lost exchange file or retained run, inputs above 0.9 GB, and a power loss of a client.
