@@ -13,7 +13,6 @@ from partita.model.status import JobStatus
 from partita.storage.committer import get_committer
 from partita.storage.output_path import open_mount
 from partita.storage.posix import PosixStorage
-from partita.storage.submission import get_user_name
 from partita.storage.unreported_jobs import list_unreported_jobs
 
 _NOT_AWAITED_REASON = "no command of this user was interrupted while waiting for it"
@@ -71,10 +70,10 @@ def refuse_unlisted_inputs(request: JobRequest, script: Script, job_id: str) -> 
         raise AmbiguousWriteError(job_id, "the script reads the clock")
 
 
-def is_retry_of(job: JobClient, request: JobRequest) -> bool:
+def is_retry_of(job: JobClient) -> bool:
     """For an unnamed append or in-place update that equals an unfinished job. Raises UsageError if it is unknown."""
     if job.is_local or job.store.read_history().state == "failed":  # Only this request would make the job commit.
-        return bool(job.spec.input_digest) and job.spec.user == get_user_name()
+        return job.is_own_unnamed_write
     entries = list_unreported_jobs(job.storage, job.spec.output_path)
     if not any(entry.job_id == job.spec.job_id and entry.is_awaited for entry in entries):
         raise AmbiguousWriteError(job.spec.job_id, _NOT_AWAITED_REASON)

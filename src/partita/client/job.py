@@ -179,6 +179,10 @@ class JobClient:
             return {}
         return find_replaced_files(PlannedJob(self.store.read_plan(), self.store.read_listings()), self.spec.script)
 
+    @property
+    def is_own_unnamed_write(self) -> bool:
+        return bool(self.spec.input_digest) and self.spec.user == get_user_name()
+
     def acquire_submitter_lock(self) -> bool:
         """Returns False if another client holds the lock. close releases it, as does the end of the process."""
         path = self.storage.resolve_path(f"{self.store.record_directory}/{layout.SUBMITTER_LOCK_NAME}")
@@ -194,13 +198,13 @@ class JobClient:
 
     def set_awaited(self, is_awaited: bool) -> None:
         """Records whether the caller can end successfully only after it has learned the outcome."""
-        if self.spec.input_digest and self.spec.user == get_user_name():
+        if self.is_own_unnamed_write:
             set_job_awaited(self.storage, self.spec, is_awaited)
 
     def mark_reported(self) -> None:
         """For a detached or cancelled job. From now on, repeating its command is a new write."""
-        if (spec := self.spec).input_digest and spec.user == get_user_name():
-            remove_unreported_job(self.storage, spec.output_path, spec.job_id, spec=spec)
+        if self.is_own_unnamed_write:
+            remove_unreported_job(self.storage, self.spec.output_path, self.spec.job_id, spec=self.spec)
 
     def prepare_detachment(self) -> None:
         """Like prepare_report, for a caller that succeeds without the outcome."""

@@ -36,7 +36,7 @@ from partita.sources.changes import ChangedInputError
 from partita.storage.committer import check_output_path, get_committer
 from partita.storage.hot_key_values import create_value_file
 from partita.storage.posix import PosixStorage
-from partita.storage.submission import get_user_name, list_open_job_ids, submit_job
+from partita.storage.submission import list_open_job_ids, submit_job
 from partita.storage.unreported_jobs import add_unreported_job, prepare_commit_report
 
 _MAX_PLANNING_COUNT = 3
@@ -214,7 +214,7 @@ def _find_resumable_job(storage: PosixStorage, request: JobRequest, spec: JobSpe
             if (
                 job.spec.fingerprint == spec.fingerprint
                 and _can_continue(job, spec.max_bad_files)
-                and (not (spec.input_digest and request.may_accumulate) or is_retry_of(job, request))
+                and (not (spec.input_digest and request.may_accumulate) or is_retry_of(job))
             ):
                 return job
     return None
@@ -223,7 +223,7 @@ def _find_resumable_job(storage: PosixStorage, request: JobRequest, spec: JobSpe
 def _continue_job(job: JobClient, request: JobRequest) -> Submission:
     if job.store.read_history().state == "failed":
         check_output_path(job.storage, job.spec)
-        if request.job_id is None and job.spec.input_digest and job.spec.user == get_user_name():
+        if request.job_id is None and job.is_own_unnamed_write:
             add_unreported_job(job.storage, job.spec)
             job.set_awaited(True)
         check_not_abandoned()

@@ -1,7 +1,6 @@
 """Runs one attempt of a task in the calling process."""
 
 import time
-from contextlib import ExitStack
 from dataclasses import asdict
 
 from msgspec.structs import replace
@@ -101,9 +100,10 @@ def _run_query_task(task: QueryTask, plan: Plan, context: TaskContext) -> TaskRe
 
 def _run_merge_task(task: MergeTask, plan: Plan, context: TaskContext) -> TaskResult:
     exchange = get_written_exchange(plan, task.exchange_index, task)
-    with ExitStack() as stack:
-        session = stack.enter_context(open_session(plan, context))
-        reader = stack.enter_context(open_exchange(exchange, task.exchange_files, task.key_range, session, context))
+    with (
+        open_session(plan, context) as session,
+        open_exchange(exchange, task.exchange_files, task.key_range, session, context) as reader,
+    ):
         total_bytes = reader.estimate_size(task.key_range)
         context.counters.expected_progress_bytes = 2 * total_bytes
         sorted_rows = merge_files(reader, context.budget.sort_bytes)

@@ -10,7 +10,7 @@ from partita.ir.expressions import (
     get_integer_value,
     walk_expression,
 )
-from partita.ir.types import DataType, get_fixed_width
+from partita.ir.types import BLOB, VARCHAR, DataType, get_fixed_width
 from partita.model import thresholds
 
 DEFAULT_VARIABLE_WIDTH = 24.0
@@ -66,3 +66,7 @@ def estimate_input_width(expression: Expression) -> float:
     if isinstance(expression, Call) and expression.name != "struct_extract":
         return max(map(estimate_input_width, expression.arguments), default=0)
     return 0 if isinstance(expression, Literal) else estimate_value_width(expression)
+
+
+def is_wide_text(attribute: Attribute) -> bool:
+    return attribute.type in (VARCHAR, BLOB) and attribute.width >= thresholds.WIDE_VALUE_BYTES

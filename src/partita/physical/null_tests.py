@@ -4,8 +4,7 @@ from collections.abc import Collection
 
 from partita.ir.expressions import Attribute, Call, Expression
 from partita.ir.operators import Operator, Project, Scan, find_path
-from partita.ir.types import BLOB, VARCHAR
-from partita.model import thresholds
+from partita.ir.widths import is_wide_text
 
 
 def find_null_tested_columns(root: Operator, scan: Scan, outputs: Collection[Attribute]) -> tuple[str, ...]:
@@ -15,7 +14,7 @@ def find_null_tested_columns(root: Operator, scan: Scan, outputs: Collection[Att
         operands = step.definitions.values() if isinstance(step, Project) else step.operands
         read_attributes.update(*map(_find_read_attributes, operands))
     read_names = {attribute.name for attribute in scan.outputs if attribute in read_attributes}
-    wide_names = {a.name for a in scan.outputs if a.type in (VARCHAR, BLOB) and a.width >= thresholds.WIDE_VALUE_BYTES}
+    wide_names = {a.name for a in scan.outputs if is_wide_text(a)}
     return tuple(sorted(wide_names - read_names - set(scan.source.generated_column_names)))
 
 

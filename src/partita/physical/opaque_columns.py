@@ -6,8 +6,7 @@ from collections.abc import Sequence
 from partita.duckdb_adapter.function_registry import get_properties
 from partita.ir.expressions import NULL, Attribute, WindowCall, build_cast, find_attributes
 from partita.ir.operators import Operator, Project, SharedScan, Shuffle, TopK, Window, find_path, walk_operators
-from partita.ir.types import BLOB, VARCHAR
-from partita.model import thresholds
+from partita.ir.widths import is_wide_text
 
 
 def find_opaque_columns(
@@ -36,7 +35,7 @@ def _list_wide_columns(exchange: Shuffle | SharedScan) -> dict[str, set[Attribut
     columns = defaultdict(set)
     origins = exchange.origins if isinstance(exchange, SharedScan) else exchange.attributes
     for attribute, origin in zip(exchange.attributes, origins, strict=True):
-        if origin.type in (VARCHAR, BLOB) and origin.width >= thresholds.WIDE_VALUE_BYTES:
+        if is_wide_text(origin):
             columns[origin.sql].add(attribute)
     return columns
 

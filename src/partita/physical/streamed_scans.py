@@ -10,7 +10,6 @@ from partita.ir.context import PlanContext
 from partita.ir.expressions import (
     FALSE,
     TRUE,
-    Attribute,
     Expression,
     build_case,
     build_infix,
@@ -20,7 +19,8 @@ from partita.ir.expressions import (
 )
 from partita.ir.operators import Filter, Join, Operator, Project, Scan, TopK, find_path
 from partita.ir.sharing import calls_python
-from partita.ir.types import BLOB, VARCHAR, ScalarType, contains_type
+from partita.ir.types import VARCHAR, ScalarType, contains_type
+from partita.ir.widths import is_wide_text
 from partita.model import thresholds
 from partita.model.ledger import format_probe
 from partita.model.plan import POSITION_COLUMN, PositionFilter, ScanInput
@@ -34,7 +34,7 @@ _MIN_JOINED_SHARE = 0.05
 
 def should_stream_text(root: Operator, scan: Scan, item: ScanInput, context: PlanContext) -> bool:
     """DuckDB's reader validates text slowly (journal/full-run-speed.md), but a limit or a join lets it skip rows."""
-    texts = [a for a in scan.outputs if a.type == VARCHAR and _is_wide_text(a) and a.name not in item.null_tested_names]
+    texts = [a for a in scan.outputs if a.type == VARCHAR and is_wide_text(a) and a.name not in item.null_tested_names]
     min_text_width = max(thresholds.BYPASSED_ROW_BYTES, _MIN_TEXT_SHARE * estimate_width(scan.outputs))
     min_row_count = _MIN_JOINED_SHARE * estimate_row_count(scan, context)
     return estimate_width(texts) >= min_text_width and not any(
@@ -48,7 +48,7 @@ def should_stream_text(root: Operator, scan: Scan, item: ScanInput, context: Pla
 def stream_scan(root: Operator, scan: Scan, item: ScanInput, select: Select) -> tuple[ScanInput, Select]:
     """For the first input of a stage. Returns item and select unchanged if the scan cannot be streamed."""
     predicates = [p for step in find_path(root, scan)[1:2] if isinstance(step, Filter) for p in step.predicates]
-    predicates = [p for p in predicates if not any(map(_is_wide_text, find_attributes(p)))]
+    predicates = [p for p in predicates if not any(map(is_wide_text, find_attributes(p)))]
     has_variant = any(contains_type(attribute.type, ScalarType.VARIANT) for attribute in scan.outputs)
     can_stream = scan.source.format == "parquet" and not scan.bucket_keys and not has_variant
     if item.is_streamed or not can_stream or any(is_volatile(p) or contains_python_call(p) for p in predicates):
@@ -56,10 +56,6 @@ def stream_scan(root: Operator, scan: Scan, item: ScanInput, select: Select) -> 
     position_filter = _build_position_filter(scan, _suppress_errors(predicates), select) if predicates else None
     select = dataclasses.replace(select, source=f"({format_probe(select.source, 0)})")
     return replace(item, is_streamed=True, position_filter=position_filter), select
-
-
-def _is_wide_text(attribute: Attribute) -> bool:
-    return attribute.type in (VARCHAR, BLOB) and attribute.width >= thresholds.WIDE_VALUE_BYTES
 
 
 def _suppress_errors(predicates: list[Expression]) -> tuple[Expression, ...]:

@@ -1,6 +1,5 @@
 """Runs one attempt inside an executor: looks for the task's record, executes the task and commits its manifest."""
 
-import contextlib
 import functools
 import logging
 import os
@@ -92,7 +91,7 @@ class AttemptRunner:
             if isinstance(error, errors.SampleMismatchError):
                 _fail_job(store, _make_encodable(str(error)))
             # No manifest names these files, and on a full file system they would leave the retry no room.
-            with contextlib.suppress(errors.StorageUnavailableError):
+            with suppress(errors.StorageUnavailableError):
                 remove_intermediate_files(store, context.allocated_paths)
             if type(error) is errors.PermanentTaskError:
                 with suppress(errors.StorageUnavailableError, errors.CorruptRecordError, errors.JobNotFoundError):
@@ -223,14 +222,14 @@ def _make_encodable(text: str) -> str:
 
 def _read_core_wait_seconds() -> float:
     """The time that this thread has spent in a run queue. 0 if the kernel lacks CONFIG_SCHED_INFO."""
-    with contextlib.suppress(OSError):
+    with suppress(OSError):
         return int(Path("/proc/thread-self/schedstat").read_bytes().split()[1]) / 1e9
     return 0.0
 
 
 def _reset_peak_memory() -> None:
     # Some sandboxes forbid this. The peak then covers the executor's earlier tasks too.
-    with contextlib.suppress(OSError):
+    with suppress(OSError):
         Path("/proc/self/clear_refs").write_text("5")
 
 

@@ -90,7 +90,7 @@ class Dispatcher:
                 continue
             self._reserve_function_memory(run, task.task_set)
             slot_count = pool.get_task_slot_count(task)
-            excluded_ids = [*reserved_ids, *self._list_avoided_ids(task)]
+            excluded_ids = [*reserved_ids, *self._list_avoided_ids(task, slot_count)]
             if worker is None or worker.free_slot_count < slot_count:
                 worker = pool.choose_worker(slot_count, excluded_ids, now)
             is_too_slow = worker is not None and worker.slow_until > now and self._is_faster_to_wait(run, task)
@@ -171,11 +171,10 @@ class Dispatcher:
         ):
             task_set.slot_count = max(task_set.slot_count, math.ceil(function_bytes / capacity.task_memory_bytes + 0.5))
 
-    def _list_avoided_ids(self, task: TaskState) -> Sequence[str]:
+    def _list_avoided_ids(self, task: TaskState, slot_count: int) -> Sequence[str]:
         """The workers on which the task failed, as long as another could run it."""
         if not task.failed_worker_ids:
             return ()
-        slot_count = self._context.pool.get_task_slot_count(task)
         has_alternative = any(
             worker.worker_id not in task.failed_worker_ids and worker.slot_count >= slot_count
             for worker in self._context.pool.active_workers.values()
