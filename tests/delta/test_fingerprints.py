@@ -6,7 +6,7 @@ import pytest
 from partita.duckdb_adapter.script import parse_script
 from partita.model.settings import JobSettings
 from partita.model.table import TableOptions
-from partita.optimizer.fingerprints import RESULT_VERSION
+from partita.model.version import RESULT_VERSION
 from partita.planner.planner import plan_job
 
 NEWEST = "QUALIFY row_number() OVER (PARTITION BY url_decode(url) ORDER BY id DESC) = 1"
@@ -20,7 +20,7 @@ def list_retentions(crawl, query):
 
 def test_result_version_was_reviewed_for_this_engine():
     """Increment RESULT_VERSION if the new DuckDB changes any function's result, including that of hash()."""
-    assert (duckdb.__version__, RESULT_VERSION) == ("2.0.1", 1)
+    assert (duckdb.__version__, RESULT_VERSION) == ("2.0.1", 2)
 
 
 @pytest.mark.parametrize(

@@ -16,7 +16,14 @@ from partita.client.request import check_max_bad_files
 from partita.control.client import DriverClient
 from partita.control.errors import DriverUnavailableError, VersionMismatchError
 from partita.control.threads import Result, start_daemon_call
-from partita.model.errors import CorruptRecordError, JobNotFoundError, PartitaError, StorageUnavailableError, UsageError
+from partita.model.errors import (
+    CorruptRecordError,
+    JobNotFoundError,
+    MigrationError,
+    PartitaError,
+    StorageUnavailableError,
+    UsageError,
+)
 from partita.model.job import Cancellation, JobHistory, JobSpec, OutputManifest, Resumption
 from partita.model.plan import FileVersion, PlannedJob
 from partita.model.status import FINAL_JOB_STATES, JobState, JobStatus, MemberStatus, SampleStatus
@@ -175,9 +182,11 @@ class JobClient:
     def find_replaced_files(self) -> dict[str, FileVersion]:
         from partita.sources.changes import find_replaced_files  # Imports DuckDB, which other commands do not need.
 
-        if self.store.has_earlier_format():  # The migration checks such a job's input.
+        try:
+            job = PlannedJob(self.store.read_plan(), self.store.read_listings())
+        except MigrationError:  # The migration will check the input.
             return {}
-        return find_replaced_files(PlannedJob(self.store.read_plan(), self.store.read_listings()), self.spec.script)
+        return find_replaced_files(job, self.spec.script)
 
     @property
     def is_own_unnamed_write(self) -> bool:

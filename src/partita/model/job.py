@@ -12,6 +12,7 @@ from partita.model.settings import JobSettings
 from partita.model.status import FINAL_JOB_STATES, JobError, JobState, JobStatus
 from partita.model.table import TableIntent, TableState
 from partita.model.task import TaskResult
+from partita.model.version import RESULT_VERSION
 
 FORMAT_VERSION = 3
 """Version of every record and output manifest that is written. All earlier versions are read."""
@@ -59,14 +60,22 @@ class JobSpec(Record, frozen=True):
     preconditions: Preconditions = Preconditions()
     earlier_writes: dict[str, str] = {}
     """OutputManifest.writes of the Parquet output that the job reads and replaces."""
+    result_version: int = 1
+    """The RESULT_VERSION of the submitter."""
+
+    @property
+    def needs_migration(self) -> bool:
+        """An earlier release made the submitted plan, which must not run. Its fingerprint cannot be computed again."""
+        return self.result_version != RESULT_VERSION
 
     @property
     def submission_id(self) -> str:
         """Distinguishes this job from one that had its id earlier, or has it in another storage directory.
 
-        It changes with FORMAT_VERSION, so that a migrated job finds no task record of its earlier plan.
+        It changes with RESULT_VERSION, so that a migrated job finds no task record of its earlier plan.
         """
-        return xxhash.xxh3_64_hexdigest(f"{self.fingerprint} {self.submitted_at!r} {FORMAT_VERSION}".encode())
+        identity = f"{self.fingerprint} {self.submitted_at!r} {FORMAT_VERSION} {RESULT_VERSION}"
+        return xxhash.xxh3_64_hexdigest(identity.encode())
 
 
 class EpochRecord(Record, frozen=True):

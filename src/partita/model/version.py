@@ -1,3 +1,6 @@
-"""The version of Partita, which every node of a cluster must share."""
+"""The versions of Partita and of the values that it computes."""
 
-__version__ = "0.5.0"
+__version__ = "0.6.0"
+"""Every node of a cluster must have the same."""
+RESULT_VERSION = 2
+"""Increment it when a change of Partita or DuckDB changes a computed value. No stored row or plan is reused then."""

@@ -15,9 +15,6 @@ from partita.ir.expressions import Attribute, Call, ClockValue, Expression, find
 from partita.model.functions import POSITIONED_PREFIX
 from partita.model.plan import Source
 
-RESULT_VERSION = 2
-"""Increment it when a change of Partita or DuckDB changes a computed value. Nothing stored is reused after that."""
-
 Fingerprints = Mapping[Attribute, str]
 
 

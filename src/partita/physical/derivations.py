@@ -7,8 +7,8 @@ from partita.ir.context import PlanContext
 from partita.ir.expressions import AggregateCall, Attribute, Expression, Literal
 from partita.ir.operators import Aggregate, Filter, Operator, Project, Scan, Shuffle, Unnest
 from partita.ir.positions import add_scan_position, build_row_group_start
+from partita.model.version import RESULT_VERSION
 from partita.optimizer.fingerprints import (
-    RESULT_VERSION,
     compute_fingerprint,
     fingerprint_column,
     fingerprint_expression,

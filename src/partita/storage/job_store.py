@@ -10,7 +10,6 @@ import msgspec
 
 from partita.model.errors import CorruptRecordError, JobNotFoundError, MigrationError
 from partita.model.job import (
-    FORMAT_VERSION,
     CorruptTaskRecord,
     JobHistory,
     JobSpec,
@@ -22,6 +21,7 @@ from partita.model.job import (
 )
 from partita.model.plan import InputFile, Plan, PlannedJob
 from partita.model.plan_summary import ListedFile, PlanSummary, SourceSummary
+from partita.model.version import RESULT_VERSION
 from partita.storage import layout
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.interface import Storage, is_present, list_if_present, read_if_present, translate_storage_errors
@@ -37,6 +37,8 @@ from partita.storage.records import (
 )
 from partita.storage.reserve import find_reserved_decision
 
+_MIGRATED_JOB_NAME = f"{layout.LISTINGS_NAME}-and-plan-{RESULT_VERSION}"
+"""gc removes it with the listings."""
 _MAX_ADAPTIVE_GENERATION_COUNT = 8
 _SORT_RUN_LENGTH = 20_000
 _LARGE_LISTING_BYTES = 256 << 10
@@ -53,6 +55,13 @@ class SavedWork(NamedTuple):
     task_records: list[TaskRecord]
     """Of all generations, ordered by generation."""
     adaptive_records: dict[str, bytes]
+
+
+class _MigratedJob(msgspec.Struct):
+    """A stored PlannedJob."""
+
+    plan: Plan
+    listings: list[list[msgspec.Raw]]
 
 
 class JobStore:
@@ -84,23 +93,27 @@ class JobStore:
             raise JobNotFoundError(self.job_id) from None
 
     def read_plan(self) -> Plan:
-        """Raises MigrationError for a job of an earlier format version, until commit_migrated_job."""
-        return decode_record(*self._read_current_record(layout.PLAN_NAME), Plan)
+        """Raises MigrationError for a job of an earlier release, until commit_migrated_job."""
+        if self.read_spec().needs_migration:
+            return self._read_migrated_job().plan
+        return self._read_submitted_record(layout.PLAN_NAME, Plan)
 
+    @translate_storage_errors()
     def read_listings(self) -> tuple[tuple[InputFile, ...], ...]:
         """gc removes the listings of a finished job."""
-        # One call that decoded a million entries would hold the GIL, and so the driver's event loop, for a second.
-        path, data = self._read_current_record(layout.LISTINGS_NAME)
-        decoder = msgspec.json.Decoder(InputFile)
+        if self.read_spec().needs_migration:
+            return _decode_listings(self._read_migrated_job().listings)
+        with self.open_record_directory() as directory:
+            data = directory.read_file(layout.LISTINGS_NAME)
+        path = f"{self.record_directory}/{layout.LISTINGS_NAME}"
         with _large_listing_lock if len(data) > _LARGE_LISTING_BYTES else nullcontext():
-            listings: list[list[msgspec.Raw]] = decode_record(path, data, list[list[msgspec.Raw]])
-            return tuple(tuple(decoder.decode(entry) for entry in listing) for listing in listings)
+            return _decode_listings(decode_record(path, data, list[list[msgspec.Raw]]))
 
     def read_plan_summary(self) -> PlanSummary:
         return self._read_submitted_record(layout.PLAN_NAME, PlanSummary)
 
     def read_submitted_inputs(self) -> list[tuple[SourceSummary, list[ListedFile]]]:
-        """For a job of an earlier format version. Omits the files of the table that the job replaces."""
+        """For a job of an earlier release. Omits the files of the table that the job replaces."""
         listings = self._read_submitted_record(layout.LISTINGS_NAME, list[list[ListedFile]])
         inputs = zip(self.read_plan_summary().sources, listings, strict=True)
         return [(source, listing) for source, listing in inputs if source.format != "table"]
@@ -117,11 +130,9 @@ class JobStore:
 
     @translate_storage_errors()
     def commit_migrated_job(self, job: PlannedJob) -> None:
-        """Of two concurrent calls, a plan is committed only beside the listings that it was planned with."""
-        for name, record in ((layout.LISTINGS_NAME, job.listings), (layout.PLAN_NAME, job.plan)):
-            data = encode_record(record)
-            if create_exclusively(self.storage, self._get_migrated_path(name), data) != data:
-                return
+        """The first call wins. One record holds the plan and the listings, so a crash cannot separate them."""
+        with self.open_record_directory() as directory:
+            create_exclusively(directory, _MIGRATED_JOB_NAME, encode_record(job))
 
     def commit_task(self, record: TaskManifest | TaskSplit) -> TaskCommit:
         """Compete for the name of the record's task and generation. A storage error is the outcome "unknown".
@@ -260,20 +271,12 @@ class JobStore:
             return decode_record(f"{self.record_directory}/{name}", directory.read_file(name), record_type)
 
     @translate_storage_errors()
-    def _read_current_record(self, name: str) -> tuple[str, bytes]:
-        """Return the path and the content."""
-        path = f"{self.record_directory}/{name}"
+    def _read_migrated_job(self) -> _MigratedJob:
         with self.open_record_directory() as directory:
-            data: bytes | None = directory.read_file(name)
-        if data and has_earlier_format(data):
-            path = self._get_migrated_path(name)
-            data = read_if_present(self.storage, path)
+            data = read_if_present(directory, _MIGRATED_JOB_NAME)
         if data is None:
-            raise MigrationError(f"job {self.job_id} has no {name} in the current format version")
-        return path, data
-
-    def _get_migrated_path(self, name: str) -> str:
-        return f"{self.record_directory}/{name}-{FORMAT_VERSION}"
+            raise MigrationError(f"job {self.job_id} has no plan of this release")
+        return decode_record(f"{self.record_directory}/{_MIGRATED_JOB_NAME}", data, _MigratedJob)
 
     def _get_submission_id(self) -> str:
         return self.submission_id or self.read_spec().submission_id
@@ -316,6 +319,12 @@ class JobStore:
     def _commit_recomputable_record(self, name: str, data: bytes, crash_points: tuple[CrashPoint, CrashPoint]) -> bytes:
         path = f"{self.job_directory}/{name}"
         return create_exclusively(self.storage, path, data, crash_points, read_winner=read_recomputable_record)
+
+
+def _decode_listings(listings: list[list[msgspec.Raw]]) -> tuple[tuple[InputFile, ...], ...]:
+    """One call that decoded a million entries would hold the GIL, and so the driver's event loop, for a second."""
+    decoder = msgspec.json.Decoder(InputFile)
+    return tuple(tuple(decoder.decode(entry) for entry in listing) for listing in listings)
 
 
 def _format_decision_name(history: JobHistory) -> str:

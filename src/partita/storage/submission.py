@@ -17,6 +17,7 @@ from partita.model.functions import PythonFunction
 from partita.model.job import DEFAULT_STALL_TIMEOUT_SECONDS, FORMAT_VERSION, JobSpec
 from partita.model.plan import PlannedJob
 from partita.model.settings import JobSettings
+from partita.model.version import RESULT_VERSION
 from partita.storage import layout
 from partita.storage.cleanup import clean_up_job, remove_tree
 from partita.storage.crash_points import CrashPoint, reach_crash_point
@@ -68,6 +69,7 @@ def build_job_spec(
         pins_clock=plan.pins_clock,
         force=force,
         max_bad_files=max_bad_files,
+        result_version=RESULT_VERSION,
     )
 
 

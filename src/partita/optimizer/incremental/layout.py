@@ -6,7 +6,8 @@ from partita.ir.context import PlanContext
 from partita.ir.expressions import Call
 from partita.model.plan import ParquetOptions
 from partita.model.table import RowLayout
-from partita.optimizer.fingerprints import RESULT_VERSION, compute_fingerprint, fingerprint_reader
+from partita.model.version import RESULT_VERSION
+from partita.optimizer.fingerprints import compute_fingerprint, fingerprint_reader
 from partita.optimizer.incremental.identity import fingerprint_branches
 from partita.optimizer.incremental.projection import Projection, walk_definitions
 
