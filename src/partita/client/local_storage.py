@@ -3,6 +3,7 @@
 import fcntl
 import os
 import socket
+import tempfile
 import time
 import zlib
 from collections.abc import Callable
@@ -37,7 +38,7 @@ class LocalStorage:
             raise PlanningError(f"the output's directory {parent!r} contains a newline. Choose another path.")
         try:
             create_directories(directory, 0o700)
-            descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+            descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
         except OSError as error:
             if error.errno in OUTAGE_ERRNOS:
                 raise
@@ -46,6 +47,11 @@ class LocalStorage:
             ) from error
         with ExitStack() as locks:
             locks.callback(os.close, descriptor)
+            if not _is_own_directory(descriptor, parent):  # The nodes would run that user's jobs as this user.
+                raise PlanningError(
+                    f"cannot create output {output_path}: its storage directory {directory} belongs to another user. "
+                    "Have that user remove it, or choose another output path."
+                )
             if not _acquire_lock(descriptor):
                 raise PlanningError(
                     f"another local run is writing {output_path}. Wait for it, or choose another output path."
@@ -149,6 +155,15 @@ def _acquire_lock(descriptor: int) -> bool:
     except BlockingIOError:
         return False
     return True
+
+
+def _is_own_directory(descriptor: int, parent: str) -> bool:
+    """A mount may map user ids, as NFS does for root, so a new file in parent shows the id that this user has there."""
+    if (owner_id := os.fstat(descriptor).st_uid) == os.geteuid():
+        return True
+    with suppress(PermissionError), tempfile.TemporaryFile(dir=parent, prefix=layout.LOCAL_STORAGE_PREFIX) as file:
+        return os.fstat(file.fileno()).st_uid == owner_id
+    return False
 
 
 def _find_directory(output_path: str) -> str:
