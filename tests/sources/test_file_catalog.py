@@ -10,7 +10,6 @@ import pytest
 from partita.client.request import JobRequest
 from partita.execution.scan import snapshot_task
 from partita.execution.scan.content_check import ContentChecker
-from partita.model import thresholds
 from partita.model.errors import PermanentTaskError
 from partita.model.settings import JobSettings
 from partita.sources import input_files
@@ -69,13 +68,6 @@ class Workspace:
 @pytest.fixture
 def workspace(tmp_path, monkeypatch):
     return Workspace(tmp_path, monkeypatch)
-
-
-@pytest.fixture
-def large_workspace(workspace, monkeypatch):
-    """Only the files 00, 09 and 19 get a planned version."""
-    monkeypatch.setattr(thresholds, "MAX_VERSIONED_FILE_COUNT", 2)
-    return workspace
 
 
 def rewrite_with_same_version(workspace, name, value):
@@ -160,39 +152,38 @@ def retarget_symlink(workspace):
     "change_input",
     [
         lambda workspace: workspace.write_file("07", 70),
-        lambda workspace: rewrite_with_same_version(workspace, "07", 70),
         lambda workspace: (workspace.directory / "copy/08.parquet").rename(workspace.get_path("07")),
         replace_directory,
         retarget_symlink,
     ],
 )
-def test_change_after_a_large_listing_fails_the_job(large_workspace, change_input, clock_skew_seconds, monkeypatch):
-    shutil.copytree(large_workspace.input_directory, large_workspace.directory / "copy")
+def test_change_after_the_listing_fails_the_job(workspace, change_input, clock_skew_seconds, monkeypatch):
+    time.sleep(CLOCK_TICK_SECONDS)
+    shutil.copytree(workspace.input_directory, workspace.directory / "copy", copy_function=shutil.copy)
     time_ns = time.time_ns
     monkeypatch.setattr(time, "time_ns", lambda: time_ns() + clock_skew_seconds * 10**9)
-    assert large_workspace.run_query() == list(range(20))
-    job = large_workspace.submit_query()
-    assert job.store.read_listings()[0][7].planned_version is None
-    change_input(large_workspace)
+    assert workspace.run_query() == list(range(20))
+    job = workspace.submit_query()
+    change_input(workspace)
     with pytest.raises(PermanentTaskError, match="changed after the job started"):
-        large_workspace.run_job(job)
+        workspace.run_job(job)
 
 
-def test_large_listing_ignores_later_files_and_skips_a_removed_one(large_workspace):
-    job = large_workspace.submit_query(max_bad_files=1)
-    large_workspace.write_file("05a", 20)
-    large_workspace.get_path("13").unlink()
-    assert large_workspace.run_job(job) == [*range(13), *range(14, 20)]
+def test_listing_ignores_later_files_and_skips_a_removed_one(workspace):
+    job = workspace.submit_query(max_bad_files=1)
+    workspace.write_file("05a", 20)
+    workspace.get_path("13").unlink()
+    assert workspace.run_job(job) == [*range(13), *range(14, 20)]
 
 
-def test_job_with_a_large_listing_resumes_after_a_file_is_restored(large_workspace):
-    large_workspace.get_path("07").write_bytes(b"truncated")
-    job = large_workspace.submit_query()
+def test_job_resumes_after_a_file_is_restored(workspace):
+    workspace.get_path("07").write_bytes(b"truncated")
+    job = workspace.submit_query()
     with pytest.raises(PermanentTaskError, match=r"07\.parquet"):
-        large_workspace.run_job(job)
-    large_workspace.write_file("07", 7)
+        workspace.run_job(job)
+    workspace.write_file("07", 7)
     job.resume()
-    assert large_workspace.run_job(job) == list(range(20))
+    assert workspace.run_job(job) == list(range(20))
 
 
 @pytest.fixture
@@ -217,13 +208,13 @@ def move_row_to_new_file(workspace, value):
     workspace.write_file(f"{value:02}a", value)
 
 
-def test_large_listing_separates_changes_within_one_second(large_workspace, whole_second_times):
-    job = large_workspace.submit_query()
-    move_row_to_new_file(large_workspace, 7)
+def test_listing_separates_changes_within_one_second(workspace, whole_second_times):
+    job = workspace.submit_query()
+    move_row_to_new_file(workspace, 7)
     with pytest.raises(PermanentTaskError, match="changed after the job started"):
-        large_workspace.run_job(job)
-    large_workspace.write_file("05", 5)
-    assert large_workspace.run_query() == list(range(20))
+        workspace.run_job(job)
+    workspace.write_file("05", 5)
+    assert workspace.run_query() == list(range(20))
 
 
 def change_after_each_expansion(monkeypatch, change_input):
@@ -238,25 +229,24 @@ def change_after_each_expansion(monkeypatch, change_input):
     monkeypatch.setattr(input_files, "expand_path", expand_and_change)
 
 
-@pytest.mark.parametrize("value", [7, 9], ids=["unsampled", "sampled"])
 @pytest.mark.parametrize("expansion_index", [0, 1])
-def test_rewrite_during_a_large_listing_loses_no_row(large_workspace, monkeypatch, value, expansion_index):
+def test_rewrite_during_a_listing_loses_no_row(workspace, monkeypatch, expansion_index):
     change_after_each_expansion(
-        monkeypatch, lambda index: index == expansion_index and move_row_to_new_file(large_workspace, value)
+        monkeypatch, lambda index: index == expansion_index and move_row_to_new_file(workspace, 7)
     )
-    if (value, expansion_index) == (7, 1):
+    if expansion_index == 1:
         with pytest.raises(PermanentTaskError, match="changed after the job started"):
-            large_workspace.run_query()
+            workspace.run_query()
     else:
-        assert large_workspace.run_query() == list(range(20))
+        assert workspace.run_query() == list(range(20))
 
 
-def test_large_listing_accepts_continually_added_files(large_workspace, monkeypatch):
+def test_listing_accepts_continually_added_files(workspace, monkeypatch):
     expand_path, values = input_files.expand_path, iter(range(FILE_COUNT, 100))
 
     def add_file_and_expand(*arguments):
-        large_workspace.write_file(f"05-{(value := next(values))}", value)
+        workspace.write_file(f"05-{(value := next(values))}", value)
         return expand_path(*arguments)
 
     monkeypatch.setattr(input_files, "expand_path", add_file_and_expand)
-    assert large_workspace.run_query() == list(range(next(values)))
+    assert workspace.run_query() == list(range(next(values)))

@@ -2,14 +2,12 @@
 
 import os
 from collections.abc import Mapping, Sequence
-from functools import partial
 
 import duckdb
 import msgspec
 import xxhash
 from msgspec.structs import replace
 
-from partita.client.listing_time import read_listing_time
 from partita.client.permissions import check_permissions, read_output_umask
 from partita.client.request import JobRequest
 from partita.client.watchdog import check_not_abandoned
@@ -19,7 +17,6 @@ from partita.model.job import JobSpec, Preconditions
 from partita.model.plan import InputFile, PlannedJob, Source, TableSink
 from partita.model.version import __version__
 from partita.planner.planner import plan_job
-from partita.sources.input_files import add_versions
 from partita.sources.resolve import resolve_source
 from partita.storage.commit_directory import read_commit_directory
 from partita.storage.committer import get_committer
@@ -63,7 +60,7 @@ def _plan_sources(storage: PosixStorage, request: JobRequest, script: Script) ->
     def resolve_and_record(
         connection: duckdb.DuckDBPyConnection, function_name: str, paths: Sequence[str], options: Mapping[str, str]
     ) -> tuple[Source, tuple[InputFile, ...]]:
-        source, listing = resolve_source(connection, function_name, paths, options, partial(read_listing_time, storage))
+        source, listing = resolve_source(connection, function_name, paths, options)
         if source.table_path or (request.overwrite and request.settings.table is None):
             directories.update(file.path.rpartition("/")[0] for file in listing)
         directories.update(filter(None, [source.table_path]))
@@ -93,7 +90,7 @@ def _hash_inputs(job: PlannedJob, own_directories: set[str]) -> str:
     listings = ([f for f in listing if os.path.dirname(f.path) not in own_directories] for listing in job.listings)
     inputs = [files for source, files in zip(job.plan.sources, listings, strict=True) if source.format != "table"]
     # The order of the sources depends on the join order.
-    files = sorted({msgspec.msgpack.encode(file) for listing in inputs for file in add_versions(listing)})
+    files = sorted({msgspec.msgpack.encode(file) for listing in inputs for file in listing})
     return xxhash.xxh3_128_hexdigest(b"".join(files))
 
 

@@ -85,7 +85,7 @@ class InputFile(Record, frozen=True, omit_defaults=True):
     occurrence: int = 0
     """The number of earlier entries of the listing that have this path."""
     directory_inode: int = 0
-    """Of the file's directory. In a large listing, this and Source.listed_ns replace most planned versions."""
+    """Unused. Stored listings of version 0.5.0 have it in place of most planned versions above 5,000 files."""
 
 
 def estimate_listing_bytes(files: Sequence[InputFile]) -> int:
@@ -178,7 +178,7 @@ class Source(Record, frozen=True):
     row_group_sample: RowGroupSample | None = None
     file_sample: FileSample | None = None
     listed_ns: int = 0
-    """A file without a planned version must have no later change time. 0 if every file has a planned version."""
+    """Unused. Stored plans of version 0.5.0 have it."""
     max_directory_entry_count: int = 0
     """The size of the largest directory that holds one of the files, as far as it is known."""
 

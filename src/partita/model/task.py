@@ -47,9 +47,10 @@ class FileSnapshot(Record, frozen=True, array_like=True):
     """Why the job skips the file. It keeps its routing keys, so that the positions of other files stay valid."""
     table_file: TableFile | None = None
     changed_ns: int = 0
-    """The change time of a CSV or JSON file, which has no footer to show a rewrite with equal size and modified_ns."""
+    """With inode, shows a replacement that keeps size_bytes, modified_ns and the footer. Neither fails a job."""
     occurrence: int = 0
     """The number of earlier entries of the listing that have this path."""
+    inode: int = 0
 
     @property
     def version_id(self) -> int:
@@ -58,7 +59,7 @@ class FileSnapshot(Record, frozen=True, array_like=True):
         It does not depend on the other files of the listing, on a deletion vector or on defect.
         """
         partition_values = self.table_file and self.table_file.partition_values
-        content = (self.size_bytes, self.modified_ns, self.footer_hash, self.changed_ns)
+        content = (self.size_bytes, self.modified_ns, self.footer_hash, self.changed_ns, self.inode)
         return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode((self.path, self.occurrence, content, partition_values)))
 
     @property

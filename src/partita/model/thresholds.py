@@ -4,8 +4,6 @@ Read them as thresholds.NAME at the point of use. The scheduler's limits and tim
 """
 
 # Planning
-MAX_VERSIONED_FILE_COUNT = 5000
-"""The client reads the versions of only a sample of a larger listing (sources/input_files.py)."""
 WIDE_VALUE_BYTES = 256
 """From this width, a value is kept out of exchanges and sorts, and is not decoded twice without an estimate."""
 BYPASSED_ROW_BYTES = 1024

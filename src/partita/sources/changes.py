@@ -1,17 +1,18 @@
 """Finds the input files that were replaced since a job was submitted, and whether its plan still fits them."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 
 from partita.duckdb_adapter.databases import borrow_database
 from partita.duckdb_adapter.front_end import has_file_variable
 from partita.duckdb_adapter.script import parse_script
 from partita.model.errors import PlanningError
-from partita.model.plan import FileVersion, PlannedJob, Source
+from partita.model.plan import FileVersion, InputFile, PlannedJob, Source
 from partita.model.plan_summary import ListedFile
-from partita.sources.input_files import add_versions
 from partita.sources.resolve import resolve_source
 from partita.sources.versions import find_changes, read_file_statuses
+from partita.storage.delta.log import list_versions
 from partita.storage.interface import translate_storage_errors
+from partita.storage.posix import PosixStorage
 
 
 class ChangedInputError(PlanningError):
@@ -24,17 +25,15 @@ class ChangedInputError(PlanningError):
 @translate_storage_errors()
 def find_replaced_files(job: PlannedJob, script_text: str) -> dict[str, FileVersion]:
     """Returns the current version of each listed file that has another one. Tasks report those that are missing."""
-    replaced_files: dict[str, FileVersion] = {}
-    for source, listing in zip(job.plan.sources, job.listings, strict=True):
-        if source.call is None or source.format == "table":  # The files of a table never change.
-            continue
-        statuses = read_file_statuses([file.path for file in listing], source.max_directory_entry_count)
-        paths = find_changes(listing, statuses, source.listed_ns)
-        changes = {file.path: s.version for file, s in zip(listing, statuses, strict=True) if s and file.path in paths}
-        if changes:
-            _check_source_unchanged(source, list(changes))
-        replaced_files |= changes
-    if replaced_files and job.plan.pins_clock and has_file_variable(parse_script(script_text)):
+    sources = [item for item in zip(job.plan.sources, job.listings, strict=True) if item[0].format != "table"]
+    changes = [_read_changed_versions(source, listing) for source, listing in sources]
+    replaced_files = {path: version for versions in changes for path, version in versions.items()}
+    if not replaced_files:
+        return {}
+    # Rows may have moved between a replaced file and a file of any source that its listing lacks.
+    for (source, _), versions in zip(sources, changes, strict=True):
+        _check_source_unchanged(source, versions.keys(), min(versions or replaced_files))
+    if job.plan.pins_clock and has_file_variable(parse_script(script_text)):
         raise ChangedInputError(min(replaced_files), "SET VARIABLE may have read its earlier content")
     return replaced_files
 
@@ -45,20 +44,33 @@ def find_changed_paths(job: PlannedJob, submitted_files: Mapping[str, ListedFile
         file.path
         for source, listing in zip(job.plan.sources, job.listings, strict=True)
         if source.format != "table"
-        for file in add_versions(listing)
+        for file in listing
         if file.path not in submitted_files
         or not submitted_files[file.path].is_unchanged(file.planned_version, submitted_at)
     }
 
 
-def _check_source_unchanged(source: Source, changed_paths: Sequence[str]) -> None:
+def _read_changed_versions(source: Source, listing: Sequence[InputFile]) -> dict[str, FileVersion]:
+    if source.call is None:  # The files of a Delta table never change.
+        return {}
+    statuses = read_file_statuses([file.path for file in listing], source.max_directory_entry_count)
+    paths = find_changes(listing, statuses)
+    return {file.path: s.version for file, s in zip(listing, statuses, strict=True) if s and file.path in paths}
+
+
+def _check_source_unchanged(source: Source, changed_paths: Set[str], reported_path: str) -> None:
+    """changed_paths are the replaced files of source. reported_path may belong to another source."""
     for path in source.schema_versions.keys() & changed_paths:
         raise ChangedInputError(path, "the schema was detected in it")
-    assert source.call is not None
+    if source.call is None:
+        storage = PosixStorage(source.table_path)
+        if source.table_path and max(list_versions(storage, storage.directory), default=-1) != source.table_version:
+            raise ChangedInputError(reported_path, f"the table {source.description} has another latest version")
+        return
     with borrow_database() as connection:
         current, _ = resolve_source(connection, source.call.function_name, source.call.patterns, source.call.options)
     assert current.call is not None
     if current.call.path_digest != source.call.path_digest:
-        raise ChangedInputError(changed_paths[0], f"{source.description} now matches other files")
-    if current.columns != source.columns:
-        raise ChangedInputError(changed_paths[0], f"so has the schema of {source.description}")
+        raise ChangedInputError(reported_path, f"{source.description} now matches other files")
+    if changed_paths and current.columns != source.columns:
+        raise ChangedInputError(reported_path, f"so has the schema of {source.description}")

@@ -39,9 +39,8 @@ def _is_file_removed(path: str, listed_files: Iterable[InputFile]) -> bool:
         for file in listed_files:
             with suppress(FileNotFoundError, ValueError):  # ValueError: the file is not below the directory.
                 relative_path = PurePath(file.path).relative_to(directory)
-                status, parent = (os.stat(item, dir_fd=descriptor) for item in (relative_path, relative_path.parent))
-                is_planned = FileVersion(status.st_size, status.st_mtime_ns) == file.planned_version
-                if status.st_dev == device and (is_planned or parent.st_ino == file.directory_inode):
+                status = os.stat(relative_path, dir_fd=descriptor)
+                if status.st_dev == device and FileVersion(status.st_size, status.st_mtime_ns) == file.planned_version:
                     return confirm_absence(PurePath(path).relative_to(directory).parts[0], descriptor)
     return False
 

@@ -1,8 +1,4 @@
-"""Lists the files of one reader call, with the evidence by which tasks notice that one has changed since.
-
-One machine needs up to a minute for the versions of 600,000 files on a network mount. So a large listing has those of a
-sample, and the snapshot tasks compare the change times of the others with the time of the listing.
-"""
+"""Lists the files of one reader call, with the versions by which tasks notice that one has changed since."""
 
 import itertools
 import os
@@ -15,25 +11,17 @@ from functools import partial
 from msgspec.structs import replace
 
 from partita.duckdb_adapter.variables import PLACEHOLDER
-from partita.model import thresholds
 from partita.model.errors import PlanningError
 from partita.model.plan import FileStatus, InputFile
 from partita.sources.errors import ReplacedInputError, UnstableListingError, translate_os_error
 from partita.sources.listing import expand_path
 from partita.sources.manifests import CommittedFile, find_committed_files
-from partita.sources.versions import get_directory_prefix, read_file_statuses
+from partita.sources.versions import read_file_statuses
 from partita.sources.work_files import refuse_work_files
-from partita.storage.interface import translate_storage_errors
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
 
 _RETRY_DELAYS_SECONDS = (0.1, 0.5, 1.5)
-_SAMPLE_FILE_COUNT = 128
 _MAX_RELISTING_COUNT = 4
-_MAX_TIMESTAMP_RESOLUTION_SECONDS = 2
-
-ListingClock = Callable[[Sequence[str], float], int]
-"""Takes file paths and a value of time.monotonic. Returns nanoseconds on the clock of their file service, or 0 if it
-cannot be read. A change before that value has no later change time, and a change after the call has a later one."""
 
 
 @dataclass(frozen=True)
@@ -44,7 +32,6 @@ class Listing:
     """As DuckDB's filename column spells them."""
     files: tuple[InputFile, ...]
     committed_files: list[CommittedFile | None]
-    listed_ns: int
     max_directory_entry_count: int
 
 
@@ -55,33 +42,25 @@ class _Matches:
     spelled_paths: list[str] = field(default_factory=list)
     paths: list[str] = field(default_factory=list)
     """The same, absolute."""
-    directories: set[str] = field(default_factory=set)
-    """Those that were listed or hold a path. Each is absolute and ends in a slash."""
     committed_by_path: dict[str, CommittedFile] = field(default_factory=dict)
     max_entry_count: int = 0
     has_globs: bool = False
     has_only_globs: bool = True
 
     def read_statuses(self, paths: Sequence[str]) -> dict[str, FileStatus]:
-        entry_paths = [path.rstrip("/") or "/." for path in paths]
-        statuses = read_file_statuses(entry_paths, self.max_entry_count, trusts_directories=self.has_only_globs)
+        statuses = read_file_statuses(paths, self.max_entry_count, trusts_directories=self.has_only_globs)
         if None in statuses:
             raise UnstableListingError(paths[statuses.index(None)].removeprefix(f"{os.getcwd()}/"), "disappeared")
         return dict(zip(paths, filter(None, statuses), strict=True))
 
 
-def list_input_files(
-    file_format: str,
-    patterns: Sequence[str],
-    allows_empty_pattern: bool = False,
-    read_clock: ListingClock | None = None,
-) -> Listing:
-    """Starts again if a directory or file disappears meanwhile. A listing that a job will read needs read_clock."""
+def list_input_files(file_format: str, patterns: Sequence[str], allows_empty_pattern: bool = False) -> Listing:
+    """Starts again if a directory or file disappears meanwhile."""
     match_patterns = partial(_match_patterns, file_format, patterns, allows_empty_pattern)
 
     def list_once() -> Listing:
         try:
-            return _build_listing(match_patterns, read_clock)
+            return _build_listing(match_patterns)
         except FileNotFoundError as error:
             raise UnstableListingError(error.filename or patterns[0], "disappeared") from error
         except OSError as error:
@@ -94,17 +73,8 @@ def list_input_files(
     return list_once()
 
 
-@translate_storage_errors()
 def add_versions(files: Sequence[InputFile]) -> tuple[InputFile, ...]:
-    """Gives each existing file of a large listing its current version as the planned one."""
-    paths = [file.path for file in files if file.directory_inode and not file.planned_version]
-    statuses = dict(zip(paths, read_file_statuses(paths), strict=True))
-    return tuple(
-        replace(file, planned_version=status.version, directory_inode=0)
-        if (status := statuses.get(file.path))
-        else file
-        for file in files
-    )
+    return tuple(files)
 
 
 def _match_patterns(file_format: str, patterns: Sequence[str], allows_empty_pattern: bool) -> _Matches:
@@ -118,8 +88,6 @@ def _match_patterns(file_format: str, patterns: Sequence[str], allows_empty_patt
         matches.spelled_paths += expansion.paths
         matches.has_globs |= expansion.glob is not None
         matches.has_only_globs &= expansion.glob is not None
-        for path in (*expansion.names_by_directory, *expansion.listed_directories):
-            matches.directories.add(os.path.join(directory, path))
         matches.max_entry_count = max(matches.max_entry_count, expansion.max_entry_count)
     if not matches.spelled_paths:
         raise _build_no_match_error(patterns[0])
@@ -128,38 +96,19 @@ def _match_patterns(file_format: str, patterns: Sequence[str], allows_empty_patt
     return matches
 
 
-def _build_listing(match_patterns: Callable[[], _Matches], read_clock: ListingClock | None) -> Listing:
-    """The names must still be current after the versions and listed_ns, because tasks accept every earlier change."""
-    started_at, matches, ended_at = time.monotonic(), match_patterns(), time.monotonic()
-    listed_ns, directories, may_have_changed = 0, {}, matches.has_globs
-    if len(matches.paths) > thresholds.MAX_VERSIONED_FILE_COUNT:
-        listed_ns = read_clock(_sample_paths(matches.paths), started_at) if read_clock else time.time_ns()
-    if listed_ns:
-        started_ns = listed_ns - (time.monotonic() - started_at + _MAX_TIMESTAMP_RESOLUTION_SECONDS) * 10**9
-        directories = matches.read_statuses(sorted(matches.directories, key=lambda path: (path.count("/"), path)))
-        may_have_changed = bool(read_clock) and any(status.changed_ns >= started_ns for status in directories.values())
-        if read_clock and may_have_changed:
-            listed_ns = read_clock(matches.paths[:1], ended_at)
-    statuses = {} if listed_ns else matches.read_statuses(matches.paths)
-    if may_have_changed:
+def _build_listing(match_patterns: Callable[[], _Matches]) -> Listing:
+    """The names must still be current after the versions, because tasks accept every earlier change."""
+    matches = match_patterns()
+    statuses = matches.read_statuses(matches.paths)
+    if matches.has_globs:
         matches = _relist_until_stable(match_patterns, matches, statuses)
-    sampled_paths = [path for path in _sample_paths(matches.paths) if path not in statuses]
-    for path, status in matches.read_statuses(sampled_paths).items():
-        if read_clock and min(status.modified_ns, status.changed_ns) > listed_ns:
-            raise UnstableListingError(path, "was rewritten")
-        statuses[path] = status
     committed_files = list(map(matches.committed_by_path.get, matches.spelled_paths))
-    files = [
-        InputFile(path, planned_version=statuses[path].version)
-        if path in statuses
-        else InputFile(path, directory_inode=directories[get_directory_prefix(path)].inode)
-        for path in matches.paths
-    ]
+    files = [InputFile(path, planned_version=statuses[path].version) for path in matches.paths]
     if matches.committed_by_path:
         files = list(map(_add_manifest_entry, files, committed_files))
     if len(set(matches.paths)) < len(files):
         files = list(_add_occurrences(files))
-    return Listing(matches.spelled_paths, tuple(files), committed_files, listed_ns, matches.max_entry_count)
+    return Listing(matches.spelled_paths, tuple(files), committed_files, matches.max_entry_count)
 
 
 def _relist_until_stable(
@@ -176,12 +125,6 @@ def _relist_until_stable(
             break
         statuses.update(matches.read_statuses(new_paths))
     return matches
-
-
-def _sample_paths(paths: Sequence[str]) -> list[str]:
-    """Evenly spaced, from the first path to the last."""
-    count = min(_SAMPLE_FILE_COUNT, thresholds.MAX_VERSIONED_FILE_COUNT)
-    return [paths[index * (len(paths) - 1) // count] for index in range(count + 1)]
 
 
 def _build_no_match_error(pattern: str) -> PlanningError:

@@ -43,8 +43,6 @@ class Expansion:
     """The directories that were listed and hold the marker file."""
     max_entry_count: int = 0
     """The number of entries of the largest directory that was listed."""
-    listed_directories: tuple[str, ...] = ()
-    """paths can change only if one of these does."""
 
 
 @dataclass(frozen=True)
@@ -133,7 +131,7 @@ def _expand_glob(pattern: str, marker_name: str) -> Expansion:
         path_groups[:2] = [sorted(itertools.chain(*path_groups[:2]))]
     paths = list(itertools.chain.from_iterable(path_groups))
     marked = tuple(directory for directory, entries in walker.entries.items() if marker_name in entries.file_names)
-    return Expansion(paths, names_by_directory, glob, marked, walker.max_entry_count, tuple(walker.listed_directories))
+    return Expansion(paths, names_by_directory, glob, marked, walker.max_entry_count)
 
 
 def _refuse_absent_outputs(glob: str, directory: str, entries: _DirectoryEntries) -> None:
@@ -172,7 +170,6 @@ class _Walker:
         self._pool = pool
         self._file_component = file_component
         self.entries: dict[str, _DirectoryEntries] = {}
-        self.listed_directories: list[str] = []
 
     @property
     def max_entry_count(self) -> int:
@@ -190,8 +187,6 @@ class _Walker:
                     self._confirm_absence(directory)
                 elif TOMBSTONE_NAME in self.entries[directory].file_names:
                     raise UnstableListingError(directory, "was replaced")
-                else:
-                    self.listed_directories.append(directory)
         return [self.entries[directory] for directory in directories]
 
     def find_directories(self, parents: list[str], component: str) -> list[str]:

@@ -8,22 +8,18 @@ import xxhash
 
 from partita.duckdb_adapter.reader_options import READER_FORMATS, evaluate_option, normalize_options
 from partita.model.errors import PlanningError
-from partita.model.plan import FileVersion, InputFile, Source, SourceCall, estimate_listing_bytes
+from partita.model.plan import InputFile, Source, SourceCall, estimate_listing_bytes
 from partita.sources.delta_scan import resolve_delta_scan
 from partita.sources.errors import translate_duckdb_error
 from partita.sources.estimates import estimate_source
-from partita.sources.input_files import ListingClock, add_versions, list_input_files
+from partita.sources.input_files import list_input_files
 from partita.sources.listing import make_absolute
 from partita.sources.manifests import find_common_bucketing
 from partita.sources.schema import resolve_schema
 
 
 def resolve_source(
-    connection: duckdb.DuckDBPyConnection,
-    function_name: str,
-    paths: Sequence[str],
-    options: Mapping[str, str],
-    read_clock: ListingClock | None = None,
+    connection: duckdb.DuckDBPyConnection, function_name: str, paths: Sequence[str], options: Mapping[str, str]
 ) -> tuple[Source, tuple[InputFile, ...]]:
     """options maps each named argument to its SQL text. The listing has absolute paths, in DuckDB's order."""
     if function_name == "delta_scan":
@@ -34,17 +30,17 @@ def resolve_source(
         raise PlanningError(f"{function_name} needs at least one path")
     try:
         allows_empty_pattern = evaluate_option(connection, options, "allow_empty", "BOOLEAN")
-        listing = list_input_files(file_format, paths, allows_empty_pattern, read_clock)
+        listing = list_input_files(file_format, paths, allows_empty_pattern)
         schema = resolve_schema(connection, file_format, listing.spelled_paths, options)
         absolute_paths = [file.path for file in listing.files]
         sizes = {file.path: file.planned_version.size_bytes for file in listing.files if file.planned_version}
         estimate = estimate_source(
             connection, file_format, sizes, estimate_listing_bytes(listing.files), schema.columns
         )
-        schema_files = add_versions([listing.files[index] for index in schema.resampled_file_indexes])
     except duckdb.Error as error:
         raise translate_duckdb_error(", ".join(paths[:3]), error) from error
-    schema_versions = {file.path: file.planned_version or FileVersion(0, 0) for file in schema_files}
+    schema_files = [listing.files[index] for index in schema.resampled_file_indexes]
+    schema_versions = {file.path: file.planned_version for file in schema_files if file.planned_version}
     source = Source(
         format=file_format,
         description=", ".join(paths) if len(paths) <= 3 else f"{paths[0]} and {len(paths) - 1} more",
@@ -65,7 +61,6 @@ def resolve_source(
         has_detected_types="columns" not in options,
         call=SourceCall(function_name, tuple(map(make_absolute, paths)), options, _hash_paths(absolute_paths)),
         row_groups_per_file=estimate.row_groups_per_file,
-        listed_ns=listing.listed_ns,
         max_directory_entry_count=listing.max_directory_entry_count,
     )
     return source, listing.files

@@ -54,16 +54,6 @@ def revalidate_entries(paths: Iterable[str], max_entry_count: int, pool: ThreadP
     list(pool.map(revalidate_batch, _build_batches(sorted(paths), max_entry_count)))
 
 
-def _read_directory_inodes(paths: Iterable[str]) -> dict[str, int]:
-    """Returns the inode number of each result of get_directory_prefix, or 0 if that directory is missing.
-
-    The caller has just revalidated the directories.
-    """
-    directories = dict.fromkeys(map(get_directory_prefix, paths))
-    statuses = read_file_statuses([f"{directory}." for directory in directories], trusts_directories=True)
-    return {directory: status.inode if status else 0 for directory, status in zip(directories, statuses, strict=True)}
-
-
 def get_directory_prefix(path: str) -> str:
     return path[: path.rfind("/") + 1]
 
@@ -75,26 +65,13 @@ def describe_version_change(expected: FileVersion, actual: FileVersion) -> str:
     return f"its {'size' if actual.size_bytes != expected.size_bytes else 'modification time'} differs"
 
 
-def find_changes(files: Sequence[InputFile], statuses: Sequence[FileStatus | None], listed_ns: int) -> dict[str, str]:
-    """Describes, by path, each existing file that is no longer as it was listed at Source.listed_ns."""
-    inodes = _read_directory_inodes(file.path for file in files if file.directory_inode)
-    changes = {}
-    for file, status in zip(files, statuses, strict=True):
-        if status is None:
-            pass
-        elif file.planned_version:
-            if change := describe_version_change(file.planned_version, status.version):
-                changes[file.path] = change
-        elif not file.directory_inode:
-            pass
-        elif file.directory_inode != inodes[get_directory_prefix(file.path)]:
-            changes[file.path] = "its directory has another inode number"
-        elif status.changed_ns > listed_ns:
-            # The cleanup of the job that wrote an output removes hard links, which sets only the change time.
-            is_committed = file.footer_hash is not None or file.table_file is not None
-            if status.modified_ns > listed_ns or not is_committed:
-                changes[file.path] = "its change time is later than the listing"
-    return changes
+def find_changes(files: Sequence[InputFile], statuses: Sequence[FileStatus | None]) -> dict[str, str]:
+    """Describes, by path, each existing file that no longer has its planned version."""
+    return {
+        file.path: describe_version_change(file.planned_version, status.version)
+        for file, status in zip(files, statuses, strict=True)
+        if status and file.planned_version and file.planned_version != status.version
+    }
 
 
 def _group_ancestors_by_depth(paths: Iterable[str]) -> list[set[str]]:

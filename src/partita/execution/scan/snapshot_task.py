@@ -68,7 +68,7 @@ class _SnapshotBuilder:
         if defects := {path: text for path, text in sorted(self._defects.items()) if path not in self._task.defects}:
             raise BadFileError(defects)
         if any(_can_change_undetected(statuses[path], started_ns) for path in new_paths):
-            time.sleep(1)  # All tasks read after this, when a write gets a later modification time.
+            time.sleep(1)  # All tasks read after this, when a write gets later times.
         kept_entries = [
             entry
             for path, entry in entries.items()
@@ -83,7 +83,7 @@ class _SnapshotBuilder:
         with translate_input_errors(paths[0], self._context):
             check_file = ReadAccess(submitter).check_readable if submitter else None
             statuses = read_file_statuses(paths, self._source.max_directory_entry_count, check_file)
-            for path, change in find_changes(files, statuses, self._source.listed_ns).items():
+            for path, change in find_changes(files, statuses).items():
                 raise build_change_error(path, change)
         for path in (path for path, status in zip(paths, statuses, strict=True) if status is None):
             with self._collect_defects(path):
@@ -154,8 +154,9 @@ class _SnapshotBuilder:
             key_range=file.key_range if entry else None,
             defect=self._task.defects.get(file.path, ""),
             table_file=file.table_file if entry else None,
-            changed_ns=entry.status.changed_ns if entry and not entry.footer_hash else 0,
+            changed_ns=entry.status.changed_ns if entry else 0,
             occurrence=file.occurrence,
+            inode=entry.status.inode if entry else 0,
         )
 
     @contextmanager
@@ -204,6 +205,9 @@ def _read_earlier_time(path: str, context: TaskContext) -> int:
 
 
 def _can_change_undetected(status: FileStatus, started_ns: int) -> bool:
-    """MooseFS and Lustre store whole seconds, so a rewrite within the same second keeps the modification time."""
-    is_recent = started_ns - 10**9 < status.modified_ns <= status.changed_ns + _MAX_CLOCK_SKEW_NS
-    return is_recent and status.modified_ns % 10**9 == 0
+    """MooseFS and Lustre store whole seconds, so a rewrite within the same second keeps the file's times."""
+    has_recent_modification = started_ns - 10**9 < status.modified_ns <= status.changed_ns + _MAX_CLOCK_SKEW_NS
+    has_recent_change = started_ns - 10**9 < status.changed_ns
+    return (has_recent_modification and status.modified_ns % 10**9 == 0) or (
+        has_recent_change and status.changed_ns % 10**9 == 0
+    )

@@ -1,0 +1,119 @@
+"""A job reads all its inputs as of one moment, however a file is replaced and however many there are."""
+
+import os
+import shutil
+from pathlib import Path
+
+import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deltalake import write_deltalake
+
+from partita.client.request import JobRequest
+from partita.model.errors import PermanentTaskError
+from partita.model.settings import JobSettings
+from partita.sources.changes import ChangedInputError
+from tests.support.in_process_cluster import InProcessCluster
+
+LARGE_FILE_COUNT = 5100
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    return InProcessCluster(tmp_path / "storage")
+
+
+def write_ids(path, ids):
+    Path(path).parent.mkdir(exist_ok=True)
+    pq.write_table(pa.table({"id": ids}), path, compression="none")
+
+
+def submit_query(cluster, query, output_name="output", **settings):
+    script = f"COPY ({query}) TO '{os.path.abspath(output_name)}' (FORMAT parquet)"
+    return cluster.submit_request(JobRequest(script, JobSettings(**settings)))
+
+
+def read_result(cluster, job):
+    cluster.run_job(job)
+    return sorted(pq.read_table(job.spec.output_path)["id"].to_pylist())
+
+
+def submit_large_listing(cluster):
+    """The files of the ids 1 and 2 lie between those at the ends of the listing, which are all empty."""
+    write_ids("pages/0000.parquet", pa.array([], pa.int64()))
+    for index in range(1, LARGE_FILE_COUNT):
+        shutil.copy("pages/0000.parquet", f"pages/{index:04}.parquet")
+    write_ids("first/a.parquet", [1, 2])
+    write_ids("second/a.parquet", [1])
+    os.symlink("first", "current")
+    os.symlink("../current/a.parquet", "pages/0010a.parquet")
+    return submit_query(cluster, "FROM 'pages/*.parquet'")
+
+
+def test_switched_link_fails_a_job_with_a_large_listing(cluster):
+    job = submit_large_listing(cluster)
+    os.symlink("second", "next")
+    os.rename("next", "current")
+    with pytest.raises(PermanentTaskError, match=r"0010a\.parquet changed after the job started"):
+        cluster.run_job(job)
+
+
+def test_changed_metadata_is_no_replacement_in_a_large_listing(cluster):
+    job = submit_large_listing(cluster)
+    os.chmod("first/a.parquet", 0o640)
+    os.link("pages/0011.parquet", "backup.parquet")
+    write_ids("pages/new.parquet", [3])
+    assert job.find_replaced_files() == {}
+    assert read_result(cluster, job) == [1, 2]
+
+
+def fail_union_by_replacement(cluster, other_relation):
+    """Removes the id 2 from the replaced file."""
+    write_ids("recent/a.parquet", [1, 2])
+    job = submit_query(cluster, f"FROM 'recent/*.parquet' UNION ALL FROM {other_relation}")
+    write_ids("recent/a.parquet", [1])
+    with pytest.raises(PermanentTaskError, match="changed after the job started"):
+        cluster.run_job(job)
+    return job
+
+
+@pytest.mark.parametrize(
+    "change_archive", [lambda: write_ids("archive/c.parquet", [2]), Path("archive/b.parquet").unlink]
+)
+def test_resume_with_a_replaced_file_checks_the_paths_of_other_readers(cluster, change_archive):
+    write_ids("archive/a.parquet", [3])
+    write_ids("archive/b.parquet", [4])
+    job = fail_union_by_replacement(cluster, "'archive/*.parquet'")
+    change_archive()
+    with pytest.raises(ChangedInputError, match=r"recent/a\.parquet has changed, and archive/\S+ now matches other"):
+        job.resume()
+
+
+def test_resume_with_a_replaced_file_checks_the_versions_of_tables(cluster):
+    write_deltalake("archive", pa.table({"id": [3]}))
+    job = fail_union_by_replacement(cluster, "delta_scan('archive')")
+    assert list(job.find_replaced_files()) == [os.path.abspath("recent/a.parquet")]
+    write_deltalake("archive", pa.table({"id": [2]}), mode="append")
+    with pytest.raises(ChangedInputError, match="archive at version 0 has another latest version"):
+        job.resume()
+
+
+def test_resume_accepts_replaced_files_of_two_readers(cluster):
+    write_ids("archive/a.parquet", [3])
+    job = fail_union_by_replacement(cluster, "'archive/*.parquet'")
+    write_ids("archive/a.parquet", [2, 3])
+    job.resume()
+    assert read_result(cluster, job) == [1, 2, 3]
+
+
+def test_replacement_with_equal_size_time_and_footer_is_not_reused(cluster):
+    duckdb.execute("COPY (SELECT range AS id FROM range(10)) TO 'pages.parquet'")
+    query = "FROM 'pages.parquet' ANTI JOIN 'blocked.parquet' USING (id)"
+    for blocked_id in (3, 4):
+        write_ids("next.parquet", [0, blocked_id, 99])
+        os.utime("next.parquet", (1_700_000_000, 1_700_000_000))
+        os.rename("next.parquet", "blocked.parquet")
+        job = submit_query(cluster, query, f"output{blocked_id}", broadcast_limit_bytes=0, bucket_count=4)
+        assert read_result(cluster, job) == sorted(set(range(1, 10)) - {blocked_id})
