@@ -71,6 +71,16 @@ class Transport:
             projections.append(f"{_encode_value(f'typed.{name}', column_type)} AS {name}")
         return f"SELECT {', '.join(projections)} FROM ({self.build_typed_query(query)}) AS typed"
 
+    def build_list_query(self, relation: str) -> str:
+        """Returns a SELECT of the columns of relation, with each ARRAY cast to a LIST at any depth."""
+        projections = [
+            f"CAST({quote_identifier(column.name)} AS {_format_list_type(data_type)}) AS {quote_identifier(column.name)}"
+            if _has_type(data_type, "array")
+            else quote_identifier(column.name)
+            for column, data_type in zip(self.columns, self._types, strict=True)
+        ]
+        return f"SELECT {', '.join(projections)} FROM {relation}"
+
     def build_decode_query(self, relation: str) -> str:
         """Returns a SELECT that restores the rows of an imported relation, whose columns are named c0, c1 and so on."""
         projections = [
@@ -95,12 +105,24 @@ def _needs_encoding(data_type: DuckDBPyType) -> bool:
     if data_type.id in _LOSSY_TYPE_IDS:
         raise PermanentTaskError(f"values of type {data_type} cannot be passed between stages")
     child_results = [_needs_encoding(child) or "\0" in name for name, child in _get_children(data_type)]
-    is_boolean_array = data_type.id == "array" and _has_boolean(data_type)
+    is_boolean_array = data_type.id == "array" and _has_type(data_type, "boolean")
     return data_type.id in _ENCODED_TYPE_IDS or is_boolean_array or any(child_results)
 
 
-def _has_boolean(data_type: DuckDBPyType) -> bool:
-    return data_type.id == "boolean" or any(_has_boolean(child) for _, child in _get_children(data_type))
+def _has_type(data_type: DuckDBPyType, type_id: str) -> bool:
+    return data_type.id == type_id or any(_has_type(child, type_id) for _, child in _get_children(data_type))
+
+
+def _format_list_type(data_type: DuckDBPyType) -> str:
+    if not _has_type(data_type, "array"):
+        return str(data_type)
+    children = _get_children(data_type)
+    members = [_format_list_type(child) for _, child in children]
+    if data_type.id in ("array", "list"):
+        return f"{members[0]}[]"
+    if data_type.id in ("struct", "union"):
+        members = [f"{quote_identifier(name)} {member}" for (name, _), member in zip(children, members, strict=True)]
+    return f"{data_type.id}({', '.join(members)})"
 
 
 def _encode_value(value: str, data_type: DuckDBPyType) -> str:

@@ -29,7 +29,7 @@ def classify_error(error: Exception, context: TaskContext) -> PartitaError | Non
         return IntegrityError(MISNUMBERED_ROW_MESSAGE)
     if cause := find_error_cause(error):
         return _classify_duckdb_error(cause, message, context)
-    if isinstance(error, OSError):
+    if isinstance(error, OSError) and error.errno is not None:  # PyArrow also raises OSError for faults in memory.
         return _build_file_system_error(message, context)
     return None
 

@@ -22,7 +22,7 @@ from partita.execution.context import TaskContext
 from partita.execution.parquet.assembly import CODEC_IDS, ChunkWriter, FileAssembler, split_file
 from partita.execution.parquet.schema import SchemaNode, encode_schema
 from partita.execution.parquet.text_writer import write_text_chunk
-from partita.execution.parquet.types import can_pyarrow_write, convert_array, count_leaves, get_parquet_type
+from partita.execution.parquet.types import can_pyarrow_write, convert_array, get_parquet_type
 from partita.ir.quoting import quote_string
 from partita.model import thresholds
 from partita.model.plan import Column, ParquetOptions
@@ -33,7 +33,6 @@ _DUCKDB_ZSTD_LEVEL = 3
 _DUCKDB_ROW_GROUP_SIZE = 122_880
 _SAMPLE_ROW_COUNT = 1024
 _MAX_STATISTICS_WIDTH = 256
-_MAX_LEAF_OVERHEAD_BYTES = 64 << 10
 _RELATION = "__partita_output"
 
 
@@ -115,10 +114,7 @@ class Encoder:
             for field in table.schema
             if not pa.types.is_nested(field.type) and sizes[field.name] <= _MAX_STATISTICS_WIDTH * len(table)
         ]
-        leaf_count = sum(map(count_leaves, table.schema.types))
-        # A growing buffer would be copied. The pages that the writer does not touch take no memory.
-        content = pa.allocate_buffer(2 * sum(sizes.values()) + (leaf_count + 1) * _MAX_LEAF_OVERHEAD_BYTES)
-        stream = pa.FixedSizeBufferWriter(content)
+        stream = pa.BufferOutputStream()
         self._digests += digest_rows(table, self._column_indexes)
         pq.write_table(
             table,
@@ -134,7 +130,7 @@ class Encoder:
             data_page_size=thresholds.OUTPUT_PAGE_BYTES,
             store_schema=False,
         )
-        return content[: stream.tell()]
+        return stream.getvalue()
 
     def _encode_with_duckdb(self, table: pa.Table) -> pa.Buffer:
         options = f"FORMAT parquet, COMPRESSION {quote_string(self._options.compression)}, WRITE_BLOOM_FILTER false"
@@ -143,9 +139,11 @@ class Encoder:
             options += f", COMPRESSION_LEVEL {self._options.compression_level}"
         self._digests += digest_rows(table.select([c.name for c in self._duckdb_columns]), self._column_indexes)
         self._cursor.define_stream_view(_RELATION, self._duckdb_columns, table.to_batches)
+        # For a NULL array, DuckDB writes one definition level per element, which other readers reject.
+        query = self._cursor.get_transport(self._duckdb_columns).build_list_query(_RELATION)
         path = self._context.spill_directory / f"{uuid.uuid4()}.parquet"
         try:
-            self._cursor.connection.execute(f"COPY {_RELATION} TO {quote_string(str(path))} ({options})")
+            self._cursor.connection.execute(f"COPY ({query}) TO {quote_string(str(path))} ({options})")
             self._cursor.release_stream(_RELATION)
             return pa.py_buffer(path.read_bytes())
         finally:
