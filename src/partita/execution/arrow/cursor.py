@@ -22,8 +22,8 @@ from partita.duckdb_adapter.private_interfaces import (
 )
 from partita.duckdb_adapter.task_settings import SMALL_SORT_STATEMENTS, VECTOR_FILLING_STATEMENTS
 from partita.execution.arrow.fingerprint import DIGEST_BITS
+from partita.execution.arrow.maps import derive_map_type, derive_remainder_type, format_merge, has_storable_map
 from partita.execution.arrow.string_views import copy_views
-from partita.execution.parquet.types import get_parquet_type
 from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.plan import ROW_INDEX_COLUMN, Column
 
@@ -74,14 +74,8 @@ class Cursor:
         check_batches is the last step before DuckDB.
         """
         transport, select_list = self.get_transport(columns), ", ".join(quote_identifier(c.name) for c in columns)
-        if self._map_directory and (map_names := [n for n, f in transport.plain_fields.items() if _has_map(f.type)]):
-            open_batches = functools.partial(lambda open_rows: check_batches(open_rows()), open_batches)
-            relations = [self._write_parquet_file(name, [transport.plain_fields[n] for n in map_names], open_batches)]
-            if other_columns := tuple(column for column in columns if column.name not in map_names):
-                self.define_stream_view(f"{name}_others", other_columns, open_batches)
-                relations.append(quote_identifier(f"{name}_others"))
-            query = f"SELECT {select_list} FROM {' POSITIONAL JOIN '.join(relations)}"
-            self.define_view(name, transport.build_typed_query(query))
+        if self._map_directory and any(map(has_storable_map, transport.schema.types)):
+            self._define_map_view(name, transport, lambda: check_batches(map(copy_views, open_batches())))
             return
         view_key, row_number = (columns, view_schema, checks_sequence), f"({ROW_INDEX_COLUMN} >> {DIGEST_BITS}) + 1"
         if checks_sequence and ROW_INDEX not in columns:
@@ -131,21 +125,30 @@ class Cursor:
             self.release_stream(name)
         self._map_files.clear()
 
-    def _write_parquet_file(self, view_name: str, fields: list[pa.Field], open_batches: BatchOpener) -> str:
-        """Returns a subquery that reads the file. It hides virtual columns such as filename."""
-        schema = pa.schema((field.name, get_parquet_type(field.type)) for field in fields)
-        file = self._map_files[view_name] = tempfile.NamedTemporaryFile(dir=self._map_directory)  # noqa: SIM115
-        with pq.ParquetWriter(file.name, schema) as writer:
+    def _define_map_view(self, name: str, transport: Transport, open_batches: BatchOpener) -> None:
+        """DuckDB reads the maps from a Parquet file, and all other values from a stream."""
+        fields = list(transport.schema)
+        map_schema = pa.schema((f.name, derive_map_type(f.type)) for f in fields if has_storable_map(f.type))
+        file = self._map_files[name] = tempfile.NamedTemporaryFile(dir=self._map_directory)  # noqa: SIM115
+        with pq.ParquetWriter(file.name, map_schema) as writer:
             for batch in open_batches():
-                writer.write_batch(batch.select(schema.names).cast(schema))
-        return f"(FROM read_parquet([{{'filename': {quote_string(file.name)}}}], hive_partitioning = false))"
+                writer.write_batch(batch.select(map_schema.names).cast(map_schema))
+        schema = pa.schema(field.with_type(derive_remainder_type(field.type)) for field in fields)
+        source_name = f"__partita_remainder_{name}"
+        source = self._sources[source_name] = StreamSource(transport.columns, schema, None, self._stream_errors)
+        source.open_batches = lambda: (batch.select(schema.names).cast(schema) for batch in open_batches())
+        register_source(self.connection, source_name, source)
+        values = ", ".join(
+            f"{format_merge(f'maps.{quote_identifier(field.name)}', f'remainder.c{index}', field.type)} AS c{index}"
+            for index, field in enumerate(fields)
+        )
+        # The subquery hides virtual columns such as filename.
+        maps = f"(FROM read_parquet([{{'filename': {quote_string(file.name)}}}], hive_partitioning = false))"
+        rows = f"(SELECT {values} FROM {maps} AS maps POSITIONAL JOIN {quote_identifier(source_name)} AS remainder)"
+        self.define_view(name, transport.build_decode_query(rows))
 
 
 def _add_row_numbers(open_batches: BatchOpener) -> Iterator[pa.RecordBatch]:
     start = 1
     for batch in open_batches():
         yield batch.add_column(0, ROW_INDEX_COLUMN, pa.array(np.arange(start, start := start + len(batch))))
-
-
-def _has_map(data_type: pa.DataType) -> bool:
-    return pa.types.is_map(data_type) or any(_has_map(data_type.field(i).type) for i in range(data_type.num_fields))

@@ -1,0 +1,21 @@
+# A repeated map key changed the other fields of its struct
+
+**Found by** a tester of the executor (a model).
+
+**Symptom.** With one repeated key in a Parquet map, a `BIT` in the same struct changed in every row of the task. A
+`HUGEINT`, an `INTERVAL` or a tuple failed the job.
+
+**Cause.** DuckDB accepts a repeated key only from its Parquet reader, so such a task passes its maps through a local file.
+It passed the whole column, whose other types Parquet does not keep, and skipped columns that have a transport encoding.
+
+**Fix.** `execution/arrow/maps.py` writes only the maps to the file. All other values stay in the Arrow stream, and SQL merges
+both before the transport encoding is decoded.
+
+**Failed attempts.** Building such a map in SQL: every cast and constructor tried checks the keys. `remap_struct` does
+not, but cannot unwrap a key that was made unique by an index.
+
+**Limit.** A map whose own keys or values need a transport encoding, such as `INTERVAL`, still fails the job if it repeats a key.
+
+**Cost.** None for tasks without a repeated key.
+
+**Test.** `tests/execution/test_repeated_map_keys.py`.
