@@ -73,11 +73,10 @@ class Transport:
 
     def build_list_query(self, relation: str) -> str:
         """Returns a SELECT of the columns of relation, with each ARRAY cast to a LIST at any depth."""
+        names = [quote_identifier(column.name) for column in self.columns]
         projections = [
-            f"CAST({quote_identifier(column.name)} AS {_format_list_type(data_type)}) AS {quote_identifier(column.name)}"
-            if _has_type(data_type, "array")
-            else quote_identifier(column.name)
-            for column, data_type in zip(self.columns, self._types, strict=True)
+            f"CAST({name} AS {_format_list_type(data_type)}) AS {name}" if _has_type(data_type, "array") else name
+            for name, data_type in zip(names, self._types, strict=True)
         ]
         return f"SELECT {', '.join(projections)} FROM {relation}"
 
