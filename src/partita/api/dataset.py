@@ -48,7 +48,7 @@ class DatasetContext:
         return JobRequest(script, msgspec.structs.replace(self.settings, **settings), functions=functions)
 
     def submit_request(self, request: JobRequest, wait: bool, fields: Mapping[str, Any]) -> Job:
-        job = self.launcher.submit(msgspec.structs.replace(request, **fields))
+        job = self.launcher.submit(msgspec.structs.replace(request, **fields), will_wait=wait)
         if wait:
             try:
                 job.wait()
