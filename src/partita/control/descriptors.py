@@ -2,6 +2,10 @@
 
 import resource
 
+ACCEPT_BATCH_SIZE = 16
+"""asyncio accepts as many connections at once as its backlog argument says, before any handler can close one."""
+_MAX_UNAUTHENTICATED_CONNECTION_COUNT = 2048
+
 
 def raise_descriptor_limit() -> None:
     """Child processes inherit the limit.
@@ -10,3 +14,8 @@ def raise_descriptor_limit() -> None:
     """
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
+def get_unauthenticated_connection_limit() -> int:
+    """For each listening port. The driver's workers and files get the other three quarters of its descriptors."""
+    return min(_MAX_UNAUTHENTICATED_CONNECTION_COUNT, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 8)

@@ -11,6 +11,7 @@ from functools import partial
 import numpy.ma  # noqa: F401  np.unique imports it on first use, which would delay the first job.
 from msgspec.structs import replace
 
+from partita.control.descriptors import ACCEPT_BATCH_SIZE
 from partita.control.messages import DriverStatus
 from partita.control.process import (
     generate_node_id,
@@ -70,8 +71,9 @@ class DriverNode:
         if exits_with_parent:
             handle_parent_exit(stop_requested.set)
         server = await asyncio.start_server(
-            self._serve_connection, sock=self._listener, backlog=socket.SOMAXCONN, limit=_READ_BUFFER_BYTES
+            self._serve_connection, sock=self._listener, backlog=ACCEPT_BATCH_SIZE, limit=_READ_BUFFER_BYTES
         )
+        self._listener.listen(socket.SOMAXCONN)
         with contextlib.closing(server):
             async with self._web_server:
                 await run_until_first_exits(self._serve_epochs(), self._wait_until_stopped(stop_requested))

@@ -9,6 +9,7 @@ from functools import partial
 import msgspec
 
 from partita.control.channel import CHANNEL_ERRORS, Channel, accept_channel
+from partita.control.descriptors import get_unauthenticated_connection_limit
 from partita.control.errors import ProtocolError
 from partita.control.messages import (
     HEARTBEAT_SECONDS,
@@ -41,8 +42,6 @@ from partita.scheduler.events import (
 )
 from partita.storage.layout import is_valid_job_id
 
-_MAX_PENDING_HANDSHAKES = 2048
-"""Beyond this the oldest unauthenticated connection is closed, so idle ones cannot use up the file descriptors."""
 _CLIENT_IDLE_SECONDS = 600.0
 _REFUSAL_LOG_SECONDS = 1.0
 
@@ -102,7 +101,7 @@ class ControlServer:
             writer.transport.abort()
 
     async def _authenticate_peer(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> Channel:
-        if len(self._pending_handshakes) >= _MAX_PENDING_HANDSHAKES:
+        if len(self._pending_handshakes) >= get_unauthenticated_connection_limit():
             oldest_writer = next(iter(self._pending_handshakes))
             del self._pending_handshakes[oldest_writer]
             oldest_writer.transport.abort()

@@ -5,12 +5,14 @@ import contextlib
 import math
 import socket
 from collections.abc import AsyncIterator, Callable
+from functools import partial
 from importlib import resources
 
 import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 
+from partita.control.descriptors import ACCEPT_BATCH_SIZE, get_unauthenticated_connection_limit
 from partita.control.process import run_in_thread
 from partita.driver.active_driver import ActiveDriver
 from partita.driver.web.access import create_access_middleware
@@ -62,10 +64,24 @@ async def serve_web(
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
     await runner.setup()
     try:
-        await web.SockSite(runner, listener).start()
-        yield
+        create_handler = partial(_create_handler, runner)
+        server = await asyncio.get_running_loop().create_server(
+            create_handler, sock=listener, backlog=ACCEPT_BATCH_SIZE
+        )
+        listener.listen(socket.SOMAXCONN)
+        with contextlib.closing(server):
+            yield
     finally:
         await runner.cleanup()
+
+
+def _create_handler(runner: web.AppRunner) -> asyncio.Protocol:
+    """Closes the oldest connections beyond the limit, so that idle ones cannot use up the driver's descriptors."""
+    assert runner.server is not None
+    for handler in runner.server.connections[: -get_unauthenticated_connection_limit()]:
+        if handler.transport is not None:
+            handler.transport.abort()
+    return runner.server()
 
 
 class _Routes:
