@@ -13,7 +13,6 @@ import xxhash
 
 from partita.client.request import JobRequest
 from partita.client.submission import parse_request, submit_request
-from partita.duckdb_adapter.functions import PYTHON_VERSION
 from partita.model.errors import UsageError
 from partita.model.job import FORMAT_VERSION
 from partita.model.status import JobStatus
@@ -34,10 +33,9 @@ from tests.support.jobs import commit_intent, commit_job, create_job, read_value
 
 EXPECTED_ROWS = [(key, 15 + key) for key in range(5)]
 VERSION_NAMES = sorted(os.listdir(FIXTURES_DIRECTORY))
-EARLIER_VERSION_NAMES = [name for name in VERSION_NAMES if name != f"version{FORMAT_VERSION}"]
-# A job of the current version is not migrated, and is recognized by hashes of the paths that it was written with.
-migration_test = pytest.mark.parametrize("fixture_directory", EARLIER_VERSION_NAMES, indirect=True)
-scenario_migration_test = pytest.mark.parametrize("scenario_cluster", EARLIER_VERSION_NAMES[1:], indirect=True)
+# Version 3 recognizes a repeated request by hashes of the paths that it was written with.
+request_test = pytest.mark.parametrize("fixture_directory", VERSION_NAMES[:2], indirect=True)
+scenario_request_test = pytest.mark.parametrize("scenario_cluster", VERSION_NAMES[1:2], indirect=True)
 
 
 @pytest.fixture(params=VERSION_NAMES)
@@ -107,7 +105,7 @@ def test_failed_job_resumes(cluster, tmp_path):
     assert_output_is_exact(tmp_path / "output")
 
 
-@migration_test
+@request_test
 def test_repeated_job_id_resumes(cluster, tmp_path):
     spec = find_job(cluster, "failed").read_spec()
     (tmp_path / "job.sql").write_text(spec.script)
@@ -126,7 +124,7 @@ def reopen_failed_job(cluster, directory):
 
 
 @pytest.mark.parametrize(("is_input_changed", "expected_action"), [(False, "resumed"), (True, "submitted")])
-@migration_test
+@request_test
 def test_repeated_request_continues_interrupted_job(cluster, tmp_path, is_input_changed, expected_action):
     spec = reopen_failed_job(cluster, tmp_path).read_spec()
     if is_input_changed:
@@ -137,7 +135,7 @@ def test_repeated_request_continues_interrupted_job(cluster, tmp_path, is_input_
 
 @pytest.mark.parametrize("is_output_present", [False, True])
 @pytest.mark.parametrize("is_committed_locally", [False, True])
-@migration_test
+@request_test
 def test_interrupted_in_place_update_is_not_applied_again(cluster, tmp_path, is_output_present, is_committed_locally):
     store = find_job(cluster, "committed")
     if is_committed_locally:
@@ -158,7 +156,6 @@ def test_interrupted_in_place_update_is_not_applied_again(cluster, tmp_path, is_
 
 
 @pytest.mark.parametrize("pattern", ["input*", "./input*", "[i, and ]nput*"])
-@migration_test
 def test_interrupted_job_reads_its_listing_from_its_working_directory(cluster, tmp_path, pattern):
     store = reopen_failed_job(cluster, tmp_path)
     edit_records(tmp_path, "spec", re.escape(f"{tmp_path}/input"), pattern)
@@ -174,14 +171,12 @@ def replace_input(store, directory, row_count):
     os.utime(directory / "input.parquet", (0, store.read_spec().submitted_at + 1))
 
 
-@migration_test
 def test_interrupted_job_whose_input_changed_fails(cluster, tmp_path):
     replace_input(store := reopen_failed_job(cluster, tmp_path), tmp_path, 100)
     assert "input.parquet has changed" in continue_job(cluster, "wait", store, exit_code=1).stderr
     assert not (tmp_path / "output").exists()
 
 
-@migration_test
 def test_resumed_job_reads_a_replaced_file(cluster, tmp_path):
     replace_input(store := find_job(cluster, "failed"), tmp_path, 100)
     continue_job(cluster, "resume", store)
@@ -189,7 +184,6 @@ def test_resumed_job_reads_a_replaced_file(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("reads_clock", [False, True])
-@migration_test
 def test_new_clock_does_not_filter_the_partitions_of_the_earlier_clock(cluster, tmp_path, reads_clock):
     for day in (1, 2):
         (tmp_path / f"day={day}").mkdir()
@@ -205,7 +199,6 @@ def test_new_clock_does_not_filter_the_partitions_of_the_earlier_clock(cluster, 
 
 
 @pytest.mark.parametrize("value", ["year(current_date)", "(SELECT max(value) FROM '{}/input*.parquet')"])
-@migration_test
 def test_new_value_of_a_variable_does_not_filter_the_earlier_listing(cluster, tmp_path, value):
     edit_records(tmp_path, "spec", "input.parquet'", "input*.parquet' WHERE value = getvariable('latest')")
     edit_records(tmp_path, "spec", '"script":"', f'"script":"SET VARIABLE latest = {value.format(tmp_path)};')
@@ -214,7 +207,6 @@ def test_new_value_of_a_variable_does_not_filter_the_earlier_listing(cluster, tm
     assert not (tmp_path / "output").exists()
 
 
-@migration_test
 def test_resumed_job_fails_if_rows_may_have_moved_to_a_new_file(cluster, tmp_path):
     edit_records(tmp_path, "spec", "input.parquet", "input*.parquet")
     replace_input(store := find_job(cluster, "failed"), tmp_path, 10)
@@ -224,7 +216,7 @@ def test_resumed_job_fails_if_rows_may_have_moved_to_a_new_file(cluster, tmp_pat
 
 
 @pytest.mark.parametrize(("is_replaced", "expected"), [(False, ("committed", [3])), (True, ("failed", [2]))])
-@migration_test
+@request_test
 def test_in_place_update_replaces_only_the_output_that_it_read(cluster, tmp_path, is_replaced, expected):
     earlier_store, path = reopen_failed_job(cluster, tmp_path), tmp_path / "output"
     commit_job(create_job(cluster.storage, "first", path), [1])
@@ -270,12 +262,16 @@ def refresh_table(cluster):
         return session.submit(scenario.script, **scenario.options, force=True).wait().table
 
 
-@pytest.mark.parametrize("name", SCENARIOS)
+@pytest.mark.parametrize("name", ["running_function"])
+def test_unfinished_job_with_a_python_function_fails(scenario_cluster, name):
+    result = continue_job(scenario_cluster, "wait", find_job(scenario_cluster, "running"), exit_code=1)
+    assert "Python functions" in result.stderr and not Path("output").exists()
+
+
+@pytest.mark.parametrize("name", [name for name in SCENARIOS if name != "running_function"])
 def test_unfinished_job_commits(scenario_cluster, name):
     scenario = SCENARIOS[name]
     store = find_job(scenario_cluster, scenario.state)
-    if any(function.python_version != PYTHON_VERSION for function in store.read_plan_summary().functions):
-        pytest.skip("the function was serialized by another version of Python")
     assert read_status(store, store.read_history(), JobStatus).job_id == store.job_id
     continue_job(scenario_cluster, "resume" if scenario.state == "failed" else "wait", store)
     assert read_scenario_rows(name) == compute_scenario_rows(name)
@@ -284,7 +280,7 @@ def test_unfinished_job_commits(scenario_cluster, name):
 
 
 @pytest.mark.parametrize("name", ["publishing_append"])
-@scenario_migration_test
+@scenario_request_test
 def test_repeated_append_is_applied_once(scenario_cluster, name):
     store = find_job(scenario_cluster, "publishing")
     scenario_cluster.start_driver()
@@ -296,7 +292,7 @@ def test_repeated_append_is_applied_once(scenario_cluster, name):
 
 
 @pytest.mark.parametrize("name", ["publishing_append"])
-@scenario_migration_test
+@scenario_request_test
 def test_append_that_an_earlier_release_committed_is_not_taken_for_unreported(scenario_cluster, name):
     store, scenario = find_job(scenario_cluster, "publishing"), SCENARIOS[name]
     scenario_cluster.start_driver()
@@ -312,7 +308,6 @@ def test_append_that_an_earlier_release_committed_is_not_taken_for_unreported(sc
 
 
 @pytest.mark.parametrize("name", ["failed_refresh"])
-@scenario_migration_test
 def test_table_is_refreshed_and_an_older_job_cannot_replace_it(scenario_cluster, name):
     run_command("verify", "table")
     store = find_job(scenario_cluster, "failed")
@@ -327,7 +322,6 @@ def test_table_is_refreshed_and_an_older_job_cannot_replace_it(scenario_cluster,
 
 
 @pytest.mark.parametrize("name", ["running_table_scan"])
-@scenario_migration_test
 def test_job_reads_the_table_version_of_its_submission(scenario_cluster, name):
     Path("job.sql").write_text(SCENARIOS["failed_refresh"].script)
     run_command("run", "job.sql", "--output-format", "delta", "--overwrite", "--force")

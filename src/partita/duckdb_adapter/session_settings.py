@@ -6,11 +6,11 @@ from partita.duckdb_adapter.binder import Binder
 from partita.ir.quoting import quote_string
 from partita.model.errors import UnsupportedQueryError
 
-_ALWAYS_PINNED = ("timezone", "calendar")
+MACHINE_SETTINGS = ("timezone", "calendar")
 """Their defaults come from the machine, and a worker's may differ from the client's."""
 _SEMANTIC_SETTINGS = frozenset(
     {
-        *_ALWAYS_PINNED,
+        *MACHINE_SETTINGS,
         "default_null_order",
         "default_order",
         "disable_timestamptz_casts",
@@ -55,7 +55,7 @@ def check_readable_setting(name: str) -> None:
 
 def capture_settings(binder: Binder, names: Iterable[str]) -> tuple[str, ...]:
     """Returns SET statements that give another connection the current values of these settings."""
-    unique_names = list(dict.fromkeys((*_ALWAYS_PINNED, *map(str.lower, names))))
+    unique_names = list(dict.fromkeys((*MACHINE_SETTINGS, *map(str.lower, names))))
     (values,) = binder.run_statement(
         f"SELECT {', '.join(f'current_setting({name!r})::VARCHAR' for name in unique_names)}"
     )

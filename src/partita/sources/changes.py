@@ -39,7 +39,7 @@ def find_replaced_files(job: PlannedJob, script_text: str) -> dict[str, FileVers
 
 
 def find_changed_paths(job: PlannedJob, submitted_files: Mapping[str, ListedFile], submitted_at: float) -> set[str]:
-    """Returns the input files of job that a job of an earlier format version lacks, or has in another version."""
+    """Returns the input files of job that a job of an earlier release lacks, or has in another version."""
     return {
         file.path
         for source, listing in zip(job.plan.sources, job.listings, strict=True)
