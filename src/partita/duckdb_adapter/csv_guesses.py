@@ -48,8 +48,7 @@ def check_csv_guesses(connection: duckdb.DuckDBPyConnection, path: str, options:
         sql = f"SELECT line FROM {lines} WHERE {condition} LIMIT 1 OFFSET {offset}"
         return "".join(line or "" for (line,) in connection.execute(sql).fetchall())
 
-    sniffer_call = format_function_call("csv", quote_string(glob.escape(path)), options).replace("read_", "sniff_", 1)
-    sql = f"SELECT SkipRows, HasHeader, Delimiter, Quote, Comment, Columns FROM {sniffer_call}"
+    sql = f"SELECT SkipRows, HasHeader, Delimiter, Quote, Comment, Columns FROM {format_sniffer_call(path, options)}"
     ((skipped_count, has_header, delimiter, quote, comment, columns),) = connection.execute(sql).fetchall()
     # With text in every column, nothing tells a header from a row, and DuckDB assumes a header.
     is_header_assumed = has_header and "header" not in options and all(c["type"] == "VARCHAR" for c in columns)
@@ -82,6 +81,11 @@ def check_csv_guesses(connection: duckdb.DuckDBPyConnection, path: str, options:
         lines = _add_unquoted_text(all_lines, "'" if quote == "'" else '"')
         if line := find_line("unquoted_text SIMILAR TO '[^#]*[^#[:space:]]#.*'", lines=lines):
             raise ValueError(f"DuckDB would guess that a comment starts within {line[:80]!r}. Pass comment and skip.")
+
+
+def format_sniffer_call(path: str, options: Mapping[str, str]) -> str:
+    options = {name: value for name, value in options.items() if name != "auto_detect"}
+    return format_function_call("csv", quote_string(glob.escape(path)), options).replace("read_", "sniff_", 1)
 
 
 def _is_header(names: Sequence[str], rows: Sequence[Sequence[str | None]]) -> bool:

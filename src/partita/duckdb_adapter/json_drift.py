@@ -29,6 +29,7 @@ class JsonLossFormatter:
     """Whether the reader may present the key url as the column url_1 beside URL, and an empty key as C0."""
     iso_type_ids: frozenset[str]
     """The date and timestamp types for which the reader knows only the ISO format."""
+    parses_offsets: bool
 
     def format_record(self, json_sql: str, columns: Mapping[str, DuckDBPyType]) -> str:
         columns = {name: sql_type for name, sql_type in columns.items() if name.lower() not in self.generated_names}
@@ -53,7 +54,11 @@ class JsonLossFormatter:
                 return _NO_LOSS
             return f"list_any_value(list_transform(json_extract({json_sql}, '{pattern}'), lambda item: {loss}))"
         text = f"({json_sql} ->> '$')"
-        is_lost = f"{text} IS NOT NULL" if planned.id == "null" else format_text_change_condition(text, planned)
+        is_lost = (
+            f"{text} IS NOT NULL"
+            if planned.id == "null"
+            else format_text_change_condition(text, planned, self.parses_offsets)
+        )
         if planned.id in self.iso_type_ids:
             is_lost += f" OR {format_date_format_condition(text, planned)}"
         return f"CASE WHEN {is_lost} THEN [{quote_string('.'.join(path))}, {quote_string(str(planned))}, {text}] END"

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from partita.ir.quoting import quote_identifier, quote_string, quote_string_list
 from partita.model.plan import Column, Source
 
+CSV_TYPE_OPTIONS = ("types", "dtypes", "column_types")
 FILENAME_COLUMN = "__partita_filename"
 SCHEMA_PATH_PREFIX = "/./././."
 """Gives a file a second spelling, by which a filter tells a schema file from the same file as an input."""
@@ -16,12 +17,13 @@ def format_reader_call(source: Source, paths: Sequence[str], file_number_column:
     For Parquet it is the bare table function, so its virtual columns are available. For CSV and JSON,
     file_number_column adds the number of each row's file in paths, counted from 1.
     """
+    options = get_reader_options(source)
     if not source.schema_paths and file_number_column is None:
-        return format_function_call(source.format, format_path_list(paths), source.options)
+        return format_function_call(source.format, format_path_list(paths), options)
     # No option pins all that DuckDB detects in CSV and JSON files. So the files that it would sample come first, and
     # a filter on the file name removes them before the scan starts.
     path_list = format_path_list([*(SCHEMA_PATH_PREFIX + path for path in source.schema_paths), *paths])
-    options = {"filename": quote_string(FILENAME_COLUMN), **source.options}
+    options = {"filename": quote_string(FILENAME_COLUMN), **options}
     filename = quote_identifier(options["filename"][1:-1].replace("''", "'"))
     columns = [quote_identifier(column.name) for column in source.columns]
     if file_number_column is not None:
@@ -30,6 +32,12 @@ def format_reader_call(source: Source, paths: Sequence[str], file_number_column:
         f"(SELECT {', '.join(columns)} FROM {format_function_call(source.format, path_list, options)} "
         f"WHERE NOT starts_with({filename}, {quote_string(SCHEMA_PATH_PREFIX)}))"
     )
+
+
+def get_reader_options(source: Source) -> dict[str, str]:
+    """The schema option of a union includes the stated types, which DuckDB refuses for a file without their columns."""
+    omitted_names = CSV_TYPE_OPTIONS if "schema" in source.options else ()
+    return {name: value for name, value in source.options.items() if name not in omitted_names}
 
 
 def format_function_call(file_format: str, path_list: str, options: Mapping[str, str]) -> str:

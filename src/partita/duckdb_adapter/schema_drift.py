@@ -7,17 +7,25 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import combinations
+from typing import Any
 
 import duckdb
 from duckdb.sqltypes import DuckDBPyType
 
-from partita.duckdb_adapter.csv_guesses import check_csv_guesses
+from partita.duckdb_adapter.csv_guesses import check_csv_guesses, format_sniffer_call
 from partita.duckdb_adapter.json_drift import JsonLossFormatter
 from partita.duckdb_adapter.reader_options import FILE_OPTIONS, evaluate_option
-from partita.duckdb_adapter.reader_sql import format_function_call, format_path_list, format_type_struct
+from partita.duckdb_adapter.reader_sql import (
+    CSV_TYPE_OPTIONS,
+    format_function_call,
+    format_path_list,
+    format_reader_call,
+    format_type_struct,
+    get_reader_options,
+)
 from partita.duckdb_adapter.text_casts import NON_ISO_DATE_PATTERN, NONZERO_OFFSET_PATTERN, format_text_change_condition
 from partita.duckdb_adapter.type_members import get_children
-from partita.ir.quoting import quote_identifier
+from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.plan import Column, Source
 
 _Fields = Mapping[str, DuckDBPyType]
@@ -27,6 +35,7 @@ _EXACT_CASTS = frozenset(
 )
 _LOSSLESS_OPTIONS = {"parquet": {}, "csv": {"all_varchar": "true"}, "json": {"sample_size": "-1"}}
 _JSON_FRAMING_OPTIONS = ("compression", "format", "hive_partitioning", "ignore_errors", "maximum_object_size")
+_DELIMITER_OPTIONS = frozenset({"delim", "delimiter", "sep", "separator"})
 _UNNAMED_FIELD_REMEDY = "SQL has no type for a field with an empty name, so select the other fields by name."
 _DATE_FORMAT_REMEDY = "Its dates have several formats, so state VARCHAR with columns = {...} and call strptime."
 _REMEDIES = {
@@ -50,10 +59,13 @@ class DriftFinder:
         self._connection = connection
         self._source = source
         self._generated_names = frozenset(name.lower() for name in source.generated_column_names)
-        self._cast_names = {name.lower() for name in source.column_expressions}
+        self._cast_names = {
+            name.lower() for name in (*source.column_expressions, *_list_typed_names(connection, source))
+        }
+        self._reader_options = get_reader_options(source)
         self._planned_fields = {column.name: connection.sqltype(column.type) for column in source.columns}
         names = FILE_OPTIONS[source.format] - {"auto_detect", "columns"}
-        self._options = {name: value for name, value in source.options.items() if name in names}
+        self._options = {name: value for name, value in self._reader_options.items() if name in names}
         self._options |= _LOSSLESS_OPTIONS[source.format] | {"hive_partitioning": "false"}
         ignores_case = evaluate_option(connection, source.options, "case_insensitive_keys", "BOOLEAN")
         is_case_sensitive = source.format == "json" and not ignores_case
@@ -63,6 +75,10 @@ class DriftFinder:
             for type_id in ("date", "timestamp")
             if "columns" in source.options and not source.options.keys() & {f"{type_id}format", f"{type_id}_format"}
         )
+        self._parses_offsets = any(
+            "%z" in (evaluate_option(connection, source.options, name, "VARCHAR") or "")
+            for name in ("timestampformat", "timestamp_format")
+        )
         self._json_formatter = JsonLossFormatter(
             source.field_usage,
             self._is_used,
@@ -70,19 +86,69 @@ class DriftFinder:
             bool(ignores_case),
             "columns" not in source.options,
             iso_type_ids,
+            self._parses_offsets,
         )
 
-    def check_file(self, path: str, is_decompressed: bool = False) -> bool:
+    def check_file(self, path: str, decompressed_path: str | None = None) -> bool:
         """Returns whether the file's schema alone shows that no value is lost. Raises ValueError if one is lost."""
-        overrides = {"compression": "'uncompressed'"} if is_decompressed else {}
+        readable_path = decompressed_path or path
+        overrides = {"compression": "'uncompressed'"} if decompressed_path else {}
+        try:
+            return self._check_with_options(readable_path, overrides)
+        except (ValueError, duckdb.InvalidInputException, duckdb.BinderException):
+            if not (dialect := self._find_inherited_dialect(path)):
+                raise
+        return self._check_with_options(readable_path, overrides | dialect)
+
+    def is_readable_csv_file(self, path: str) -> bool:
+        """Whether DuckDB reads all fields of the file under the script's options."""
+        if self._source.format != "csv":
+            return False
+        if "schema" in self._source.options:
+            call = format_function_call("csv", format_path_list([path]), self._options | {"union_by_name": "true"})
+        else:
+            call = format_reader_call(self._source, [path])
+        return self._hash_rows(call, "COLUMNS(*)") is not None
+
+    def _find_inherited_dialect(self, path: str) -> dict[str, str]:
+        """Returns the delimiter of the first schema file if the job's reader applies it to path, as DuckDB tries to."""
+        source = self._source
+        if source.format != "csv" or not source.schema_paths or source.options.keys() & _DELIMITER_OPTIONS:
+            return {}
+        columns = [column for column in source.columns if column.name not in source.generated_column_names]
+        options = {name: value for name, value in self._reader_options.items() if name in FILE_OPTIONS["csv"]}
+        sql = f"SELECT Delimiter FROM {format_sniffer_call(source.schema_paths[0], options)}"
+        if not (delimiters := self._try_query(sql)):
+            return {}
+        dialect = {"delim": quote_string(delimiters[0][0])}
+        if "columns" not in options:
+            options = {name: value for name, value in options.items() if name not in CSV_TYPE_OPTIONS}
+            options["types"] = format_type_struct(columns)
+        call = format_function_call("csv", format_path_list([path]), options | dialect | {"hive_partitioning": "false"})
+        select_list = ", ".join(quote_identifier(column.name) for column in columns)
+        row_hash = self._hash_rows(call, f"row({select_list})")
+        is_applied = row_hash and row_hash == self._hash_rows(format_reader_call(source, [path]), f"row({select_list})")
+        return dialect if is_applied else {}
+
+    def _hash_rows(self, call: str, value_sql: str) -> list[tuple[Any, ...]] | None:
+        return self._try_query(f"SELECT sum(hash({value_sql})) FROM {call}")
+
+    def _try_query(self, sql: str) -> list[tuple[Any, ...]] | None:
+        """Returns None if the content of a file does not fit the reader's options."""
+        try:
+            return self._connection.execute(sql).fetchall()
+        except (duckdb.InvalidInputException, duckdb.BinderException, duckdb.ConversionException):
+            return None
+
+    def _check_with_options(self, path: str, overrides: Mapping[str, str]) -> bool:
         if self._source.format == "csv":
-            check_csv_guesses(self._connection, path, self._source.options | overrides)
-        call = format_function_call(self._source.format, format_path_list([path]), self._options | overrides)
+            check_csv_guesses(self._connection, path, self._reader_options | dict(overrides))
+        call = format_function_call(self._source.format, format_path_list([path]), {**self._options, **overrides})
         if self._source.format == "json":
             with suppress(duckdb.Error):  # Detection is the faster check, but it can fail on an unused field.
                 if not self._list_differences(call) and not self._may_have_other_date_formats(path, overrides):
                     return True
-            self._check_json_records(path, self._options | overrides)
+            self._check_json_records(path, {**self._options, **overrides})
             return False
         if not (differences := self._list_differences(call)):
             return True
@@ -187,8 +253,16 @@ class DriftFinder:
         if self._source.format == "csv" and own.id == "varchar" and not get_children(planned):
             if "thousands" in self._options:
                 sql = f"replace({sql}, {self._options['thousands']}, '')"
-            return format_text_change_condition(sql, planned)
+            return format_text_change_condition(sql, planned, self._parses_offsets)
         return f"TRY_CAST(TRY_CAST({sql} AS {planned}) AS {own}) IS DISTINCT FROM {sql}"
+
+
+def _list_typed_names(connection: duckdb.DuckDBPyConnection, source: Source) -> list[str]:
+    """Returns the columns of a CSV union whose types the script states, by name or by position."""
+    for option_name in source.options.keys() & CSV_TYPE_OPTIONS if "schema" in source.options else ():
+        ((types,),) = connection.execute(f"SELECT {source.options[option_name]}").fetchall()
+        return list(types) if isinstance(types, dict) else [column.name for column in source.columns[: len(types)]]
+    return []
 
 
 def _contains_type(sql_type: DuckDBPyType, type_ids: frozenset[str]) -> bool:

@@ -18,10 +18,11 @@ def format_date_format_condition(text_sql: str, planned: DuckDBPyType) -> str:
     return f"(regexp_matches({text_sql}, '^{NON_ISO_DATE_PATTERN}') OR ({is_cast}))"
 
 
-def format_text_change_condition(text_sql: str, planned: DuckDBPyType) -> str:
+def format_text_change_condition(text_sql: str, planned: DuckDBPyType, parses_offsets: bool) -> str:
     """Compares values, because text has many spellings of one: 1.50 is 1.5, but 007 is an identifier.
 
     If the cast fails, the reader either knows the format of the text, or reports it, or was told to ignore errors.
+    parses_offsets tells that the reader's timestamp format applies UTC offsets.
     """
     converted_sql = f"TRY_CAST({text_sql} AS {planned})"
     has_leading_zero = f"regexp_matches({text_sql}, '^-?0[0-9]')"
@@ -31,7 +32,7 @@ def format_text_change_condition(text_sql: str, planned: DuckDBPyType) -> str:
             is_changed = f"{has_leading_zero} OR (regexp_full_match({text_sql}, '-?[0-9]{{16,}}') AND {is_rounded})"
         case "date":
             is_changed = f"TRY_CAST({text_sql} AS TIMESTAMP) != TRY_CAST({converted_sql} AS TIMESTAMP)"
-        case "timestamp":
+        case "timestamp" if not parses_offsets:
             is_changed = f"regexp_matches({text_sql}, '{NONZERO_OFFSET_PATTERN}')"
         case "time":
             is_changed = f"NOT regexp_full_match({text_sql}, '[0-9:. ]+(Z|[+-][0:]+)?')"

@@ -1,16 +1,19 @@
 """Finds the input file and the column that made a task fail, by running its query again on fewer files."""
 
+import dataclasses
 import re
 from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
+import pyarrow as pa
 from msgspec.structs import replace
 
 from partita.execution.context import TaskContext
 from partita.execution.failures import classify_error
 from partita.execution.pipeline import Pipeline, open_pipeline
+from partita.execution.scan.snapshot import open_version
 from partita.execution.scan.source_input import SourceRelation
 from partita.execution.stage_query import StageQuery
 from partita.ir.expressions import format_attribute_prefix
@@ -93,25 +96,43 @@ class _Diagnosis:
         return self._catch_error(task, lambda pipeline: deque(StageQuery(pipeline).read_batches(), 0))
 
     def search_columns(self, split: FileSplit, values: Sequence[str]) -> list[str]:
-        """Returns the columns that hold one of values. Raises BadFileError for a column that cannot be decoded."""
-        matching_names = []
+        """Returns the columns that hold one of values.
 
-        def search_column(name: str, pipeline: Pipeline) -> None:
+        Raises BadFileError for a column that cannot be decoded without the job's functions and casts.
+        """
+        source, matching_names = self.plan.sources[self.stage_input.source_index], []
+
+        def aggregate_column(name: str, aggregate_sql: str, pipeline: Pipeline) -> pa.Table:
             scan = ScanInput("probe", self.stage_input.source_index, (name,))
             cursor = pipeline.session.get_cursor("stage")
             SourceRelation(scan, [split], pipeline).define_scan_view(cursor, ALL_KEYS)
-            is_match = f"list_contains([{', '.join(map(quote_string, values))}], text)"
-            texts = f"SELECT concat({quote_identifier(name)})::VARCHAR AS text FROM probe"
-            if cursor.read_table(f"SELECT bool_or({is_match}), max(hash(text)) FROM ({texts})")[0][0].as_py():
+            return cursor.read_table(
+                f"SELECT {aggregate_sql} FROM (SELECT {quote_identifier(name)} AS value FROM probe)"
+            )
+
+        def search_column(name: str, pipeline: Pipeline) -> None:
+            is_match = f"list_contains([{', '.join(map(quote_string, values))}], concat(value)::VARCHAR)"
+            if aggregate_column(name, f"bool_or({is_match}), max(hash(value))", pipeline)[0][0].as_py():
                 matching_names.append(name)
 
-        is_columnar = self.plan.sources[self.stage_input.source_index].format == "parquet"
+        def decode_column(name: str, pipeline: Pipeline) -> None:
+            # DuckDB's CSV reader applies a cast of the query itself, so only the structure of such a column counts.
+            aggregate_column(name, "count(*)" if name in source.column_expressions else "max(hash(value))", pipeline)
+
+        probe = dataclasses.replace(self, plan=replace(self.plan, functions=()))
         for name in self.stage_input.column_names:
-            if name not in (POSITION_COLUMN, ROW_GROUP_ID_COLUMN) and (
-                error := self._catch_error(self.task, partial(search_column, name))
+            if name in (POSITION_COLUMN, ROW_GROUP_ID_COLUMN) or not probe._catch_error(
+                self.task, partial(search_column, name)
             ):
-                defect = f'column "{name}": {error}' if is_columnar else str(error)
-                raise error if isinstance(error, BadFileError) else BadFileError({split.file.path: defect})
+                continue
+            if isinstance(error := probe._catch_error(self.task, partial(decode_column, name)), BadFileError):
+                raise error
+            if error:
+                for path, version in ((split.file.path, split.file.version), *source.schema_versions.items()):
+                    with open_version(path, version, self.context):
+                        pass  # Raises if the cause is a missing permission, a change or another file's absence.
+                defect = f'column "{name}": {error}' if source.format == "parquet" else str(error)
+                raise BadFileError({split.file.path: defect})
         return matching_names
 
     def _catch_error(self, task: QueryTask, function: Callable[[Pipeline], object]) -> PermanentTaskError | None:

@@ -84,8 +84,6 @@ class InputFile(Record, frozen=True, omit_defaults=True):
     table_file: TableFile | None = None
     occurrence: int = 0
     """The number of earlier entries of the listing that have this path."""
-    directory_inode: int = 0
-    """Unused. Stored listings of version 0.5.0 have it in place of most planned versions above 5,000 files."""
 
 
 def estimate_listing_bytes(files: Sequence[InputFile]) -> int:
@@ -177,8 +175,6 @@ class Source(Record, frozen=True):
     """An estimate."""
     row_group_sample: RowGroupSample | None = None
     file_sample: FileSample | None = None
-    listed_ns: int = 0
-    """Unused. Stored plans of version 0.5.0 have it."""
     max_directory_entry_count: int = 0
     """The size of the largest directory that holds one of the files, as far as it is known."""
 

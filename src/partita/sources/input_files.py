@@ -73,10 +73,6 @@ def list_input_files(file_format: str, patterns: Sequence[str], allows_empty_pat
     return list_once()
 
 
-def add_versions(files: Sequence[InputFile]) -> tuple[InputFile, ...]:
-    return tuple(files)
-
-
 def _match_patterns(file_format: str, patterns: Sequence[str], allows_empty_pattern: bool) -> _Matches:
     matches, directory = _Matches(max_entry_count=len(patterns)), os.path.join(os.getcwd(), "")
     for pattern in patterns:

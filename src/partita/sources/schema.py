@@ -2,11 +2,12 @@
 
 import os
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 
 import duckdb
+from duckdb.sqltypes import DuckDBPyType
 
 from partita.duckdb_adapter.databases import use_threads
 from partita.duckdb_adapter.error_texts import is_storage_fault
@@ -18,7 +19,7 @@ from partita.duckdb_adapter.reader_sql import (
     format_type_struct,
 )
 from partita.duckdb_adapter.text_casts import NON_ISO_DATE_PATTERN
-from partita.duckdb_adapter.type_members import format_without_unnamed_fields
+from partita.duckdb_adapter.type_members import format_without_unnamed_fields, get_children
 from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.errors import UnsupportedQueryError
 from partita.model.plan import Column
@@ -121,6 +122,8 @@ def _bind_schema(
     if hive_columns:
         key_columns = (Column(key, column.type) for key, column in hive_columns.items())
         pinned_options |= {"hive_types": format_type_struct(key_columns), "hive_types_autocast": "false"}
+    if evaluate_option(connection, options, "null_padding", "BOOLEAN"):
+        pinned_options["parallel"] = "false"  # DuckDB's parallel scanner then rejects a quoted line break.
     if filename_column:
         pinned_options["filename"] = quote_string(filename_column)
     file_columns = [column for column in columns if column.name not in generated_names]
@@ -183,24 +186,39 @@ def _can_state_json_types(
         return False
     file_options = {name: value for name, value in options.items() if name in FILE_OPTIONS["json"]}
 
-    def sample_texts(column: Column, pattern: str) -> list[str]:
+    def sample_texts(column: Column, pattern: str, json_path: str = "$") -> list[str]:
         text_options = {"columns": format_type_struct([Column(column.name, "JSON")]), "hive_partitioning": "false"}
         call = format_function_call("json", format_path_list(paths), file_options | text_options)
-        rows = f"FROM {call} AS t(text) LIMIT {_MAX_SEARCHED_ROW_COUNT}"
-        sql = f"FROM ({rows}) WHERE regexp_matches(text, '{pattern}') LIMIT {_TEXT_SAMPLE_SIZE}"
+        rows = f"FROM {call} AS t(value) LIMIT {_MAX_SEARCHED_ROW_COUNT}"
+        texts = f"SELECT json_extract(value, {quote_string(json_path)})::VARCHAR AS text FROM ({rows})"
+        sql = f"FROM ({texts}) WHERE regexp_matches(text, '{pattern}') LIMIT {_TEXT_SAMPLE_SIZE}"
         return [text for (text,) in connection.execute(sql).fetchall()]
+
+    def has_other_date_format(column: Column, json_path: str) -> bool:
+        dates = sample_texts(column, r"\d-\d+-\d", json_path)
+        return any(map(_SHORT_DATE.search, dates)) if dates else len(paths) <= MAX_SCHEMA_FILE_COUNT
 
     def needs_detection(column: Column) -> bool:
         base_name, _, suffix = column.name.lower().rpartition("_")
         may_be_renamed = (base_name in names and suffix.isdigit()) or re.fullmatch(r"C\d+", column.name)
         if "GEOMETRY" in column.type or (may_be_renamed and not sample_texts(column, "")):
             return True
-        if not re.search("DATE|TIMESTAMP", column.type):
-            return False
-        dates = sample_texts(column, r"\d-\d+-\d")
-        return any(map(_SHORT_DATE.search, dates)) if dates else len(paths) <= MAX_SCHEMA_FILE_COUNT
+        return any(
+            has_other_date_format(column, item) for item in _list_date_paths(connection.sqltype(column.type), "$")
+        )
 
     return not any(map(needs_detection, columns))
+
+
+def _list_date_paths(sql_type: DuckDBPyType, json_path: str) -> Iterator[str]:
+    """Yields the JSONPath of each date or timestamp in a value of sql_type at json_path."""
+    if sql_type.id.startswith(("date", "timestamp")):
+        yield json_path
+    for name, child in get_children(sql_type).items():
+        if sql_type.id == "struct":
+            yield from _list_date_paths(child, '{}."{}"'.format(json_path, re.sub(r'["\\]', r"\\\g<0>", name)))
+        elif name in ("child", "value"):
+            yield from _list_date_paths(child, json_path + (".*" if sql_type.id == "map" else "[*]"))
 
 
 def _bind_columns(

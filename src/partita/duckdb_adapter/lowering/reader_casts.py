@@ -8,7 +8,7 @@ import msgspec
 from partita.duckdb_adapter.bound_expressions import ExpressionReader
 from partita.duckdb_adapter.csv_casts import ReaderCast, refuse_cast
 from partita.duckdb_adapter.lowering.relation import Relation
-from partita.duckdb_adapter.reader_sql import format_schema_map, format_type_struct
+from partita.duckdb_adapter.reader_sql import CSV_TYPE_OPTIONS, format_schema_map, format_type_struct
 from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, Call, build_cast, walk_expression
 from partita.ir.operators import Operator, Scan, extend_operator, walk_operators
@@ -16,7 +16,6 @@ from partita.ir.quoting import quote_identifier
 from partita.model.errors import UnsupportedQueryError
 from partita.model.plan import Column, Source
 
-_TYPE_OPTIONS = ("types", "dtypes", "column_types")
 _FORMAT_OPTIONS = ("decimal_separator", "thousands", "dateformat", "date_format", "timestampformat", "timestamp_format")
 _FORMATTED_TYPES = ("DATE", "TIMESTAMP")
 _UNCAST_VALUE = "UNCAST_VALUE"
@@ -81,7 +80,7 @@ def _build_typed_options(source: Source, types: Mapping[str, str]) -> dict[str, 
     """Returns the source's options, with which the reader returns the named columns in these types."""
     stored_columns = (column for column in source.columns if column.name not in source.generated_column_names)
     columns = [Column(column.name, types.get(column.name, column.type)) for column in stored_columns]
-    options = {name: value for name, value in source.options.items() if name not in _TYPE_OPTIONS}
+    options = {name: value for name, value in source.options.items() if name not in CSV_TYPE_OPTIONS}
     if "schema" in options:
         return source.options | {"schema": format_schema_map(columns)}
     if "columns" in options:

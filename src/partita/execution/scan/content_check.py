@@ -84,7 +84,7 @@ class ContentChecker:
     def _check_values(self, path: str, readable_path: str) -> bool:
         """Returns whether the file's schema alone shows that no value is lost."""
         try:
-            return not self._has_detected_types or self._finder.check_file(readable_path, readable_path != path)
+            return not self._has_detected_types or self._check_file(path, readable_path)
         except duckdb.OutOfMemoryException:
             raise
         except (duckdb.InternalException, duckdb.FatalException) as error:
@@ -93,6 +93,17 @@ class ContentChecker:
         except duckdb.Error as error:
             message = shorten_message(error).replace(readable_path, path)
             raise (StorageUnavailableError if is_storage_fault(error) else ValueError)(message) from error
+
+    def _check_file(self, path: str, readable_path: str) -> bool:
+        try:
+            return self._finder.check_file(path, readable_path if readable_path != path else None)
+        except (duckdb.InvalidInputException, duckdb.BinderException) as error:
+            if not self._finder.is_readable_csv_file(path):
+                raise
+            raise PermanentTaskError(
+                f"input file {path} is intact, but does not fit the reader's options when a task reads it alone: "
+                f"{shorten_message(error).replace(readable_path, path)}. Read it with a separate call."
+            ) from error
 
 
 def _read_chunk(stream: pa.NativeFile, codec: str) -> pa.Buffer:
