@@ -65,7 +65,7 @@ class FaultyStorage:
         self._directory: Directory | None = None
 
     @contextmanager
-    def open_directory(self, path: str) -> Iterator["FaultyStorage"]:
+    def open_directory(self, path: str, *, follow_symlinks: bool = True) -> Iterator["FaultyStorage"]:
         directory = copy.copy(self)
         directory._directory = self._call("open", self._file_system.get_directory, path)
         directory._generation = self.mount.generation
@@ -137,7 +137,7 @@ class FaultyStorage:
 
     def generate_token(self) -> str:
         self._service.token_count += 1
-        return f"{self._service.token_count:06x}"
+        return f"{self._service.token_count:016x}"
 
     def run_concurrently(self, *functions: Callable[[], Result]) -> list[Result]:
         return self.run_parallel(lambda function: function(), functions)

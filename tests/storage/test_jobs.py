@@ -159,8 +159,8 @@ def test_resume_that_beats_gc_keeps_its_saved_work(storage, store):
 
 
 def test_gc_removes_only_old_abandoned_submissions(storage):
-    storage.create_directory("scratch/submit-1")
-    storage.write_file("scratch/submit-1/spec", b"")
+    storage.create_directory("scratch/submit-0123456789abcdef")
+    storage.write_file("scratch/submit-0123456789abcdef/spec", b"")
     assert collect_garbage(storage, time.time(), retention_seconds=0).removed_file_count == 0
     assert collect_garbage(storage, time.time() + 2 * DAY_SECONDS).removed_file_count == 1
 
@@ -182,10 +182,10 @@ def test_gc_skips_a_damaged_job_and_collects_the_others(storage, store, output_p
 
 
 def test_gc_continues_when_a_driver_removes_the_same_directory(storage):
-    for path in ("trash/job", "trash/job/first", "trash/job/second"):
+    for path in ("trash/0123456789abcdef", "trash/0123456789abcdef/first", "trash/0123456789abcdef/second"):
         storage.create_directory(path)
     client = intercept_once(
-        storage, "get_info", "first", run_before(lambda: storage.remove_directory("trash/job/first"))
+        storage, "get_info", "first", run_before(lambda: storage.remove_directory("trash/0123456789abcdef/first"))
     )
     collect_garbage(client, time.time())
     assert storage.list_directory("trash") == []
@@ -211,8 +211,8 @@ def test_gc_continues_after_files_that_only_the_user_of_the_cluster_may_remove(s
 
 
 def test_gc_removes_a_file_that_a_late_attempt_writes_into_the_trash(storage):
-    storage.create_directory("trash/discarded")
-    late_path = Path(storage.resolve_path("trash/discarded/late.exchange"))
-    client = intercept_once(storage, "remove_directory", "discarded", run_before(late_path.touch))
+    storage.create_directory("trash/0123456789abcdef")
+    late_path = Path(storage.resolve_path("trash/0123456789abcdef/late.exchange"))
+    client = intercept_once(storage, "remove_directory", "0123456789abcdef", run_before(late_path.touch))
     assert collect_garbage(client, time.time()).removed_file_count == 1
     assert storage.list_directory("trash") == []

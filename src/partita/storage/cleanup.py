@@ -55,7 +55,7 @@ def empty_trash(storage: Storage) -> tuple[int, list[str]]:
     """
     file_count, kept_paths = 0, []
     for name in list_if_present(storage, layout.TRASH_DIRECTORY):
-        if not name.startswith(layout.REPLACED_PREFIX):
+        if layout.TOKEN_PATTERN.fullmatch(name):
             path = f"{layout.TRASH_DIRECTORY}/{name}"
             try:
                 file_count += remove_tree(storage, path)
@@ -65,12 +65,22 @@ def empty_trash(storage: Storage) -> tuple[int, list[str]]:
 
 
 def remove_tree(storage: Storage, path: str, max_retries: int = _MAX_REMOVAL_RETRIES) -> int:
-    """Remove a directory tree, which others may be removing too. Return the number of files that this call removed."""
-    names = list_if_present(storage, path)
-    guard_names = [name for name in names if name in (layout.GLOB_GUARD_NAME, layout.GUARD_DIRECTORY)]
-    file_count = remove_entries(storage, path, [name for name in names if name not in guard_names])
-    if guard_names:
-        remove_entries(storage, path, guard_names)
+    """Remove a directory tree, which others may be removing too. Return the number of files that this call removed.
+
+    If path is a symbolic link or a file, only that entry is removed.
+    """
+    file_count = 0
+    try:
+        with suppress(FileNotFoundError), storage.open_directory(path, follow_symlinks=False) as directory:
+            names = directory.list_directory("")
+            guard_names = [name for name in names if name in (layout.GLOB_GUARD_NAME, layout.GUARD_DIRECTORY)]
+            file_count = _remove_children(directory, [name for name in names if name not in guard_names])
+            _remove_children(directory, guard_names)
+    except NotADirectoryError:
+        with suppress(FileNotFoundError):
+            storage.remove_file(path)
+            return 1
+        return 0
     try:
         storage.remove_directory(path)
     except FileNotFoundError:
@@ -84,6 +94,12 @@ def remove_tree(storage: Storage, path: str, max_retries: int = _MAX_REMOVAL_RET
 
 
 def remove_entries(storage: Storage, directory_path: str, names: Sequence[str]) -> int:
+    with suppress(FileNotFoundError), storage.open_directory(directory_path) as directory:
+        return _remove_children(directory, names)
+    return 0
+
+
+def _remove_children(directory: Storage, names: Sequence[str]) -> int:
     subdirectories: list[str] = []
 
     def remove_entry(name: str) -> bool:
@@ -99,9 +115,5 @@ def remove_entries(storage: Storage, directory_path: str, names: Sequence[str]) 
             return False
         return True
 
-    try:
-        with storage.open_directory(directory_path) as directory:
-            file_count = sum(directory.run_parallel(remove_entry, names, is_latency_bound=True))
-            return file_count + sum(remove_tree(directory, name) for name in subdirectories)
-    except FileNotFoundError:
-        return 0
+    file_count = sum(directory.run_parallel(remove_entry, names, is_latency_bound=True))
+    return file_count + sum(remove_tree(directory, name) for name in subdirectories)

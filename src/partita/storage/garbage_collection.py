@@ -5,7 +5,7 @@ from contextlib import suppress
 
 import msgspec
 
-from partita.model.errors import CorruptRecordError, FormatVersionError, JobNotFoundError, StorageUnavailableError
+from partita.model.errors import CorruptRecordError, FormatVersionError, JobNotFoundError
 from partita.model.job import Expiration
 from partita.storage import layout
 from partita.storage.cleanup import clean_up_job, discard_directory, empty_trash
@@ -14,7 +14,6 @@ from partita.storage.job_store import JobStore
 from partita.storage.replaced_outputs import remove_replaced_output
 from partita.storage.state.store import StateStore
 from partita.storage.submission import get_user_name, list_job_ids
-from partita.storage.unreported_jobs import remove_unreported_job
 
 DEFAULT_RETENTION_SECONDS = 7 * 24 * 3600.0
 _ABANDONED_AFTER_SECONDS = 24 * 3600.0
@@ -71,9 +70,6 @@ def _collect_job(store: JobStore, now: float, retention_seconds: float, force: b
         history = store.commit_decision(history, Expiration(now))
         if history.state == "expired":
             report.expired_job_ids.append(store.job_id)
-            if (spec := store.read_spec()).input_digest:
-                with suppress(StorageUnavailableError):  # This user may lack the permission.
-                    remove_unreported_job(store.storage, spec.output_path, spec.job_id, spec=spec)
     elif history.state == "failed":
         report.resumable_job_ids.append(store.job_id)
     report.removed_file_count += clean_up_job(store, history)
@@ -99,7 +95,7 @@ def _remove_abandoned_directories(storage: Storage, now: float) -> int:
     An empty job directory without a job stays: a submission with that id may be about to rely on it.
     """
     file_count = 0
-    for name in list_if_present(storage, layout.SCRATCH_DIRECTORY):
+    for name in filter(layout.SCRATCH_NAME_PATTERN.fullmatch, list_if_present(storage, layout.SCRATCH_DIRECTORY)):
         path = f"{layout.SCRATCH_DIRECTORY}/{name}"
         with suppress(FileNotFoundError):
             if storage.get_info(path).modified_at + _ABANDONED_AFTER_SECONDS <= now:

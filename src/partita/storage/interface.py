@@ -40,10 +40,11 @@ class Storage(Protocol):
     def is_writable(self, path: str) -> bool:
         """Return whether this process may create an entry in the directory."""
 
-    def open_directory(self, path: str) -> AbstractContextManager["Storage"]:
+    def open_directory(self, path: str, *, follow_symlinks: bool = True) -> AbstractContextManager["Storage"]:
         """Return a Storage whose paths are relative to this directory, which is looked up only once.
 
-        FileNotFoundError from it proves absence even if the mount can disappear.
+        FileNotFoundError from it proves absence even if the mount can disappear. Without follow_symlinks, it raises
+        NotADirectoryError if the last component of path is a symbolic link.
         """
 
     def write_file(self, path: str, data: bytes, *, is_secret: bool = False) -> None:
@@ -87,7 +88,7 @@ class Storage(Protocol):
         """Remove an empty directory."""
 
     def generate_token(self) -> str:
-        """Return hexadecimal digits that no other call on any machine returns."""
+        """Return 16 hexadecimal digits that no other call on any machine returns."""
 
     def run_concurrently(self, *functions: Callable[[], Any]) -> list[Any]:
         """Overlap the round trips of a few independent steps, and return their results."""

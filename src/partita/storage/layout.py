@@ -21,6 +21,12 @@ SCRATCH_DIRECTORY = "scratch"
 RESERVE_DIRECTORY = "reserve"
 TOP_LEVEL_DIRECTORIES = (EPOCHS_DIRECTORY, JOBS_DIRECTORY, TRASH_DIRECTORY, SCRATCH_DIRECTORY, RESERVE_DIRECTORY)
 STATE_DIRECTORY = "state"
+MANAGED_DIRECTORIES = (*TOP_LEVEL_DIRECTORIES, STATE_DIRECTORY)
+TOKEN_PATTERN = re.compile(r"[0-9a-f]{16}")
+"""Of Storage.generate_token. Cleanup selects only names with a token, so it never removes another program's entry."""
+SCRATCH_NAME_PATTERN = re.compile(
+    rf"(submit|probe|health|result|verify)-{TOKEN_PATTERN.pattern}|retained-[0-9a-f]{{16}}-\d+"
+)
 RESULT_PREFIX = f"{SCRATCH_DIRECTORY}/result-"
 """Temporary outputs, which the Python API reads and removes."""
 RETAINED_PREFIX = f"{SCRATCH_DIRECTORY}/retained-"
@@ -39,6 +45,8 @@ COMMIT_DIRECTORY_PREFIX = f"{LOCAL_STORAGE_PREFIX}commit-"
 
 REPLACEMENT_MARKER_PREFIX = ".partita-replacing-"
 """Of a directory beside an output that --overwrite replaces. It has directories for the output and its members."""
+REPLACEMENT_GUARD_INFIX = ".partita-guard-"
+"""In the name of a visible directory beside such an output, on whose invalid file the globs of other programs fail."""
 
 # In a job's record directory.
 SPEC_NAME = "spec"
@@ -87,6 +95,11 @@ def validate_job_id(job_id: str) -> None:
         raise UsageError(
             f"invalid job id {job_id!r}: use 1 to 128 letters, digits and _ . : + -, starting with a letter or digit"
         )
+
+
+def is_managed_name(name: str) -> bool:
+    """Return whether Partita reserves this name in the storage directory."""
+    return name in MANAGED_DIRECTORIES or name.startswith(JOB_DIRECTORY_PREFIX)
 
 
 def get_record_directory(job_id: str) -> str:

@@ -29,12 +29,31 @@ def initialize_storage(directory: str | os.PathLike[str], requires_network_mount
         if not is_present(storage, layout.JOBS_DIRECTORY):
             check_mounted(storage.directory)
             create_directories(storage.directory)
+        _check_adoptable(storage)
         create_layout(storage)
     except OSError as error:
         if error.errno not in (*_UNSUPPORTED_ERRNOS, errno.EEXIST):
             raise
         raise UsageError(f"cannot use {storage.directory} as the storage directory: {error.strerror}") from error
     return storage
+
+
+def _check_adoptable(storage: PosixStorage) -> None:
+    """Raise UsageError if the directory is not a storage directory yet, and other files have the names of one."""
+
+    def is_initialized() -> bool:
+        has_layout = is_present(storage, layout.EPOCHS_DIRECTORY) and is_present(storage, layout.JOBS_DIRECTORY)
+        return has_layout or is_present(storage, f"{layout.RESERVE_DIRECTORY}/published")
+
+    if os.path.basename(storage.directory).startswith(layout.LOCAL_STORAGE_PREFIX) or is_initialized():
+        return
+    for name in filter(layout.is_managed_name, sorted(storage.list_directory(""))):
+        is_in_use = not storage.get_info(name).is_directory or storage.list_directory(name)
+        if is_in_use and not is_initialized():  # Another node may have initialized it meanwhile.
+            raise UsageError(
+                f"cannot use {storage.directory} as the storage directory: it already has {name}, a name that Partita "
+                f"manages. Use a new directory, such as {storage.resolve_path('partita')}."
+            )
 
 
 def create_directories(path: str, mode: int = 0o777) -> None:

@@ -1,5 +1,6 @@
 """Which paths a job may publish to, and which existing ones --overwrite may replace."""
 
+import itertools
 import os
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -9,6 +10,7 @@ from partita.model.errors import PlanningError, UsageError
 from partita.model.job import OUTPUT_MANIFEST_NAME, JobSpec, ManifestFile, OutputManifest
 from partita.storage import layout
 from partita.storage.commit_directory import read_commit_directory
+from partita.storage.delta.log import DATA_DIRECTORY, LOG_DIRECTORY
 from partita.storage.interface import Storage, is_present, translate_storage_errors
 from partita.storage.output_manifest import find_output_manifest, list_output_names, list_present_names
 from partita.storage.posix import PosixStorage
@@ -22,11 +24,8 @@ def check_publishable(storage: PosixStorage, spec: JobSpec, check_existing: Call
     if os.path.commonpath([real_output_path, real_storage_path]) == real_output_path:
         raise PlanningError(f"output {output_path} contains the storage directory. Choose another output path.")
     relative_path = os.path.relpath(real_output_path, real_storage_path)
-    top_level_name = relative_path.split("/")[0]
-    is_managed = top_level_name in layout.TOP_LEVEL_DIRECTORIES or top_level_name.startswith(
-        layout.JOB_DIRECTORY_PREFIX
-    )
-    if is_managed and not relative_path.startswith(layout.RESULT_PREFIX):
+    is_result = layout.UNPUBLISHED_DIRECTORY_PATTERN.match(f"/{relative_path}")
+    if layout.is_managed_name(relative_path.split("/")[0]) and not is_result:
         raise PlanningError(f"output {output_path} is in a directory that Partita manages. Choose another output path.")
     _check_storage_outside_table(storage, real_output_path)
     try:
@@ -100,18 +99,22 @@ def open_mount(storage: Storage, output_path: str) -> Iterator[tuple[Storage, st
 
 @contextmanager
 def open_output_parent(storage: Storage, output_path: str) -> Iterator[Storage]:
-    """Create and open the parent of output_path. Raises PlanningError if it is in an output.
+    """Create and open the parent of output_path. Raises PlanningError if it is in an output or a table.
+
+    A table's data directory is allowed, because its versions are published there.
 
     An output has its manifest from the moment that it appears, so a directory without one never becomes an output, and
     the check holds for as long as the caller uses the open directory instead of its path.
     """
     with ExitStack() as stack:
-        directory, missing_names = stack.enter_context(_open_nearest_ancestor(storage, output_path))
-        for name in missing_names:
+        directory, missing_names = stack.enter_context(_open_nearest_ancestor(storage, output_path, DATA_DIRECTORY))
+        for name, child_name in itertools.pairwise([*missing_names, os.path.basename(output_path)]):
             storage.get_info(layout.JOBS_DIRECTORY)  # Raises if the file system is not mounted.
             directory.create_directory(name)
             directory.sync_directory("")
             directory = stack.enter_context(_open_ancestor(directory, name, output_path))
+            if child_name != DATA_DIRECTORY:
+                _check_not_table(directory, output_path)
         yield directory
 
 
@@ -151,16 +154,23 @@ def check_replaceable(parent: Storage, name: str, spec: JobSpec) -> OutputManife
 
 
 @contextmanager
-def _open_nearest_ancestor(storage: Storage, output_path: str) -> Iterator[tuple[Storage, list[str]]]:
-    """Yield the deepest existing ancestor, and the names from there to the parent."""
-    names = list(PurePath(storage.get_real_path(os.path.dirname(output_path))).parts)
+def _open_nearest_ancestor(
+    storage: Storage, output_path: str, table_child_name: str = ""
+) -> Iterator[tuple[Storage, list[str]]]:
+    """Yield the deepest existing ancestor, and the names from there to the parent.
+
+    output_path may pass through a table only by its entry table_child_name.
+    """
+    names = [*PurePath(storage.get_real_path(os.path.dirname(output_path))).parts, os.path.basename(output_path)]
     with ExitStack() as stack:
         directory = storage
         with suppress(FileNotFoundError):
-            while names:
+            while len(names) > 1:
                 directory = stack.enter_context(_open_ancestor(directory, names[0], output_path))
+                if names[1] != table_child_name:
+                    _check_not_table(directory, output_path)
                 del names[0]
-        yield directory, names
+        yield directory, names[:-1]
 
 
 @contextmanager
@@ -174,6 +184,13 @@ def _open_ancestor(parent: Storage, name: str, output_path: str) -> Iterator[Sto
                 "Choose another output path."
             )
         yield directory
+
+
+def _check_not_table(ancestor: Storage, output_path: str) -> None:
+    """Another program's vacuum of an enclosing table would delete the new files."""
+    if is_present(ancestor, LOG_DIRECTORY):
+        table_path = os.path.normpath(ancestor.resolve_path(""))
+        raise PlanningError(f"output {output_path} is inside the Delta table {table_path}. Choose another output path.")
 
 
 def _check_storage_outside_table(storage: PosixStorage, output_path: str) -> None:

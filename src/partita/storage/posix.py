@@ -62,8 +62,8 @@ class PosixStorage:
         return status.st_gid if status.st_mode & stat.S_IWGRP else None
 
     @contextmanager
-    def open_directory(self, path: str) -> Iterator["PosixStorage"]:
-        with self._open(path, os.O_PATH | os.O_DIRECTORY) as descriptor:
+    def open_directory(self, path: str, *, follow_symlinks: bool = True) -> Iterator["PosixStorage"]:
+        with self._open(path, os.O_PATH | os.O_DIRECTORY | (0 if follow_symlinks else os.O_NOFOLLOW)) as descriptor:
             directory = copy.copy(self)
             directory.directory, directory._descriptor = self.resolve_path(path), descriptor
             yield directory

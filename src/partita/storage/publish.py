@@ -19,7 +19,7 @@ from contextlib import contextmanager, nullcontext, suppress
 from msgspec.structs import replace
 
 from partita.model.errors import PlanningError
-from partita.model.job import CommitIntent, Failure, JobHistory, JobSpec, Published
+from partita.model.job import CommitIntent, Failure, JobHistory, JobSpec, Preconditions, Published
 from partita.storage import layout
 from partita.storage.cleanup import remove_tree
 from partita.storage.crash_points import CrashPoint, reach_crash_point
@@ -45,7 +45,8 @@ _Refusal = OSError | PlanningError
 def publish_directory(store: JobStore, spec: JobSpec, history: JobHistory) -> Published | Failure | CommitIntent:
     """Return the decision that follows the intent at the end of history. Raises OSError."""
     if spec.overwrite and not spec.request_digest and store.has_earlier_format():
-        spec = replace(spec, preconditions=replace(spec.preconditions, commit_id=_find_read_commit_id(store, spec)))
+        member_names = tuple(posixpath.basename(member.path) for member in store.read_plan_summary().sink.members)
+        spec = replace(spec, preconditions=Preconditions(_find_read_commit_id(store, spec), member_names))
     return _Publication(store, spec, history).run()
 
 
@@ -216,7 +217,7 @@ class _Publication:
             self._check_commit_id(manifest)
 
     def _check_commit_id(self, manifest: ManifestHeader | None) -> None:
-        if manifest is None or manifest.commit_id != self._spec.preconditions.commit_id:
+        if (manifest.commit_id if manifest else "") != self._spec.preconditions.commit_id:
             reason = "the output that this job read was removed or replaced. Run the job again."
             raise self._backup_refusal or PlanningError(reason)
 

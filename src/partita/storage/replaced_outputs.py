@@ -32,12 +32,13 @@ def create_tombstone(storage: Storage, backup_path: str) -> None:
 @translate_storage_errors()
 def remove_queued_outputs(storage: Storage, now: float) -> None:
     for name in list_if_present(storage, layout.TRASH_DIRECTORY):
-        if name.startswith(layout.REPLACED_PREFIX):
-            store = JobStore(storage, name.removeprefix(layout.REPLACED_PREFIX))
+        job_id = name.removeprefix(layout.REPLACED_PREFIX)
+        if job_id != name and layout.is_valid_job_id(job_id):
+            store = JobStore(storage, job_id)
             try:
                 remove_replaced_output(store, store.read_history(), now)
             except (CorruptRecordError, FormatVersionError, PermissionError):  # gc reports these.
-                remove_tree(storage, f"{layout.TRASH_DIRECTORY}/{name}")
+                _remove_queue_entry(store)
 
 
 def remove_replaced_output(store: JobStore, history: JobHistory, now: float) -> int:
@@ -58,7 +59,7 @@ def remove_replaced_output(store: JobStore, history: JobHistory, now: float) -> 
         if kept_names := _list_backup(storage, path):
             raise PermissionError(errno.EPERM, "it is not part of a replaced output", f"{path}/{min(kept_names)}")
     remove_tree(storage, f"{directory}/{layout.GUARD_DIRECTORY}")
-    remove_tree(storage, f"{layout.TRASH_DIRECTORY}/{layout.REPLACED_PREFIX}{store.job_id}")
+    _remove_queue_entry(store)
     return file_count
 
 
@@ -75,6 +76,15 @@ def is_disposable(storage: Storage, backup_path: str, published_commit_ids: Coll
     return list_present_names(storage, backup_path, manifest) <= {layout.TOMBSTONE_NAME, *list_output_names(manifest)}
 
 
+def _remove_queue_entry(store: JobStore) -> None:
+    """An entry of that name that is not an empty directory belongs to another program."""
+    try:
+        store.storage.remove_directory(f"{layout.TRASH_DIRECTORY}/{layout.REPLACED_PREFIX}{store.job_id}")
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.ENOTEMPTY, errno.ENOTDIR):
+            raise
+
+
 def _parse_commit_id(backup_path: str) -> str:
     return posixpath.basename(backup_path).split("-")[1]
 
@@ -88,8 +98,8 @@ def _empty_backup_directory(storage: Storage, backup_path: str) -> int:
             return remove_entries(directory, "", [layout.GLOB_GUARD_NAME])
         file_count = 0
         for name in manifest.members:
-            with suppress(FileNotFoundError):
-                with directory.open_directory(name) as member:
+            with suppress(FileNotFoundError, NotADirectoryError):
+                with directory.open_directory(name, follow_symlinks=False) as member:
                     file_count += _remove_listed_files(member, manifest.list_member_files(name))
                 if not directory.list_directory(name):
                     directory.remove_directory(name)

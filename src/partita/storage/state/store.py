@@ -9,7 +9,7 @@ from partita.storage import layout
 from partita.storage.cleanup import remove_tree
 from partita.storage.interface import Storage, is_present, list_if_present
 
-_ENTRY_PATTERN = re.compile(r"(.+)-[0-9a-f]+-(\d+)")
+_ENTRY_PATTERN = re.compile(rf"(incomplete|removed|(?:run|catalog)\d+-.+)-{layout.TOKEN_PATTERN.pattern}-(\d+)")
 _INCOMPLETE_KEY = "incomplete"
 _REMOVED_KEY = "removed"
 _JOB_MARKER_PREFIX = "job-"
