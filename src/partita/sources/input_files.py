@@ -3,7 +3,7 @@
 import itertools
 import os
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -16,6 +16,7 @@ from partita.model.plan import FileStatus, InputFile
 from partita.sources.errors import ReplacedInputError, UnstableListingError, translate_os_error
 from partita.sources.listing import expand_path
 from partita.sources.manifests import CommittedFile, find_committed_files
+from partita.sources.matched_outputs import expand_matched_outputs
 from partita.sources.versions import read_file_statuses
 from partita.sources.work_files import refuse_work_files
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
@@ -75,13 +76,17 @@ def list_input_files(file_format: str, patterns: Sequence[str], allows_empty_pat
 
 def _match_patterns(file_format: str, patterns: Sequence[str], allows_empty_pattern: bool) -> _Matches:
     matches, directory = _Matches(max_entry_count=len(patterns)), os.path.join(os.getcwd(), "")
-    for pattern in patterns:
-        expansion = expand_path(pattern, file_format, OUTPUT_MANIFEST_NAME)
+    expansions = [expand_path(pattern, file_format, OUTPUT_MANIFEST_NAME) for pattern in patterns]
+    for expansion in expansions:
         refuse_work_files(expansion)
-        matches.committed_by_path |= find_committed_files(expansion) if file_format == "parquet" else {}
+    outputs = expand_matched_outputs(expansions)
+    for expansion in (*expansions, *outputs.values()) if file_format == "parquet" else ():
+        matches.committed_by_path |= find_committed_files(expansion)
+    for pattern, expansion in zip(patterns, expansions, strict=True):
         if not expansion.paths and not allows_empty_pattern:
             raise _build_no_match_error(pattern)
-        matches.spelled_paths += expansion.paths
+        for path in expansion.paths:
+            matches.spelled_paths += outputs[path].paths if path in expansion.output_directories else [path]
         matches.has_globs |= expansion.glob is not None
         matches.has_only_globs &= expansion.glob is not None
         matches.max_entry_count = max(matches.max_entry_count, expansion.max_entry_count)
@@ -98,6 +103,7 @@ def _build_listing(match_patterns: Callable[[], _Matches]) -> Listing:
     statuses = matches.read_statuses(matches.paths)
     if matches.has_globs:
         matches = _relist_until_stable(match_patterns, matches, statuses)
+    _remove_placeholders(matches, statuses)
     committed_files = list(map(matches.committed_by_path.get, matches.spelled_paths))
     files = [InputFile(path, planned_version=statuses[path].version) for path in matches.paths]
     if matches.committed_by_path:
@@ -121,6 +127,14 @@ def _relist_until_stable(
             break
         statuses.update(matches.read_statuses(new_paths))
     return matches
+
+
+def _remove_placeholders(matches: _Matches, statuses: Mapping[str, FileStatus]) -> None:
+    """One path without the hive keys would hide them in all other files. A changed file stays, so that a task fails."""
+    sizes = {path: file.entry.size_bytes for path, file in matches.committed_by_path.items() if file.is_placeholder}
+    pairs = zip(matches.spelled_paths, matches.paths, strict=True) if sizes else ()
+    if kept := [(spelled, path) for spelled, path in pairs if sizes.get(spelled) != statuses[path].size_bytes]:
+        matches.spelled_paths, matches.paths = map(list, zip(*kept, strict=True))
 
 
 def _build_no_match_error(pattern: str) -> PlanningError:

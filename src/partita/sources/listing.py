@@ -5,10 +5,12 @@ import itertools
 import os
 import re
 import stat
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from functools import partial
 
+from partita.duckdb_adapter.reader_options import READER_FORMATS, infer_codec, infer_reader_name
 from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.sources.errors import ReplacedInputError, UnstableListingError, translate_os_error
 from partita.sources.versions import revalidate_entries
@@ -16,6 +18,7 @@ from partita.storage.file_systems import is_on_network_mount
 from partita.storage.layout import (
     HIDDEN_SUFFIX,
     LOCAL_STORAGE_PREFIX,
+    REPLACEMENT_GUARD_INFIX,
     REPLACEMENT_MARKER_PREFIX,
     TOMBSTONE_NAME,
     format_marker_suffix,
@@ -25,10 +28,12 @@ from partita.storage.revalidation import revalidate_entry
 _FILE_URL_PREFIX = re.compile(r"\Afile:(//(localhost)?)?(?=/[^/])")
 _FILE_EXTENSION = re.compile(r"\.[A-Za-z]\w*\Z")
 _GLOB_CHARACTER = re.compile(r"[*?\[]")
+_INTERNAL_NAME = re.compile(f"{re.escape(HIDDEN_SUFFIX)}|{re.escape(REPLACEMENT_GUARD_INFIX)}")
 _LISTING_THREAD_COUNT = 32
 _MAX_OPEN_DIRECTORY_COUNT = 256
 _TYPICAL_OUTPUT_NAME = "part-00000-0123456789abcdef_train.parquet"
 _RECURSIVE_COMPONENT = "**"
+_NameFilter = Callable[[Iterable[str]], list[str]]
 
 
 @dataclass(frozen=True)
@@ -43,6 +48,8 @@ class Expansion:
     """The directories that were listed and hold the marker file."""
     max_entry_count: int = 0
     """The number of entries of the largest directory that was listed."""
+    output_directories: frozenset[str] = frozenset()
+    """The paths that are no files, but directories that are named like a Parquet file and hold the marker file."""
 
 
 @dataclass(frozen=True)
@@ -55,8 +62,8 @@ class _DirectoryEntries:
     replacement_markers: list[str] = field(default_factory=list)
 
 
-def expand_path(pattern: str, extension: str, marker_name: str) -> Expansion:
-    """Lists a file, a glob or a directory, which stands for all files below it that have the extension."""
+def expand_path(pattern: str, file_format: str, marker_name: str) -> Expansion:
+    """Lists a file, a glob or a directory, which stands for all files below it with an extension of file_format."""
     pattern = _FILE_URL_PREFIX.sub("", pattern)
     if "://" in pattern:
         raise UnsupportedQueryError(
@@ -65,7 +72,7 @@ def expand_path(pattern: str, extension: str, marker_name: str) -> Expansion:
     pattern = os.path.expanduser(pattern)
     try:
         if _GLOB_CHARACTER.search(pattern):
-            expansion = _expand_glob(pattern, marker_name)
+            expansion = _expand_glob(pattern, marker_name, matches_outputs=file_format == "parquet")
             if expansion.paths or not os.path.isfile(pattern):
                 return expansion
         try:
@@ -74,7 +81,7 @@ def expand_path(pattern: str, extension: str, marker_name: str) -> Expansion:
             _refuse_dangling_symlinks(filter(os.path.islink, [pattern]))
             return Expansion([], {})
         if stat.S_ISDIR(mode):
-            return _expand_glob(os.path.join(pattern, _RECURSIVE_COMPONENT, f"*.{extension}"), marker_name)
+            return _expand_directory(pattern, file_format, marker_name)
     except OSError as error:
         # Skipping a directory after any other error would silently shorten the listing.
         raise translate_os_error(pattern, error) from error
@@ -82,9 +89,12 @@ def expand_path(pattern: str, extension: str, marker_name: str) -> Expansion:
     return Expansion([pattern], {directory + separator: [name]})
 
 
+def escape_glob(path: str) -> str:
+    return _GLOB_CHARACTER.sub(r"[\g<0>]", path)
+
+
 def make_absolute(pattern: str) -> str:
-    directory = _GLOB_CHARACTER.sub(r"[\g<0>]", os.getcwd())
-    return os.path.join(directory, os.path.expanduser(_FILE_URL_PREFIX.sub("", pattern)))
+    return os.path.join(escape_glob(os.getcwd()), os.path.expanduser(_FILE_URL_PREFIX.sub("", pattern)))
 
 
 def match_glob(glob: str, path: str) -> bool:
@@ -103,7 +113,26 @@ def align_glob(glob: str, path: str) -> list[str]:
     return components
 
 
-def _expand_glob(pattern: str, marker_name: str) -> Expansion:
+def _expand_directory(directory: str, file_format: str, marker_name: str) -> Expansion:
+    def filter_names(names: Iterable[str]) -> list[str]:
+        return [name for name in names if READER_FORMATS.get(infer_reader_name(name) or "") == file_format]
+
+    pattern = os.path.join(directory, _RECURSIVE_COMPONENT, f"*.{file_format}")
+    expansion = _expand_glob(pattern, marker_name, filter_names)
+    paths = set(expansion.paths)
+    for path in expansion.paths:
+        if (plain_path := path.rpartition(".")[0]) in paths and infer_codec(path, None):
+            raise PlanningError(
+                f"the input directory has both {plain_path} and {path}, which may hold the same rows: "
+                "remove one, or select the files with a glob"
+            )
+    return expansion
+
+
+def _expand_glob(
+    pattern: str, marker_name: str, filter_names: _NameFilter | None = None, *, matches_outputs: bool = False
+) -> Expansion:
+    """filter_names replaces the last component of pattern."""
     if "\\" in pattern:
         raise PlanningError(f"the glob {pattern} contains a backslash: separate directories with '/'")
     glob = os.path.normpath(pattern)
@@ -113,15 +142,17 @@ def _expand_glob(pattern: str, marker_name: str) -> Expansion:
     if file_component == _RECURSIVE_COMPONENT:
         directory_components.append(_RECURSIVE_COMPONENT)
     with ThreadPoolExecutor(_LISTING_THREAD_COUNT) as pool:
-        walker = _Walker(pool, file_component)
+        walker = _Walker(pool, file_component, filter_names or partial(fnmatch.filter, pat=file_component))
         directories = ["/" if glob.startswith("/") else ""]
         for component in directory_components:
             directories = walker.find_directories(directories, component)
         directories.sort(key=lambda directory: directory[:-1])
+        walker.list_directories(directories)
+        output_names = walker.find_output_names(directories, marker_name) if matches_outputs else {}
         names_by_directory = {
             directory: sorted(names)
-            for directory, entries in zip(directories, walker.list_directories(directories), strict=True)
-            if (names := _filter_file_names(directory, entries, file_component))
+            for directory in directories
+            if (names := walker.filter_file_names(directory) + output_names.get(directory, []))
         }
     for directory, entries in walker.entries.items():
         _refuse_absent_outputs(glob, directory, entries)
@@ -131,7 +162,8 @@ def _expand_glob(pattern: str, marker_name: str) -> Expansion:
         path_groups[:2] = [sorted(itertools.chain(*path_groups[:2]))]
     paths = list(itertools.chain.from_iterable(path_groups))
     marked = tuple(directory for directory, entries in walker.entries.items() if marker_name in entries.file_names)
-    return Expansion(paths, names_by_directory, glob, marked, walker.max_entry_count)
+    output_directories = frozenset(directory + name for directory, names in output_names.items() for name in names)
+    return Expansion(paths, names_by_directory, glob, marked, walker.max_entry_count, output_directories)
 
 
 def _refuse_absent_outputs(glob: str, directory: str, entries: _DirectoryEntries) -> None:
@@ -143,16 +175,15 @@ def _refuse_absent_outputs(glob: str, directory: str, entries: _DirectoryEntries
         # Once the new output is published, the marker may be partly removed.
         if not outputs or revalidate_entry(output_path := directory + outputs[0].name):
             raise UnstableListingError(f"an output beside {directory}{marker}", "was replaced")
+        if _has_parquet_name(output_path) and match_glob(glob, output_path):
+            raise ReplacedInputError(output_path, directory + marker)
         for member_name in ("", *(member.name for member in members)):
             if match_glob(glob, os.path.join(output_path, member_name, _TYPICAL_OUTPUT_NAME)):
                 raise ReplacedInputError(output_path, directory + marker)
 
 
-def _filter_file_names(directory: str, entries: _DirectoryEntries, component: str) -> list[str]:
-    _refuse_dangling_symlinks(directory + name for name in fnmatch.filter(entries.dangling_names, component))
-    if component == _RECURSIVE_COMPONENT:
-        return [name for name in entries.file_names if name not in entries.symlink_names]
-    return fnmatch.filter(entries.file_names, component)
+def _has_parquet_name(path: str) -> bool:
+    return path.lower().endswith(".parquet")
 
 
 def _refuse_dangling_symlinks(paths: Iterable[str]) -> None:
@@ -166,8 +197,9 @@ def _refuse_dangling_symlinks(paths: Iterable[str]) -> None:
 class _Walker:
     """Lists each directory once, many at a time. A directory is a path prefix: empty, or ending in a slash."""
 
-    def __init__(self, pool: ThreadPoolExecutor, file_component: str) -> None:
+    def __init__(self, pool: ThreadPoolExecutor, file_component: str, filter_names: _NameFilter) -> None:
         self._pool = pool
+        self._filter_names = filter_names
         self._file_component = file_component
         self.entries: dict[str, _DirectoryEntries] = {}
 
@@ -188,6 +220,27 @@ class _Walker:
                 elif TOMBSTONE_NAME in self.entries[directory].file_names:
                     raise UnstableListingError(directory, "was replaced")
         return [self.entries[directory] for directory in directories]
+
+    def filter_file_names(self, directory: str) -> list[str]:
+        entries = self.entries[directory]
+        _refuse_dangling_symlinks(directory + name for name in self._filter_names(entries.dangling_names))
+        if self._file_component == _RECURSIVE_COMPONENT:
+            return [name for name in entries.file_names if name not in entries.symlink_names]
+        return self._filter_names(entries.file_names)
+
+    def find_output_names(self, parents: Sequence[str], marker_name: str) -> dict[str, list[str]]:
+        """Returns, by parent, the matching directories that are named like a Parquet file and hold the marker file."""
+        candidates = [
+            (parent, name)
+            for parent in parents
+            for name in filter(_has_parquet_name, self._filter_names(self.entries[parent].directory_names))
+        ]
+        directories = self._revalidate_directories([f"{parent}{name}/" for parent, name in candidates])
+        names: dict[str, list[str]] = {}
+        for (parent, name), entries in zip(candidates, self.list_directories(directories), strict=True):
+            if marker_name in entries.file_names:
+                names.setdefault(parent, []).append(name)
+        return names
 
     def find_directories(self, parents: list[str], component: str) -> list[str]:
         if component == _RECURSIVE_COMPONENT:
@@ -251,7 +304,7 @@ class _Walker:
             return False
         covered_paths.add(target)
         entries = _classify_entries(_open_directory(target))
-        return bool(fnmatch.filter(entries.file_names, self._file_component)) or any(
+        return bool(self._filter_names(entries.file_names)) or any(
             self._reaches_other_files(f"{target}/{name}", covered_paths) for name in entries.directory_names
         )
 
@@ -279,8 +332,8 @@ def _classify_entries(iterator: Iterator[os.DirEntry[str]] | None) -> _Directory
         elif entry.is_dir():
             if entry.name.startswith(REPLACEMENT_MARKER_PREFIX):
                 entries.replacement_markers.append(entry.name)
-            # DuckDB finds no input in the others.
-            elif not entry.name.startswith(LOCAL_STORAGE_PREFIX) and HIDDEN_SUFFIX not in entry.name:
+            # The others hold no input.
+            elif not entry.name.startswith(LOCAL_STORAGE_PREFIX) and not _INTERNAL_NAME.search(entry.name):
                 entries.directory_names.append(entry.name)
         else:
             if entry.is_symlink():

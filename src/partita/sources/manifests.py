@@ -19,6 +19,8 @@ from partita.storage.posix import PosixStorage
 class CommittedFile:
     entry: ManifestFile
     bucketing: Bucketing | None
+    is_placeholder: bool = False
+    """It holds only the schema of an empty partitioned output, for which DuckDB would write no file."""
 
 
 def find_committed_files(expansion: Expansion) -> dict[str, CommittedFile]:
@@ -29,10 +31,10 @@ def find_committed_files(expansion: Expansion) -> dict[str, CommittedFile]:
     if expansion.glob is None:
         return {}
     directories = {*expansion.marked_directories, *_iterate_partition_parents(expansion.glob)}
-    listed_paths = set(expansion.paths if directories else ())
+    listed_paths = set(expansion.paths if directories else ()) - expansion.output_directories
     committed_files = {}
     output_directories = set()
-    for directory in directories:
+    for directory in sorted(directories):  # The manifest of a member follows that of its group.
         manifest = read_output_manifest(PosixStorage("."), os.path.abspath(directory))
         if manifest is None:
             continue
@@ -40,7 +42,8 @@ def find_committed_files(expansion: Expansion) -> dict[str, CommittedFile]:
         for entry in manifest.files:
             path = directory + entry.path
             if path in listed_paths:
-                committed_files[path] = CommittedFile(entry, manifest.bucketing)
+                is_placeholder = bool(manifest.partition_by) and not entry.row_count and "/" not in entry.path
+                committed_files[path] = CommittedFile(entry, manifest.bucketing, is_placeholder)
             elif match_glob(expansion.glob, path):
                 raise PlanningError(
                     f"the input file {path} is missing, but {directory}{OUTPUT_MANIFEST_NAME} lists it: "
