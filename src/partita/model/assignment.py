@@ -52,6 +52,8 @@ class Assignment(Record, frozen=True):
     cache_mode: CacheMode = "bypass"
     is_prefetched: bool = False
     """The read cache was filled for this task, so its hits count as the job's input_bytes."""
+    has_functions: bool = False
+    """The job has Python functions, which the executor loads."""
 
 
 ByteRange = tuple[int, int]

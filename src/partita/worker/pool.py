@@ -7,6 +7,7 @@ import signal
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
@@ -28,6 +29,9 @@ _MAX_START_FAILURES_PER_SLOT = 3
 _BLOCKED_CPU_SECONDS = 0.05
 
 _logger = logging.getLogger(__name__)
+
+_Submission = tuple[str, str, str]
+"""The storage directory, the job id and the submission id."""
 
 
 @dataclass(slots=True)
@@ -60,6 +64,8 @@ class ExecutorPool:
         self._finished_at: dict[ExecutorHandle, float] = {}
         """When each idle executor that has run an attempt finished its last one."""
         self._running: dict[ExecutorHandle, _RunningAttempt] = {}
+        self._owners: WeakKeyDictionary[ExecutorHandle, _Submission] = WeakKeyDictionary()
+        """The submission whose Python functions an executor has loaded. It serves no other, because they keep state."""
         self._tasks = asyncio.TaskGroup()
         self._start_failure_count = 0
         self._has_storage_failed = False
@@ -99,13 +105,10 @@ class ExecutorPool:
         memory_limit_bytes = self._task_memory_bytes * assignment.attempt.slot_count
         function_bytes = min(assignment.function_memory_bytes, memory_limit_bytes)
         max_idle_bytes = function_bytes + _MAX_IDLE_MEMORY_SHARE * (memory_limit_bytes - function_bytes)
-        while (
-            self._idle and self._idle[-1].read_resident_bytes() > max_idle_bytes and self._idle[-1] in self._finished_at
-        ):
-            self._retire_executor(self._idle[-1])
-        # The executor that finished last has the job's connection and its buffers ready.
-        executor = self._idle.pop() if self._idle else self._launch_executor()
-        self._finished_at.pop(executor, None)
+        submission = storage_directory, assignment.attempt.job_id, assignment.attempt.submission_id
+        executor = self._take_executor(submission, max_idle_bytes)
+        if assignment.has_functions:
+            self._owners[executor] = submission
         # The attempt may use the memory of its other slots, in which idle executors keep their buffers.
         for other_executor in self._idle[::-1][: assignment.attempt.slot_count - 1]:
             self._retire_executor(other_executor)
@@ -133,6 +136,20 @@ class ExecutorPool:
         for executor, running in list(self._running.items()):
             if running.attempt.attempt_id == attempt_id:
                 self._replace_executor(executor, AttemptFailure("aborted", reason))
+
+    def _take_executor(self, submission: _Submission, max_idle_bytes: float) -> ExecutorHandle:
+        # The executor that finished last has the job's connection and its buffers ready.
+        for owner in (submission, None):
+            for executor in [executor for executor in reversed(self._idle) if self._owners.get(executor) == owner]:
+                if executor in self._finished_at and executor.read_resident_bytes() > max_idle_bytes:
+                    self._retire_executor(executor)
+                    continue
+                self._idle.remove(executor)
+                self._finished_at.pop(executor, None)
+                return executor
+        if self._idle:
+            self._retire_executor(self._idle[0])
+        return self._launch_executor()
 
     def _fill_slots(self) -> None:
         while len(self._idle) + len(self._running) < self._slot_count:

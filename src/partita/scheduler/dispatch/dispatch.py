@@ -206,6 +206,7 @@ class Dispatcher:
             _get_function_memory(run, task.task_set),
             self._sharing.record_start(task, worker),
             self._prefetcher.is_prefetched(task),
+            bool(run.graph.plan.functions),
         )
         running = RunningAttempt(attempt, worker.worker_id, kind, now, now, now)
         self._context.pool.add_attempt(worker, running)
