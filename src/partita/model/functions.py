@@ -57,13 +57,9 @@ class PythonFunction(Record, frozen=True):
         return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(portable))
 
     @property
-    def is_null_on_timeout(self) -> bool:
-        return self.on_error == "null" and self.timeout_seconds > 0
-
-    @property
     def reuse_identity(self) -> str | None:
         """Equal if a later job may reuse the function's results. None if no job may."""
-        return replace(self, memory_bytes=0).identity if self.version and not self.is_null_on_timeout else None
+        return replace(self, memory_bytes=0).identity if self.version and self.on_error == "raise" else None
 
     def is_same_as(self, stored: "PythonFunction") -> bool:
         return (self if stored.code_digest else replace(self, code_digest="")).identity == stored.identity
@@ -77,10 +73,10 @@ class PythonFunction(Record, frozen=True):
 def explain_unreusable_results(functions: Iterable[PythonFunction]) -> str:
     """Returns why the results of these functions cannot be reused, or "" if they can."""
     for function in functions:
-        if function.kind != "batch" and function.is_null_on_timeout:
+        if function.kind != "batch" and function.on_error == "null":
             return (
-                f"the Python function {function.name} returns NULL after a timeout, which depends on the machine's "
-                'load. Omit timeout or on_error="null"'
+                f"the Python function {function.name} returns NULL after an error, which may be transient. "
+                'Omit on_error="null", and return None for the errors that depend on the row'
             )
         if function.kind != "batch" and function.reuse_identity is None:
             return (
