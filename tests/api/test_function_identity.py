@@ -10,7 +10,12 @@ import partita
 from partita.api.python_functions import build_sql_function, parse_function_options
 
 MODULE = """
-import enum
+"module text"
+import abc, enum
+class Rule(abc.ABC):
+    "class text"
+    first = 1; second = 2
+Rule.register(int)
 WORDS = {f"word{index}" for index in range(30)}
 class Label(enum.Enum):
     KEEP = 1
@@ -35,9 +40,12 @@ class Scorer(abc.ABC):
 def load_model():
     return 0.25
 text = "ab" * len(rules.WORDS)
+KEEP, DROP = object(), object()
+DEFAULT = KEEP
 VARIABLES = [
-    {word: len(word) for word in rules.WORDS}, collections.Counter(rules.WORDS), WordSet(rules.WORDS), set(rules.Label),
-    collections.defaultdict(int, dict.fromkeys(rules.WORDS, 7)), collections.OrderedDict(x=1, y=2), re.compile("a+"),
+    {'news': 1, 'casino': 2}, collections.Counter('pq'), WordSet(rules.WORDS), set(rules.Label),
+    {0, 8}, KEEP, DROP, DEFAULT, re.compile("a+"),
+    collections.defaultdict(int, dict.fromkeys(sorted(rules.WORDS), 7)), collections.OrderedDict(x=1, y=2),
     numpy.arange(5), Scorer().score_text,
     (text, text if os.environ["PYTHONHASHSEED"] == "1" else "ab" * len(rules.WORDS)),
 ]
@@ -61,6 +69,14 @@ EDITS = [
     ("(100)", "(101)"),
     ('"version": "1"', '"version": "2"'),
     ("weights", "new weights"),
+    ("'news': 1, 'casino': 2", "'casino': 2, 'news': 1"),
+    ("'pq'", "'qp'"),
+    ("{0, 8}", "{8, 0}"),
+    ("first = 1; second = 2", "second = 2; first = 1"),
+    ("module text", "other text"),
+    ("class text", "other text"),
+    ("DEFAULT = KEEP", "DEFAULT = DROP"),
+    ("register(int)", "register(str)"),
 ]
 
 

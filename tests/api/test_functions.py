@@ -115,12 +115,14 @@ ARGUMENT_EXPRESSIONS = [
     "to_json('a' || id)",
     "md5(id::VARCHAR)::UUID",
     "[{'key': md5(id::VARCHAR)::UUID, 'flags': [id > 1, NULL]::BOOLEAN[2], 'data': to_json(id)}, NULL]",
-    "union_value(flag := id > 1)::UNION(flag BOOLEAN, name VARCHAR)",
     "encode(url)",
 ]
+UNION_EXPRESSION = "union_value(flag := id > 1)::UNION(flag BOOLEAN, name VARCHAR)"
 
 
-@pytest.mark.parametrize("expression", [*ARGUMENT_EXPRESSIONS, "('01:00:0' || id)::TIMETZ", "id::BIT"])
+@pytest.mark.parametrize(
+    "expression", [*ARGUMENT_EXPRESSIONS, UNION_EXPRESSION, "('01:00:0' || id)::TIMETZ", "id::BIT"]
+)
 def test_arrow_function_receives_the_arrays_of_plain_duckdb(session, workspace, expression) -> None:
     def describe_values(array):
         return pa.array([f"{array.type.id} {value!r}" for value in array.to_pylist()])
@@ -134,11 +136,14 @@ def test_arrow_function_receives_the_arrays_of_plain_duckdb(session, workspace, 
         assert session.sql(query).to_arrow()[0].to_pylist() == [row[0] for row in connection.sql(query).fetchall()]
 
 
-@pytest.mark.parametrize("expression", ARGUMENT_EXPRESSIONS)
+@pytest.mark.parametrize("expression", [*ARGUMENT_EXPRESSIONS, UNION_EXPRESSION])
 def test_identity_functions_change_no_value(session, pages, expression) -> None:
     values = pages.filter("id = 2").select(f"{expression} AS v")
     session.create_function("identity", lambda array: array, [values.schema["v"]], values.schema["v"], kind="arrow")
-    assert values.select("identity(v) AS v").map_batches(lambda batch: batch).to_arrow() == values.to_arrow()
+    results = values.select("identity(v) AS v")
+    if expression != UNION_EXPRESSION:  # map_batches refuses it.
+        results = results.map_batches(lambda batch: batch)
+    assert results.to_arrow() == values.to_arrow()
 
 
 def test_map_batches_refuses_to_change_or_drop_columns(session, pages, tmp_path) -> None:

@@ -6,6 +6,7 @@ from contextlib import contextmanager
 import duckdb
 
 from partita.api.definition import Definition
+from partita.api.result_types import has_type
 from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.front_end import is_unrepeatable_variable
 from partita.duckdb_adapter.functions import register_functions, remove_function
@@ -59,6 +60,8 @@ class Catalog:
         """capture_function serializes the function with the current values of its variables and files."""
         function = capture_function()
         key = function.name.lower()
+        with translate_duckdb_errors():
+            self._check_function(function)
         if key in self._functions and replace:
             remove_function(self.connection, self._function_names[key])
             del self._functions[key]
@@ -95,6 +98,16 @@ class Catalog:
                 raise PlanningError(
                     f"the columns of this query have changed, so define the dataset again: {item.query}"
                 )
+
+    def _check_function(self, function: PythonFunction) -> None:
+        key = function.name.lower()
+        query = "FROM duckdb_functions() WHERE lower(function_name) = ? AND function_type IN ('scalar', 'macro')"
+        # An overload of a built-in function would also receive the calls that the planner generates.
+        if key not in self._function_names and self.connection.execute(query, [key]).fetchall():
+            raise PlanningError(f"a function or macro named {function.name} already exists. Choose another name.")
+        types = map(self.connection.sqltype, (*function.parameter_types, function.return_type))
+        if function.kind == "arrow" and any(has_type(data_type, "variant") for data_type in types):
+            raise PlanningError(f"the Arrow function {function.name} cannot receive or return VARIANT. Use JSON.")
 
     def _define_delta_scan(self, text: str) -> None:
         """Only on first use, because registering a Python function imports NumPy."""

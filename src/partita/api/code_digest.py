@@ -1,41 +1,66 @@
 """Hashes what cloudpickle stores of a function, so that every process of one program computes the same digest.
 
-The pickle itself depends on the order of sets and dictionaries, on which equal objects are shared, on file names and
-line numbers, and on a random id for each class.
+The pickle itself depends on the order of sets, on which equal immutable values are shared, and on file names and
+line numbers.
 """
 
+import dataclasses
+import inspect
 import types
-from collections import OrderedDict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from enum import Enum
-from typing import Any
+from typing import Any, NamedTuple
 
 import xxhash
 
 _LITERAL_TYPES = {str, bool, float, complex, types.NoneType}
+_IMMUTABLE_TYPES = {tuple, frozenset, types.CodeType}
 _CODE_FIELDS = (
     *("co_name", "co_code", "co_consts", "co_names", "co_varnames", "co_freevars", "co_cellvars", "co_flags"),
     *("co_argcount", "co_posonlyargcount", "co_kwonlyargcount", "co_exceptiontable"),
 )
 _PROCESS_ATTRIBUTES = {
-    *("__file__", "__path__", "__cached__", "__spec__", "__loader__", "__module__", "__firstlineno__"),
-    *("__doc__", "__slotnames__", "__warningregistry__", "_abc_impl", "_cloudpickle_submodules"),
+    *("__file__", "__path__", "__cached__", "__spec__", "__loader__", "__firstlineno__"),
+    *("__slotnames__", "__warningregistry__", "_cloudpickle_submodules"),
 }
-"""Of functions, classes and modules. The generated docstring of a dataclass prints the sets among its defaults."""
+"""The source's location and the interpreter's caches, among the attributes of functions, classes and modules."""
 _PICKLE_PROTOCOL = 4
 """Protocol 5 reduces arrays to buffers instead of bytes."""
+
+
+class _Node(NamedTuple):
+    digest: str
+    value: object
+    """The reference keeps its id from being reused."""
+    parts: list[object]
 
 
 class CodeHasher:
     def __init__(self, pickler: Any) -> None:
         """pickler is the cloudpickle.Pickler that decides which code is stored by value."""
         self._pickler = pickler
-        self._digests: dict[int, tuple[str, object]] = {}
-        """By object id. The reference keeps the id from being reused."""
+        self._nodes: dict[int, _Node] = {}
+        """By object id."""
         self._depths: dict[int, int] = {}
         """Of the objects whose digest is being computed, by object id."""
 
     def compute_digest(self, value: Any) -> str:
+        text = self._hash_value(value)
+        return xxhash.xxh3_128_hexdigest(",".join((text, *self._number_references(value, {}))).encode())
+
+    def _number_references(self, value: object, numbers: dict[int, int]) -> Iterator[str]:
+        """Tells one shared object from two equal ones, as `is` and a mutation do."""
+        if (node := self._nodes.get(id(value))) is None:
+            return
+        if type(value) not in _IMMUTABLE_TYPES:
+            is_visited = id(value) in numbers
+            yield str(numbers.setdefault(id(value), len(numbers)))
+            if is_visited:
+                return
+        for part in node.parts:
+            yield from self._number_references(part, numbers)
+
+    def _hash_value(self, value: Any) -> str:
         if type(value) in _LITERAL_TYPES:
             return ascii(value)
         if type(value) is int:
@@ -44,23 +69,23 @@ class CodeHasher:
             return f"bytes:{xxhash.xxh3_128_hexdigest(value)}"
         if (key := id(value)) in self._depths:
             return f"cycle:{len(self._depths) - self._depths[key]}"
-        if key not in self._digests:
+        if key not in self._nodes:
             self._depths[key] = len(self._depths)
-            text = ",".join((type(value).__name__, *self._list_part_digests(value)))
-            self._digests[key] = xxhash.xxh3_128_hexdigest(text.encode()), value
+            parts = list(self._list_parts(value))
+            text = ",".join((type(value).__name__, *map(self._hash_value, parts)))
+            self._nodes[key] = _Node(xxhash.xxh3_128_hexdigest(text.encode()), value, parts)
             del self._depths[key]
-        return self._digests[key][0]
-
-    def _list_part_digests(self, value: Any) -> Iterable[str]:
-        if type(value) in (set, frozenset):
-            return sorted(map(self.compute_digest, value))
-        if type(value) is dict:
-            # The values are visited in the order of their keys, because the digest of a cycle depends on its entry.
-            items = sorted(((self.compute_digest(key), item) for key, item in value.items()), key=lambda pair: pair[0])
-            return [f"{key}:{self.compute_digest(item)}" for key, item in items]
-        return list(map(self.compute_digest, value if type(value) in (list, tuple) else self._list_parts(value)))
+        return self._nodes[key].digest
 
     def _list_parts(self, value: Any) -> Iterable[object]:
+        if type(value) in (set, frozenset):
+            # Numbers have the same hash in every process, so a function can rely on their order.
+            is_ordered = all(type(item) in (int, float) for item in value)
+            return list(value) if is_ordered else sorted(value, key=self._hash_value)
+        if type(value) is dict:
+            return [part for item in value.items() for part in item]
+        if type(value) in (list, tuple):
+            return list(value)
         if isinstance(value, types.CodeType):
             return [getattr(value, name) for name in _CODE_FIELDS]
         if isinstance(reduction := self._reduce_object(value), str):
@@ -69,19 +94,13 @@ class CodeHasher:
         if isinstance(value, types.FunctionType):
             return value.__code__, *map(_omit_process_attributes, state)
         if isinstance(value, type) and state:
-            return (
-                value.__qualname__,
-                type(value),
-                value.__bases__,
-                _list_members(value),
-                _omit_process_attributes(state[0]),
-            )
+            attributes = _normalize_class_attributes(value, state[0])
+            return value.__qualname__, type(value), value.__bases__, _list_members(value), attributes
         if isinstance(value, types.ModuleType):
-            return value.__name__, *map(_omit_process_attributes, arguments[1:])
+            return value.__name__, *map(_omit_process_attributes, [state] if state else arguments[1:])
         if isinstance(value, set | frozenset):
             arguments = set(value)
-        container_type = list if isinstance(value, OrderedDict) else dict
-        return constructor, arguments, state, list(list_items or ()), container_type(dict_items or ())
+        return constructor, arguments, state, list(list_items or ()), list(dict_items or ())
 
     def _reduce_object(self, value: Any) -> Any:
         """Follows pickle's order of lookups. A string is the name of an object that is stored by reference."""
@@ -96,6 +115,22 @@ class CodeHasher:
 def _list_members(value: type) -> list[tuple[str, object]]:
     """The state of an enumeration lacks them."""
     return [(name, member.value) for name, member in value.__members__.items()] if issubclass(value, Enum) else []
+
+
+def _normalize_class_attributes(cls: type, attributes: Mapping[str, Any]) -> dict[str, object]:
+    normalized = _omit_process_attributes(attributes)
+    if "_abc_impl" in attributes:  # The registered virtual subclasses, in the order of their addresses.
+        normalized["_abc_impl"] = set(attributes["_abc_impl"])
+    if _has_generated_docstring(cls):
+        normalized.pop("__doc__", None)
+    return normalized
+
+
+def _has_generated_docstring(cls: type) -> bool:
+    """That of a dataclass prints the defaults of its fields, which can hold sets and addresses."""
+    if not dataclasses.is_dataclass(cls) or not str(cls.__doc__).startswith(f"{cls.__name__}("):
+        return False
+    return cls.__doc__ == cls.__name__ + str(inspect.signature(cls)).replace(" -> None", "")
 
 
 def _omit_process_attributes(attributes: Mapping[str, object]) -> dict[str, object]:

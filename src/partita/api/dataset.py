@@ -226,5 +226,7 @@ class Dataset:
             manifest = read_output_manifest(PosixStorage(directory), path)
             assert manifest is not None
             paths = quote_string_list(os.path.join(path, file.path) for file in manifest.files)
+            # The session's SET statements have also changed this connection.
+            connection = self.context.catalog.connection.execute("SET preserve_insertion_order = true")
             with translate_duckdb_errors():
-                return fetch(self.context.catalog.connection.sql(f"FROM read_parquet({paths}, hive_partitioning = 0)"))
+                return fetch(connection.sql(f"FROM read_parquet({paths}, hive_partitioning = 0, binary_as_string = 0)"))

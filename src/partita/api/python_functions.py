@@ -1,37 +1,26 @@
 """Serializes users' Python functions, so that workers need none of the user's source files."""
 
-import functools
 import inspect
-import io
 import math
 import os
-import sys
-import sysconfig
 import types
 import typing
 from collections.abc import Callable, Mapping, Sequence
-from contextlib import suppress
-from operator import attrgetter
 from pathlib import Path
 from typing import Any, Literal
 
 import duckdb
-import xxhash
 from duckdb.sqltypes import DuckDBPyType
 
 from partita.api.catalog import translate_duckdb_errors
-from partita.api.code_digest import CodeHasher
-from partita.duckdb_adapter.functions import PYTHON_VERSION, restore_cache_wrapper
+from partita.api.result_types import has_type
+from partita.duckdb_adapter.functions import PYTHON_VERSION
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError, UsageError
 from partita.model.functions import PythonFunction
 from partita.model.plan import Column
 from partita.model.units import convert_duration, convert_size
 from partita.storage.function_files import describe_function_file
-
-_STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep
-_CACHE_WRAPPER_TYPE: Any = type(functools.cache(len))
-_PACKAGE_DIRECTORY_NAMES = {"site-packages", "dist-packages"}
 
 
 def resolve_file_paths(files: Sequence[str | os.PathLike[str]]) -> list[Path]:
@@ -115,16 +104,17 @@ def _build_function(
     file_paths: Sequence[Path],
     options: Mapping[str, Any],
 ) -> PythonFunction:
-    (code, digest), files = _serialize_code(value), tuple(map(describe_function_file, file_paths))
+    from partita.api.code_pickle import serialize_code  # Imports cloudpickle, which a job without functions avoids.
+
+    (code, digest), files = serialize_code(value), tuple(map(describe_function_file, file_paths))
     return PythonFunction(
         name, kind, parameter_types, return_type, code, PYTHON_VERSION, files, code_digest=digest, **options
     )
 
 
 def _is_changed_by_arrow(data_type: DuckDBPyType) -> bool:
-    if data_type.id in ("array", "list", "map", "struct", "tuple", "union"):
-        return any(isinstance(child, DuckDBPyType) and _is_changed_by_arrow(child) for _, child in data_type.children)
-    return data_type.id in ("bit", "time with time zone")
+    """Arrow cannot tell a NULL union from a NULL member."""
+    return has_type(data_type, "bit", "time with time zone", "union", "variant")
 
 
 def _format_row_type(columns: Sequence[Column]) -> str:
@@ -141,52 +131,3 @@ def _get_annotated_type(function: Callable[..., Any], name: str) -> str:
         raise UsageError(
             f"{name!r} of {function!r} has no annotation with an SQL type. Pass parameter_types and return_type."
         ) from error
-
-
-def _serialize_code(value: object) -> tuple[bytes, str]:
-    """Returns the pickle and its digest. Code from installed packages is stored by name, and all other by value."""
-    import cloudpickle
-
-    class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-        def reducer_override(self, item: Any) -> Any:
-            """cloudpickle stores a functools.cache wrapper by name. Each executor gets an empty cache instead."""
-            if isinstance(item, _CACHE_WRAPPER_TYPE) and not _is_importable_by_workers(item):
-                return functools.partial(restore_cache_wrapper, **item.cache_parameters()), (item.__wrapped__,)
-            return super().reducer_override(item)
-
-    registered_names = cloudpickle.list_registry_pickle_by_value()
-    modules = [
-        module
-        for name, module in list(sys.modules.items())
-        if name not in registered_names and _is_user_module(name, module)
-    ]
-    for module in modules:
-        cloudpickle.register_pickle_by_value(module)
-    try:
-        (pickler := Pickler(file := io.BytesIO())).dump(value)
-        digest = xxhash.xxh3_128_hexdigest(file.getbuffer())
-        with suppress(RecursionError):  # Pickle reaches deeper. Its bytes may differ for equal code, never the reverse.
-            digest = CodeHasher(pickler).compute_digest(value)
-        return file.getvalue(), digest
-    except Exception as error:  # An object's __reduce__ may raise anything.
-        raise UsageError(
-            f"the function cannot be sent to workers: {error}. Create connections, locks and models inside it."
-        ) from error
-    finally:
-        for module in modules:
-            cloudpickle.unregister_pickle_by_value(module)
-
-
-def _is_importable_by_workers(function: Any) -> bool:
-    name, module = function.__module__, sys.modules.get(function.__module__)
-    is_installed = module is not None and name != "__main__" and not _is_user_module(name, module)
-    return is_installed and "<" not in function.__qualname__ and attrgetter(function.__qualname__)(module) is function
-
-
-def _is_user_module(name: str, module: object) -> bool:
-    attributes = vars(module) if isinstance(module, types.ModuleType) else {}
-    path = attributes.get("__file__")
-    if not isinstance(path, str) or attributes.get("__name__") != name or name.partition(".")[0] == "partita":
-        return False
-    is_installed = path.startswith(_STANDARD_LIBRARY) or _PACKAGE_DIRECTORY_NAMES.intersection(path.split(os.sep))
-    return path.endswith(".py") and not is_installed

@@ -1,5 +1,6 @@
 """Creates datasets and submits jobs."""
 
+import dataclasses
 import os
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
@@ -96,7 +97,8 @@ class Session:
 
         A scalar function is not called if an argument is NULL. An Arrow function receives and returns whole arrays.
         Each submission stores the function, its variables and files; partita.get_file_path locates the copies.
-        A refresh reuses its results only if it has a version, and that, its code and its files are unchanged.
+        A refresh reuses its results only if it has a version, and that, its code and its files are unchanged,
+        and never with on_error="null".
         timeout limits each call. With on_error="null", a row that raises or times out gives NULL, and is counted in
         JobStatus.function_error_count. memory is what the function holds in each executor, such as its model.
         """
@@ -201,7 +203,12 @@ class Session:
         datasets |= {name: value for name, value in arguments.items() if isinstance(value, Dataset)}
         self._check_ownership(datasets)
         query = _substitute_values(query, {name: value for name, value in arguments.items() if name not in datasets})
-        view_names = {name: dataset.definition.view_name for name, dataset in datasets.items()}
+        view_names: dict[str, str] = {}
+        for name in datasets:
+            # Under one name, a subquery's table would hide the outer table from a correlated column.
+            while datasets[name].definition.view_name in view_names.values():
+                datasets[name] = dataclasses.replace(datasets[name], definition=datasets[name].select("*").definition)
+            view_names[name] = datasets[name].definition.view_name
         query, used_names = substitute_datasets(extract_query(query), view_names)
         return query, [datasets[name] for name in dict.fromkeys(used_names)]
 

@@ -3,9 +3,11 @@
 An executor exports lossless extension types and 64-bit offsets, which many of PyArrow's kernels reject.
 """
 
+import numpy as np
 import pyarrow as pa
 
 from partita.duckdb_adapter.databases import borrow_database
+from partita.model.errors import PermanentTaskError
 
 
 def convert_to_default_type(array: pa.Array) -> pa.Array:
@@ -27,9 +29,22 @@ def convert_to_default_type(array: pa.Array) -> pa.Array:
         case pa.FixedSizeListType():
             values = convert_to_default_type(array.values)
             return pa.FixedSizeListArray.from_arrays(values, array.type.list_size, mask=null_mask)
+        case pa.DataType() if array.type == pa.month_day_nano_interval():
+            _check_intervals(array)
         case pa.Bool8Type():
             return array.cast(pa.bool_())
         case pa.BaseExtensionType():
             with borrow_database() as connection:
                 return connection.from_arrow(pa.table({"value": array})).to_arrow_table()[0].combine_chunks()
     return array.cast({pa.large_string(): pa.string(), pa.large_binary(): pa.binary()}.get(array.type, array.type))
+
+
+def _check_intervals(array: pa.Array) -> None:
+    """DuckDB multiplies the microseconds by 1000 without an overflow check, which leaves a remainder."""
+    if len(values := array.drop_null()):
+        nanoseconds = np.frombuffer(values.buffers()[1], np.int64, 2 * len(values))[1::2]
+        if (nanoseconds % 1000).any():
+            raise PermanentTaskError(
+                "a Python function cannot receive an INTERVAL whose time part exceeds 292 years as an Arrow array. "
+                "Cast it to VARCHAR first."
+            )

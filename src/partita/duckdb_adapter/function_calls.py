@@ -1,9 +1,14 @@
 """Calls a user's function: records the call for the supervisor, and applies the function's on_error policy."""
 
+import errno
+import functools
+import inspect
 import os
 import reprlib
+import sys
 import threading
 import traceback
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -12,6 +17,8 @@ from partita.model.call_record import RECORD_BYTES, CallRecord
 from partita.model.errors import FunctionError, UsageError
 from partita.model.functions import PythonFunction
 
+CACHE_WRAPPER_TYPE: Any = type(functools.cache(len))
+
 _RESULT_ERROR_PREFIXES = ("Invalid Input Error: Python Conversion Failure", "Invalid Input Error: Failed to cast value")
 _ARGUMENT_FORMAT = reprlib.Repr()
 _ARGUMENT_FORMAT.maxstring = _ARGUMENT_FORMAT.maxother = 200
@@ -19,6 +26,18 @@ _ARGUMENT_FORMAT.maxstring = _ARGUMENT_FORMAT.maxother = 200
 
 class FunctionTimeout(BaseException):
     """Not an Exception, so that the function's own handlers do not catch it."""
+
+
+class ResultTypeError(TypeError):
+    """A function's result does not have the declared type."""
+
+
+_ROW_INDEPENDENT_ERRORS = (MemoryError, ImportError, NameError, UsageError, ResultTypeError)
+_SYSTEM_ERROR_TYPES = (FileNotFoundError, IsADirectoryError, NotADirectoryError, PermissionError, ConnectionError)
+_SYSTEM_ERROR_TEXTS = tuple(
+    os.strerror(getattr(errno, name))
+    for name in ("ENOENT", "EACCES", "EIO", "ESTALE", "ENOTCONN", "EMFILE", "ENOSPC", "ENOMEM", "ECONNREFUSED")
+)
 
 
 @dataclass(slots=True)
@@ -44,7 +63,16 @@ class CallState:
 
 
 call_state = CallState(CallRecord(bytearray(RECORD_BYTES)))
+file_hashes: defaultdict[str, set[str]] = defaultdict(set)
+"""The content hashes of the files of all functions that this process has loaded, by base name."""
 _running_function = threading.local()
+_cached_code_objects: set[object] = set()
+
+
+def restore_cache_wrapper(function: Callable[..., Any], maxsize: int | None, typed: bool) -> Callable[..., Any]:
+    """Stored function code refers to this by name."""
+    _cached_code_objects.add(getattr(function, "__code__", None))
+    return functools.lru_cache(maxsize, typed)(function)
 
 
 def get_file_path(name: str | os.PathLike[str]) -> str:
@@ -52,6 +80,14 @@ def get_file_path(name: str | os.PathLike[str]) -> str:
     paths: dict[str, str] = getattr(_running_function, "file_paths", {})
     if (path := paths.get(os.path.basename(name))) is None:
         raise UsageError(f"{os.fspath(name)!r} is not among the running function's files, which are {list(paths)}")
+    # Each function has its own copy of local code, but a cache in an installed package serves them all.
+    caller_globals = sys._getframe(1).f_globals
+    module = sys.modules.get(caller_globals.get("__name__", ""))
+    if module and vars(module) is caller_globals and len(file_hashes[os.path.basename(name)]) > 1:
+        raise UsageError(
+            f"the job's functions have different files named {os.path.basename(name)}, and the installed module "
+            f"{module.__name__} may cache one of them for all. Give the files different names."
+        )
     return path
 
 
@@ -66,13 +102,18 @@ class FunctionCaller:
     function: PythonFunction
     implementation: Callable[..., Any]
     file_paths: dict[str, str]
+    check_value: Callable[[Any], None] | None = None
+    """Raises ResultTypeError for an invalid result of a scalar function."""
 
     def call_with_values(self, position: int, *values: Any) -> Any:
         """DuckDB's own NULL propagation forbids NULL results, so NULL arguments are handled here."""
         if None in values:
             return None
         try:
-            return self._call(values, position, position)
+            result = self._call(values, position, position)
+            if self.check_value:
+                self.check_value(result)
+            return result
         except BaseException as cause:
             self._handle_failed_row(cause, position, values)
             return None
@@ -108,6 +149,7 @@ class FunctionCaller:
         record.begin_call(self.function.name, self.function.timeout_seconds, first_position, last_position)
         try:
             result = self.implementation(*arguments)
+            interrupt_expired_call()  # A bare except in the function may have caught the first FunctionTimeout.
             record.end_call()
         except BaseException:  # Unlike finally, this also covers a FunctionTimeout in the first end_call.
             record.end_call()
@@ -123,6 +165,8 @@ class FunctionCaller:
         details = traceback.TracebackException.from_exception(cause)
         details.stack[:] = [frame for frame in details.stack if not _is_adapter_frame(frame.filename)]
         text = f"arguments: {arguments}\n{''.join(details.format())}".rstrip()
+        if isinstance(cause, ResultTypeError):
+            text = f"its result is invalid: {cause}\narguments: {arguments}"
         call_state.last_error = FunctionError(self.function.name, positions, text, isinstance(cause, MemoryError))
         return call_state.last_error
 
@@ -133,5 +177,29 @@ def _is_adapter_frame(file_name: str) -> bool:
 
 def _can_depend_on_row(cause: BaseException) -> bool:
     """A fault of the worker or of the function's definition must not turn rows into NULL."""
-    is_system_error = isinstance(cause, OSError) and cause.errno is not None
-    return not is_system_error and not isinstance(cause, MemoryError | ImportError | NameError | UsageError)
+    errors = [cause]
+    while (origin := errors[-1].__cause__) is not None and origin not in errors:
+        errors.append(origin)
+    return not any(
+        isinstance(error, _ROW_INDEPENDENT_ERRORS) or _is_system_error(error) or _is_loader_error(error)
+        for error in errors
+    )
+
+
+def _is_system_error(error: BaseException) -> bool:
+    """Libraries often omit errno, but decoders also raise OSError, for an invalid value."""
+    if isinstance(error, OSError) and (error.errno is not None or isinstance(error, _SYSTEM_ERROR_TYPES)):
+        return True
+    return isinstance(error, OSError | RuntimeError) and any(text in str(error) for text in _SYSTEM_ERROR_TEXTS)
+
+
+def _is_loader_error(error: BaseException) -> bool:
+    """A cached function without parameters receives nothing of the row."""
+    for frame, _ in traceback.walk_tb(error.__traceback__):
+        code, named_value = frame.f_code, frame.f_globals.get(frame.f_code.co_name)
+        is_cached = code in _cached_code_objects or (
+            isinstance(named_value, CACHE_WRAPPER_TYPE) and getattr(named_value.__wrapped__, "__code__", None) is code
+        )
+        if is_cached and inspect.getargs(code) == ([], None, None):
+            return True
+    return False

@@ -4,18 +4,21 @@ import inspect
 import pickle
 import sys
 from collections.abc import Callable, Iterable
-from functools import lru_cache, partial
+from functools import partial
 from itertools import accumulate
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import duckdb
 from duckdb.func import FunctionNullHandling, PythonUDFType
 
-from partita.duckdb_adapter.function_calls import FunctionCaller
+from partita.duckdb_adapter.function_calls import FunctionCaller, ResultTypeError, file_hashes
 from partita.model.call_record import NO_POSITION
 from partita.model.errors import PermanentTaskError
 from partita.model.functions import POSITIONED_PREFIX, SINGLE_ROW_SUFFIX, PythonFunction
+
+if TYPE_CHECKING:
+    from partita.duckdb_adapter.function_results import ResultChecker
 
 PYTHON_VERSION = f"{sys.version_info.major}.{sys.version_info.minor}"
 
@@ -33,24 +36,26 @@ def register_functions(
     the distinct values of a dictionary or constant vector instead of on the rows.
     """
     for function in functions:
-        file_paths = {
-            file.name: str(job_directory / function.file_directory / file.name) if job_directory else file.path
-            for file in function.files
-        }
+        if is_planning:
+            from partita.duckdb_adapter.function_process import FunctionProcess
+
+            process = FunctionProcess(partial(_load_callables, function, job_directory))
+            callables = {name: partial(process.call_function, name) for name in _list_variants(function)}
+        else:
+            callables = _load_callables(function, job_directory, connection)
         parameter_types = list(map(connection.sqltype, function.parameter_types))
-        for name, implementation in _adapt_function(function).items():
-            caller = FunctionCaller(function, implementation, file_paths)
-            for prefix, position_types in (("", []), (POSITIONED_PREFIX, [duckdb.sqltypes.UBIGINT])):
-                types: list[Any] = position_types + parameter_types
-                connection.create_function(
-                    prefix + name,
-                    _build_callable(caller, len(types), has_positions=bool(prefix)),
-                    types,
-                    connection.sqltype(function.return_type),
-                    type=PythonUDFType.NATIVE if function.kind == "scalar" else PythonUDFType.ARROW,
-                    null_handling=FunctionNullHandling.SPECIAL,
-                    side_effects=function.kind == "batch" and not is_planning,
-                )
+        for name, implementation in callables.items():
+            has_positions = name.startswith(POSITIONED_PREFIX)
+            types: list[Any] = [duckdb.sqltypes.UBIGINT] * has_positions + parameter_types
+            connection.create_function(
+                name,
+                _set_parameter_count(implementation, len(types)),
+                types,
+                connection.sqltype(function.return_type),
+                type=PythonUDFType.NATIVE if function.kind == "scalar" else PythonUDFType.ARROW,
+                null_handling=FunctionNullHandling.SPECIAL,
+                side_effects=function.kind == "batch" and not is_planning,
+            )
 
 
 def remove_function(connection: duckdb.DuckDBPyConnection, name: str) -> None:
@@ -58,41 +63,57 @@ def remove_function(connection: duckdb.DuckDBPyConnection, name: str) -> None:
         connection.remove_function(prefix + name)
 
 
-def restore_cache_wrapper(function: Callable[..., Any], maxsize: int | None, typed: bool) -> Callable[..., Any]:
-    """Stored function code refers to this by name."""
-    return lru_cache(maxsize, typed)(function)
+def _list_variants(function: PythonFunction) -> list[str]:
+    suffixes = ("", SINGLE_ROW_SUFFIX) if function.kind == "batch" else ("",)
+    return [prefix + function.name + suffix for suffix in suffixes for prefix in ("", POSITIONED_PREFIX)]
 
 
-def _build_callable(caller: FunctionCaller, parameter_count: int, has_positions: bool) -> Callable[..., Any]:
-    def call_with_arrays(*arrays: Any) -> Any:
-        import numpy as np
+def _load_callables(
+    function: PythonFunction, job_directory: Path | None, connection: duckdb.DuckDBPyConnection | None = None
+) -> dict[str, "partial[Any]"]:
+    """Returns the callables that DuckDB needs, by SQL name."""
+    from partita.duckdb_adapter.function_results import ResultChecker
 
-        positions = arrays[0].to_numpy() if has_positions else np.full(len(arrays[0]), NO_POSITION)
-        return caller.call_with_arrays(positions, *map(_convert_argument, arrays[has_positions:]))
+    file_paths = {
+        file.name: str(job_directory / function.file_directory / file.name) if job_directory else file.path
+        for file in function.files
+    }
+    for file in function.files:
+        file_hashes[file.name].add(file.content_hash)
+    code = _load_code(function)
+    checker = ResultChecker(duckdb.sqltype(function.return_type, connection=connection))
+    callables: dict[str, partial[Any]] = {}
+    for name in _list_variants(function):
+        has_positions = name.startswith(POSITIONED_PREFIX)
+        if function.kind == "scalar":
+            caller = FunctionCaller(function, code, file_paths, checker.check_value)
+            callables[name] = partial(caller.call_with_values, *([] if has_positions else [NO_POSITION]))
+            continue
+        if function.kind == "arrow":
+            implementation = _adapt_arrow_function(code, function, checker)
+        else:
+            implementation = _adapt_batch_function(
+                code[0], code[1], checker, is_single_row=name.endswith(SINGLE_ROW_SUFFIX)
+            )
+        callables[name] = partial(
+            _call_with_arrays, FunctionCaller(function, implementation, file_paths), has_positions
+        )
+    return callables
 
-    function: Callable[..., Any] = call_with_arrays
-    if caller.function.kind == "scalar":
-        function = partial(caller.call_with_values, *([] if has_positions else [NO_POSITION]))
-    # DuckDB takes the parameter count from the signature.
+
+def _call_with_arrays(caller: FunctionCaller, has_positions: bool, *arrays: Any) -> Any:
+    import numpy as np
+
+    positions = arrays[0].to_numpy() if has_positions else np.full(len(arrays[0]), NO_POSITION)
+    return caller.call_with_arrays(positions, *map(_convert_argument, arrays[has_positions:]))
+
+
+def _set_parameter_count(function: "partial[Any]", parameter_count: int) -> Callable[..., Any]:
+    """DuckDB takes the parameter count from the signature."""
     function.__signature__ = inspect.Signature(  # type: ignore[attr-defined]
         [inspect.Parameter(f"argument_{index}", inspect.Parameter.POSITIONAL_ONLY) for index in range(parameter_count)]
     )
     return function
-
-
-def _adapt_function(function: PythonFunction) -> dict[str, Callable[..., Any]]:
-    """Returns the callables that DuckDB needs, by SQL name."""
-    code = _load_code(function)
-    match function.kind:
-        case "scalar":
-            return {function.name: code}
-        case "arrow":
-            return {function.name: _adapt_arrow_function(code, function.name, function.return_type)}
-        case "batch":
-            return {
-                function.name: _adapt_batch_function(*code, is_single_row=False),
-                function.name + SINGLE_ROW_SUFFIX: _adapt_batch_function(*code, is_single_row=True),
-            }
 
 
 def _load_code(function: PythonFunction) -> Any:
@@ -109,21 +130,29 @@ def _load_code(function: PythonFunction) -> Any:
         ) from error
 
 
-def _adapt_arrow_function(function: Callable[..., Any], name: str, return_type: str) -> Callable[..., Any]:
+def _adapt_arrow_function(
+    code: Callable[..., Any], function: PythonFunction, checker: "ResultChecker"
+) -> Callable[..., Any]:
     import pyarrow as pa
 
     def call_with_arrays(*arrays: Any) -> Any:
-        result = function(*arrays)
-        if len(result) != len(arrays[0]):
-            raise ValueError(f"function {name} returned {len(result)} values for {len(arrays[0])} rows")
-        if return_type.upper() == "JSON":  # DuckDB casts strings to every other return type.
-            return pa.table({"value": result})[0].cast(pa.json_())
-        return result
+        result = code(*arrays)
+        try:
+            (values,) = (result if isinstance(result, pa.Table) else pa.table({"value": result})).columns
+        except (TypeError, ValueError, OverflowError) as error:
+            raise ResultTypeError(f"it is not an array: {error}") from error
+        if len(values) != len(arrays[0]):
+            raise ResultTypeError(f"function {function.name} returned {len(values)} values for {len(arrays[0])} rows")
+        checker.check_array(values)
+        # DuckDB casts strings to every other return type.
+        return values.cast(pa.json_()) if function.return_type.upper() == "JSON" else values
 
     return call_with_arrays
 
 
-def _adapt_batch_function(function: Callable[..., Any], schema: Any, *, is_single_row: bool) -> Callable[..., Any]:
+def _adapt_batch_function(
+    function: Callable[..., Any], schema: Any, checker: "ResultChecker", *, is_single_row: bool
+) -> Callable[..., Any]:
     """The first row of each batch gets a list of all output rows, and the others an empty list, for UNNEST."""
     import pyarrow as pa
 
@@ -131,7 +160,10 @@ def _adapt_batch_function(function: Callable[..., Any], schema: Any, *, is_singl
         output, output_schema = pa.table(function(batch)), schema or batch.schema
         if output.schema.names != output_schema.names:
             raise ValueError(f"map_batches returned columns {output.schema.names}, expected {output_schema.names}")
-        return output if output.schema == output_schema else output.cast(output_schema)
+        if output.schema == output_schema:
+            return output
+        checker.check_columns(output.columns)
+        return output.cast(output_schema)
 
     def call_with_rows(rows: Any) -> Any:
         batch = pa.RecordBatch.from_struct_array(rows)

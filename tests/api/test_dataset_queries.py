@@ -1,0 +1,21 @@
+"""The names and settings that a session adds to a query do not change its result."""
+
+import numpy as np
+import pytest
+
+import partita
+
+
+@pytest.mark.parametrize("method_name", ["sql", "partial_sql"])
+def test_equal_datasets_are_different_tables(session, pages, method_name):
+    by_url = pages.repartition(hash_by="url")
+    query = "FROM {page} WHERE NOT EXISTS (FROM {newer} WHERE {newer}.url = {page}.url AND {newer}.id > {page}.id)"
+    newest = getattr(session, method_name)(query, page=by_url, newer=by_url)
+    assert sorted(newest.to_arrow()["id"].to_pylist()) == list(range(2300, 3000))
+
+
+def test_to_arrow_keeps_the_order_without_insertion_order(cluster):
+    with partita.connect(cluster.storage.directory) as session:
+        session.execute("SET preserve_insertion_order = false; SET threads = 8")
+        ids = session.sql("FROM range(2000000) ORDER BY range DESC").to_arrow()[0]
+    assert np.array_equal(ids.to_numpy(), np.arange(2_000_000)[::-1])

@@ -1,0 +1,166 @@
+"""A result is committed unchanged or fails the job, and only an error of the row becomes NULL."""
+
+import bz2
+import ctypes
+import datetime
+import functools
+import gzip
+import sqlite3
+import time
+from decimal import Decimal
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import partita
+
+LABEL_TYPE = "STRUCT(label VARCHAR, score BIGINT)"
+
+
+def call_function(session, function, return_type="BIGINT", kind="scalar", **options):
+    """Returns the results of function, which has no parameter, for two rows."""
+    adapter = (lambda _: function()) if kind == "scalar" else lambda ids: pa.array([function()] * len(ids))
+    session.create_function("compute", adapter, ["BIGINT"], return_type, kind=kind, **options)
+    return session.sql("SELECT compute(range) FROM range(2)").to_arrow()[0].to_pylist()
+
+
+@pytest.mark.parametrize("kind", ["scalar", "arrow"])
+@pytest.mark.parametrize(
+    ("value", "return_type"),
+    [
+        (0.6, "BIGINT"),
+        ("0.6", "INTEGER"),
+        (Decimal("1.5"), "BIGINT"),
+        (0.6, "BOOLEAN"),
+        (["en", "de"], "VARCHAR"),
+        ("Grüße".encode(), "VARCHAR"),
+        (datetime.datetime(2026, 1, 2, 3), "DATE"),
+        ([1.0, 0.5], "BIGINT[]"),
+        (np.array([1.0, 0.5]), "TINYINT[2]"),
+        ({"label": "en", "scor": 1}, LABEL_TYPE),
+        ({"label": "en", "score": 0.6}, LABEL_TYPE),
+    ],
+    ids=str,
+)
+def test_lossy_result_fails_the_job(session, value, return_type, kind):
+    with pytest.raises(partita.JobFailedError, match="its result is invalid"):
+        call_function(session, lambda: value, return_type, kind, on_error="null")
+
+
+@pytest.mark.parametrize("kind", ["scalar", "arrow"])
+@pytest.mark.parametrize(
+    ("value", "return_type", "expected"),
+    [
+        (3.0, "BIGINT", 3),
+        (3, "DOUBLE", 3.0),
+        (1, "BOOLEAN", True),
+        ("2026-01-02", "DATE", datetime.date(2026, 1, 2)),
+        (np.array([1.0, 0.5]), "FLOAT[2]", [1.0, 0.5]),
+        ([{"score": 1, "label": None}, None], f"{LABEL_TYPE}[]", [{"label": None, "score": 1}, None]),
+    ],
+    ids=str,
+)
+def test_exact_conversion_is_accepted(session, value, return_type, expected, kind):
+    assert call_function(session, lambda: value, return_type, kind) == [expected] * 2
+
+
+@pytest.mark.parametrize("kind", ["scalar", "arrow"])
+def test_values_of_a_map_are_checked(session, kind):
+    def build_map(rows):
+        map_type = pa.map_(pa.string(), pa.float64())
+        return {"a": weight} if kind == "scalar" else pa.array([[("a", weight)]] * len(rows), map_type)
+
+    weight = 2.0
+    session.create_function("build_map", build_map, ["BIGINT"], "MAP(VARCHAR, BIGINT)", kind=kind)
+    maps = session.sql("SELECT build_map(range) FROM range(1)")
+    assert maps.to_arrow()[0].to_pylist() == [[("a", 2)]]
+    weight = 0.6
+    with pytest.raises(partita.JobFailedError, match="its result is invalid"):
+        maps.to_arrow()
+
+
+def test_array_of_the_wrong_length_never_becomes_null(session):
+    session.create_function("drop_first", lambda ids: ids[1:], ["BIGINT"], "BIGINT", kind="arrow", on_error="null")
+    with pytest.raises(partita.JobFailedError, match="returned 1 values for 2 rows"):
+        session.sql("SELECT drop_first(range) FROM range(2)").to_arrow()
+
+
+def test_map_batches_does_not_fill_a_misspelled_field(session):
+    rows = session.sql("SELECT {'label': 'en', 'score': range} AS page FROM range(1)")
+    with pytest.raises(partita.JobFailedError, match="its result is invalid"):
+        rows.map_batches(lambda _: {"page": [{"label": "en", "scor": 1}]}).to_arrow()
+
+
+@pytest.mark.parametrize("expression", ["range::VARIANT", "[range::VARIANT]", "union_value(id := NULL::BIGINT)"])
+def test_map_batches_refuses_a_type_that_arrow_changes(session, expression):
+    with pytest.raises(partita.PlanningError, match="cannot receive the column value"):
+        session.sql(f"SELECT {expression} AS value FROM range(1)").map_batches(lambda batch: batch)
+
+
+def test_arrow_function_refuses_variant(session):
+    with pytest.raises(partita.PlanningError, match="VARIANT"):
+        session.create_function("identity", lambda array: array, ["VARIANT"], "VARIANT", kind="arrow")
+
+
+def test_map_batches_keeps_an_interval_or_fails(session):
+    query = "SELECT [to_hours(range * {hours}), NULL] AS durations FROM range(1, 3)"
+    short, long = (session.sql(query, hours=hours) for hours in (1000, 3_000_000))
+    assert short.map_batches(lambda batch: batch).to_arrow() == short.to_arrow()
+    with pytest.raises(partita.JobFailedError, match="exceeds 292 years"):
+        long.map_batches(lambda batch: batch).select("durations::VARCHAR").to_arrow()
+
+
+def open_with_context(path):
+    try:
+        open(path).close()
+    except OSError as error:
+        raise ValueError("the model is unavailable") from error
+
+
+@pytest.mark.parametrize("load_model", [pq.read_table, np.loadtxt, ctypes.CDLL, open_with_context])
+def test_missing_file_never_becomes_null(session, tmp_path, load_model):
+    with pytest.raises(partita.JobFailedError, match="absent"):
+        call_function(session, lambda: load_model(str(tmp_path / "absent")), on_error="null")
+
+
+def test_error_of_a_cached_loader_never_becomes_null(session, tmp_path):
+    @functools.cache
+    def load_model():
+        return sqlite3.connect(tmp_path / "absent" / "model.db")
+
+    with pytest.raises(partita.JobFailedError, match="unable to open database"):
+        call_function(session, load_model, on_error="null")
+
+
+@pytest.mark.parametrize("decompress", [gzip.decompress, bz2.decompress])
+def test_decoding_error_becomes_null(session, decompress):
+    """Both raise OSError."""
+    assert call_function(session, lambda: decompress(b"plain text"), on_error="null") == [None, None]
+
+
+def test_bare_except_does_not_swallow_the_timeout(session):
+    def wait_forever():
+        try:
+            time.sleep(3600)
+        except BaseException:
+            return -1
+
+    with pytest.raises(partita.JobFailedError, match="exceeded its timeout"):
+        call_function(session, wait_forever, timeout=0.5)
+
+
+@pytest.mark.parametrize("method_name", ["write_delta", "write_parquet"])
+def test_next_job_repeats_a_call_that_raised(session, pages, tmp_path, method_name):
+    def compute_score(page_id: int) -> int:
+        if not (tmp_path / "available").exists() and page_id == 7:
+            raise ValueError("the service is unavailable")
+        return page_id
+
+    session.create_function("score", compute_score, version="1", on_error="null")
+    rows = session.sql("SELECT id, count(*) OVER (PARTITION BY id) AS n FROM {0} WHERE score(id) < 10", pages)
+    write_rows = functools.partial(getattr(rows, method_name), tmp_path / "scores", overwrite=True)
+    assert write_rows().get_status().output_row_count == 9
+    (tmp_path / "available").touch()
+    assert write_rows().get_status().output_row_count == 10

@@ -1,0 +1,89 @@
+"""The stored copy of a program's modules behaves as the modules do."""
+
+import pickle
+import subprocess
+import sys
+
+import pytest
+
+PROGRAM = """
+import sys
+from partita.api.python_functions import build_sql_function
+{definitions}
+sys.stdout.buffer.write(build_sql_function("f", {function}, "scalar", ["TEXT"], "TEXT", [], {{}}).code)
+"""
+LAZY_WORDS = """
+WORDS = None
+def load_words():
+    global WORDS
+    WORDS = ["spam"]
+class Loader:
+    def load_words(self):
+        global WORDS
+        WORDS = ["method"]
+def get_words():
+    return WORDS
+"""
+
+
+def store_function(directory, modules, definitions, function):
+    """Returns the pickle of the expression function, from a program that can import modules."""
+    program = PROGRAM.format(definitions=definitions, function=function)
+    for name, text in {**modules, "program.py": program}.items():
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).write_text(text)
+    return subprocess.check_output([sys.executable, "program.py"], cwd=directory)
+
+
+@pytest.mark.parametrize(
+    ("body", "expected"),
+    [
+        ("words.load_words() or words.WORDS", ["spam"]),
+        ("load_words() or words.WORDS", ["spam"]),
+        ("words.Loader().load_words() or words.WORDS", ["method"]),
+        ("setattr(words, 'WORDS', ['assigned']) or words.get_words()", ["assigned"]),
+    ],
+)
+def test_module_and_its_functions_share_their_globals(tmp_path, body, expected):
+    definitions = "import words\nfrom words import load_words"
+    assert (
+        pickle.loads(store_function(tmp_path, {"words.py": LAZY_WORDS}, definitions, f"lambda: {body}"))() == expected
+    )
+
+
+def test_functions_that_share_a_class_each_see_its_globals(tmp_path):
+    """Loading one function must not rebind the methods that another one calls."""
+    definitions = "from words import Loader, get_words\ndef load(): return Loader().load_words() or get_words()"
+    code = store_function(tmp_path, {"words.py": LAZY_WORDS}, definitions, "load")
+    assert [function() for function in [pickle.loads(code), pickle.loads(code)]] == [["method"]] * 2
+
+
+def test_modules_may_import_each_other(tmp_path):
+    modules = {"first.py": "import second\nVALUE = 1", "second.py": "import first\ndef get(): return first.VALUE"}
+    assert pickle.loads(store_function(tmp_path, modules, "import first", "lambda: first.second.get()"))() == 1
+
+
+def test_attributes_keep_their_order(tmp_path):
+    text = "z = 1\na = 2\ndef get(): return a\nclass Rules:\n z = 1\n a = 2"
+    function = "lambda: [[name for name in vars(item) if len(name) == 1] for item in (rules, rules.Rules)]"
+    assert pickle.loads(store_function(tmp_path, {"rules.py": text}, "import rules", function))() == [["z", "a"]] * 2
+
+
+def test_namespace_package_is_stored(tmp_path):
+    modules = {"checks/text/quality.py": "WEIGHT = 7"}
+    code = store_function(tmp_path, modules, "import checks.text.quality", "lambda: checks.text.quality.WEIGHT")
+    assert pickle.loads(code)() == 7
+
+
+def test_package_in_a_pip_target_directory_is_stored_by_name(tmp_path):
+    modules = {
+        "target/locked_model/__init__.py": "import threading\nLOCK = threading.Lock()\nWEIGHT = 7",
+        "target/locked_model-1.0.dist-info/METADATA": "Name: locked_model\nVersion: 1.0\n",
+        "target/locked_model-1.0.dist-info/RECORD": "locked_model/__init__.py,,\n",
+        "target/local_offset.py": "OFFSET = 1",
+    }
+    definitions = "sys.path.append(sys.path[0] + '/target')\nimport locked_model, local_offset"
+    code = store_function(tmp_path, modules, definitions, "lambda: locked_model.WEIGHT + local_offset.OFFSET")
+    (tmp_path / "target/local_offset.py").unlink()
+    command = [sys.executable, "-c", "import pickle, sys; print(pickle.load(sys.stdin.buffer)())"]
+    assert subprocess.check_output(command, input=code, cwd=tmp_path / "target") == b"8\n"
