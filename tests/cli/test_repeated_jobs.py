@@ -62,9 +62,13 @@ def test_interrupted_local_update_is_applied_once(workspace, crash_point):
     run_job(workspace)
     workspace.script.write_text(INCREMENT_SCRIPT)
     interrupt_job(workspace, crash_point, "--overwrite")
-    for expected in (1, 2):
-        run_job(workspace, "--overwrite")
-        assert read_column(workspace) == [expected]
+    run_job(workspace, "--overwrite")
+    assert read_column(workspace) == [1]
+    run_command(*workspace.get_arguments("--overwrite", "--slots=1"), exit_code=2)
+    assert read_column(workspace) == [1]
+    run_job(workspace, "--overwrite", "--job-id=second")
+    assert read_column(workspace) == [2]
+    assert not workspace.list_local_storage()
 
 
 def test_update_whose_client_was_killed_is_applied_once(workspace, cluster):
@@ -78,6 +82,6 @@ def test_update_whose_client_was_killed_is_applied_once(workspace, cluster):
     finish_command(command)
     cluster.start_worker()
     assert cluster.wait_for_job(JobStore(cluster.storage, job_id)).state == "committed"
-    for expected in (1, 2):
-        run_command(*arguments)
+    for options, exit_code, expected in [((), 0, 1), ((), 2, 1), (("--job-id=second",), 0, 2)]:
+        run_command(*arguments, *options, exit_code=exit_code)
         assert read_column(workspace) == [expected]

@@ -73,14 +73,15 @@ def test_interrupted_removal_leaves_no_part_of_a_job(workspace: Workspace) -> No
         storage = local_storage.storage
         store = submit_request(storage, request, parse_request(request)).job.store
         storage.write_file(f"{store.job_directory}/saved.task", b"")
-        local_storage.cancel_job("job")
         with (
             fail_call(("rename", "rmdir", "unlink"), call_index, KeyboardInterrupt()) as failed_names,
             suppress(KeyboardInterrupt),
         ):
+            local_storage.discard_job("job")
             local_storage.close()
         if list_job_ids(storage):
-            assert store.read_spec().job_id == "job" and store.read_history().state == "cancelled"
+            is_whole = Path(storage.directory, store.job_directory, "saved.task").exists()
+            assert store.read_spec().job_id == "job" and (is_whole or store.read_history().state == "cancelled")
         else:
             assert not Path(storage.directory, store.job_directory, "saved.task").exists()
         if not failed_names:

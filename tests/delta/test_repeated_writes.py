@@ -1,11 +1,11 @@
 """Each write is applied once, and only to the output that it was planned for."""
 
-import errno
 import os
 import shutil
 import subprocess
 import sys
 import time
+from contextlib import closing
 from unittest import mock
 
 import duckdb
@@ -18,7 +18,11 @@ import partita
 from partita.client import planning
 from partita.client.job import JobClient
 from partita.client.local_storage import LocalStorage
-from partita.model.errors import StorageUnavailableError, UsageError
+from partita.client.request import JobRequest
+from partita.client.submission import submit_to_cluster
+from partita.model.errors import PlanningError, StorageUnavailableError, UsageError
+from partita.model.settings import JobSettings
+from partita.model.table import TableOptions
 from partita.storage.crash_points import CrashPoint
 from partita.storage.delta import publish
 from partita.storage.garbage_collection import collect_garbage
@@ -76,47 +80,72 @@ def append_row(session, path, **options):
     return session.sql("SELECT 1 AS id").write_delta(path, append=True, **options)
 
 
-def interrupt_wait(job, should_close=True):
-    with mock.patch.object(JobClient, "wait", side_effect=SimulatedCrash), pytest.raises(SimulatedCrash):
-        job.wait()
-    if should_close:
-        job.close()
+def interrupt_write(write, *arguments, **options):
+    """Calls write until it waits for its job, and returns the job's id."""
+    crash = mock.patch.object(JobClient, "wait", side_effect=SimulatedCrash, autospec=True)
+    with crash as wait, pytest.raises(SimulatedCrash):
+        write(*arguments, **options)
+    return wait.call_args.args[0].spec.job_id
 
 
-def test_reported_write_is_applied_again(session, path):
+def commit_unreported_write(cluster, write, *arguments, **options):
+    job_id = interrupt_write(write, *arguments, **options)
+    assert cluster.wait_for_job(JobStore(cluster.storage, job_id)).state == "committed"
+    return job_id
+
+
+def expect_refusal(job_id=r"\S+", reason=""):
+    return pytest.raises(UsageError, match=f"is an identical write, and .*{reason}.* pass --job-id {job_id} ")
+
+
+def test_table_is_created_again_after_its_removal(session, path):
     rows = session.sql("SELECT 1 AS id")
     rows.write_delta(path)
+    with pytest.raises(PlanningError, match="already exists"):
+        rows.write_delta(path)
     shutil.rmtree(path)
     rows.write_delta(path)
-    for _ in range(2):
-        rows.write_delta(path, append=True)
-    assert read_ids(path) == [1, 1, 1]
+    assert read_ids(path) == [1]
+
+
+@pytest.mark.parametrize("is_local", [False, True])
+def test_reported_append_is_repeated_only_under_a_new_job_id(cluster, path, is_local):
+    with partita.connect(slots=1) if is_local else partita.connect(cluster.storage.directory) as session:
+        job = append_row(session, path)
+        session.sql("SELECT 2 AS id").write_delta(path, append=True)
+        expire_log(path)
+        for job_id, expected in [(job.job_id, [1, 2]), (path.parent.name, [1, 1, 2])]:
+            with expect_refusal(job.job_id):
+                append_row(session, path)
+            append_row(session, path, job_id=job_id)
+            assert read_ids(path) == expected
     assert os.listdir(path.parent) == ["table"]
 
 
-@pytest.mark.parametrize("is_retry_local", [False, True])
-def test_unreported_append_is_applied_once(cluster, session, path, is_retry_local):
-    interrupt_wait(job := append_row(session, path, wait=False))
-    assert cluster.wait_for_job(JobStore(cluster.storage, job.job_id)).state == "committed"
+def test_unreported_append_is_reported_once_and_only_by_its_cluster(cluster, session, path):
+    job_id = commit_unreported_write(cluster, append_row, session, path)
     session.sql("SELECT 2 AS id").write_delta(path, append=True)
     collect_garbage(cluster.storage, time.time() + 1e7)
     expire_log(path)
-    with partita.connect(slots=1) if is_retry_local else partita.connect(cluster.storage.directory, buckets=3) as other:
-        assert other.sql("SELECT 1 AS id").write_delta(path, append=True).job_id == job.job_id
+    with partita.connect(slots=1) as local_session, expect_refusal(job_id):
+        append_row(local_session, path)
+    with partita.connect(cluster.storage.directory, buckets=3) as other_session:
+        assert append_row(other_session, path).job_id == job_id
+    with expect_refusal(job_id):
+        append_row(session, path)
     assert read_ids(path) == [1, 2]
-    session.sql("SELECT 1 AS id").write_delta(path, append=True)
-    assert read_ids(path) == [1, 1, 2]
 
 
-def test_closing_a_session_detaches_its_jobs(cluster, session, path):
-    with partita.connect(cluster.storage.directory) as earlier_session:
-        job = append_row(earlier_session, path, wait=False)
-    cluster.wait_for_job(JobStore(cluster.storage, job.job_id))
-    append_row(session, path)
-    assert read_ids(path) == [1, 1]
+@pytest.mark.parametrize("command", ["status", "wait"])
+def test_append_is_refused_after_another_command_has_shown_its_commit(cluster, session, path, command):
+    job_id = commit_unreported_write(cluster, append_row, session, path)
+    run_command(command, job_id, f"--storage={cluster.storage.directory}")
+    with expect_refusal(job_id):
+        append_row(session, path)
+    assert read_ids(path) == [1]
 
 
-@pytest.mark.parametrize("ending", ["pass", "with session: raise SystemExit"])
+@pytest.mark.parametrize("ending", ["pass", "session.close()", "with session: raise SystemExit"])
 def test_append_after_a_program_that_did_not_wait_is_refused(cluster, session, path, ending):
     program = (
         "import partita, sys\nsession = partita.connect(sys.argv[1])\n"
@@ -126,28 +155,43 @@ def test_append_after_a_program_that_did_not_wait_is_refused(cluster, session, p
         [sys.executable, "-c", program, cluster.storage.directory, path], text=True
     ).strip()
     cluster.wait_for_job(JobStore(cluster.storage, job_id))
-    with pytest.raises(UsageError, match=f"For a retry, pass --job-id {job_id} "):
+    with expect_refusal(job_id):
         append_row(session, path)
-    for next_job_id, row_count in [(path.parent.name, 2), (job_id, 2), (None, 3)]:
-        append_row(session, path, job_id=next_job_id)
-        assert read_ids(path) == [1] * row_count
+    assert read_ids(path) == [1]
 
 
-@pytest.mark.parametrize("submitter", ["waiting", "not waiting", "detached", "named", "interrupted"])
+@pytest.mark.parametrize("submitter", ["waiting", "not waiting", "named", "interrupted"])
 def test_unfinished_append_is_continued_only_after_an_interrupted_wait(tmp_path, path, submitter):
     with Cluster(tmp_path) as cluster:
         cluster.start_driver()
         with partita.connect(cluster.storage.directory) as first, partita.connect(cluster.storage.directory) as second:
-            job = append_row(first, path, wait=False, job_id="monday" if submitter == "named" else None)
             if submitter in ("waiting", "interrupted"):
-                interrupt_wait(job, should_close=submitter == "interrupted")
-            elif submitter == "detached":
-                first.close()
-            if submitter == "interrupted":
-                assert append_row(second, path, wait=False).job_id == job.job_id
+                job_id = interrupt_write(append_row, first, path)
             else:
-                with pytest.raises(UsageError, match=f"job {job.job_id} is an identical write"):
-                    append_row(second, path, wait=False)
+                job_id = append_row(first, path, wait=False, job_id="monday" if submitter == "named" else None).job_id
+            with closing(JobClient.open(cluster.storage, job_id)) as client:
+                if submitter == "waiting":
+                    assert client.attach_submitter()
+                if submitter == "interrupted":
+                    assert append_row(second, path, wait=False).job_id == job_id
+                else:
+                    with expect_refusal(job_id):
+                        append_row(second, path, wait=False)
+
+
+def test_one_of_two_submitters_succeeds_where_locks_do_not_span_machines(tmp_path, path, monkeypatch):
+    monkeypatch.setattr("partita.client.job.fcntl.flock", lambda *arguments: None)
+    script = f"COPY (SELECT 1 AS id) TO '{path}' (FORMAT parquet)"
+    request = JobRequest(script, JobSettings(table=TableOptions(append=True)))
+    with Cluster(tmp_path) as cluster:
+        cluster.start_driver()
+        first, second = (submit_to_cluster(cluster.storage.directory, request).job for _ in range(2))
+        cluster.start_worker()
+        with closing(first), closing(second):
+            assert second.wait().state == "committed"
+            with expect_refusal(first.spec.job_id, "another command has reported"):
+                first.wait()
+    assert read_ids(path) == [1]
 
 
 def test_local_append_that_commits_during_an_interrupt_is_not_repeated(path):
@@ -159,37 +203,9 @@ def test_local_append_that_commits_during_an_interrupt_is_not_repeated(path):
     with partita.connect(slots=1) as session:
         with mock.patch.object(JobClient, "wait", wait_and_interrupt), pytest.raises(KeyboardInterrupt):
             append_row(session, path)
-        with pytest.raises(UsageError, match="is an identical write"):
+        with expect_refusal():
             append_row(session, path)
     assert read_ids(path) == [1]
-
-
-def test_status_call_that_outlives_an_interrupted_wait_reports_nothing(cluster, session, path):
-    def call_and_interrupt(function, deadline):
-        cluster.wait_for_job(JobStore(cluster.storage, job.job_id))
-        function()
-        raise KeyboardInterrupt
-
-    job = append_row(session, path, wait=False)
-    with mock.patch("partita.client.job._call_with_deadline", call_and_interrupt), pytest.raises(KeyboardInterrupt):
-        job.wait()
-    job.close()
-    append_row(session, path)
-    assert read_ids(path) == [1]
-
-
-@pytest.mark.parametrize("is_local", [False, True])
-def test_error_after_the_removal_of_a_generated_id_does_not_fail_the_write(cluster, path, is_local):
-    def remove_and_fail(storage, directory):
-        remove_directory(storage, directory)
-        if ".partita-unreported-" in directory:
-            raise OSError(errno.EIO, "injected")
-
-    remove_directory = PosixStorage.remove_directory
-    with partita.connect(slots=1) if is_local else partita.connect(cluster.storage.directory) as session:
-        job = append_row(session, path, wait=False)
-        with mock.patch.object(PosixStorage, "remove_directory", remove_and_fail):
-            assert job.wait().state == "committed"
 
 
 def test_local_append_that_is_killed_during_its_cleanup_is_not_repeated(path):
@@ -197,18 +213,29 @@ def test_local_append_that_is_killed_during_its_cleanup_is_not_repeated(path):
         crash = mock.patch.object(LocalStorage, "_remove_directory", side_effect=SimulatedCrash)
         with crash, pytest.raises(SimulatedCrash):
             append_row(session, path)
-        with pytest.raises(UsageError, match="is an identical write"):
+        with expect_refusal():
             append_row(session, path)
     assert read_ids(path) == [1]
 
 
-def test_status_of_an_earlier_identical_append_keeps_the_id_of_a_later_one(cluster, session, path):
-    earlier_job = append_row(session, path)
-    interrupt_wait(job := append_row(session, path, wait=False))
-    cluster.wait_for_job(JobStore(cluster.storage, job.job_id))
-    run_command("status", earlier_job.job_id, f"--storage={cluster.storage.directory}")
-    append_row(session, path)
-    assert read_ids(path) == [1, 1]
+@pytest.mark.parametrize("change", ["map_batches", "setting", "unused macro"])
+def test_append_is_recognized_after_other_calls_of_its_session(cluster, session, path, change):
+    def run_cell():
+        rows = session.sql("SELECT 1 AS id")
+        (rows.map_batches(lambda batch: batch) if change == "map_batches" else rows).write_delta(path, append=True)
+
+    commit_unreported_write(cluster, run_cell)
+    session.execute("CREATE MACRO unused(x) AS x" if change == "unused macro" else "SET TimeZone = 'UTC'")
+    with expect_refusal(reason="differs in details"):
+        run_cell()
+    assert read_ids(path) == [1]
+
+
+def test_append_with_a_redefined_macro_is_another_write(session, path):
+    for value in (1, 2):
+        session.execute(f"CREATE OR REPLACE MACRO get_id() AS {value}")
+        session.sql("SELECT get_id() AS id").write_delta(path, append=True)
+    assert read_ids(path) == [1, 2]
 
 
 def build_append_arguments(path, value="1", setup=""):
@@ -220,44 +247,43 @@ def build_append_arguments(path, value="1", setup=""):
 def run_patched_command(target, body, arguments):
     """Returns the exit code. body replaces the function named target, and may call original(*arguments)."""
     program = (
-        f"import os, partita.cli.main, partita.cli.outcome\ndef replacement(*arguments): {body}\n"
+        f"import os, partita.cli.main, partita.cli.outcome, partita.cli.commands.run\n"
+        f"def replacement(*arguments): {body}\n"
         f"original, {target} = {target}, replacement\npartita.cli.main.main()"
     )
     return subprocess.run([sys.executable, "-c", program, *arguments]).returncode
 
 
 @pytest.mark.parametrize("is_local", [False, True])
-def test_command_that_is_killed_before_it_prints_the_outcome_is_not_repeated(cluster, path, is_local):
+@pytest.mark.parametrize("moment", ["before the message", "before the exit"])
+def test_command_that_is_killed_after_it_has_seen_the_commit_is_not_repeated(cluster, path, is_local, moment):
     arguments = [*build_append_arguments(path), "--slots=1" if is_local else f"--storage={cluster.storage.directory}"]
-    assert run_patched_command("partita.cli.outcome.print_outcome", KILL_CALL, arguments) == -9
+    if moment == "before the message":
+        assert run_patched_command("partita.cli.outcome.print_outcome", KILL_CALL, arguments) == -9
+    else:
+        target, body = "partita.cli.commands.run.run_command", f"original(*arguments); {KILL_CALL}"
+        assert run_patched_command(target, body, arguments) == -9
     assert "is an identical write" in run_command(*arguments, exit_code=2).stderr
     assert read_ids(path) == [1]
 
 
-def test_retry_of_a_local_run_that_is_killed_before_it_prints_the_outcome_is_not_repeated(cluster, path):
-    arguments = [*build_append_arguments(path), f"--storage={cluster.storage.directory}"]
-    target = "partita.storage.unreported_jobs.prepare_commit_report"
-    assert run_patched_command(target, KILL_CALL, [*build_append_arguments(path), "--slots=1"]) == -9
-    assert run_patched_command("partita.cli.outcome.print_outcome", KILL_CALL, arguments) == -9
-    assert "is an identical write" in run_command(*arguments, exit_code=2).stderr
-    assert read_ids(path) == [1]
-
-
-def test_error_after_the_removal_of_a_generated_id_does_not_fail_a_detachment(cluster, path):
-    arguments = [*build_append_arguments(path), f"--storage={cluster.storage.directory}", "--detach"]
-    target = "partita.storage.unreported_jobs._remove_entries"
-    assert run_patched_command(target, "original(*arguments); raise OSError(5, 'injected')", arguments) == 0
-    with mock.patch(target, side_effect=OSError(errno.EIO, "injected")) as remove_entries:
-        with partita.connect(cluster.storage.directory) as session:
-            append_row(session, path.with_name("other"), wait=False)
-        remove_entries.assert_called_once()
+@pytest.mark.parametrize("has_other_run", [False, True])
+def test_retry_of_a_killed_local_append_reports_its_commit_once(path, has_other_run):
+    arguments = [*build_append_arguments(path), "--slots=1"]
+    assert run_patched_command("partita.client.job.JobClient.acknowledge_outcome", KILL_CALL, arguments) == -9
+    if has_other_run:
+        run_command(*build_append_arguments(path, "2"), "--slots=1")
+    assert "was committed earlier" in run_command(*build_append_arguments(path), "--slots=1").stderr
+    run_command(*arguments, exit_code=2)
+    assert read_ids(path) == [1, 2][: 1 + has_other_run]
+    assert not list(path.parent.glob(".partita-*"))
 
 
 def test_unreported_append_whose_variable_reads_a_file_is_not_taken_for_a_retry(cluster, path):
     setup = f"SET VARIABLE day = (FROM '{path}.parquet');"
     arguments = [*build_append_arguments(path, "getvariable('day')", setup), f"--storage={cluster.storage.directory}"]
     duckdb.execute(f"COPY (SELECT 1) TO '{path}.parquet'")
-    assert run_patched_command("partita.client.job.JobClient.prepare_report", KILL_CALL, arguments) == -9
+    assert run_patched_command("partita.client.job.JobClient.acknowledge_outcome", KILL_CALL, arguments) == -9
     duckdb.execute(f"COPY (SELECT 2) TO '{path}.parquet'")
     assert "SET VARIABLE" in run_command(*arguments, exit_code=2).stderr
     run_command(*arguments, "--job-id=second-day")
@@ -266,13 +292,27 @@ def test_unreported_append_whose_variable_reads_a_file_is_not_taken_for_a_retry(
 
 def test_unreported_append_that_reads_the_clock_is_not_taken_for_a_retry(cluster, session, path):
     rows = session.sql("SELECT epoch_us(current_timestamp) AS id")
-    interrupt_wait(job := rows.write_delta(path, append=True, wait=False))
-    cluster.wait_for_job(JobStore(cluster.storage, job.job_id))
-    with pytest.raises(UsageError, match="reads the clock"):
+    first_job_id = commit_unreported_write(cluster, rows.write_delta, path, append=True)
+    with expect_refusal(first_job_id, "reads the clock"):
         rows.write_delta(path, append=True)
-    for job_id, row_count in [(job.job_id, 1), (None, 2)]:
+    for job_id, row_count in [(first_job_id, 1), (path.parent.name, 2)]:
         rows.write_delta(path, append=True, job_id=job_id)
         assert len(read_ids(path)) == row_count
+
+
+def test_append_is_refused_if_the_clock_selects_other_partitions(cluster, session, path):
+    """The time zones are 26 hours apart, so current_date differs as it does for a retry after midnight."""
+    query = "SELECT current_date + range::INTEGER AS day, range AS id FROM range(-3, 4)"
+    duckdb.execute(f"COPY ({query}) TO '{path}-input' (FORMAT parquet, PARTITION_BY day)")
+    rows = session.sql(f"SELECT id FROM '{path}-input/*/*.parquet' WHERE day <= current_date")
+    session.execute("SET TimeZone = 'Etc/GMT+12'")
+    job_id = commit_unreported_write(cluster, rows.write_delta, path, append=True)
+    expected = read_ids(path)
+    assert len(JobStore(cluster.storage, job_id).read_listings()[0]) == len(expected) < 7
+    session.execute("SET TimeZone = 'Etc/GMT-14'")
+    with expect_refusal(job_id):
+        rows.write_delta(path, append=True)
+    assert read_ids(path) == expected
 
 
 def build_variable_update(path):
@@ -284,30 +324,11 @@ def build_variable_update(path):
 
 def test_unreported_update_through_a_variable_is_not_applied_again(cluster, session, path):
     session.sql("SELECT 1 AS id").write_parquet(path)
-    interrupt_wait(job := session.submit(build_variable_update(path), overwrite=True))
+    job = session.submit(build_variable_update(path), overwrite=True)
     cluster.wait_for_job(JobStore(cluster.storage, job.job_id))
     with pytest.raises(UsageError, match="is an identical write"):
         session.submit(build_variable_update(path), overwrite=True).wait()
     assert duckdb.sql(f"FROM '{path}/*.parquet'").fetchall() == [(11,)]
-
-
-@pytest.mark.parametrize("is_reported", [False, True])
-def test_cached_listing_of_unreported_jobs_decides_nothing(cluster, session, path, is_reported):
-    def list_directory(storage, directory):
-        return cached_names if ".partita-unreported-" in directory else list_current_names(storage, directory)
-
-    interrupt_wait(job := append_row(session, path, wait=False))
-    cluster.wait_for_job(JobStore(cluster.storage, job.job_id))
-    cached_names = [entry.name for entry in path.parent.glob(".partita-unreported-*/*") if is_reported]
-    list_current_names = PosixStorage.list_directory
-    with mock.patch.object(PosixStorage, "list_directory", list_directory):
-        if is_reported:
-            job.wait()
-        with pytest.raises(StorageUnavailableError, match="outdated listing"):
-            append_row(session, path)
-        job.wait()
-    append_row(session, path)
-    assert read_ids(path) == [1, 1]
 
 
 def test_unreported_append_of_other_input_is_another_write(cluster, session, path):
@@ -321,10 +342,9 @@ def test_unreported_append_of_other_input_is_another_write(cluster, session, pat
 def test_unreported_update_of_an_empty_table_is_applied_once(cluster, session, path):
     session.sql("SELECT 1 AS id WHERE false").write_delta(path)
     rows = session.sql(f"FROM delta_scan('{path}') UNION ALL SELECT 5")
-    interrupt_wait(job := rows.write_delta(path, overwrite=True, wait=False))
-    cluster.wait_for_job(JobStore(cluster.storage, job.job_id))
-    for expected in ([5], [5, 5]):
-        rows.write_delta(path, overwrite=True)
+    commit_unreported_write(cluster, rows.write_delta, path, overwrite=True)
+    for job_id, expected in [(None, [5]), (path.parent.name, [5, 5])]:
+        rows.write_delta(path, overwrite=True, job_id=job_id)
         assert read_ids(path) == expected
 
 

@@ -7,7 +7,8 @@ from unittest import mock
 
 import msgspec
 
-from partita.client import planning, submission
+from partita.client import applied_writes, planning
+from partita.client.job import JobClient
 from partita.model.job import JobHistory, JobSpec, Preconditions, TaskCommit, TaskManifest, TaskSplit
 from partita.scheduler.dispatch.dispatch import Dispatcher
 from partita.scheduler.graph import transitions
@@ -20,7 +21,6 @@ from partita.storage import (
     replaced_outputs,
     reserve,
     staging,
-    unreported_jobs,
 )
 from partita.storage.delta import identity, staged_entry, vacuum
 from partita.storage.delta.publish import _VersionPublication
@@ -201,12 +201,12 @@ def find_writes_only_in_manifests() -> Patch:
     )
 
 
-def forget_unreported_job() -> Patch:
-    return _wrap(submission, "add_unreported_job", lambda *arguments: None)
+def ignore_recorded_unnamed_write() -> Patch:
+    return _wrap(applied_writes, "list_applied_writes", lambda *arguments: {})
 
 
-def keep_reported_job() -> Patch:
-    return _wrap(unreported_jobs, "_remove_directory", lambda *arguments: None)
+def omit_acknowledgement() -> Patch:
+    return _wrap(JobClient, "acknowledge_outcome", lambda *arguments: None)
 
 
 @contextmanager
@@ -239,8 +239,8 @@ PLANTED_TABLE_BUGS: dict[str, Callable[[], Patch]] = {
         take_any_entry_for_own,
         find_writes_only_in_entries,
         find_writes_only_in_manifests,
-        forget_unreported_job,
-        keep_reported_job,
+        ignore_recorded_unnamed_write,
+        omit_acknowledgement,
         ignore_commit_during_planning,
         trust_name_of_expired_entry,
         fail_if_table_was_renamed,

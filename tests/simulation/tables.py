@@ -13,8 +13,8 @@ from unittest import mock
 
 import xxhash
 
-from partita.client import planning, submission
-from partita.client.errors import OutcomeUnknownError
+from partita.client import planning, submission, write_digests
+from partita.client.errors import AmbiguousWriteError, OutcomeUnknownError
 from partita.client.job import JobClient
 from partita.client.request import JobRequest
 from partita.model.errors import JobNotFoundError, PlanningError, StorageUnavailableError, UsageError
@@ -41,7 +41,6 @@ from partita.storage.delta.snapshot import read_latest_snapshot
 from partita.storage.job_store import JobStore
 from partita.storage.mount import create_layout
 from partita.storage.staging import LostOutputFilesError
-from partita.storage.unreported_jobs import remove_unreported_job
 from tests.simulation.faulty_storage import STORAGE_DIRECTORY
 from tests.simulation.kernel import Process, Violation
 from tests.simulation.table_checker import TABLE_PATH, TableChecker
@@ -69,6 +68,7 @@ def run_table_writers(world: World) -> None:
             "generate_job_id": job_ids.__next__,
             "check_permissions": lambda *arguments: None,
         },
+        write_digests: {"hash_queries": lambda script: [script.text]},
         submission: {
             "check_output_path": lambda *arguments: None,
             "create_value_file": lambda *arguments: None,
@@ -82,14 +82,17 @@ def run_table_writers(world: World) -> None:
 
 
 class _User:
-    """Repeats a command until it reports a commit. An unnamed command may then be run again, as a new write."""
+    """Repeats a command until it reports a commit. An unnamed command may then be run again, as a new write.
+
+    After a refusal as ambiguous, it passes a new job id if it has seen the named job's commit, and otherwise that id.
+    """
 
     def __init__(self, world: World, checker: TableChecker, name: str, start_process) -> None:
         self._world, self._checker, self._start_process = world, checker, start_process
         self._script = f"{world.random.choice(['append', 'append', 'rewrite', 'refresh', 'refresh'])} {name}"
         self._job_id = world.random.choice([None, name])
         self.remaining_count = 1 if self._job_id else world.random.randint(1, 2)
-        self._reported_job_id = self._process = None
+        self._reported_job_ids, self._process = set(), None
         checker.started_writes[self._script] += 1
 
     def repeat_command(self) -> None:
@@ -99,15 +102,12 @@ class _User:
             self._world.kernel.call_later(self._world.random.uniform(0.1, 1), None, self.repeat_command)
 
     def _run_command(self, storage) -> None:
-        if self._reported_job_id is None:
-            self._reported_job_id = self._submit_and_wait(storage)
-            if self._reported_job_id is None:
-                return
-            self._checker.reported_writes[self._script] += 1
-            self._checker.check_tables()
-        # No protocol covers a kill between this removal and the exit, so the model treats them as one step.
-        remove_unreported_job(storage, TABLE_PATH, self._reported_job_id, is_committed=True)
-        self._reported_job_id, self.remaining_count = None, self.remaining_count - 1
+        if (job_id := self._submit_and_wait(storage)) is None:
+            return
+        self._checker.reported_writes[self._script] += 1
+        self._checker.check_tables()
+        self._reported_job_ids.add(job_id)
+        self._job_id, self.remaining_count = None, self.remaining_count - 1
         self._checker.started_writes[self._script] += bool(self.remaining_count)
 
     def _submit_and_wait(self, storage) -> str | None:
@@ -119,6 +119,11 @@ class _User:
         )
         try:
             result = submission.submit_request(storage, request, script)
+        except AmbiguousWriteError as error:
+            self._world.counters["ambiguous write"] += 1
+            is_new_write = error.job_id in self._reported_job_ids
+            self._job_id = f"{self._script.split()[1]}-second" if is_new_write else error.job_id
+            return None
         except UsageError as error:
             if "failed job whose input has changed" in str(error):
                 self._job_id += "x"
@@ -131,7 +136,10 @@ class _User:
         while not (history := result.job.store.read_history()).has_outcome:
             result.job.store.read_spec()
             self._world.kernel.sleep(0.2)
-        return result.job.spec.job_id if history.state == "committed" else None
+        if history.state != "committed":
+            return None
+        result.job.acknowledge_outcome()
+        return result.job.spec.job_id
 
 
 class TableSchedule:

@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import tarfile
+import time
 from pathlib import Path
 
 import duckdb
@@ -13,8 +14,7 @@ import xxhash
 
 from partita.client.request import JobRequest
 from partita.client.submission import parse_request, submit_request
-from partita.model.errors import UsageError
-from partita.model.job import FORMAT_VERSION
+from partita.model.errors import PlanningError, UsageError
 from partita.model.status import JobStatus
 from partita.storage.cluster import read_latest_epoch
 from partita.storage.commit_directory import read_commit_directory
@@ -24,7 +24,7 @@ from partita.storage.output_manifest import read_output_manifest
 from partita.storage.posix import PosixStorage
 from partita.storage.records import encode_record
 from partita.storage.reports import read_status
-from partita.storage.submission import list_job_ids
+from partita.storage.submission import get_user_name, list_job_ids
 from partita.storage.verification import verify_output
 from tests.storage.write_fixture import ARCHIVE_NAME, FIXTURES_DIRECTORY, LATEST_ROWS, SCENARIOS, connect_session
 from tests.support.cluster import Cluster
@@ -33,9 +33,6 @@ from tests.support.jobs import commit_intent, commit_job, create_job, read_value
 
 EXPECTED_ROWS = [(key, 15 + key) for key in range(5)]
 VERSION_NAMES = sorted(os.listdir(FIXTURES_DIRECTORY))
-# Version 3 recognizes a repeated request by hashes of the paths that it was written with.
-request_test = pytest.mark.parametrize("fixture_directory", VERSION_NAMES[:2], indirect=True)
-scenario_request_test = pytest.mark.parametrize("scenario_cluster", VERSION_NAMES[1:2], indirect=True)
 
 
 @pytest.fixture(params=VERSION_NAMES)
@@ -105,15 +102,21 @@ def test_failed_job_resumes(cluster, tmp_path):
     assert_output_is_exact(tmp_path / "output")
 
 
-@request_test
-def test_repeated_job_id_resumes(cluster, tmp_path):
+@pytest.mark.parametrize("has_new_file", [False, True])
+def test_repeated_job_id_resumes_unless_a_file_was_added(cluster, tmp_path, has_new_file):
+    if has_new_file:
+        edit_records(tmp_path, "spec", "input.parquet", "input*.parquet")
+        write_input(tmp_path / "input-added.parquet", 100)
     spec = find_job(cluster, "failed").read_spec()
     (tmp_path / "job.sql").write_text(spec.script)
     cluster.start_driver()
     cluster.start_worker()
-    options = ["--job-id", spec.job_id, "--buckets", 2, "--bucket-output-by", "key"]
-    run_command("run", tmp_path / "job.sql", "--storage", cluster.storage.directory, *options)
-    assert_output_is_exact(tmp_path / "output")
+    arguments = ["run", tmp_path / "job.sql", "--storage", cluster.storage.directory, "--job-id", spec.job_id]
+    result = run_command(*arguments, "--buckets", 2, "--bucket-output-by", "key", exit_code=2 * has_new_file)
+    if has_new_file:
+        assert "input has changed" in result.stderr and not (tmp_path / "output").exists()
+    else:
+        assert_output_is_exact(tmp_path / "output")
 
 
 def reopen_failed_job(cluster, directory):
@@ -124,7 +127,6 @@ def reopen_failed_job(cluster, directory):
 
 
 @pytest.mark.parametrize(("is_input_changed", "expected_action"), [(False, "resumed"), (True, "submitted")])
-@request_test
 def test_repeated_request_continues_interrupted_job(cluster, tmp_path, is_input_changed, expected_action):
     spec = reopen_failed_job(cluster, tmp_path).read_spec()
     if is_input_changed:
@@ -135,7 +137,6 @@ def test_repeated_request_continues_interrupted_job(cluster, tmp_path, is_input_
 
 @pytest.mark.parametrize("is_output_present", [False, True])
 @pytest.mark.parametrize("is_committed_locally", [False, True])
-@request_test
 def test_interrupted_in_place_update_is_not_applied_again(cluster, tmp_path, is_output_present, is_committed_locally):
     store = find_job(cluster, "committed")
     if is_committed_locally:
@@ -152,7 +153,9 @@ def test_interrupted_in_place_update_is_not_applied_again(cluster, tmp_path, is_
         write_input(tmp_path / "output" / "new.parquet", 5)
     spec = store.read_spec()
     request = JobRequest(spec.script, spec.settings, overwrite=True)
-    assert submit_request(cluster.storage, request, parse_request(request)).job.spec == spec
+    expected = (UsageError, f"pass --job-id {spec.job_id} ") if is_output_present else (PlanningError, "no files match")
+    with pytest.raises(expected[0], match=expected[1]):
+        submit_request(cluster.storage, request, parse_request(request))
 
 
 @pytest.mark.parametrize("pattern", ["input*", "./input*", "[i, and ]nput*"])
@@ -216,7 +219,7 @@ def test_resumed_job_fails_if_rows_may_have_moved_to_a_new_file(cluster, tmp_pat
 
 
 @pytest.mark.parametrize(("is_replaced", "expected"), [(False, ("committed", [3])), (True, ("failed", [2]))])
-@request_test
+@pytest.mark.parametrize("fixture_directory", VERSION_NAMES[:2], indirect=True)  # Later ones store preconditions.
 def test_in_place_update_replaces_only_the_output_that_it_read(cluster, tmp_path, is_replaced, expected):
     earlier_store, path = reopen_failed_job(cluster, tmp_path), tmp_path / "output"
     commit_job(create_job(cluster.storage, "first", path), [1])
@@ -279,32 +282,41 @@ def test_unfinished_job_commits(scenario_cluster, name):
     assert {path.stat().st_mode & 0o027 for path in Path(scenario.output_name).rglob("part-*")} == {0}
 
 
-@pytest.mark.parametrize("name", ["publishing_append"])
-@scenario_request_test
-def test_repeated_append_is_applied_once(scenario_cluster, name):
-    store = find_job(scenario_cluster, "publishing")
-    scenario_cluster.start_driver()
-    scenario_cluster.start_worker()
-    scenario_cluster.wait_for_cleanup(store)
-    with connect_session(scenario_cluster) as session:
-        session.submit(SCENARIOS[name].script, **SCENARIOS[name].options, force=True).wait()
-    assert read_scenario_rows(name) == compute_scenario_rows(name)
+def commit_unreported_append(cluster, scenario):
+    """Returns the job's id. The marker of format version 3 has hashes of paths, so the archive cannot hold it."""
+    store = find_job(cluster, "publishing")
+    if not store.has_earlier_format():
+        request = JobRequest(scenario.script, store.read_spec().settings)
+        name = xxhash.xxh3_64_hexdigest(f"{get_user_name()}:{os.path.realpath('table')}".encode())
+        os.makedirs(f".partita-unreported-{name}/{request.compute_digest()}-0-1-{store.job_id}")
+    cluster.start_driver()
+    cluster.start_worker()
+    cluster.wait_for_cleanup(store)
+    return store.job_id
 
 
 @pytest.mark.parametrize("name", ["publishing_append"])
-@scenario_request_test
-def test_append_that_an_earlier_release_committed_is_not_taken_for_unreported(scenario_cluster, name):
-    store, scenario = find_job(scenario_cluster, "publishing"), SCENARIOS[name]
-    scenario_cluster.start_driver()
-    scenario_cluster.start_worker()
-    scenario_cluster.wait_for_cleanup(store)
-    path = Path("storage", store.record_directory, "decision-1")
-    path.write_bytes(path.read_bytes().replace(b"partita %d " % FORMAT_VERSION, b"partita 2 "))
+def test_repeated_append_needs_a_job_id(scenario_cluster, name):
+    job_id = commit_unreported_append(scenario_cluster, scenario := SCENARIOS[name])
     with connect_session(scenario_cluster) as session:
-        with pytest.raises(UsageError, match=f"pass --job-id {store.job_id} "):
+        with pytest.raises(UsageError, match=f"pass --job-id {job_id} "):
             session.submit(scenario.script, **scenario.options, force=True)
-        session.submit(scenario.script, **scenario.options, force=True, job_id=store.job_id).wait()
+        session.submit(scenario.script, **scenario.options, force=True, job_id=job_id).wait()
     assert read_scenario_rows(name) == compute_scenario_rows(name)
+
+
+@pytest.mark.parametrize("name", ["publishing_append"])
+def test_append_of_newer_input_is_a_new_write_after_gc(scenario_cluster, name):
+    job_id = commit_unreported_append(scenario_cluster, scenario := SCENARIOS[name])
+    row_count = len(read_scenario_rows(name))
+    store = JobStore(scenario_cluster.storage, job_id)
+    for _, listing in store.read_submitted_inputs():
+        for file in listing:
+            os.utime(file.path, (0, max(time.time(), store.read_spec().submitted_at) + 10))
+    os.remove(f"storage/{store.record_directory}/listings")
+    with connect_session(scenario_cluster) as session:
+        assert session.submit(scenario.script, **scenario.options, force=True).wait().job_id != job_id
+    assert len(read_scenario_rows(name)) > row_count
 
 
 @pytest.mark.parametrize("name", ["failed_refresh"])

@@ -3,7 +3,6 @@
 import contextlib
 import logging
 import os
-import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
@@ -17,8 +16,8 @@ from partita.client.local_cluster import ClusterSize, LocalCluster
 from partita.client.local_run import LocalRun
 from partita.client.request import JobRequest
 from partita.client.submission import submit_to_cluster
-from partita.client.watchdog import call_unless_blocked, check_not_abandoned
-from partita.model.errors import PartitaError, StorageUnavailableError, UsageError
+from partita.client.watchdog import call_unless_blocked
+from partita.model.errors import PartitaError, UsageError
 from partita.model.status import JobStatus
 from partita.storage import layout
 from partita.storage.cleanup import remove_tree
@@ -54,9 +53,6 @@ class Job:
         self._local_run = local_run
         self._logged_stall_reason: str | None = None
         self._running_at = time.monotonic()
-        self._is_awaited = False
-        self._is_submitter = False
-        """True for the handle that submitted an unnamed write and returned without waiting."""
 
     def __repr__(self) -> str:
         return f"Job({self.job_id!r})"
@@ -67,18 +63,12 @@ class Job:
         Without on_progress, a stall is logged as a warning.
         Raises JobFailedError, JobCancelledError, OutcomeUnknownError, or TimeoutError after timeout seconds.
         """
-        self._is_awaited = True
         status = self._get_known_outcome()
         if status is None:
-            if timeout is None and self._is_submitter:
-                with contextlib.suppress(StorageUnavailableError):  # The wait outlasts an outage.
-                    client = self._require_client()
-                    call_unless_blocked(partial(client.set_awaited, True), client.spec.stall_timeout_seconds)
             waiter = self._local_run or self._require_client()
             timeout_seconds = float("inf") if timeout is None else timeout
             status = waiter.wait(on_progress or self._log_stall, timeout_seconds=timeout_seconds)
             self.close()
-            waiter.finish_report()
         if status.state == "failed":
             raise JobFailedError(status)
         if status.state == "cancelled":
@@ -99,6 +89,8 @@ class Job:
     def cancel(self, *, force: bool = False) -> bool:
         """Returns False if the commit was decided first. Another user's job needs force."""
         if (status := self._get_known_outcome()) is not None:
+            if self._local_run is not None and self._local_run.kept_directory and status.state == "failed":
+                call_unless_blocked(self._local_run.discard_saved_work)
             return status.state != "committed"
         client = self._require_client()
         with contextlib.closing(JobClient(client.storage, client.spec)) as own_client:
@@ -114,21 +106,10 @@ class Job:
     def close(self) -> None:
         """Stops the job's local cluster. A job on a shared cluster continues."""
         if self._local_run is not None:
-            self._local_run.close(will_report_outcome=False)
+            self._local_run.close()
             self._client = None
         elif self._client is not None:
             self._client.close()
-
-    def _detach(self) -> None:
-        """Like `run --detach`: repeating a request whose outcome the program never asked for is a new write."""
-        if self._client is not None and not self._is_awaited:
-            call_unless_blocked(self._client.prepare_detachment)
-            self._client.finish_report()
-
-    def _mark_not_awaited(self) -> None:
-        if self._client is not None and self._client.spec.input_digest:
-            self._is_submitter = True
-            call_unless_blocked(partial(self._client.set_awaited, False), self._client.spec.stall_timeout_seconds)
 
     def _log_stall(self, status: JobStatus) -> None:
         if status.stall_reason is None:
@@ -161,7 +142,6 @@ class JobLauncher:
     ) -> None:
         self._stall_timeout_seconds = stall_timeout_seconds
         self._local_jobs: list[Job] = []
-        self._unnamed_updates: list[Job] = []
         self._idle_cluster = cluster if isinstance(cluster, LocalCluster) else None
         self._target = (
             cluster.size
@@ -177,29 +157,26 @@ class JobLauncher:
     def submit(self, request: JobRequest, *, will_wait: bool = False) -> Job:
         if self._stall_timeout_seconds is not None:
             request = replace(request, stall_timeout_seconds=self._stall_timeout_seconds)
-        job = call_unless_blocked(partial(self._submit_request, request), request.stall_timeout_seconds)
-        if not will_wait and request.job_id is None:
-            job._mark_not_awaited()
-        return job
+        return call_unless_blocked(partial(self._submit_request, request, will_wait), request.stall_timeout_seconds)
 
-    def _submit_request(self, request: JobRequest) -> Job:
+    def _submit_request(self, request: JobRequest, will_wait: bool) -> Job:
+        """Unless will_wait, the program may succeed without the outcome, as after `run --detach`."""
         if not isinstance(self._target, ClusterSize):
             result = submit_to_cluster(self._target.directory, request)
-            job = Job(result if isinstance(result, JobStatus) else result.job)
-            if not isinstance(result, JobStatus) and result.job.spec.input_digest:
-                self._unnamed_updates.append(job)
-            return job
+            if not (will_wait or isinstance(result, JobStatus)):
+                result.job.acknowledge_outcome()
+            return Job(result if isinstance(result, JobStatus) else result.job)
         run = LocalRun(self._idle_cluster or LocalCluster(self._target))
         self._idle_cluster = None
         try:
             submission = run.submit(request)
+            if submission is not None and not will_wait:
+                submission.job.acknowledge_outcome()
         except BaseException:
             run.close()
             raise
         if submission is None:
             run.close()
-            check_not_abandoned()
-            run.finish_report()
             assert run.final_status is not None
             return Job(run.final_status, run)
         self._local_jobs.append(Job(submission.job, run))
@@ -231,8 +208,3 @@ class JobLauncher:
         if self._idle_cluster is not None:
             self._idle_cluster.stop()
             self._idle_cluster = None
-        jobs, self._unnamed_updates = self._unnamed_updates, []
-        for job in jobs:
-            if sys.exception() is None:  # A program that fails may be retried.
-                job._detach()
-            job.close()

@@ -7,6 +7,7 @@ from pathlib import Path
 from partita.cli.exit_codes import JOB_EXIT_CODES, ExitCode
 from partita.cli.progress import open_progress_display
 from partita.cli.terminal import format_json, print_message, print_outcome
+from partita.cli.watchdog import exit_when_blocked
 from partita.client.job import JobClient
 from partita.model.status import JobStatus, SampleStatus
 from partita.model.units import format_duration, format_size
@@ -29,7 +30,6 @@ def follow_job(job: JobClient, arguments: argparse.Namespace) -> ExitCode:
     exit_code = report_outcome(status, arguments)
     if status.state == "failed":
         print_message(f"For the task logs: {job.format_command('logs')}")
-    job.finish_report()
     return exit_code
 
 
@@ -39,10 +39,9 @@ def ignore_interrupts() -> None:
 
 
 def report_detached_job(job: JobClient, arguments: argparse.Namespace) -> ExitCode:
-    job.prepare_detachment()
-    exit_code = print_job_id(job.spec.job_id, arguments)
-    job.finish_report()
-    return exit_code
+    with exit_when_blocked():
+        job.acknowledge_outcome()
+    return print_job_id(job.spec.job_id, arguments)
 
 
 def print_job_id(job_id: str, arguments: argparse.Namespace) -> ExitCode:

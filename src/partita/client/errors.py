@@ -9,8 +9,18 @@ class AmbiguousWriteError(UsageError):
     def __init__(self, job_id: str, reason: str) -> None:
         super().__init__(
             f"job {job_id} is an identical write, and {reason}, so it is unknown whether this request is its retry. "
-            f"Nothing was submitted. For a retry, pass --job-id {job_id} (job_id= in Python). "
+            f"No second write was submitted. For a retry, pass --job-id {job_id} (job_id= in Python). "
             "To write the rows a second time, pass a new job id."
+        )
+        self.job_id = job_id
+
+
+class ChangedJobInputError(UsageError):
+    """The request names an unfinished job, and would read other input than that job does."""
+
+    def __init__(self, job_id: str) -> None:
+        super().__init__(
+            f"job id {job_id} belongs to a failed job whose input has changed since. Choose another --job-id."
         )
 
 

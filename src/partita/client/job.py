@@ -11,7 +11,7 @@ from typing import BinaryIO, Self
 
 from msgspec.structs import replace
 
-from partita.client.errors import OutcomeUnknownError
+from partita.client.errors import AmbiguousWriteError, OutcomeUnknownError
 from partita.client.request import check_max_bad_files
 from partita.control.client import DriverClient
 from partita.control.errors import DriverUnavailableError, VersionMismatchError
@@ -28,7 +28,7 @@ from partita.model.job import Cancellation, JobHistory, JobSpec, OutputManifest,
 from partita.model.plan import FileVersion, PlannedJob
 from partita.model.status import FINAL_JOB_STATES, JobState, JobStatus, MemberStatus, SampleStatus
 from partita.storage import layout
-from partita.storage.cleanup import remove_tree
+from partita.storage.acknowledgements import claim_outcome, mark_observed
 from partita.storage.hot_key_values import add_hot_key_values
 from partita.storage.interface import translate_storage_errors
 from partita.storage.job_store import JobStore
@@ -36,12 +36,6 @@ from partita.storage.output_manifest import read_output_manifest
 from partita.storage.posix import PosixStorage
 from partita.storage.reports import read_status
 from partita.storage.submission import get_user_name
-from partita.storage.unreported_jobs import (
-    list_unreported_jobs,
-    prepare_commit_report,
-    remove_unreported_job,
-    set_job_awaited,
-)
 
 _FINAL_STATUS_WAIT_SECONDS = 2.0
 _MIN_RETRY_SECONDS = 0.002
@@ -62,11 +56,19 @@ class JobClient:
         self._history: JobHistory | None = None
         """From the last call, if the job was unfinished then."""
         self._lock_file: BinaryIO | None = None
-        self._remove_generated_id: Callable[[], None] | None = None
+        self._submitter_token: str | None = None
+        """Set while this client must claim the outcome of an unnamed write before its caller succeeds."""
 
     @classmethod
     def open(cls, storage: PosixStorage, job_id: str) -> Self:
         return cls(storage, JobStore(storage, job_id).read_spec())
+
+    @classmethod
+    def find(cls, storage: PosixStorage, job_id: str) -> Self | None:
+        try:
+            return cls.open(storage, job_id)
+        except JobNotFoundError:
+            return None
 
     @property
     def is_local(self) -> bool:
@@ -74,10 +76,7 @@ class JobClient:
 
     def close(self) -> None:
         self._driver.close()
-        lock_file, self._lock_file = self._lock_file, None
-        if lock_file is not None:
-            with suppress(OSError, StorageUnavailableError):
-                _call_with_deadline(lock_file.close, time.monotonic() + _MAX_RETRY_SECONDS)
+        self._release_lock()
 
     def get_status(self, wait_seconds: float = 0.0) -> JobStatus:
         """Returns when the job finishes, after wait_seconds, or at once if no driver holds the job."""
@@ -112,7 +111,7 @@ class JobClient:
         """Returns the final status, across driver restarts. Calls on_status at least every interval_seconds or so.
 
         Raises TimeoutError after timeout_seconds, and OutcomeUnknownError if storage fails or blocks for the job's
-        stall timeout. Call finish_report once the status has reached the user.
+        stall timeout. Raises AmbiguousWriteError as acknowledge_outcome does.
         """
         started_at = storage_read_at = progress_at = time.monotonic()
         status = self._build_empty_status("pending")
@@ -123,14 +122,16 @@ class JobClient:
             deadline = max(deadline, requested_at + wait_seconds + _MAX_DRIVER_DELAY_SECONDS)
             try:
                 status = _call_with_deadline(partial(self.get_status, wait_seconds), deadline)
-                if status.state in FINAL_JOB_STATES:
-                    _call_with_deadline(partial(self.prepare_report, status), deadline)
+                if status.state == "committed":
+                    _call_with_deadline(self.acknowledge_outcome, deadline)
                 storage_read_at = time.monotonic()
             except (StorageUnavailableError, JobNotFoundError) as error:
                 reason = "the job's records are missing" if isinstance(error, JobNotFoundError) else str(error)
                 if time.monotonic() - storage_read_at >= self.spec.stall_timeout_seconds:
                     raise self.build_unknown_outcome_error(reason) from error
                 status = replace(status, state="stalled", stall_reason=reason)
+            except AmbiguousWriteError:
+                raise
             except PartitaError as error:
                 raise self.build_unknown_outcome_error(str(error)) from error
             on_status(status)
@@ -153,9 +154,6 @@ class JobClient:
         with self._report_unknown_outcome():
             history = self.store.commit_latest_decision(Cancellation(get_user_name(), time.time()))
         self.notify_driver()
-        if history.state == "cancelled":
-            with suppress(StorageUnavailableError):
-                self.mark_reported()
         return history.job_state
 
     def resume(self, force: bool = False, max_bad_files: int | None = None) -> None:
@@ -188,55 +186,37 @@ class JobClient:
             return {}
         return find_replaced_files(job, self.spec.script)
 
-    @property
-    def is_own_unnamed_write(self) -> bool:
-        return bool(self.spec.input_digest) and self.spec.user == get_user_name()
+    def attach_submitter(self) -> bool:
+        """Makes this client the submitter of an unnamed write. Returns False if another client holds that lock.
 
-    def acquire_submitter_lock(self) -> bool:
-        """Returns False if another client holds the lock. close releases it, as does the end of the process."""
+        close releases the lock, as does the end of the process. Without it, claim_outcome still has one winner.
+        """
+        if self.is_local or self._submitter_token is not None:  # A local run has locked its storage directory.
+            return True
         path = self.storage.resolve_path(f"{self.store.record_directory}/{layout.SUBMITTER_LOCK_NAME}")
         try:
             self._lock_file = open(path, "ab")  # noqa: SIM115
             fcntl.flock(self._lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except OSError as error:  # Locks are not among the requirements on the file system.
-            return not isinstance(error, BlockingIOError)
+            if isinstance(error, BlockingIOError):
+                self._release_lock()
+                return False
+        self._submitter_token = self.storage.generate_token()
         return True
 
-    def is_unreported(self) -> bool:
-        return any(job.job_id == self.spec.job_id for job in list_unreported_jobs(self.storage, self.spec.output_path))
+    def acknowledge_outcome(self) -> None:
+        """Call before the user learns of a commit, or can succeed without the outcome.
 
-    def set_awaited(self, is_awaited: bool) -> None:
-        """Records whether the caller can end successfully only after it has learned the outcome."""
-        if self.is_own_unnamed_write:
-            set_job_awaited(self.storage, self.spec, is_awaited)
-
-    def mark_reported(self) -> None:
-        """For a detached or cancelled job. From now on, repeating its command is a new write."""
-        if self.is_own_unnamed_write:
-            remove_unreported_job(self.storage, self.spec.output_path, self.spec.job_id, spec=self.spec)
-
-    def prepare_detachment(self) -> None:
-        """Like prepare_report, for a caller that succeeds without the outcome."""
-        self.set_awaited(False)
-        self._remove_generated_id = self.mark_reported
-
-    def prepare_report(self, status: JobStatus) -> None:
-        spec = self.spec
-        # A failed job may have been resumed since, and LocalRun reports after its cleanup.
-        if spec.user == get_user_name() and not self.is_local:
-            if status.state == "cancelled":
-                self.mark_reported()
-            elif status.state == "committed" and spec.input_digest:
-                self._remove_generated_id = prepare_commit_report(self.storage, spec.output_path, spec.job_id, spec)
-            elif status.state == "committed" and not spec.request_digest:
-                with translate_storage_errors():
-                    remove_tree(self.storage, layout.FORMAT_2_UNREPORTED_PREFIX + spec.job_id)
-
-    def finish_report(self) -> None:
-        """From now on, repeating the command of a committed or detached job is a new write."""
-        if self._remove_generated_id is not None:
-            with suppress(StorageUnavailableError):
-                _call_with_deadline(self._remove_generated_id, time.monotonic() + _MAX_DRIVER_DELAY_SECONDS)
+        From then on, no identical unnamed request is taken for a retry. Raises AmbiguousWriteError if another
+        submitter of this job has made the call first.
+        """
+        if self._submitter_token is not None:
+            if not claim_outcome(self.store, self.store.read_history(), self._submitter_token):
+                raise AmbiguousWriteError(self.spec.job_id, "another command has reported its outcome")
+            self._submitter_token = None
+            self._release_lock()
+        elif self.spec.needs_acknowledgement and self.spec.user == get_user_name():
+            mark_observed(self.store)
 
     def notify_driver(self) -> None:
         """Saves time only: a driver also finds changed records by itself."""
@@ -251,6 +231,12 @@ class JobClient:
             f"the outcome of job {self.spec.job_id} is unknown: {reason}. "
             f"When storage is reachable, run: {self.format_command('status')}"
         )
+
+    def _release_lock(self) -> None:
+        lock_file, self._lock_file = self._lock_file, None
+        if lock_file is not None:
+            with suppress(OSError, StorageUnavailableError):
+                _call_with_deadline(lock_file.close, time.monotonic() + _MAX_RETRY_SECONDS)
 
     def _check_owner(self, command: str, force: bool) -> None:
         if not force and self.spec.user != get_user_name():

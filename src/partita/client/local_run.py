@@ -2,16 +2,19 @@
 
 import time
 from collections.abc import Callable
+from contextlib import suppress
 
-from partita.client.errors import ClusterStartError, OutcomeUnknownError
+from partita.client.errors import ChangedJobInputError, ClusterStartError, OutcomeUnknownError
 from partita.client.job import JobClient
 from partita.client.local_cluster import LocalCluster
 from partita.client.local_storage import LocalStorage
 from partita.client.request import JobRequest
 from partita.client.submission import Submission, parse_request, submit_request
+from partita.model.errors import JobNotFoundError
 from partita.model.job import Failure
 from partita.model.status import FINAL_JOB_STATES, JobStatus
 from partita.storage.commit_directory import prepare_commit_directory
+from partita.storage.job_store import JobStore
 
 
 class LocalRun:
@@ -24,14 +27,13 @@ class LocalRun:
         """After close, None means that the job was interrupted before its outcome."""
         self.kept_directory: str | None = None
         """After close: the storage directory, if it holds work that a repeated run would resume."""
-        self.finish_report: Callable[[], None] = lambda: None
-        """After close: like JobClient.finish_report."""
 
     def submit(self, request: JobRequest) -> Submission | None:
         """Returns None and sets final_status if an earlier run has applied the request."""
         script = parse_request(request)
         local_storage = self._local_storage = LocalStorage(script.output_path)
         storage = local_storage.storage
+        local_storage.remove_cancelled_jobs()
         # Publishing this request's own interrupted commit here would make it fail on an existing output path.
         earlier_job_ids = local_storage.finish_commits(excluded_script=request.script)
         if request.job_id in earlier_job_ids:
@@ -39,13 +41,20 @@ class LocalRun:
         if not earlier_job_ids:  # Otherwise the driver would continue a job that this run may replace.
             self._cluster.serve_storage(storage.directory)
         prepare_commit_directory(storage)
-        submission = submit_request(storage, request, script)
+        try:
+            submission = submit_request(storage, request, script)
+        except ChangedJobInputError:
+            assert request.job_id is not None
+            if JobStore(storage, request.job_id).read_history().has_outcome:
+                raise
+            local_storage.discard_job(request.job_id)  # It was interrupted, so no command has reported an outcome.
+            submission = submit_request(storage, request, script)
         if isinstance(submission, JobStatus):
             self.final_status = submission
             return None
         self._job = submission.job
         for job_id in set(earlier_job_ids) - {self._job.spec.job_id}:
-            local_storage.cancel_job(job_id)
+            local_storage.discard_job(job_id)
         self._cluster.serve_storage(storage.directory)
         self._job.notify_driver()
         return submission
@@ -72,12 +81,8 @@ class LocalRun:
         self.final_status = status
         return status
 
-    def close(self, will_report_outcome: bool = True) -> None:
-        """Stops the cluster. A commit that was already decided is completed, unless storage is unreachable.
-
-        will_report_outcome says whether the user learns an outcome that only this call finds.
-        """
-        is_reported = will_report_outcome or self.final_status is not None
+    def close(self) -> None:
+        """Stops the cluster. A commit that was already decided is completed, unless storage is unreachable."""
         self._cluster.stop()
         local_storage, self._local_storage = self._local_storage, None
         if local_storage is None:
@@ -91,13 +96,23 @@ class LocalRun:
                 local_storage.finish_commits()
                 status = self._job.read_recorded_status(None)
                 self.final_status = status if status.state in FINAL_JOB_STATES else None
+                if status.state == "committed":
+                    self._job.acknowledge_outcome()
             if self.final_status is not None and _has_failed_without_saved_work(self.final_status):
-                local_storage.cancel_job(self.final_status.job_id)
-            if self.final_status is not None and not is_reported:
-                self._job.set_awaited(False)
-        if local_storage.close(self.final_status if is_reported else None):
+                local_storage.discard_job(self.final_status.job_id)
+        if local_storage.close():
             self.kept_directory = local_storage.storage.directory
-        self.finish_report = local_storage.finish_report
+
+    def discard_saved_work(self) -> None:
+        """For a job that has failed. Call after close."""
+        assert self.final_status is not None
+        local_storage = LocalStorage(self.final_status.output_path)
+        try:
+            with suppress(JobNotFoundError):  # A later run has discarded or finished it.
+                local_storage.discard_job(self.final_status.job_id)
+        finally:
+            local_storage.close()
+        self.kept_directory = None
 
     def _supervise_cluster(self) -> None:
         assert self._job is not None and self._local_storage is not None

@@ -1,4 +1,4 @@
-"""The private storage directory of a local run. It lies beside the output and exists only while a job is unfinished."""
+"""The private storage directory of a local run. It lies beside the output and exists only while a retry needs it."""
 
 import fcntl
 import os
@@ -6,22 +6,20 @@ import socket
 import tempfile
 import time
 import zlib
-from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import PurePath
 
 from partita.model.errors import PlanningError, StorageUnavailableError
 from partita.model.job import Cancellation, JobHistory
-from partita.model.status import JobStatus
 from partita.storage import layout
-from partita.storage.cleanup import clean_up_job, remove_entries
+from partita.storage.acknowledgements import is_acknowledged
+from partita.storage.cleanup import clean_up_job, empty_trash, remove_entries
 from partita.storage.commit_directory import remove_commit_directory
 from partita.storage.committer import publish_output, write_table_checkpoint
 from partita.storage.interface import OUTAGE_ERRNOS, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.mount import create_directories, initialize_storage
 from partita.storage.submission import get_user_name, list_job_ids, list_open_job_ids
-from partita.storage.unreported_jobs import prepare_commit_report, remove_unreported_job
 
 _HOST_LOCK_PREFIX = "lock-"
 
@@ -31,7 +29,6 @@ class LocalStorage:
 
     @translate_storage_errors()
     def __init__(self, output_path: str) -> None:
-        self.finish_report: Callable[[], None] = lambda: None
         directory = _find_directory(output_path)
         parent = os.path.dirname(directory)
         if "\n" in parent:  # The nodes read their storage directory as one line.
@@ -70,30 +67,48 @@ class LocalStorage:
         job_ids = list_open_job_ids(self.storage)
         return [job_id for job_id in job_ids if not self._finish_commit(job_id, excluded_script).is_final]
 
-    def cancel_job(self, job_id: str) -> None:
-        """A job whose commit is decided is published instead, now, so that it cannot overwrite a later job's output."""
+    @translate_storage_errors()
+    def discard_job(self, job_id: str) -> None:
+        """Removes the job, so that its id is free again. No driver may serve the directory.
+
+        A job whose commit is decided is published instead, now, so that it cannot overwrite a later job's output.
+        """
         self._finish_commit(job_id, None)
         store = JobStore(self.storage, job_id)
-        if store.commit_latest_decision(Cancellation(get_user_name(), time.time())).state == "cancelled":
-            remove_unreported_job(self.storage, store.read_spec().output_path, job_id)
+        store.commit_latest_decision(Cancellation(get_user_name(), time.time()))
+        self.remove_cancelled_jobs()
 
-    def close(self, outcome: JobStatus | None = None) -> bool:
-        """Removes the directory unless it holds an unfinished job. Returns whether it was kept.
+    @translate_storage_errors()
+    def remove_cancelled_jobs(self) -> None:
+        """A retry must not take the cancellation of an interrupted discard_job for the user's."""
+        for job_id in list_job_ids(self.storage):
+            if JobStore(self.storage, job_id).read_history().state == "cancelled":
+                self._remove_job(job_id)
 
-        The cluster must have stopped. The caller reports outcome, and then calls finish_report.
+    def close(self) -> bool:
+        """Returns whether an unfinished job remains. The cluster must have stopped.
+
+        Keeps only such jobs, and the record of an unnamed write whose commit nobody has seen.
         """
         try:
-            job_ids = self.finish_commits()
+            unfinished_job_ids = self.finish_commits()
             stores = [JobStore(self.storage, job_id) for job_id in list_job_ids(self.storage)]
-            histories = [store.read_history() for store in stores]
-            for store, history in zip(stores, histories, strict=True):
+            histories = {store: store.read_history() for store in stores}
+            for store, history in histories.items():
                 write_table_checkpoint(store, history)
-            remove_commit_directory(self.storage, {history.published_commit_id for history in histories})
-            if outcome is not None and outcome.state != "failed":
-                self._prepare_report(outcome)
-            if not job_ids:
-                self._remove_directory()
-            return bool(job_ids)
+            remove_commit_directory(self.storage, {history.published_commit_id for history in histories.values()})
+            kept_stores = [store for store, history in histories.items() if _is_needed_by_retry(store, history)]
+            with suppress(OSError, StorageUnavailableError):  # The next run removes what remains.
+                for store, history in histories.items():
+                    if store in kept_stores:
+                        clean_up_job(store, history)
+                    else:
+                        self._remove_job(store.job_id)
+                if kept_stores:
+                    empty_trash(self.storage)
+                else:
+                    self._remove_directory()
+            return bool(unfinished_job_ids)
         finally:
             self.release_lock()
 
@@ -117,28 +132,18 @@ class LocalStorage:
                             f"Wait for it, or remove {file.name} if that machine has crashed."
                         )
 
-    def _prepare_report(self, outcome: JobStatus) -> None:
-        """The slow part of the cleanup comes first: if the command is killed after this, its retry is refused."""
-        with suppress(StorageUnavailableError):
-            clean_up_job(store := JobStore(self.storage, outcome.job_id), store.read_history())
-        if outcome.state == "committed":
-            self.finish_report = prepare_commit_report(self.storage, outcome.output_path, outcome.job_id)
-        else:
-            remove_unreported_job(self.storage, outcome.output_path, outcome.job_id)
+    def _remove_job(self, job_id: str) -> None:
+        """The records go last, and at once: a later job with this id must find neither part of them nor saved work."""
+        for path in (layout.get_job_directory(job_id), layout.get_record_directory(job_id)):
+            with suppress(FileNotFoundError):
+                self.storage.rename(path, f"{layout.TRASH_DIRECTORY}/{self.storage.generate_token()}")
 
     def _remove_directory(self) -> None:
-        """Renames each job away first: a later run with the same job id must not find part of its records."""
         storage = self.storage
-        with suppress(OSError):  # The next run removes what remains.
-            job_directories = [
-                name for name in os.listdir(storage.directory) if name.startswith(layout.JOB_DIRECTORY_PREFIX)
-            ]
-            for name in (*job_directories, layout.JOBS_DIRECTORY):
-                storage.rename(name, f"{layout.TRASH_DIRECTORY}/{storage.generate_token()}")
-            remove_entries(storage, "", sorted(set(storage.list_directory("")) - {self._host_lock_name}))
-            self._host_lock.close()  # NFS renames an open file instead of removing it.
-            storage.remove_file(self._host_lock_name)
-            storage.remove_directory("")
+        remove_entries(storage, "", sorted(set(storage.list_directory("")) - {self._host_lock_name}))
+        self._host_lock.close()  # NFS renames an open file instead of removing it.
+        storage.remove_file(self._host_lock_name)
+        storage.remove_directory("")
 
     def _finish_commit(self, job_id: str, excluded_script: str | None) -> JobHistory:
         store = JobStore(self.storage, job_id)
@@ -147,6 +152,12 @@ class LocalStorage:
         if spec.script == excluded_script and spec.preconditions.commit_id is None and spec.settings.table is None:
             return store.read_history()
         return publish_output(store, spec, JobHistory())
+
+
+def _is_needed_by_retry(store: JobStore, history: JobHistory) -> bool:
+    if history.state == "committed":
+        return store.read_spec().needs_acknowledgement and not is_acknowledged(store, history)
+    return not history.is_final
 
 
 def _acquire_lock(descriptor: int) -> bool:

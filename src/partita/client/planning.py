@@ -2,28 +2,45 @@
 
 import os
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 import duckdb
 import msgspec
 import xxhash
 from msgspec.structs import replace
 
+from partita.client.output_reads import may_match_output, select_output_directories, select_output_links
 from partita.client.permissions import check_permissions, read_output_umask
 from partita.client.request import JobRequest
 from partita.client.watchdog import check_not_abandoned
+from partita.client.write_digests import compute_input_digest, compute_retry_digest
+from partita.duckdb_adapter.front_end import has_clock_call
 from partita.duckdb_adapter.script import Script
 from partita.model.errors import PlanningError
-from partita.model.job import JobSpec, Preconditions
+from partita.model.job import JobSpec, OutputManifest, Preconditions
 from partita.model.plan import InputFile, PlannedJob, Source, TableSink
 from partita.model.version import __version__
 from partita.planner.planner import plan_job
 from partita.sources.resolve import resolve_source
 from partita.storage.commit_directory import read_commit_directory
 from partita.storage.committer import get_committer
-from partita.storage.output_manifest import read_applied_writes
+from partita.storage.output_manifest import find_current_manifest, parse_writes
 from partita.storage.output_path import open_mount
 from partita.storage.posix import PosixStorage
 from partita.storage.submission import build_job_spec, generate_job_id
+
+
+class PlannedRequest(NamedTuple):
+    spec: JobSpec
+    job: PlannedJob
+    other_inputs: list[InputFile]
+    """The input files that are not part of the output."""
+
+
+class _ResolvedSource(NamedTuple):
+    source: Source
+    listing: Sequence[InputFile]
+    """Before the optimizer has removed files."""
 
 
 def read_output_head(storage: PosixStorage, request: JobRequest, script: Script) -> str:
@@ -31,39 +48,53 @@ def read_output_head(storage: PosixStorage, request: JobRequest, script: Script)
         return get_committer(request.settings).read_head(*location)
 
 
-def plan_request(storage: PosixStorage, request: JobRequest, script: Script, head: str) -> tuple[JobSpec, PlannedJob]:
+def plan_request(storage: PosixStorage, request: JobRequest, script: Script, head: str) -> PlannedRequest:
     """The result is valid only if read_output_head returns head both before and after the call."""
-    job, own_directories = _plan_sources(storage, request, script)
-    earlier_writes = {}
-    if own_directories:
+    job, sources = _plan_sources(storage, request, script)
+    replaces_files = request.overwrite and request.settings.table is None
+    manifest = None
+    if replaces_files:
         with open_mount(storage, script.output_path) as location:
-            earlier_writes = read_applied_writes(*location)
-    # Running such a request again after its commit would add its rows twice, update them twice or be refused.
-    depends_on_output = bool(own_directories) or (request.settings.table is not None and not request.overwrite)
-    return replace(
+            manifest = find_current_manifest(*location)
+    own_paths = _find_own_paths(sources, script.output_path, replaces_files, manifest)
+    # The patterns count too, because an absent output matches none.
+    reads_output = bool(own_paths) or (
+        replaces_files and any(may_match_output(source, script) for source, _ in sources)
+    )
+    spec = replace(
         _build_spec(request, job),
         request_digest=request.compute_digest(),
-        input_digest=_hash_inputs(job, own_directories) if depends_on_output and request.job_id is None else "",
         preconditions=Preconditions(
-            head if own_directories and request.settings.table is None else None,
+            head if reads_output and replaces_files else None,
             tuple(os.path.basename(member.output_path) for member in script.members),
         ),
-        earlier_writes=earlier_writes,
-    ), job
+    )
+    if reads_output and manifest is not None:
+        spec = replace(spec, earlier_writes={key: write.format_text() for key, write in parse_writes(manifest).items()})
+    # Running such a request again after its commit would add its rows twice, update them twice or be refused.
+    depends_on_output = reads_output or (request.settings.table is not None and not request.overwrite)
+    if request.job_id is not None or not depends_on_output:
+        return PlannedRequest(spec, job, [])
+    other_inputs = _list_other_inputs(list(map(_ResolvedSource, job.plan.sources, job.listings)), own_paths)
+    retry_digests = {compute_retry_digest(request, script, other_inputs)}
+    if has_clock_call(script):  # At the time of a retry, the optimizer may select other files.
+        retry_digests.add(compute_retry_digest(request, script, _list_other_inputs(sources, own_paths)))
+    spec = replace(spec, input_digest=compute_input_digest(other_inputs), retry_digests=tuple(sorted(retry_digests)))
+    return PlannedRequest(spec, job, other_inputs)
 
 
-def _plan_sources(storage: PosixStorage, request: JobRequest, script: Script) -> tuple[PlannedJob, set[str]]:
-    """Also returns the directories of the output that the query reads, even if the optimizer removes their scans."""
-    directories: set[str] = set()
+def _plan_sources(
+    storage: PosixStorage, request: JobRequest, script: Script
+) -> tuple[PlannedJob, list[_ResolvedSource]]:
+    """Also returns every source of the script, even if the optimizer removes its scans."""
+    sources: list[_ResolvedSource] = []
     latest_tables: list[Source] = []
 
     def resolve_and_record(
         connection: duckdb.DuckDBPyConnection, function_name: str, paths: Sequence[str], options: Mapping[str, str]
     ) -> tuple[Source, tuple[InputFile, ...]]:
         source, listing = resolve_source(connection, function_name, paths, options)
-        if source.table_path or (request.overwrite and request.settings.table is None):
-            directories.update(file.path.rpartition("/")[0] for file in listing)
-        directories.update(filter(None, [source.table_path]))
+        sources.append(_ResolvedSource(source, listing))
         if source.table_path and "version" not in map(str.lower, options):
             latest_tables.append(source)
         check_not_abandoned()
@@ -75,8 +106,23 @@ def _plan_sources(storage: PosixStorage, request: JobRequest, script: Script) ->
         _check_read_versions(latest_tables, job.plan.sink)
     sink = replace(job.plan.sink, umask=read_output_umask(storage, script.output_path))
     job = replace(job, plan=replace(job.plan, sink=sink, submitter=check_permissions(storage, job)))
-    prefix = f"{os.path.realpath(script.output_path)}/"
-    return job, {path for path in directories if f"{os.path.realpath(path or '/')}/".startswith(prefix)}
+    return job, sources
+
+
+def _find_own_paths(
+    sources: Sequence[_ResolvedSource], output_path: str, replaces_files: bool, manifest: OutputManifest | None
+) -> set[str]:
+    """Returns the directories of the output that sources read, and the listed symbolic links to its files."""
+    files = [file for source, listing in sources if source.table_path or replaces_files for file in listing]
+    directories = {os.path.dirname(file.path) for file in files}
+    directories.update(source.table_path for source, _ in sources if source.table_path)
+    output_sizes = {file.size_bytes for file in manifest.files} if manifest else set()
+    return select_output_directories(directories, output_path) | select_output_links(files, output_path, output_sizes)
+
+
+def _list_other_inputs(sources: Sequence[_ResolvedSource], own_paths: set[str]) -> list[InputFile]:
+    files = (file for source, listing in sources if source.format != "table" for file in listing)
+    return [file for file in files if file.path not in own_paths and os.path.dirname(file.path) not in own_paths]
 
 
 def _check_read_versions(sources: Sequence[Source], sink: TableSink) -> None:
@@ -84,14 +130,6 @@ def _check_read_versions(sources: Sequence[Source], sink: TableSink) -> None:
         is_output = os.path.realpath(source.table_path) == os.path.realpath(sink.path)
         if is_output and source.table_version != sink.table.version - 1:
             raise PlanningError(f"the table {sink.path} changed during planning. Repeat the command.")
-
-
-def _hash_inputs(job: PlannedJob, own_directories: set[str]) -> str:
-    listings = ([f for f in listing if os.path.dirname(f.path) not in own_directories] for listing in job.listings)
-    inputs = [files for source, files in zip(job.plan.sources, listings, strict=True) if source.format != "table"]
-    # The order of the sources depends on the join order.
-    files = sorted({msgspec.msgpack.encode(file) for listing in inputs for file in listing})
-    return xxhash.xxh3_128_hexdigest(b"".join(files))
 
 
 def _build_spec(request: JobRequest, planned_job: PlannedJob) -> JobSpec:

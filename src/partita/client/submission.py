@@ -1,24 +1,31 @@
 """Submits a request as a new job, or continues the identical job that an earlier submission left unfinished."""
 
-from collections.abc import Callable
 from contextlib import suppress
 from typing import Literal, NamedTuple
 
 import msgspec
 
 from partita.client.applied_writes import (
+    build_different_write_error,
+    check_retry,
     find_applied_request,
-    find_unreported_write,
-    is_retry_of,
-    refuse_unlisted_inputs,
+    find_retried_job,
+    list_applied_writes,
 )
 from partita.client.discovery import wait_for_cluster
-from partita.client.earlier_format import is_continued_by, list_continuable_job_ids
-from partita.client.errors import AmbiguousWriteError
+from partita.client.earlier_format import (
+    find_marked_job_ids,
+    has_same_paths,
+    is_continued_by,
+    list_unreported_job_ids,
+    may_have_same_input,
+)
+from partita.client.errors import AmbiguousWriteError, ChangedJobInputError
 from partita.client.job import JobClient
-from partita.client.planning import plan_request, read_output_head
+from partita.client.planning import PlannedRequest, plan_request, read_output_head
 from partita.client.request import JobRequest
 from partita.client.watchdog import check_not_abandoned
+from partita.duckdb_adapter.front_end import has_file_variable
 from partita.duckdb_adapter.script import Script, parse_script
 from partita.model.errors import (
     CorruptRecordError,
@@ -30,14 +37,13 @@ from partita.model.errors import (
 )
 from partita.model.functions import PythonFunction
 from partita.model.job import JobSpec
-from partita.model.plan import PlannedJob
 from partita.model.status import JobStatus
 from partita.sources.changes import ChangedInputError
+from partita.storage.acknowledgements import is_acknowledged
 from partita.storage.committer import check_output_path, get_committer
 from partita.storage.hot_key_values import create_value_file
 from partita.storage.posix import PosixStorage
 from partita.storage.submission import list_open_job_ids, submit_job
-from partita.storage.unreported_jobs import add_unreported_job, prepare_commit_report
 
 _MAX_PLANNING_COUNT = 3
 
@@ -45,32 +51,17 @@ _MAX_PLANNING_COUNT = 3
 class Submission(NamedTuple):
     job: JobClient
     action: Literal["submitted", "resumed", "committed", "cancelled"]
-    """The last two mean that the requested job id belongs to this job, which ended earlier."""
+    """The last two mean that the request repeats this job, which ended earlier."""
 
 
 def parse_request(request: JobRequest) -> Script:
     return msgspec.structs.replace(parse_script(request.script), functions=request.functions)
 
 
-def submit_to_cluster(
-    storage_directory: str, request: JobRequest, report_commit: Callable[[JobStatus], None] = lambda status: None
-) -> Submission | JobStatus:
-    """A returned status is first passed to report_commit, while its job's generated id still exists."""
-    script, storage = parse_request(request), wait_for_cluster(storage_directory)
-    submission = submit_request(storage, request, script)
-    if isinstance(submission, JobStatus):
-        finish_report = prepare_commit_report(storage, script.output_path, submission.job_id)
-        check_not_abandoned()
-        report_commit(submission)
-        finish_report()
-        return submission
-    job = submission.job
-    job.notify_driver()
-    needs_lock = request.job_id is None and request.may_accumulate and job.spec.input_digest
-    # The previous holder of the lock may have reported the commit since this process found the job.
-    if needs_lock and not (job.acquire_submitter_lock() and (submission.action == "submitted" or job.is_unreported())):
-        job.close()
-        raise AmbiguousWriteError(job.spec.job_id, "its submitter is still running")
+def submit_to_cluster(storage_directory: str, request: JobRequest) -> Submission | JobStatus:
+    submission = submit_request(wait_for_cluster(storage_directory), request, parse_request(request))
+    if isinstance(submission, Submission):
+        submission.job.notify_driver()
     return submission
 
 
@@ -86,78 +77,130 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
         if submission := _find_named_job(storage, request, script):
             return submission
         try:
-            spec, planned_job = plan_request(storage, request, script, head)
-        except PlanningError:  # The commit of an in-place update removes its input, and can change its columns.
-            if submission := _find_repeated_job(storage, request, script, None, None):
+            planned = plan_request(storage, request, script, head)
+        except (
+            PlanningError
+        ) as error:  # The commit of an in-place update removes its input, and can change its columns.
+            if submission := _find_named_job(storage, request, script):
                 return submission
             previous_head, head = head, read_output_head(storage, request, script)
-            if head == previous_head:
-                raise
-            continue
+            if head != previous_head:
+                continue
+            if job_id := _find_unacknowledged_job_id(storage, request, script):
+                raise PlanningError(
+                    f"{error}\nJob {job_id} has committed the same script, and no command has reported that. "
+                    f"If this request is its retry, pass --job-id {job_id} (job_id= in Python)."
+                ) from error
+            raise
         previous_head, head = head, read_output_head(storage, request, script)
         if head == previous_head:
             break
     else:
         raise PlanningError(f"other jobs kept changing {script.output_path} during planning. Repeat the command.")
-    if request.job_id is None and (submission := _find_repeated_job(storage, request, script, spec, planned_job)):
+    spec = planned.spec
+    if spec.job_id in spec.earlier_writes:  # A Python program's retry can have another script, and would update twice.
+        raise build_different_write_error(spec.job_id, spec.output_path)
+    if request.job_id is None and (submission := _find_repeated_job(storage, request, script, planned)):
         return submission
-    if request.job_id is None and request.may_reuse_saved_work and (job := _find_resumable_job(storage, request, spec)):
-        return _continue_job(job, request)
     try:
         check_output_path(storage, spec)
     except PlanningError:
-        if submission := _find_repeated_job(storage, request, script, spec, planned_job):
+        if submission := _find_named_job(storage, request, script):
             return submission
         raise
-    if spec.input_digest:
-        add_unreported_job(storage, spec)
     check_not_abandoned()
     try:
-        job = JobClient(storage, submit_job(storage, spec, planned_job))
+        job = JobClient(storage, submit_job(storage, spec, planned.job))
     except StorageUnavailableError as error:
         raise JobClient(storage, spec).build_unknown_outcome_error(str(error)) from error
     if job.spec.user == spec.user:
         create_value_file(job.store, storage.shared_group_id)
+    _attach_submitter(job, request)
     return Submission(job, "submitted")
+
+
+def _attach_submitter(job: JobClient, request: JobRequest) -> None:
+    if request.job_id is None and request.may_accumulate and job.spec.input_digest and not job.attach_submitter():
+        raise AmbiguousWriteError(job.spec.job_id, "its submitter is still running")
 
 
 def _find_named_job(storage: PosixStorage, request: JobRequest, script: Script) -> Submission | JobStatus | None:
     if request.job_id is None:
         return None
-    job = _find_job(storage, request.job_id)
+    job = JobClient.find(storage, request.job_id)
     # A job fails if a run with its id in another storage directory commits first.
-    if (job is None or job.store.read_history().job_state == "failed") and (
+    if (job is None or _is_stopped(job)) and (
         status := find_applied_request(storage, request, script.output_path, request.job_id)
     ):
         return status
     return _repeat_named_job(job, request, script) if job else None
 
 
+def _is_stopped(job: JobClient) -> bool:
+    """Whether the job is unfinished, and commits only if a request continues it."""
+    history = job.store.read_history()
+    return history.job_state == "failed" or (history.state == "running" and job.is_local)
+
+
+def _find_unacknowledged_job_id(storage: PosixStorage, request: JobRequest, script: Script) -> str | None:
+    """Without a plan, the input of request is unknown, so it may or may not be the retry of the returned job."""
+    if request.job_id is not None or not request.overwrite:
+        return None
+    with suppress(PlanningError, CorruptRecordError, FormatVersionError):
+        for job_id in list(list_applied_writes(storage, request, script.output_path))[-1:]:
+            job = JobClient.find(storage, job_id)
+            is_same = job and job.spec.retry_digests and job.spec.request_digest == request.compute_digest()
+            if job and is_same and not is_acknowledged(job.store, job.store.read_history()):
+                return job_id
+    return None
+
+
 def _find_repeated_job(
-    storage: PosixStorage, request: JobRequest, script: Script, spec: JobSpec | None, planned_job: PlannedJob | None
-) -> Submission | JobStatus | None:
-    """Finds the jobs that a fingerprint cannot. spec and planned_job are None if planning has failed."""
-    if request.job_id is not None:
-        return _find_named_job(storage, request, script)
-    may_reuse = request.may_reuse_saved_work and not request.max_bad_files
-    for job_id in list_continuable_job_ids(storage, may_reuse):
+    storage: PosixStorage, request: JobRequest, script: Script, planned: PlannedRequest
+) -> Submission | None:
+    """For a request without a job id."""
+    spec = planned.spec
+    if spec.retry_digests and (job := find_retried_job(storage, request, script, spec)):
+        return Submission(job, "committed" if job.store.read_history().state == "committed" else "resumed")
+    if job := _find_earlier_release_job(storage, request, script, planned):
+        return Submission(job, "resumed")
+    if request.may_reuse_saved_work and (job := _find_resumable_job(storage, spec)):
+        if spec.retry_digests and request.may_accumulate:
+            if not _is_stopped(job):
+                check_retry(job, request, script, spec)
+            elif (job.spec.user, job.spec.write_identity) != (spec.user, spec.write_identity):
+                return None  # The output would not record that job as this write.
+        return _continue_job(job, request)
+    return None
+
+
+def _find_earlier_release_job(
+    storage: PosixStorage, request: JobRequest, script: Script, planned: PlannedRequest
+) -> JobClient | None:
+    """Returns the running job that request continues. Raises AmbiguousWriteError if request may apply a write twice."""
+    reason = "an earlier release did not record whether its submitter succeeded"
+    may_apply_twice = bool(planned.spec.retry_digests) and request.may_accumulate
+    if may_apply_twice:
+        job_ids = find_marked_job_ids(storage, planned.spec, planned.other_inputs, bool(request.functions))
+        for job_id in list_applied_writes(storage, request, script.output_path).keys() & job_ids if job_ids else ():
+            raise AmbiguousWriteError(job_id, reason)
+    for job_id in list_unreported_job_ids(storage):
         with suppress(CorruptRecordError, FormatVersionError, JobNotFoundError):
             job = JobClient.open(storage, job_id)
-            if (
-                not job.spec.request_digest
-                and job.store.has_earlier_format()
-                and _is_same_request(job, request, script)
-                and is_continued_by(job, planned_job, may_reuse)
+            if not (job.spec.needs_migration and _is_same_request(job, request, script)):
+                continue
+            history = job.store.read_history()
+            if may_apply_twice and not _is_stopped(job):
+                if history.state != "cancelled" and may_have_same_input(job, planned.other_inputs):
+                    raise AmbiguousWriteError(job_id, reason)
+            elif (
+                history.state in ("running", "publishing")
+                and request.may_reuse_saved_work
+                and not (may_apply_twice or request.max_bad_files)
+                and is_continued_by(job, planned.job)
             ):
-                refuse_unlisted_inputs(request, script, job_id)
-                if request.overwrite or job.is_local or not job.store.is_committed_in_earlier_format():
-                    return Submission(job, "resumed")
-                if request.may_accumulate:  # Without overwrite, format version 2 kept the marker of a reported job.
-                    raise AmbiguousWriteError(job_id, "an earlier release did not record whether it was reported")
-    if not (spec.input_digest if spec else request.overwrite):
-        return None
-    found = find_unreported_write(storage, request, script, spec.input_digest if spec else None)
-    return Submission(found, "resumed") if isinstance(found, JobClient) else found
+                return job
+    return None
 
 
 def _is_same_request(job: JobClient, request: JobRequest, script: Script) -> bool:
@@ -165,13 +208,6 @@ def _is_same_request(job: JobClient, request: JobRequest, script: Script) -> boo
     requested = (request.script, request.settings, script.output_path, request.overwrite, len(request.functions))
     stored = (spec.script, spec.settings, spec.output_path, spec.overwrite, len(functions))
     return requested == stored and all(map(PythonFunction.is_same_as, request.functions, functions))
-
-
-def _find_job(storage: PosixStorage, job_id: str) -> JobClient | None:
-    try:
-        return JobClient.open(storage, job_id)
-    except JobNotFoundError:
-        return None
 
 
 def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Submission:
@@ -194,28 +230,31 @@ def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Su
         raise _build_job_id_error(spec, "belongs to an unfinished job with another --max-bad-files")
     if state == "failed":
         request.check_named_job_may_resume()
-    if state == "failed" and not job.store.has_earlier_format():  # The migration checks such a job's input.
-        fresh_spec, _ = plan_request(job.storage, request, script, head="")
-        if fresh_spec.fingerprint != spec.fingerprint:
-            raise _build_job_id_error(spec, "belongs to a failed job whose input has changed since")
+    if _is_stopped(job) and not _has_same_input(job, plan_request(job.storage, request, script, head=""), script):
+        raise ChangedJobInputError(spec.job_id)
     return _continue_job(job, request)
+
+
+def _has_same_input(job: JobClient, planned: PlannedRequest, script: Script) -> bool:
+    if job.spec.needs_migration:  # The migration checks the rest, but ignores files that were added.
+        return has_same_paths(job, planned.job)
+    if planned.spec.fingerprint != job.spec.fingerprint:
+        return False
+    # The files that SET VARIABLE reads are in no listing, but its value is a constant of the plan.
+    return not has_file_variable(script) or job.store.read_plan().stages == planned.job.plan.stages
 
 
 def _build_job_id_error(spec: JobSpec, reason: str) -> UsageError:
     return UsageError(f"job id {spec.job_id} {reason}. Choose another --job-id.")
 
 
-def _find_resumable_job(storage: PosixStorage, request: JobRequest, spec: JobSpec) -> JobClient | None:
+def _find_resumable_job(storage: PosixStorage, spec: JobSpec) -> JobClient | None:
     if spec.pins_clock:
         return None
     for job_id in reversed(list_open_job_ids(storage)):
         with suppress(ChangedInputError, CorruptRecordError, FormatVersionError):
             job = JobClient.open(storage, job_id)
-            if (
-                job.spec.fingerprint == spec.fingerprint
-                and _can_continue(job, spec.max_bad_files)
-                and (not (spec.input_digest and request.may_accumulate) or is_retry_of(job))
-            ):
+            if job.spec.fingerprint == spec.fingerprint and _can_continue(job, spec.max_bad_files):
                 return job
     return None
 
@@ -223,9 +262,7 @@ def _find_resumable_job(storage: PosixStorage, request: JobRequest, spec: JobSpe
 def _continue_job(job: JobClient, request: JobRequest) -> Submission:
     if job.store.read_history().state == "failed":
         check_output_path(job.storage, job.spec)
-        if request.job_id is None and job.is_own_unnamed_write:
-            add_unreported_job(job.storage, job.spec)
-            job.set_awaited(True)
+        _attach_submitter(job, request)
         check_not_abandoned()
         job.resume(request.force, request.max_bad_files)
     return Submission(job, "resumed")

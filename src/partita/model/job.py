@@ -1,6 +1,6 @@
 """The durable records of a job: its specification, task outcomes, run decisions and output manifest."""
 
-from typing import Literal
+from typing import Literal, Self
 
 import xxhash
 from msgspec.structs import replace
@@ -20,15 +20,37 @@ DEFAULT_STALL_TIMEOUT_SECONDS = 3600.0
 OUTPUT_MANIFEST_NAME = "_manifest.json"
 MAX_PRIORITY = 16
 MAX_BAD_FILE_COUNT = 10_000
+_REPLACED_TAG = "replaced"
 
 
 class Preconditions(Record, frozen=True):
     """What a Parquet output must be for the job to replace it. Those of a table are in TableIntent."""
 
     commit_id: str | None = None
-    """Set if the job reads its output: the commit that it read."""
+    """Set if the job reads its output: the commit that it read, or "" if the output was absent."""
     member_names: tuple[str, ...] = ()
     """Set if the script has several COPY statements: the only subdirectories that it may replace."""
+
+
+class WriteIdentity(Record, frozen=True):
+    """What an output records with a job id."""
+
+    request_digest: str
+    """Empty in format versions 1 and 2."""
+    retry_digests: tuple[str, ...] = ()
+    is_replaced: bool = False
+    """A later job has overwritten the Parquet output without reading it."""
+
+    @classmethod
+    def parse_text(cls, text: str) -> Self:
+        *parts, request_digest = text.split("/")
+        return cls(request_digest, is_replaced=True) if parts == [_REPLACED_TAG] else cls(request_digest, tuple(parts))
+
+    def format_text(self) -> str:
+        return "/".join([*([_REPLACED_TAG] if self.is_replaced else self.retry_digests), self.request_digest])
+
+    def may_be_repeated_by(self, spec: "JobSpec") -> bool:
+        return not set(self.retry_digests).isdisjoint(spec.retry_digests)
 
 
 class JobSpec(Record, frozen=True):
@@ -56,12 +78,23 @@ class JobSpec(Record, frozen=True):
     request_digest: str = ""
     """With job_id, the identity of the write, which the output records. Empty in format versions 1 and 2."""
     input_digest: str = ""
-    """Of the files outside the output. Set if a retry must find the generated job_id (storage/unreported_jobs.py)."""
+    """Of the files outside the output. Set for an unnamed append, table creation or in-place update."""
     preconditions: Preconditions = Preconditions()
     earlier_writes: dict[str, str] = {}
     """OutputManifest.writes of the Parquet output that the job reads and replaces."""
     result_version: int = 1
     """The RESULT_VERSION of the submitter."""
+    retry_digests: tuple[str, ...] = ()
+    """Set with input_digest, since 0.6.0. A request that shares one may be a retry (client/write_digests.py)."""
+
+    @property
+    def needs_acknowledgement(self) -> bool:
+        """A retry may need the job's record until its commit is reported. Format versions 1 and 2 do not tell."""
+        return bool(self.retry_digests) or not self.request_digest
+
+    @property
+    def write_identity(self) -> WriteIdentity:
+        return WriteIdentity(self.request_digest, self.retry_digests)
 
     @property
     def needs_migration(self) -> bool:
@@ -319,7 +352,7 @@ class OutputManifest(Record, frozen=True):
     members: tuple[str, ...] = ()
     """The subdirectories that hold the files of several COPY statements. Each has a manifest of its own too."""
     writes: dict[str, str] = {}
-    """The request digests of this job and of those whose output it updated in place, by job id."""
+    """WriteIdentity.format_text of the earlier jobs of this path and then of this job, by job id."""
 
     def list_member_files(self, name: str) -> tuple[ManifestFile, ...]:
         """Their paths are relative to the member's directory."""
@@ -330,7 +363,6 @@ class OutputManifest(Record, frozen=True):
 class AppliedWrite(Record, frozen=True):
     """An output's record of one job."""
 
-    request_digest: str
-    """Empty in format versions 1 and 2."""
+    identity: WriteIdentity
     manifest: OutputManifest | None
-    """None once vacuum or an in-place update has removed it."""
+    """None once vacuum or a later job has removed it."""

@@ -5,6 +5,8 @@ import posixpath
 from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from partita.model.assignment import StagingDirectory
 from partita.model.job import (
     AppliedWrite,
@@ -14,6 +16,7 @@ from partita.model.job import (
     RunDecision,
     StageLedger,
     TaskManifest,
+    WriteIdentity,
 )
 from partita.model.plan import Plan, Sink, TableSink
 from partita.model.settings import JobSettings
@@ -24,12 +27,12 @@ from partita.storage.crash_points import CrashPoint
 from partita.storage.delta import publish as delta
 from partita.storage.delta.checkpoint import write_checkpoint_if_due
 from partita.storage.delta.entry import arrange_version, name_table_file
-from partita.storage.delta.identity import find_applied_write
+from partita.storage.delta.identity import find_applied_write, list_table_writes
 from partita.storage.interface import Storage, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.layout import format_link_permit_name
-from partita.storage.output_manifest import find_output_write, read_output_head
-from partita.storage.output_path import check_committed_output, check_existing_output, check_publishable
+from partita.storage.output_manifest import find_output_write, list_output_writes, read_output_head
+from partita.storage.output_path import check_committed_output, check_existing_output, check_publishable, open_mount
 from partita.storage.posix import PosixStorage
 from partita.storage.publish import publish_directory
 from partita.storage.staged_files import link_files
@@ -62,6 +65,8 @@ class Committer(NamedTuple):
     """Given the output path, a job id and its commit id: raises UsageError if the commit is gone."""
     find_write: Callable[[Storage, str, str], AppliedWrite | None]
     """Given the output path and a job id: returns the output's record of that job."""
+    list_writes: Callable[[Storage, str], dict[str, WriteIdentity]]
+    """Given the output path: returns the recorded writes by job id, from the earliest to the latest."""
     read_head: Callable[[Storage, str], str]
     """Given the output path: returns a value that changes with every commit."""
 
@@ -75,6 +80,7 @@ def get_committer(settings: JobSettings | Sink) -> Committer:
             publish_directory,
             check_committed_output,
             find_output_write,
+            list_output_writes,
             read_output_head,
         )
     return Committer(
@@ -84,6 +90,7 @@ def get_committer(settings: JobSettings | Sink) -> Committer:
         delta.publish_version,
         delta.check_committed_version,
         find_applied_write,
+        list_table_writes,
         delta.read_table_head,
     )
 
@@ -108,7 +115,7 @@ def stage_output(
 
     Pass the result to JobStore.commit_decision. Raises LostOutputFilesError.
     """
-    result = JobResult(spec, plan, output_files, row_ledger, snapshots)
+    result = JobResult(_add_replaced_writes(store.storage, spec), plan, output_files, row_ledger, snapshots)
     if partial_output is not None and (intent := _complete_output(store, result, partial_output)):
         return intent
     staging = create_staging_directory(store, epoch, spec.overwrite, has_link_permit=False)
@@ -145,6 +152,16 @@ def write_table_checkpoint(store: JobStore, history: JobHistory) -> None:
     """Call after the job's outcome is recorded, so that no client of a shared cluster waits for it."""
     if history.state == "committed" and (table := history.intents[-1].table):
         write_checkpoint_if_due(store.storage, store.read_spec().output_path, table.change.version, table.umask)
+
+
+def _add_replaced_writes(storage: Storage, spec: JobSpec) -> JobSpec:
+    """Without its id in the output, the retry of a replaced job would run again and replace this job's rows."""
+    if spec.settings.table is not None or not spec.overwrite:
+        return spec
+    with open_mount(storage, spec.output_path) as location:
+        writes = list_output_writes(*location)
+    texts = {job_id: replace(write, is_replaced=True).format_text() for job_id, write in writes.items()}
+    return replace(spec, earlier_writes=texts | spec.earlier_writes)
 
 
 def _complete_output(store: JobStore, result: JobResult, partial_output: PartialOutput) -> CommitIntent | None:

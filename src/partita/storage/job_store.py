@@ -123,12 +123,6 @@ class JobStore:
         return has_earlier_format(self.storage.read_file(f"{self.record_directory}/{layout.SPEC_NAME}"))
 
     @translate_storage_errors()
-    def is_committed_in_earlier_format(self) -> bool:
-        history = self.read_history()
-        path = f"{self.record_directory}/{_format_decision_name(JobHistory(history.decisions[:-1]))}"
-        return history.state == "committed" and has_earlier_format(self.storage.read_file(path))
-
-    @translate_storage_errors()
     def commit_migrated_job(self, job: PlannedJob) -> None:
         """The first call wins. One record holds the plan and the listings, so a crash cannot separate them."""
         with self.open_record_directory() as directory:

@@ -10,7 +10,7 @@ from contextlib import suppress
 import msgspec
 
 from partita.model.errors import CorruptRecordError, FormatVersionError
-from partita.model.job import AppliedWrite, ManifestFile, ManifestInput, OutputManifest
+from partita.model.job import AppliedWrite, ManifestFile, ManifestInput, OutputManifest, WriteIdentity
 from partita.storage.interface import Storage, translate_storage_errors
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
 from partita.storage.records import check_format_version
@@ -101,19 +101,32 @@ def read_output_head(storage: Storage, output_path: str) -> str:
 
 
 @translate_storage_errors()
-def read_applied_writes(storage: Storage, output_path: str) -> dict[str, str]:
-    manifest = find_output_manifest(storage, output_path)
-    return manifest.writes if manifest else {}
+def list_output_writes(storage: Storage, output_path: str) -> dict[str, WriteIdentity]:
+    """Return the output's writes by job id, from the earliest to the latest."""
+    manifest = find_current_manifest(storage, output_path)
+    return parse_writes(manifest) if manifest else {}
 
 
 @translate_storage_errors()
 def find_output_write(storage: Storage, output_path: str, job_id: str) -> AppliedWrite | None:
-    with suppress(PermissionError):
+    manifest = find_current_manifest(storage, output_path)
+    if manifest is None or (identity := parse_writes(manifest).get(job_id)) is None:
+        return None
+    return AppliedWrite(identity, manifest if manifest.job_id == job_id else None)
+
+
+def find_current_manifest(storage: Storage, output_path: str) -> OutputManifest | None:
+    """Like find_output_manifest, but bypasses a cached entry of the output."""
+    with suppress(PermissionError):  # The check of the output path reports it.
         storage.revalidate(output_path)
-        manifest = find_output_manifest(storage, output_path)
-        if manifest is not None and (job_id == manifest.job_id or job_id in manifest.writes):
-            return AppliedWrite(manifest.writes.get(job_id, ""), manifest if manifest.job_id == job_id else None)
+        return find_output_manifest(storage, output_path)
     return None
+
+
+def parse_writes(manifest: OutputManifest) -> dict[str, WriteIdentity]:
+    """A manifest of format version 1 or 2 names its job only in job_id."""
+    texts = manifest.writes | {manifest.job_id: manifest.writes.get(manifest.job_id, "")}
+    return {job_id: WriteIdentity.parse_text(text) for job_id, text in texts.items()}
 
 
 def _read_manifest(storage: Storage, output_path: str, includes_inputs: bool) -> OutputManifest | None:

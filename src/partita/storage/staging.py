@@ -235,7 +235,7 @@ def _encode_manifests(result: JobResult, content: StagedContent, intent: CommitI
             if content.table_state is None  # A night's commit must not take time for each unchanged input file.
         ),
         user=spec.user,
-        writes=spec.earlier_writes | {spec.job_id: spec.request_digest},
+        writes=spec.earlier_writes | {spec.job_id: spec.write_identity.format_text()},
         table=content.table_state,
         skipped_files={file.path: file.defect for files in snapshots for file in files if file.defect},
         sample=next((source.file_sample for source in plan.sources if source.file_sample), None),

@@ -76,23 +76,19 @@ def _run_on_shared_cluster(arguments: argparse.Namespace) -> ExitCode:
     from partita.client.submission import submit_to_cluster
     from partita.model.status import JobStatus
 
-    def report_commit(status: JobStatus) -> None:
-        ignore_interrupts()
-        print_message(f"job {status.job_id} {_ACTION_DESCRIPTIONS['committed']}")
-        if arguments.detach:
-            print_job_id(status.job_id, arguments)
-        else:
-            report_outcome(status, arguments)
-
     try:
         request = _read_request(arguments)
         with exit_when_blocked(request.stall_timeout_seconds):
-            submission = submit_to_cluster(arguments.storage, request, report_commit)
+            submission = submit_to_cluster(arguments.storage, request)
     except KeyboardInterrupt:
         print_message("interrupted during submission. `partita status` shows whether the job exists.")
         return ExitCode.INTERRUPTED
     if isinstance(submission, JobStatus):
-        return ExitCode.SUCCESS
+        ignore_interrupts()
+        print_message(f"job {submission.job_id} {_ACTION_DESCRIPTIONS['committed']}")
+        if arguments.detach:
+            return print_job_id(submission.job_id, arguments)
+        return report_outcome(submission, arguments)
     _announce_submission(submission)
     is_detached = arguments.detach and submission.action != "cancelled"
     return (report_detached_job if is_detached else follow_job)(submission.job, arguments)
@@ -128,7 +124,6 @@ def _run_on_local_cluster(cluster: LocalCluster, arguments: argparse.Namespace) 
         exit_code = report_outcome(run.final_status, arguments)
     if run.kept_directory is not None:
         print_message(f"Repeat the command to resume, or delete the saved work in {run.kept_directory}")
-    run.finish_report()
     return exit_code
 
 

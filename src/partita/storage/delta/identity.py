@@ -1,38 +1,94 @@
 """Which writes a table has applied. Each entry has a txn action with its write's identity, and checkpoints keep it."""
 
+import posixpath
 from contextlib import suppress
 
-from partita.model.job import AppliedWrite, JobSpec
+from partita.model.errors import UsageError
+from partita.model.job import AppliedWrite, JobSpec, WriteIdentity
 from partita.storage.delta import log
-from partita.storage.delta.snapshot import read_latest_snapshot
-from partita.storage.interface import Storage, translate_storage_errors
+from partita.storage.delta.snapshot import TableSnapshot, read_latest_snapshot
+from partita.storage.interface import Storage, list_if_present, translate_storage_errors
+from partita.storage.output_manifest import find_manifest_header, find_output_manifest
 
 _PREFIX = "partita/"
 
 
 def format_write_id(spec: JobSpec) -> str:
     """Return the appId of the job's txn action, whose version is that of the table."""
-    return f"{_PREFIX}{spec.job_id}/{spec.request_digest}"
+    return f"{_PREFIX}{spec.job_id}/{spec.write_identity.format_text()}"
+
+
+@translate_storage_errors()
+def list_table_writes(storage: Storage, table_path: str) -> dict[str, WriteIdentity]:
+    """Return the writes that have a txn action, by job id, in the order of their versions."""
+    snapshot = read_latest_snapshot(storage, table_path, includes_files=False)
+    return dict(_parse_transactions(snapshot).values()) if snapshot else {}
 
 
 @translate_storage_errors()
 def find_applied_write(storage: Storage, table_path: str, job_id: str) -> AppliedWrite | None:
+    """Raises UsageError if the table has files of the job, but no longer shows whether they were committed."""
     if (snapshot := read_latest_snapshot(storage, table_path, includes_files=False)) is None:
         return None
-    versions = {write_id: item for write_id, item in snapshot.transactions.items() if write_id.startswith(_PREFIX)}
-    for write_id, version in versions.items():
-        if write_id.startswith(f"{_PREFIX}{job_id}/"):
-            return _describe_write(storage, table_path, version, write_id.rpartition("/")[2])
-    # An entry of format version 2 names its job only in the commitInfo action.
-    if not (first_version := min(versions.values(), default=snapshot.version + 1)):
+    writes = _parse_transactions(snapshot)
+    for version, (recorded_job_id, identity) in writes.items():
+        if recorded_job_id == job_id:
+            return _describe_write(storage, table_path, version, identity)
+    # Format version 2 wrote no txn action, and one that 0.5.0 wrote may have expired.
+    if not (other_versions := set(range(snapshot.version + 1)) - writes.keys()):
         return None
-    earlier_versions = [version for version in log.list_versions(storage, table_path) if version < first_version]
-    markers = storage.run_parallel(lambda item: log.read_commit_marker(storage, table_path, item), earlier_versions)
-    matches = [v for v, marker in zip(earlier_versions, markers, strict=True) if marker and marker.job_id == job_id]
-    return _describe_write(storage, table_path, matches[-1], "") if matches else None
+    versions = sorted(other_versions.intersection(log.list_versions(storage, table_path)))
+    markers = storage.run_parallel(lambda version: _read_marker(storage, table_path, version), versions)
+    for version, marker in zip(versions, markers, strict=True):
+        if marker and marker.job_id == job_id:
+            write = _describe_write(storage, table_path, version, WriteIdentity(""))
+            identity = WriteIdentity.parse_text(write.manifest.writes.get(job_id, "") if write.manifest else "")
+            return AppliedWrite(identity, write.manifest)
+        if marker:
+            other_versions.remove(version)
+    return _find_unlogged_write(storage, table_path, job_id, other_versions, versions)
 
 
-def _describe_write(storage: Storage, table_path: str, version: int, request_digest: str) -> AppliedWrite:
+def _parse_transactions(snapshot: TableSnapshot) -> dict[int, tuple[str, WriteIdentity]]:
+    """Return the job id and the identity, by ascending version."""
+    writes = {}
+    for write_id, version in sorted(snapshot.transactions.items(), key=lambda item: item[1]):
+        if write_id.startswith(_PREFIX):
+            job_id, _, text = write_id.removeprefix(_PREFIX).partition("/")
+            writes[version] = job_id, WriteIdentity.parse_text(text)
+    return writes
+
+
+def _read_marker(storage: Storage, table_path: str, version: int) -> log.CommitMarker | None:
+    with suppress(FileNotFoundError):  # The entry has just expired.
+        return log.read_commit_marker(storage, table_path, version)
+    return None
+
+
+def _find_unlogged_write(
+    storage: Storage, table_path: str, job_id: str, versions: set[int], logged_versions: list[int]
+) -> AppliedWrite | None:
+    """Search the directories of versions, whose writers the log does not name. A job that lost may have left one."""
+    names = list_if_present(storage, posixpath.join(table_path, log.DATA_DIRECTORY))
+    matches = [m for m in map(log.COMMIT_DIRECTORY_PATTERN.fullmatch, names) if m and int(m[1]) in versions]
+    paths = [posixpath.join(table_path, log.DATA_DIRECTORY, match[0]) for match in matches]
+    headers = storage.run_parallel(lambda path: find_manifest_header(storage, path), paths)
+    for match, path, header in zip(matches, paths, headers, strict=True):
+        if header is None or header.job_id != job_id:
+            continue
+        snapshot, prefix = read_latest_snapshot(storage, table_path), f"{log.DATA_DIRECTORY}/{match[0]}/"
+        if snapshot and any(file.log_path.startswith(prefix) for file in snapshot.files):
+            manifest = find_output_manifest(storage, path)
+            return AppliedWrite(WriteIdentity.parse_text(manifest.writes.get(job_id, "") if manifest else ""), manifest)
+        if int(match[1]) not in logged_versions:
+            raise UsageError(
+                f"job id {job_id} wrote files for version {match[1]} of the table, whose log entry has expired, so it "
+                "is unknown whether it committed. Check the table. To write again, choose another --job-id."
+            )
+    return None
+
+
+def _describe_write(storage: Storage, table_path: str, version: int, identity: WriteIdentity) -> AppliedWrite:
     with suppress(FileNotFoundError):  # The entry may have expired.
-        return AppliedWrite(request_digest, log.read_version_manifest(storage, table_path, version))
-    return AppliedWrite(request_digest, None)
+        return AppliedWrite(identity, log.read_version_manifest(storage, table_path, version))
+    return AppliedWrite(identity, None)

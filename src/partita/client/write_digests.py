@@ -1,0 +1,74 @@
+"""The digests by which an output recognizes the repetition of an unnamed append or in-place update."""
+
+import os
+from collections.abc import Iterable, Sequence
+
+import msgspec
+import xxhash
+
+from partita.client.request import JobRequest
+from partita.duckdb_adapter.script import Script
+from partita.duckdb_adapter.tokens import tokenize
+from partita.model.plan import InputFile
+
+
+def compute_input_digest(files: Iterable[InputFile]) -> str:
+    """Equal only if the files are unchanged. The order of the sources depends on the join order, so it is ignored."""
+    return xxhash.xxh3_128_hexdigest(b"".join(sorted(set(map(msgspec.msgpack.encode, files)))))
+
+
+def compute_retry_digest(request: JobRequest, script: Script, files: Sequence[InputFile]) -> str:
+    """Equal if request may repeat another, also from a Python session that has made other calls before.
+
+    Outputs store it, so it must not change between releases.
+    """
+    directories = {path: os.path.realpath(path) for path in {os.path.dirname(file.path) for file in files}}
+    inputs = {
+        msgspec.msgpack.encode(
+            (
+                f"{directories[os.path.dirname(file.path)]}/{os.path.basename(file.path)}",
+                file.planned_version and (file.planned_version.size_bytes, file.planned_version.modified_ns),
+                file.table_file and file.table_file.deleted_row_count,
+            )
+        )
+        for file in files
+    }
+    is_append = request.settings.table is not None and request.settings.table.append
+    return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode((hash_queries(script), is_append, sorted(inputs))))
+
+
+def hash_queries(script: Script) -> list[str]:
+    """Ignores settings, comments, unused definitions, and the names of the views, macros and functions in use."""
+    definitions: dict[str, list[str]] = {}
+    for statement in script.setup_statements:
+        if statement.kind != "setting":
+            definitions.setdefault(statement.name.lower(), []).append(statement.body)
+    digests = {
+        function.name.lower(): _hash_texts(
+            [function.code_digest, function.version, *sorted(file.content_hash for file in function.files)]
+        )
+        for function in script.functions
+    }
+
+    def hash_definition(name: str) -> str:
+        if name not in digests:
+            digests[name] = ""  # A body may contain its own name, as that of a column.
+            digests[name] = _hash_texts(map(hash_sql, dict.fromkeys(definitions[name])))
+        return digests[name]
+
+    def hash_sql(sql: str) -> str:
+        texts = []
+        for token in tokenize(sql):
+            name = token.text.strip("'\"").lower()  # A string names a variable.
+            is_defined = name in digests or name in definitions
+            if token.kind != "comment" and not (is_defined and token.is_name):
+                texts.append(token.text)
+            if is_defined:
+                texts.append(hash_definition(name))
+        return _hash_texts(texts)
+
+    return [hash_sql(output.query) for output in script.outputs]
+
+
+def _hash_texts(texts: Iterable[str]) -> str:
+    return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(list(texts)))

@@ -1,0 +1,38 @@
+"""Records, in a job's record directory, that someone may know of the commit of an unnamed write.
+
+Without such a record, an identical request is the job's retry. With one it may be a second write, so it is refused.
+Each record is committed before the user is told, and is never removed.
+"""
+
+from partita.model.job import JobHistory, Resumption
+from partita.storage.interface import read_if_present, translate_storage_errors
+from partita.storage.job_store import JobStore
+from partita.storage.records import create_exclusively
+
+_OBSERVED_NAME = "observed"
+
+
+@translate_storage_errors()
+def claim_outcome(store: JobStore, history: JobHistory, token: str) -> bool:
+    """Return whether the submitter with token is the one that may succeed through the job's latest run."""
+    with store.open_record_directory() as directory:
+        return create_exclusively(directory, _format_claim_name(history), token.encode()) == token.encode()
+
+
+@translate_storage_errors()
+def mark_observed(store: JobStore) -> None:
+    """For a caller that has named the job. It does not compete with the submitter."""
+    with store.open_record_directory() as directory:
+        if read_if_present(directory, _OBSERVED_NAME) is None:
+            create_exclusively(directory, _OBSERVED_NAME, b"")
+
+
+@translate_storage_errors()
+def is_acknowledged(store: JobStore, history: JobHistory) -> bool:
+    names = (_OBSERVED_NAME, _format_claim_name(history))
+    with store.open_record_directory() as directory:
+        return any(read_if_present(directory, name) is not None for name in names)
+
+
+def _format_claim_name(history: JobHistory) -> str:
+    return f"reporter-{sum(isinstance(decision, Resumption) for decision in history.decisions)}"
