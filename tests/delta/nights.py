@@ -51,7 +51,7 @@ class NightSequence:
     def __init__(self, directory: Path, seed: int) -> None:
         self.random = random.Random(seed)
         self.directory = directory
-        self.table_path = directory / "table"
+        self.table_path = directory.absolute() / "table"
         self.counts = Counter()
         self.cluster = UnreliableCluster(directory / "cluster", seed) if seed % 4 else None
         """Has the real scheduler, faults and retained runs. Without it, tasks are cut at random and commits crash."""

@@ -1,14 +1,38 @@
+import random
+from pathlib import Path
+
+import pytest
+
+from partita.model.task import FileSnapshot
 from tests.delta.nights import NightSequence
 
-EXPECTED_EVENTS = {"refresh", "crashes", "deletion vectors", "rewritten rows", "files in retained runs", "state"}
-MIN_SEQUENCE_COUNT, MAX_SEQUENCE_COUNT = 2, 13
+EXPECTED_EVENTS_BY_SEED = {
+    0: {"refresh", "rewrite", "crashes"},
+    1: {"refresh", "files in retained runs", "state"},
+    2: {"refresh", "rewrite", "rewritten rows", "files in retained runs", "state"},
+    3: {"refresh", "rewrite"},
+    4: {"refresh", "reused rows"},
+    5: {"refresh", "rewrite", "state"},
+    8: {"deletion vectors", "rewritten rows", "crashes"},
+    12: {"deletion vectors", "rewritten rows", "crashes"},
+}
 
 
-def test_table_equals_the_full_result_after_every_night(tmp_path_factory):
-    """Every sequence checks its own results. Which events it reaches also depends on hashes of its temporary paths."""
-    missing_events = set(EXPECTED_EVENTS)
-    for seed in range(MAX_SEQUENCE_COUNT):
-        if seed < MIN_SEQUENCE_COUNT or missing_events:
-            counts = NightSequence(tmp_path_factory.mktemp("nights"), seed).run()
-            missing_events -= {name.partition(":")[0] for name, count in counts.items() if count}
-    assert not missing_events
+@pytest.fixture
+def seeded_identifiers(tmp_path, monkeypatch, seed):
+    """Row placement depends on hashes of paths, inodes, times and tokens. This makes it depend on the seed alone."""
+    generator, version_ids, compute_version_id = random.Random(seed), {}, FileSnapshot.version_id.fget
+
+    def get_version_id(file):
+        """Is equal for two files exactly if their real ids are."""
+        return version_ids.setdefault(compute_version_id(file), random.Random(len(version_ids)).getrandbits(64))
+
+    monkeypatch.setattr(FileSnapshot, "version_id", property(get_version_id))
+    monkeypatch.setattr("secrets.token_hex", lambda size: generator.randbytes(size).hex())
+    monkeypatch.chdir(tmp_path)  # Relative paths keep the filename column constant.
+
+
+@pytest.mark.parametrize("seed", EXPECTED_EVENTS_BY_SEED)
+def test_table_equals_the_full_result_after_every_night(seeded_identifiers, seed):
+    counts = NightSequence(Path(), seed).run()
+    assert EXPECTED_EVENTS_BY_SEED[seed] <= {name.partition(":")[0] for name, count in counts.items() if count}

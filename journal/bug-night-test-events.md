@@ -1,0 +1,15 @@
+# The night test's events depended on its temporary paths
+
+**Found by** CI, which refused a change because two sequences had written no deletion vector.
+
+**Cause.** Which rows share a table file depends on hashes of each input file's path, inode and change time, on the `filename`
+column, and on random tokens. The first remedy ran more sequences until every event had occurred, and kept only two for certain.
+
+**Fix.** The test runs eight fixed sequences, among them the six that it once had, and names the events of each. It maps each
+distinct version id to a seeded number, which keeps equal ids equal and others distinct, seeds the tokens, and uses relative
+paths. Three runs of each of the first six sequences, in different directories at a load average of 70, gave identical counts of all
+events. Under these identifiers none of the six writes a deletion vector, so seeds 8 and 12 were added.
+
+A fixed path alone would not do, because inodes and change times cannot be set.
+
+**Test.** `tests/delta/test_nights.py`.
