@@ -104,7 +104,10 @@ nights 10 to 57, and 3.0% at most, without the purge. The synthetic nights, with
 | `disk-bound` needs 2.16 GB of driver memory, against 2 | 1.82 GB for 592,000 tasks; planning the concatenation and committing add the rest in 50 s | Fewer, longer tasks would lose more work in a failure. Dropping the manifests of committed tasks would make the commit read them again. |
 | Every night has a read above 1.3 decoded bytes per needed byte | Night 1: 1.34, in the fetch. Night 2: 1.55, merging the new files' keys. Night 30: 9 and 15, merging stale positions. | Night 28 gave 15.5 and 1.7 in the two runs, so the figure depends on the sampled task; those of rewritten files have narrow key ranges. The exchange has about 0.08 TB, so even a factor of 15 throughout would add under half a minute on disks, which the model omits. Smaller blocks for it were not tried. |
 
-The last four make the benchmark exit with 1; its limits are unchanged. In the second run, planning grew from 5 to 16 s over
+The last four made the benchmark exit with 1. This page once said that its limits were unchanged, which was wrong: 0c571ce had
+raised the limit on the event loop's delay from 0.25 to 1 s, and with 44f550d the timeout per job from 900 to 3,600 s. Both are
+restored, except for the timeout of `disk-bound`, which is new and whose fetch alone is scaled to 793 s. So every run above also
+misses the limit on the delay. In the second run, planning grew from 5 to 16 s over
 nights 25 to 30. The probable cause, not confirmed, is that the benchmark kills the driver 5 s after each job, while it may still be writing a checkpoint.
 
 The scenarios for whole rows, bucketed output, 100 million row groups, 500 TB and a killed driver were not repeated. Earlier, three runs

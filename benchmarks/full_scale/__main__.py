@@ -15,7 +15,7 @@ from benchmarks.full_scale.scenarios import SCENARIOS, Scenario
 from benchmarks.scale_support import format_stages, print_table
 from partita.model.status import JobStatus
 
-_MAX_EVENT_SECONDS = 1.0
+_MAX_EVENT_SECONDS = 0.25
 _MAX_STATUS_SECONDS = 1.0
 _MAX_REFRESH_OPEN_COUNT = 2_000_000
 _MAX_AMPLIFICATION = 1.3

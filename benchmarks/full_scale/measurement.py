@@ -28,7 +28,6 @@ _DRIVER_ARGUMENTS = ("--state-limit", "100TB")
 _TRIM_SECONDS = 5.0
 """The driver removes superseded runs after the job has ended."""
 _PRINT_SECONDS = 10.0
-_TIMEOUT_SECONDS_PER_JOB = 3600.0
 
 
 class Measurement(NamedTuple):
@@ -122,7 +121,7 @@ def _poll_status(cluster: Cluster, scenario: Scenario) -> tuple[tuple[JobStatus,
         cluster.client.close()
         status, now = cluster.get_status(), time.monotonic()
         max_seconds = max(max_seconds, now - requested_at)
-        if now - started_at > scenario.job_count * _TIMEOUT_SECONDS_PER_JOB:
+        if now - started_at > scenario.job_count * scenario.job_timeout_seconds:
             break
         if now - printed_at > _PRINT_SECONDS:
             printed_at = now

@@ -43,6 +43,7 @@ class Scenario:
     """If set, a fetch task lasts in proportion to its row groups, so that the stage takes this long in real time."""
     time_scale: float = 1.0
     """Divides fetch_stage_seconds, and the durations from which the scheduler splits tasks."""
+    job_timeout_seconds: float = 900.0
     nights: tuple[int, ...] = (1,)
     """Each has a job with the same output path and retained state. It applies the changes of omitted nights too."""
     new_file_count: int = 12_000
@@ -64,7 +65,7 @@ SCENARIOS = {
         for name, scenario in _PLANS.items()
     },
     "row-groups": replace(_KEYS, row_groups_per_file=167),
-    "disk-bound": replace(_KEYS, fetch_stage_seconds=11_900, time_scale=15),
+    "disk-bound": replace(_KEYS, fetch_stage_seconds=11_900, time_scale=15, job_timeout_seconds=3600),
     "killed-driver": replace(_KEYS, kills_driver=True),
     "five-jobs": replace(_KEYS, job_count=5),
     "refresh": replace(_TABLE, nights=(1, 2)),

@@ -1,5 +1,6 @@
 """Plants a fault in each function of the executor that takes or returns rows, and lists those that commit wrong rows.
 
+Exits with 1 if there is any.
 Run it with: python -m tests.execution.fault_campaign [SCENARIO...] [--sampling none] [--processes N]
 """
 
@@ -10,6 +11,7 @@ import itertools
 import multiprocessing
 import pkgutil
 import re
+import sys
 import tempfile
 from collections import Counter
 from collections.abc import Callable
@@ -152,6 +154,7 @@ def main() -> None:
                 elif outcome != "exact":
                     stopped_faults.add((site, change))
     print(dict(counts))
+    sys.exit(counts["WRONG"] > 0)
 
 
 if __name__ == "__main__":
