@@ -25,12 +25,12 @@ def compute_fingerprint(*parts: object) -> str:
 def fingerprint_reader(source: Source) -> str:
     """Omits the options that only list the columns of Parquet files, since each column has its own fingerprint."""
     if source.format in ("csv", "json"):
-        return compute_fingerprint(source.format, source.options, source.columns, source.schema_versions)
+        schema_files = list(source.schema_versions.items())  # Their order decides the dialect.
+        return compute_fingerprint(source.format, source.options, source.columns, schema_files)
     options = {name: value for name, value in source.options.items() if name not in ("bound_schema", "hive_types")}
     stored_columns = (column for column in source.columns if column.name not in source.generated_column_names)
     if options.get("schema") == format_schema_map(stored_columns):
-        del options["schema"]
-        options.pop("union_by_name", None)
+        options["schema"] = ""  # It still reads a missing column as NULL, whereas bound_schema fails.
     return compute_fingerprint(source.format, options)
 
 
@@ -44,13 +44,13 @@ def fingerprint_expression(value: Expression, inputs: Fingerprints, context: Pla
     if isinstance(value, Attribute):
         return inputs.get(value)
     if not isinstance(value, Call):
-        return None if isinstance(value, ClockValue) else compute_fingerprint(value.sql)
+        return None if isinstance(value, ClockValue) else compute_fingerprint(value.sql, str(value.type))
     function: object = value.fragments
     arguments = value.arguments
     if value.is_python:
         arguments = arguments[value.name.startswith(POSITIONED_PREFIX) :]
         function = context.function_identities.get(value.name.removeprefix(POSITIONED_PREFIX).lower())
-    parts = [function, *(fingerprint_expression(argument, inputs, context) for argument in arguments)]
+    parts = [function, str(value.type), *(fingerprint_expression(argument, inputs, context) for argument in arguments)]
     return None if None in parts else compute_fingerprint(*parts)
 
 
