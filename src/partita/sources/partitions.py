@@ -1,18 +1,21 @@
 """Restricts a source to the hive partitions that can satisfy a condition."""
 
+import itertools
 from collections.abc import Mapping, Sequence
 
 import msgspec
 
 from partita.ir.engine import Engine
-from partita.ir.quoting import quote_string
+from partita.ir.quoting import quote_string, quote_string_list
 from partita.ir.sampling import select_files
 from partita.model.errors import PlanningError
 from partita.model.plan import InputFile, Source
 from partita.sources.hive import get_hive_path, parse_partitions
+from partita.storage.delta.schema import escape_partition_value
 
-_NULL_SPELLINGS = ("", "null", "__hive_default_partition__")
-"""Whether these mean NULL depends on the type. Their partitions are kept, and the scan's own filter decides."""
+_NULL_VALUE = escape_partition_value(None)
+_NULL_SPELLINGS = ("", "null", _NULL_VALUE.lower())
+"""Whether these mean NULL depends on the type, so a partition is kept if either meaning can match."""
 _SAMPLE_FILE_COUNT = 3
 
 
@@ -35,10 +38,13 @@ def select_partitions(
     """aliases maps the names in condition to partition columns. One file stays even if no partition matches."""
     directories = {get_hive_path(file).rpartition("/")[0] for file in listing}
     values = {directory: _read_values(directory, aliases) for directory in directories}
-    candidates = [row for row in set(values.values()) if all(value.lower() not in _NULL_SPELLINGS for value in row)]
+    meanings = {row: set(itertools.product(*map(_list_meanings, row))) for row in set(values.values())}
+    candidates = list(set().union(*meanings.values()))
     types = {column.name: column.type for column in source.columns}
     columns = ", ".join(
-        f"CAST(url_decode(texts[{index}]) AS {types[name]}) AS {alias}"
+        f"CASE WHEN list_contains({quote_string_list(_NULL_SPELLINGS)}, lower(texts[{index}])) "
+        f"THEN TRY_CAST(texts[{index}] AS {types[name]}) ELSE CAST(url_decode(texts[{index}]) AS {types[name]}) END "
+        f"AS {alias}"
         for index, (alias, name) in enumerate(aliases.items(), start=1)
     )
     rows = f"unnest({quote_string(msgspec.json.encode(candidates).decode())}::JSON::VARCHAR[][]) AS t(texts)"
@@ -47,13 +53,20 @@ def select_partitions(
         excluded = {tuple(row) for (row,) in engine.run_statement(sql)}
     except PlanningError:
         excluded = set()  # The condition may fail only on rows that another one removes. A task finds that out.
+    kept_directories = {directory for directory, row in values.items() if not meanings[row] <= excluded}
     indexes = [
-        index for index, file in enumerate(listing) if values[get_hive_path(file).rpartition("/")[0]] not in excluded
+        index for index, file in enumerate(listing) if get_hive_path(file).rpartition("/")[0] in kept_directories
     ]
     source, files = select_files(source, listing, indexes or [0])
     return msgspec.structs.replace(
         source, sample_paths=tuple(file.path for file in files[:_SAMPLE_FILE_COUNT] if source.sample_paths)
     ), files
+
+
+def _list_meanings(text: str) -> tuple[str | None, ...]:
+    if text == _NULL_VALUE:
+        return (None,)
+    return (None, text) if text.lower() in _NULL_SPELLINGS else (text,)
 
 
 def _read_values(directory: str, aliases: Mapping[str, str]) -> tuple[str, ...]:

@@ -1,46 +1,78 @@
 """Removes from a scan the files whose hive partition values fail its filter, so that no task opens them."""
 
+from collections import defaultdict
+from collections.abc import Hashable, Sequence, Set
 from dataclasses import replace
 
 from partita.ir.context import PlanContext
-from partita.ir.expressions import build_infix, find_attributes
-from partita.ir.operators import Filter, Operator, Scan, transform_bottom_up
-from partita.ir.sharing import calls_python
+from partita.ir.expressions import Attribute, Expression, build_infix, find_attributes, split_conjuncts
+from partita.ir.operators import Filter, Operator, Scan, transform_bottom_up, walk_operators
+from partita.ir.sharing import calls_python, list_shared_ids
 from partita.model.plan import POSITION_COLUMN
 from partita.sources.partitions import list_partition_columns, select_partitions
+
+_FilteredScan = tuple[Scan, Sequence[Expression]]
 
 
 def prune_partitions(root: Operator, context: PlanContext) -> Operator:
     """The filter stays, but no longer shrinks the estimates. The scan gets a source of its own.
 
-    A scan that already has positions is left alone, because another scan may rely on seeing the same ones.
+    Scans of one source that already have positions may rely on seeing the same ones, so they keep the same files. To
+    find them all, the call for the main plan also rewrites the shared subplans.
     """
-    return transform_bottom_up(root, lambda node: _prune_scan(node, context) if isinstance(node, Filter) else node)
+    if any(root is subplan for subplan in context.shared.values()):
+        return root
+    shared_ids = list_shared_ids(root, context)
+    trees = [root, *(context.shared[shared_id] for shared_id in shared_ids)]
+    groups: dict[Hashable, list[_FilteredScan]] = defaultdict(list)
+    for parent in (None, *(node for tree in trees for node in walk_operators(tree))):
+        for scan in parent.children if parent else trees:
+            if isinstance(scan, Scan):
+                has_positions = any(attribute.name == POSITION_COLUMN for attribute in scan.outputs)
+                predicates = parent.predicates if isinstance(parent, Filter) else ()
+                groups[scan.source_index if has_positions else scan].append((scan, predicates))
+    replacements = {old: new for group in groups.values() for old, new in _prune_scans(group, context).items()}
+
+    def replace_scan(node: Operator) -> Operator:
+        return replacements.get(node, node) if isinstance(node, Scan) else node
+
+    for shared_id in shared_ids:
+        context.shared[shared_id] = transform_bottom_up(context.shared[shared_id], replace_scan)
+    return transform_bottom_up(root, replace_scan)
 
 
-def _prune_scan(operator: Filter, context: PlanContext) -> Filter:
-    scan = operator.child
-    if not isinstance(scan, Scan) or any(attribute.name == POSITION_COLUMN for attribute in scan.outputs):
-        return operator
-    listing = context.listings[scan.source_index]
-    names = list_partition_columns(scan.source, listing)
-    keys = {attribute for attribute in scan.outputs if attribute.name in names}
-    predicates = [
-        predicate
-        for predicate in operator.predicates
-        if set() < find_attributes(predicate) <= keys and not calls_python(Filter(scan, (predicate,)))
-    ]
-    if not predicates:
-        return operator
-    aliases = {attribute.sql: attribute.name for attribute in find_attributes(*predicates)}
-    condition = build_infix("AND", predicates).sql
-    source, files = select_partitions(context.engine, scan.source, listing, aliases, condition)
-    context.sampled_selectivities.update(dict.fromkeys(predicates, 1.0))
+def _prune_scans(group: Sequence[_FilteredScan], context: PlanContext) -> dict[Scan, Scan]:
+    """The scans of group have one source, and keep the files that any of them needs."""
+    first_scan, first_predicates = group[0]
+    listing = context.listings[first_scan.source_index]
+    names = list_partition_columns(first_scan.source, listing) if listing else []
+    keys = {attribute for scan, _ in group for attribute in scan.outputs if attribute.name in names}
+    conditions = [_derive_key_predicates(scan, predicates, keys) for scan, predicates in group]
+    if not all(conditions):
+        return {}
+    condition = build_infix("OR", [build_infix("AND", predicates) for predicates in conditions])
+    aliases = {attribute.sql: attribute.name for attribute in find_attributes(condition)}
+    source, files = select_partitions(context.engine, first_scan.source, listing, aliases, condition.sql)
+    if len(group) == 1:
+        context.sampled_selectivities.update({item: 1.0 for item in conditions[0] if item in first_predicates})
     if len(files) == len(listing):
-        return operator
+        return {}
     context.notes.append(
         f"The partition filter keeps {len(files):,} of the {len(listing):,} files of {source.description}"
     )
     context.sources.append(source)
     context.listings.append(files)
-    return replace(operator, child=replace(scan, source_index=len(context.sources) - 1, source=source))
+    return {scan: replace(scan, source_index=len(context.sources) - 1, source=source) for scan, _ in group}
+
+
+def _derive_key_predicates(scan: Scan, predicates: Sequence[Expression], keys: Set[Attribute]) -> list[Expression]:
+    """Returns predicates that read only keys, and are true in every row in which all of predicates are."""
+    derived = []
+    for predicate in predicates:
+        if set() < find_attributes(predicate) <= keys and not calls_python(Filter(scan, (predicate,))):
+            derived.append(predicate)
+        elif len(terms := split_conjuncts(predicate, "OR")) > 1:
+            alternatives = [_derive_key_predicates(scan, split_conjuncts(term), keys) for term in terms]
+            if all(alternatives):
+                derived.append(build_infix("OR", [build_infix("AND", items) for items in alternatives]))
+    return derived
