@@ -25,9 +25,15 @@ from partita.storage.posix import PosixStorage
 
 
 def resolve_delta_scan(
-    connection: duckdb.DuckDBPyConnection, paths: Sequence[str], options: Mapping[str, str]
+    connection: duckdb.DuckDBPyConnection,
+    paths: Sequence[str],
+    options: Mapping[str, str],
+    latest_versions: dict[str, int],
 ) -> tuple[Source, tuple[InputFile, ...]]:
-    """Tasks read the files as Parquet, under paths that have the log's partition values as hive directories."""
+    """Tasks read the files as Parquet, under paths that have the log's partition values as hive directories.
+
+    latest_versions has the version that a call without one reads, by real path, and receives that of a new table.
+    """
     options = {name.lower(): value for name, value in options.items()}
     if len(paths) != 1 or options.keys() - {"version"}:
         raise PlanningError("delta_scan takes the path of one table, and optionally version = N")
@@ -38,7 +44,9 @@ def resolve_delta_scan(
             raise PlanningError(f"{paths[0]} is not a Delta table on a mounted file system: it has no {LOG_DIRECTORY}")
         if version is not None and version not in versions:
             raise PlanningError(f"{paths[0]} has the versions {versions[0]} to {versions[-1]}, and not {version}")
-        snapshot = read_snapshot(storage, storage.directory, versions[-1] if version is None else version)
+        if version is None:
+            version = latest_versions.setdefault(os.path.realpath(storage.directory), versions[-1])
+        snapshot = read_snapshot(storage, storage.directory, version)
         check_readable(snapshot)
         files = _normalize_partition_values(snapshot)
         listing = tuple(storage.run_parallel(lambda file: _describe_file(snapshot.path, file), files))
@@ -75,7 +83,7 @@ def define_delta_scan_macro(connection: duckdb.DuckDBPyConnection) -> None:
 
     def format_query(path: str, version: int) -> str:
         with borrow_database() as database:
-            source, _ = resolve_delta_scan(database, [path], {"version": str(version)} if version >= 0 else {})
+            source, _ = resolve_delta_scan(database, [path], {"version": str(version)} if version >= 0 else {}, {})
         return f"FROM {format_empty_relation((column.name, column.type) for column in source.columns)}"
 
     connection.create_function("__partita_delta_query", format_query)

@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 
 import duckdb
 import xxhash
@@ -12,25 +13,41 @@ from partita.model.plan import InputFile, Source, SourceCall, estimate_listing_b
 from partita.sources.delta_scan import resolve_delta_scan
 from partita.sources.errors import translate_duckdb_error
 from partita.sources.estimates import estimate_source
-from partita.sources.input_files import list_input_files
+from partita.sources.input_files import Listing, list_input_files
 from partita.sources.listing import make_absolute
 from partita.sources.manifests import find_common_bucketing
 from partita.sources.schema import resolve_schema
 
 
+@dataclass(frozen=True)
+class ResolvedInputs:
+    """What the earlier reader calls of one job have found. Later calls of the same input must find the same."""
+
+    table_versions: dict[str, int] = field(default_factory=dict)
+    """The latest version of each Delta table, by real path."""
+    listings: dict[tuple[str, tuple[str, ...], bool], Listing] = field(default_factory=dict)
+    """By the arguments of list_input_files."""
+
+
 def resolve_source(
-    connection: duckdb.DuckDBPyConnection, function_name: str, paths: Sequence[str], options: Mapping[str, str]
+    connection: duckdb.DuckDBPyConnection,
+    function_name: str,
+    paths: Sequence[str],
+    options: Mapping[str, str],
+    resolved_inputs: ResolvedInputs | None = None,
 ) -> tuple[Source, tuple[InputFile, ...]]:
     """options maps each named argument to its SQL text. The listing has absolute paths, in DuckDB's order."""
+    resolved_inputs = resolved_inputs or ResolvedInputs()
     if function_name == "delta_scan":
-        return resolve_delta_scan(connection, paths, options)
+        return resolve_delta_scan(connection, paths, options, resolved_inputs.table_versions)
     file_format = READER_FORMATS[function_name]
     options = normalize_options(function_name, options)
     if not paths:
         raise PlanningError(f"{function_name} needs at least one path")
     try:
-        allows_empty_pattern = evaluate_option(connection, options, "allow_empty", "BOOLEAN")
-        listing = list_input_files(file_format, paths, allows_empty_pattern)
+        arguments = (file_format, tuple(paths), bool(evaluate_option(connection, options, "allow_empty", "BOOLEAN")))
+        listing = resolved_inputs.listings.get(arguments) or list_input_files(*arguments)
+        resolved_inputs.listings[arguments] = listing
         schema = resolve_schema(connection, file_format, listing.spelled_paths, options)
         absolute_paths = [file.path for file in listing.files]
         sizes = {file.path: file.planned_version.size_bytes for file in listing.files if file.planned_version}
