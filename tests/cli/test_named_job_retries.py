@@ -1,7 +1,14 @@
 """The retry of an unfinished job that has a job id."""
 
+import errno
+import json
+import os
+from contextlib import closing
+from unittest import mock
+
 import duckdb
 import pytest
+from msgspec.structs import replace
 
 import partita
 from partita.client.request import JobRequest
@@ -9,8 +16,10 @@ from partita.client.submission import submit_to_cluster
 from partita.model.errors import UsageError
 from partita.model.job import Failure
 from partita.model.settings import JobSettings
+from partita.model.table import TableOptions
 from partita.storage.crash_points import CrashPoint
-from tests.support.command import write_pages
+from partita.storage.posix import PosixStorage
+from tests.support.command import run_command, write_pages
 from tests.support.local_job import interrupt_job, run_job
 
 
@@ -66,3 +75,53 @@ def test_cancel_of_a_failed_local_job_removes_its_saved_work(workspace):
         assert workspace.list_local_storage()
         assert job.cancel()
     assert not workspace.list_local_storage()
+
+
+def test_resumed_job_has_the_stall_timeout_and_priority_of_its_retry(cluster, workspace):
+    arguments = workspace.get_arguments(f"--storage={cluster.storage.directory}", "--job-id=night", "--json")
+    assert "stalled for 1 seconds" in run_command(*arguments, "--stall-timeout=1s", exit_code=1).stderr
+    result = run_command(*arguments, "--stall-timeout=2s", "--priority=3", exit_code=1)
+    assert "stalled for 2 seconds" in result.stderr and json.loads(result.stdout)["priority"] == 3
+
+
+def test_interrupted_local_job_has_the_priority_of_its_retry(workspace):
+    interrupt_job(workspace)
+    status = run_job(workspace, "--priority=3")
+    assert status["priority"] == 3 and status["recovered_task_count"] > 0
+
+
+def test_resumed_job_replaces_the_output_of_another_user_if_its_retry_has_force(cluster, workspace):
+    script = f"COPY (SELECT 1 AS id) TO '{workspace.output}' (FORMAT parquet)"
+    store = submit_failed_job(cluster, request := JobRequest(script, JobSettings(), "night", overwrite=True))
+    run_job(workspace)
+    manifest_path = workspace.output / "_manifest.json"
+    manifest_path.write_text(json.dumps(json.loads(manifest_path.read_text()) | {"user": "other"}))
+    submit_to_cluster(cluster.storage.directory, replace(request, force=True)).job.close()
+    cluster.start_worker()
+    assert cluster.wait_for_job(store).state == "committed"
+
+
+@pytest.mark.parametrize("table", [None, TableOptions()])
+def test_retry_reports_a_commit_that_its_submitter_may_not_read(cluster, workspace, table):
+    def read_file(storage, path, *arguments, **options):
+        if str(workspace.output) in os.path.normpath(storage.resolve_path(path)):
+            raise PermissionError(errno.EACCES, "Permission denied", path)
+        return read_permitted_file(storage, path, *arguments, **options)
+
+    read_permitted_file = PosixStorage.read_file
+    script = f"COPY (SELECT 1 AS id) TO '{workspace.output}' (FORMAT parquet)"
+    request = JobRequest(script, JobSettings(table=table), "night")
+    cluster.start_worker()
+    with closing(submit_to_cluster(cluster.storage.directory, request).job) as job:
+        assert job.wait().state == "committed"
+    with mock.patch.object(PosixStorage, "read_file", read_file):
+        submission = submit_to_cluster(cluster.storage.directory, request)
+    submission.job.close()
+    assert submission.action == "committed"
+
+
+def test_refused_command_leaves_no_report_of_an_earlier_job(workspace):
+    report_path = workspace.directory / "report.json"
+    run_job(workspace, "--report", report_path)
+    run_command(*workspace.get_arguments("--slots=1", "--report", report_path), exit_code=3)
+    assert not report_path.exists()

@@ -24,7 +24,7 @@ from partita.model.errors import (
     StorageUnavailableError,
     UsageError,
 )
-from partita.model.job import Cancellation, JobHistory, JobSpec, OutputManifest, Resumption
+from partita.model.job import Cancellation, JobHistory, JobSpec, OutputManifest, Resumption, RunSettings
 from partita.model.plan import FileVersion, PlannedJob
 from partita.model.status import FINAL_JOB_STATES, JobState, JobStatus, MemberStatus, SampleStatus
 from partita.storage import layout
@@ -156,8 +156,10 @@ class JobClient:
         self.notify_driver()
         return history.job_state
 
-    def resume(self, force: bool = False, max_bad_files: int | None = None) -> None:
-        """Starts the next run of a failed job, by default with the limit of the previous one.
+    def resume(
+        self, force: bool = False, max_bad_files: int | None = None, settings: RunSettings | None = None
+    ) -> None:
+        """Starts the next run of a failed job, by default with the limit and the settings of the previous one.
 
         Does nothing to a job that is running or committed.
         """
@@ -170,11 +172,14 @@ class JobClient:
             raise UsageError(f"job {self.spec.job_id} is running with --max-bad-files {previous.max_bad_files}")
         replaced_files = self.find_replaced_files() if history.state == "failed" else previous.replaced_files
         with self._report_unknown_outcome():
-            resumption = Resumption(get_user_name(), time.time(), max_bad_files, replaced_files)
+            resumption = Resumption(
+                get_user_name(), time.time(), max_bad_files, replaced_files, settings or previous.settings
+            )
             history = self.store.commit_latest_decision(resumption)
         if history.state in ("cancelled", "expired"):
             reason = "it was cancelled" if history.state == "cancelled" else "its saved work was removed"
             raise UsageError(f"job {self.spec.job_id} cannot be resumed because {reason}. Run it as a new job.")
+        self.spec = history.apply_run_settings(self.spec)
         self.notify_driver()
 
     def find_replaced_files(self) -> dict[str, FileVersion]:

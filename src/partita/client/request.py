@@ -7,7 +7,7 @@ import xxhash
 
 from partita.model.errors import UsageError
 from partita.model.functions import PythonFunction
-from partita.model.job import DEFAULT_STALL_TIMEOUT_SECONDS, MAX_BAD_FILE_COUNT, MAX_PRIORITY
+from partita.model.job import DEFAULT_STALL_TIMEOUT_SECONDS, MAX_BAD_FILE_COUNT, MAX_PRIORITY, RunSettings
 from partita.model.record import Record
 from partita.model.settings import MAX_BUCKET_COUNT, MAX_SHARD_COUNT, JobSettings
 from partita.storage.layout import validate_job_id
@@ -63,6 +63,10 @@ class JobRequest(Record, frozen=True):
     def may_accumulate(self) -> bool:
         """False if a second write would be refused, because the output exists."""
         return self.overwrite or (self.settings.table is not None and self.settings.table.append)
+
+    @property
+    def run_settings(self) -> RunSettings:
+        return RunSettings(self.priority, self.stall_timeout_seconds, self.force)
 
     def compute_digest(self) -> str:
         """Identifies what the request writes. Outputs store it, so it must not change between releases."""

@@ -1,5 +1,6 @@
 """Submits a request as a new job, or continues the identical job that an earlier submission left unfinished."""
 
+import time
 from contextlib import suppress
 from typing import Literal, NamedTuple
 
@@ -36,7 +37,7 @@ from partita.model.errors import (
     UsageError,
 )
 from partita.model.functions import PythonFunction
-from partita.model.job import JobSpec
+from partita.model.job import Failure, JobSpec
 from partita.model.status import JobStatus
 from partita.sources.changes import ChangedInputError
 from partita.storage.acknowledgements import is_acknowledged
@@ -218,7 +219,11 @@ def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Su
     history = job.store.read_history()
     state = history.state
     if commit_id := history.published_commit_id:
-        get_committer(spec.settings).check_committed(job.storage, spec.output_path, spec.job_id, commit_id)
+        try:
+            get_committer(spec.settings).check_committed(job.storage, spec.output_path, spec.job_id, commit_id)
+        except (PlanningError, StorageUnavailableError) as error:
+            if not isinstance(error.__cause__, PermissionError):  # The umask hid the output from its submitter.
+                raise
     if state == "committed" or state == "cancelled":
         return Submission(job, state)
     if state == "expired":
@@ -260,11 +265,17 @@ def _find_resumable_job(storage: PosixStorage, spec: JobSpec) -> JobClient | Non
 
 
 def _continue_job(job: JobClient, request: JobRequest) -> Submission:
-    if job.store.read_history().state == "failed":
-        check_output_path(job.storage, job.spec)
+    """A job that a cluster is running keeps its settings, so there only the wait has those of request."""
+    history = job.store.read_history()
+    spec = msgspec.structs.replace(job.spec, **msgspec.structs.asdict(request.run_settings))
+    if history.state == "running" and job.is_local and history.apply_run_settings(job.spec) != spec:
+        history = job.store.commit_decision(history, Failure("the local run was interrupted", time.time()))
+    job.spec = spec
+    if history.state == "failed":
+        check_output_path(job.storage, spec)
         _attach_submitter(job, request)
         check_not_abandoned()
-        job.resume(request.force, request.max_bad_files)
+        job.resume(request.force, request.max_bad_files, request.run_settings)
     return Submission(job, "resumed")
 
 

@@ -3,7 +3,7 @@
 from typing import Literal, Self
 
 import xxhash
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from partita.model.ledger import StepStatus
 from partita.model.plan import Bucketing, Column, FileSample, FileVersion, KeyRange
@@ -190,12 +190,22 @@ class Cancellation(Record, frozen=True, tag="cancel"):
     decided_at: float = 0.0
 
 
+class RunSettings(Record, frozen=True):
+    """The fields of JobSpec that a repeated command may change, because no row depends on them."""
+
+    priority: int
+    stall_timeout_seconds: float
+    force: bool
+
+
 class Resumption(Record, frozen=True, tag="resume"):
     user: str = ""
     decided_at: float = 0.0
     max_bad_files: int = 0
     replaced_files: dict[str, FileVersion] = {}
     """The input files that this run reads in another version than the listed one, by path."""
+    settings: RunSettings | None = None
+    """None keeps those of the specification."""
 
 
 class Expiration(Record, frozen=True, tag="gc"):
@@ -276,6 +286,10 @@ class JobHistory(Record, frozen=True):
         """Returns the record that started the latest run, or its equivalent for the first run."""
         resumptions = (decision for decision in reversed(self.decisions) if isinstance(decision, Resumption))
         return next(resumptions, Resumption(max_bad_files=spec.max_bad_files))
+
+    def apply_run_settings(self, spec: JobSpec) -> JobSpec:
+        settings = self.get_run_options(spec).settings
+        return spec if settings is None else replace(spec, **asdict(settings))
 
     def allows(self, decision: RunDecision) -> bool:
         return isinstance(decision, _ALLOWED_DECISIONS[self.state])

@@ -180,12 +180,13 @@ class Job:
 
     def _load_graph(self, event: events.JobLoaded) -> None:
         self._requests.submission_id = event.spec.submission_id
-        options = (self._history or JobHistory()).get_run_options(event.spec)
+        history = self._history or JobHistory()
+        options = history.get_run_options(event.spec)
         self._requests.is_job_large = sum(map(len, event.listings)) > _LARGE_JOB_FILE_COUNT
         build_graph = partial(
             JobGraph, event.plan, event.listings, event.saved_work, event.skipped_files, options, self._requests
         )
-        self._requests.compute(build_graph, partial(self._start_run, event.spec))
+        self._requests.compute(build_graph, partial(self._start_run, history.apply_run_settings(event.spec)))
 
     def _reload_job(self) -> None:
         """Recovery keeps the saved tasks whose lineage is unchanged under the new selection or plan."""

@@ -143,7 +143,7 @@ def publish_output(store: JobStore, spec: JobSpec, history: JobHistory) -> JobHi
     """
     history = store.read_history(history)
     while history.state == "publishing":
-        decision = get_committer(spec.settings).publish_intent(store, spec, history)
+        decision = get_committer(spec.settings).publish_intent(store, history.apply_run_settings(spec), history)
         history = store.append_decision(history, decision, _OUTCOME_CRASH_POINTS)
     return history
 

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 
 from partita.cli import options
 from partita.cli.exit_codes import ExitCode
+from partita.cli.report_file import remove_earlier_report
 from partita.cli.terminal import print_message
 from partita.cli.watchdog import exit_when_blocked
 from partita.client.local_cluster import LocalCluster
@@ -129,6 +130,7 @@ def _run_on_local_cluster(cluster: LocalCluster, arguments: argparse.Namespace) 
 
 @exit_when_blocked()
 def _read_request(arguments: argparse.Namespace) -> "JobRequest":
+    remove_earlier_report(arguments.report)
     optional_fields = {} if arguments.stall_timeout is None else {"stall_timeout_seconds": arguments.stall_timeout}
     return options.read_request(
         arguments,

@@ -6,6 +6,7 @@ import time
 from partita.cli import options
 from partita.cli.exit_codes import ExitCode
 from partita.cli.outcome import follow_job
+from partita.cli.report_file import remove_earlier_report
 from partita.cli.watchdog import exit_when_blocked
 from partita.client.discovery import open_storage
 from partita.client.job import JobClient
@@ -22,6 +23,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> ExitCode:
     with exit_when_blocked():
+        remove_earlier_report(arguments.report)
         job = _open_job(arguments.storage, arguments.job_id)
     return follow_job(job, arguments)
 
@@ -31,7 +33,8 @@ def _open_job(storage_directory: str, job_id: str) -> JobClient:
     deadline = time.monotonic() + MIN_TIMEOUT_SECONDS
     while True:
         try:
-            return JobClient.open(open_storage(storage_directory), job_id)
+            job = JobClient.open(open_storage(storage_directory), job_id)
+            return JobClient(job.storage, job.store.read_history().apply_run_settings(job.spec))
         except StorageUnavailableError:
             if time.monotonic() >= deadline:
                 raise
