@@ -2,6 +2,7 @@
 
 import gzip
 import os
+import shutil
 from pathlib import Path
 
 import duckdb
@@ -119,3 +120,14 @@ def test_directory_with_a_file_and_its_compressed_copy_is_refused(cluster):
     Path("clean/a.csv.gz").write_bytes(gzip.compress(b"id\n1\n"))
     with pytest.raises(PlanningError, match=r"both clean/a\.csv and clean/a\.csv\.gz"):
         read_rows(cluster, "FROM read_csv('clean')")
+
+
+@pytest.mark.parametrize(
+    ("damage_file", "pattern"),
+    [(Path.unlink, "is missing, but"), (lambda path: shutil.copy(path, path.with_stem("copy")), "does not list it")],
+)
+def test_glob_over_one_partition_of_several_outputs_checks_their_manifests(cluster, damage_file, pattern):
+    write_partitioned_nights(cluster, (2, 2))
+    damage_file(next(Path("clean/1/part=7").iterdir()))
+    with pytest.raises(PlanningError, match=pattern):
+        read_rows(cluster, "FROM 'clean/*/part=7/*.parquet'")

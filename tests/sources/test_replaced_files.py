@@ -117,3 +117,19 @@ def test_replacement_with_equal_size_time_and_footer_is_not_reused(cluster):
         os.rename("next.parquet", "blocked.parquet")
         job = submit_query(cluster, query, f"output{blocked_id}", broadcast_limit_bytes=0, bucket_count=4)
         assert read_result(cluster, job) == sorted(set(range(1, 10)) - {blocked_id})
+
+
+def test_replaced_schema_file_prevents_the_reuse_of_other_files(cluster):
+    """The first file decides whether 01/02/2026 in the second is a day of January or of February."""
+    Path("b.csv").write_text("day\n01/02/2026\n")
+    write_ids("months.parquet", list(range(1, 13)))
+    months = []
+    for night, first_date in enumerate(["13/03/2026", "03/13/2026"]):
+        Path("next").write_text(f"day\n{first_date}\n")
+        os.utime("next", (1_700_000_000, 1_700_000_000))
+        os.rename("next", "a.csv")
+        query = "FROM 'months.parquet' SEMI JOIN read_csv('*.csv', files_to_sniff = 1) ON id = month(day)"
+        job = submit_query(cluster, query, f"output{night}", broadcast_limit_bytes=0, bucket_count=4)
+        months.append(read_result(cluster, job))
+        assert months[-1] == sorted(month for (month,) in duckdb.sql(query).fetchall())
+    assert months == [[2, 3], [1, 3]]

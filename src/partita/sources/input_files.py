@@ -34,6 +34,8 @@ class Listing:
     files: tuple[InputFile, ...]
     committed_files: list[CommittedFile | None]
     max_directory_entry_count: int
+    statuses: Mapping[str, FileStatus]
+    """By absolute path."""
 
 
 @dataclass
@@ -110,7 +112,7 @@ def _build_listing(match_patterns: Callable[[], _Matches]) -> Listing:
         files = list(map(_add_manifest_entry, files, committed_files))
     if len(set(matches.paths)) < len(files):
         files = list(_add_occurrences(files))
-    return Listing(matches.spelled_paths, tuple(files), committed_files, matches.max_entry_count)
+    return Listing(matches.spelled_paths, tuple(files), committed_files, matches.max_entry_count, statuses)
 
 
 def _relist_until_stable(

@@ -45,7 +45,7 @@ class Expansion:
     glob: str | None = None
     """The normalized pattern, or None for the name of one file."""
     marked_directories: tuple[str, ...] = ()
-    """The directories that were listed and hold the marker file."""
+    """Those that may hold the marker file: listed ones that do, and unlisted parents of a key=value component."""
     max_entry_count: int = 0
     """The number of entries of the largest directory that was listed."""
     output_directories: frozenset[str] = frozenset()
@@ -144,7 +144,9 @@ def _expand_glob(
     with ThreadPoolExecutor(_LISTING_THREAD_COUNT) as pool:
         walker = _Walker(pool, file_component, filter_names or partial(fnmatch.filter, pat=file_component))
         directories = ["/" if glob.startswith("/") else ""]
+        partition_parents: list[str] = []
         for component in directory_components:
+            partition_parents += directories if "=" in component else ()
             directories = walker.find_directories(directories, component)
         directories.sort(key=lambda directory: directory[:-1])
         walker.list_directories(directories)
@@ -162,6 +164,7 @@ def _expand_glob(
         path_groups[:2] = [sorted(itertools.chain(*path_groups[:2]))]
     paths = list(itertools.chain.from_iterable(path_groups))
     marked = tuple(directory for directory, entries in walker.entries.items() if marker_name in entries.file_names)
+    marked += tuple(directory for directory in partition_parents if directory not in walker.entries)
     output_directories = frozenset(directory + name for directory, names in output_names.items() for name in names)
     return Expansion(paths, names_by_directory, glob, marked, walker.max_entry_count, output_directories)
 

@@ -1,7 +1,7 @@
 """Checks a listing against the manifests of the Partita outputs that it reads."""
 
 import os
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 import duckdb
@@ -30,7 +30,7 @@ def find_committed_files(expansion: Expansion) -> dict[str, CommittedFile]:
     """
     if expansion.glob is None:
         return {}
-    directories = {*expansion.marked_directories, *_iterate_partition_parents(expansion.glob)}
+    directories = set(expansion.marked_directories)
     listed_paths = set(expansion.paths if directories else ()) - expansion.output_directories
     committed_files = {}
     output_directories = set()
@@ -72,11 +72,3 @@ def find_common_bucketing(
         return None
     stored_columns = {column for column in columns if column.name not in generated_column_names}
     return bucketing if stored_columns.issuperset(bucketing.columns) else None
-
-
-def _iterate_partition_parents(glob: str) -> Iterator[str]:
-    """Yields the directories above the glob's key=value components: a glob may start below an output's manifest."""
-    components = glob.split("/")[:-1]
-    for index, component in enumerate(components):
-        if "=" in component:
-            yield "".join(f"{parent}/" for parent in components[:index])

@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 import duckdb
+import msgspec
 import xxhash
 
 from partita.duckdb_adapter.reader_options import READER_FORMATS, evaluate_option, normalize_options
@@ -56,8 +57,8 @@ def resolve_source(
         )
     except duckdb.Error as error:
         raise translate_duckdb_error(", ".join(paths[:3]), error) from error
-    schema_files = [listing.files[index] for index in schema.resampled_file_indexes]
-    schema_versions = {file.path: file.planned_version for file in schema_files if file.planned_version}
+    schema_paths = tuple(absolute_paths[index] for index in schema.resampled_file_indexes)
+    schema_statuses = [(path, listing.statuses[path]) for path in schema_paths]
     source = Source(
         format=file_format,
         description=", ".join(paths) if len(paths) <= 3 else f"{paths[0]} and {len(paths) - 1} more",
@@ -73,8 +74,9 @@ def resolve_source(
         sample_paths=estimate.sample_paths,
         generated_column_names=schema.generated_column_names,
         column_expressions=schema.column_expressions,
-        schema_paths=tuple(absolute_paths[index] for index in schema.resampled_file_indexes),
-        schema_versions=schema_versions,
+        schema_paths=schema_paths,
+        schema_versions={path: status.version for path, status in schema_statuses},
+        schema_digest=xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(schema_statuses)),
         has_detected_types="columns" not in options,
         call=SourceCall(function_name, tuple(map(make_absolute, paths)), options, _hash_paths(absolute_paths)),
         row_groups_per_file=estimate.row_groups_per_file,
