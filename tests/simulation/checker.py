@@ -185,6 +185,9 @@ class Checker:
             self.cleaned_job_ids.add(paths[0].rpartition("/work-")[2])
         if operation == "rename" and "/output-" in paths[0] and paths[1].startswith(OUTPUT_DIRECTORY):
             self._visible_commit_ids.add(paths[0].rpartition("-")[2].partition(".")[0])
+        if operation == "rename" and "/replaced-" in paths[0]:
+            self._world.counters["output restored"] += 1
+            self._backups = [backup for backup in self._backups if backup[1] != paths[0].rstrip("/")]
         if operation == "unlink" and "/replaced-" in paths[0] and self.has_exact_clocks:
             for directory, names, cached_until in self._cached_outputs:
                 if self._world.kernel.now < cached_until and not names <= directory.entries.keys():
@@ -201,7 +204,7 @@ class Checker:
                 self._check_removal(path, changed_paths)
                 directory = self._output_directories[path]
                 self._cached_outputs.append((directory, set(directory.entries), self._world.kernel.now + 60))
-            if current is not None and changed_paths[-1:] == (path,):
+            if current is not None and changed_paths[-1:] == (path,) and "/replaced-" not in changed_paths[0]:
                 self._check_update(*current)
             if current is not None:
                 self._occupants[path], self._output_directories[path] = current, self._file_system.find(path)

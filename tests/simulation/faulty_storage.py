@@ -117,7 +117,12 @@ class FaultyStorage:
         self._call("link", self._file_system.link, source, target)
 
     def rename(self, source: str, target: str, target_directory: "FaultyStorage | None" = None) -> None:
-        self._call("rename", self._file_system.rename, source, target, target_directory=target_directory)
+        def rename_entry(source_entry: Entry, target_entry: Entry) -> None:
+            if source.endswith("/"):
+                self._file_system.get_directory(source_entry)
+            self._file_system.rename(source_entry, target_entry)
+
+        self._call("rename", rename_entry, source, target, target_directory=target_directory)
 
     def restrict_mode(self, path: str, umask: int) -> None:
         """The simulated file system has no modes."""

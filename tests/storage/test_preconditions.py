@@ -30,9 +30,9 @@ def test_update_fails_if_another_job_commits_between_its_check_and_its_rename(st
     update, other = (create_job(storage, name, output_path, overwrite=True) for name in ("update", "other"))
     client = intercept_once(storage, "rename", "replaced-", run_before(lambda: commit_job(other, [2])))
     spec = replace(update.read_spec(), preconditions=preconditions)
-    assert read_backup(publish_output(JobStore(client, "update"), spec, commit_intent(update, [3]))) == [2]
-    with pytest.raises(ReplacedInputError):
-        expand_path(f"{output_path.parent}/*/*.parquet", "parquet", "")
+    history = publish_output(JobStore(client, "update"), spec, commit_intent(update, [3]))
+    assert history.failure_message.endswith("was removed or replaced. Run the job again.")
+    assert read_values(output_path) == [2] and list(output_path.parent.iterdir()) == [output_path]
 
 
 def test_update_leaves_an_output_that_was_committed_during_its_checks(storage, store, output_path):
@@ -98,7 +98,8 @@ def test_update_fails_if_the_replaced_manifest_becomes_unreadable(storage, store
     update = create_job(storage, "update", output_path, overwrite=True)
     client = intercept_once(storage, "read_file", "replaced-", fail_before(errno.EACCES))
     spec = replace(update.read_spec(), preconditions=preconditions)
-    assert read_backup(publish_output(JobStore(client, "update"), spec, commit_intent(update, [3]))) == [1]
+    assert publish_output(JobStore(client, "update"), spec, commit_intent(update, [3])).state == "failed"
+    assert read_values(output_path) == [1]
 
 
 @pytest.mark.parametrize("is_path_taken", [False, True])

@@ -47,6 +47,7 @@ REPLACEMENT_MARKER_PREFIX = ".partita-replacing-"
 """Of a directory beside an output that --overwrite replaces. It has directories for the output and its members."""
 REPLACEMENT_GUARD_INFIX = ".partita-guard-"
 """In the name of a visible directory beside such an output, on whose invalid file the globs of other programs fail."""
+REPLACEMENT_GUARD_NAME = "part-00000-the-output-beside-this-directory-is-being-replaced_train.parquet"
 
 # In a job's record directory.
 SPEC_NAME = "spec"
@@ -83,6 +84,7 @@ GLOB_GUARD_CONTENT = b"guard\n"
 """Polars skips an empty file."""
 UNPUBLISHED_DIRECTORY_PATTERN = re.compile(rf"/{RESULT_PREFIX}[0-9a-f]{{16}}\b")
 
+_MAX_AFFIX_BYTES = 110
 _JOB_ID_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.:+-]{0,127}")
 
 
@@ -126,6 +128,13 @@ def parse_record_name(name: str) -> tuple[str, int]:
 def format_link_permit_name(commit_id: str) -> str:
     """Attempts may link files into the commit's staging directory while the job directory has this subdirectory."""
     return f"link-permit-{commit_id}"
+
+
+def format_guard_directory_name(output_name: str, commit_id: str) -> str:
+    """It starts and ends like output_name, so that a pattern such as day=* or *.parquet matches both."""
+    name = os.fsencode(output_name)
+    prefix, suffix = (part.decode(errors="ignore") for part in (name[:_MAX_AFFIX_BYTES], name[-_MAX_AFFIX_BYTES:]))
+    return f"{prefix}{REPLACEMENT_GUARD_INFIX}{commit_id}.{suffix}"
 
 
 def format_marker_suffix(output_name: str) -> str:

@@ -6,7 +6,8 @@ then holds either the aborted directory or the fence, for good.
 
 With overwrite, the old output first moves to a backup directory. From the publishing rename on, that is never empty, so
 a late driver cannot move the new output there. If another job takes the path between the two renames, the intent is
-aborted and followed by a new one, which has its own backup directory.
+aborted and followed by a new one, which has its own backup directory. A job that fails after it has moved an
+output renames it back, and then occupies the backup's name with a file.
 """
 
 import errno
@@ -14,18 +15,18 @@ import posixpath
 import re
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager, suppress
 
 from msgspec.structs import replace
 
 from partita.model.errors import PlanningError
 from partita.model.job import CommitIntent, Failure, JobHistory, JobSpec, Preconditions, Published
 from partita.storage import layout
-from partita.storage.cleanup import remove_tree
+from partita.storage.cleanup import remove_entries, remove_tree
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.interface import Storage, is_present
 from partita.storage.job_store import JobStore
-from partita.storage.output_manifest import ManifestHeader, find_manifest_header
+from partita.storage.output_manifest import ManifestHeader, find_manifest_header, parse_writes
 from partita.storage.output_path import check_replaceable, open_output_parent
 from partita.storage.records import create_exclusively, read_recomputable_record
 from partita.storage.replaced_outputs import create_tombstone
@@ -34,10 +35,11 @@ from partita.storage.staging import restage_output
 
 _OCCUPIED_ERRNOS = (errno.EEXIST, errno.ENOTEMPTY)
 _REFUSED_ERRNOS = (
-    *(errno.EACCES, errno.EPERM, errno.EXDEV, errno.EINVAL, errno.EDQUOT, errno.EMLINK),
+    *(errno.EACCES, errno.EPERM, errno.EXDEV, errno.EINVAL, *NO_SPACE_ERRNOS, errno.EMLINK),
     *(errno.ENAMETOOLONG, errno.ELOOP, errno.EBUSY, errno.ENOTDIR),
 )
 _FORMAT_2_OUTPUT_FILE = re.compile(r"(.*)/[^/]*[-_]([0-9a-f]{16})(_train)?\.parquet")
+_UNRECORDED_REASON = "it already exists, its parent is not writable, or the file system is full."
 
 _Refusal = OSError | PlanningError
 
@@ -56,6 +58,13 @@ def _find_read_commit_id(store: JobStore, spec: JobSpec) -> str | None:
     prefix = f"{posixpath.realpath(spec.output_path)}/"
     commit_ids = {match[1]: match[2] for match in map(_FORMAT_2_OUTPUT_FILE.fullmatch, paths) if match}
     return next((commit_ids[path] for path in commit_ids if f"{posixpath.realpath(path)}/".startswith(prefix)), None)
+
+
+def _format_marker_names(output_path: str, commit_id: str) -> tuple[str, str]:
+    """Return the names of the marker, which Partita reads, and of the guard directory for other programs."""
+    name = posixpath.basename(output_path)
+    marker_name = layout.REPLACEMENT_MARKER_PREFIX + commit_id + layout.format_marker_suffix(name)
+    return marker_name, layout.format_guard_directory_name(name, commit_id)
 
 
 def _format_backup_name(index: int, intent: CommitIntent) -> str:
@@ -78,9 +87,7 @@ class _Publication:
         backup_parent = store.record_directory if self._staging_parent == store.job_directory else self._staging_parent
         intents = [other for other in history.intents if other.commit_id == intent.commit_id]
         self._backup_paths = [f"{backup_parent}/{_format_backup_name(*item)}" for item in enumerate(intents)]
-        parent_path, name = posixpath.split(spec.output_path)
-        marker_name = layout.REPLACEMENT_MARKER_PREFIX + intent.commit_id + layout.format_marker_suffix(name)
-        self._marker_path = posixpath.join(parent_path, marker_name)
+        self._commit_ids = list(dict.fromkeys(other.commit_id for other in history.intents))
         self._backup_refusal: _Refusal | None = None
 
     def run(self) -> Published | Failure | CommitIntent:
@@ -100,15 +107,55 @@ class _Publication:
             is_published = True
         if is_published:  # Even if the output has since been replaced or removed.
             self._remove_marker()
-            with suppress(FileNotFoundError):
-                _capture_refusal(lambda: self._storage.sync_directory(posixpath.dirname(self._spec.output_path)))
+            self._sync_output_parent()
             return Published(time.time())
         with self._storage.open_directory(self._staging_parent) as directory:
             reason = read_recomputable_record(directory, posixpath.basename(self._reason_path))
-        self._remove_marker(is_output_moved=BACKUP_NOTICE.encode() in (reason or b""))
-        if self._spec.overwrite and not reason:
+        if self._spec.overwrite and reason is None:
+            self._remove_marker()
             return restage_output(self._store, self._intent, self._aborted_path)
-        return self._build_failure((reason or b"it already exists, or its parent is not writable").decode())
+        message = reason.decode() if reason else _UNRECORDED_REASON
+        may_have_backup = self._spec.overwrite and (not reason or BACKUP_NOTICE in message)
+        if may_have_backup and (self._restore_output() or not reason):
+            message = message.partition(f" {BACKUP_NOTICE}")[0] + self._describe_backups()
+        self._remove_marker(is_output_moved=BACKUP_NOTICE in message)
+        self._sync_output_parent()
+        return self._build_failure(message)
+
+    def _sync_output_parent(self) -> None:
+        with suppress(FileNotFoundError):
+            _capture_refusal(lambda: self._storage.sync_directory(posixpath.dirname(self._spec.output_path)))
+
+    def _restore_output(self) -> bool:
+        """Move back the output that the aborted intent moved. Return False if it stays, because its path is taken.
+
+        Until the backup's name is occupied again, a late driver can move the output there once more.
+        """
+        backup_path, refusal = self._backup_paths[-1], None
+        self._storage.revalidate(backup_path)
+        if self._holds_old_output(backup_path):
+            refusal = _capture_refusal(self._rename_from_backup)
+        with suppress(FileExistsError):
+            self._storage.link(self._reason_path, backup_path)
+        self._storage.sync_directory(posixpath.dirname(backup_path))
+        self._storage.revalidate(backup_path)
+        if not self._storage.get_info(backup_path).is_directory:
+            return True
+        if layout.OUTPUT_MANIFEST_NAME not in self._storage.list_directory(backup_path):
+            return True
+        if refusal is None:
+            raise OSError(errno.EAGAIN, "another driver has moved the output to this directory again", backup_path)
+        if _is_out_of_space(refusal):
+            raise refusal
+        return False
+
+    def _rename_from_backup(self) -> None:
+        backup_path = self._storage.resolve_path(self._backup_paths[-1])
+        remove_entries(self._storage, backup_path, [layout.TOMBSTONE_NAME])
+        with open_output_parent(self._storage, self._spec.output_path) as parent:
+            # With the slash, a late driver cannot rename the file that takes the backup's name.
+            parent.rename(f"{backup_path}/", posixpath.basename(self._spec.output_path))
+            parent.sync_directory("")
 
     def _is_staged(self) -> bool:
         """Nobody looks the name up before it exists, so its absence is never outdated. An absent parent raises."""
@@ -152,6 +199,9 @@ class _Publication:
 
     def _rename_to_backup(self, parent: Storage, name: str) -> None:
         if manifest := check_replaceable(parent, name, self._spec):
+            write = parse_writes(manifest).get(self._spec.job_id)
+            if write and write.request_digest and write.request_digest == self._spec.request_digest:
+                raise PlanningError("it already records this job as committed.")
             with self._open_backup_parent() as (backup_parent, backup_path):
                 self._create_marker(parent, name, manifest.members)
                 if self._spec.preconditions.commit_id is not None:  # The steps above take longer than another commit.
@@ -178,16 +228,25 @@ class _Publication:
                 yield directory, f"{staged_name}/../{backup_name}"
 
     def _create_marker(self, parent: Storage, name: str, member_names: Sequence[str]) -> None:
-        """Keeps a job that lists the parent between the two renames from omitting the output."""
-        marker_name = posixpath.basename(self._marker_path)
+        """Keeps a reader that lists the parent between the two renames from omitting the output.
+
+        The guard files are links to the staged manifest, so that no driver can create one after the outcome.
+        """
+        marker_name, guard_name = _format_marker_names(self._spec.output_path, self._intent.commit_id)
+        manifest_path = self._storage.resolve_path(f"{self._staged_path}/{layout.OUTPUT_MANIFEST_NAME}")
         try:
             for path in ("", f"/{name}", *(f"/{name}/{member_name}" for member_name in member_names)):
                 parent.create_directory(marker_name + path)
+            for path in (guard_name, *(f"{guard_name}/{member_name}" for member_name in member_names)):
+                parent.create_directory(path)
+                with suppress(FileExistsError):
+                    parent.link(manifest_path, f"{path}/{layout.REPLACEMENT_GUARD_NAME}")
+                parent.sync_directory(path)
             parent.sync_directory("")
         except OSError as error:
             if error.errno not in NO_SPACE_ERRNOS:
                 raise
-            raise PlanningError(f"{error.strerror}. Free space, then resume the job.") from error
+            raise PlanningError(self._describe_refusal(error)) from error
 
     def _remove_marker(self, is_output_moved: bool = False) -> None:
         """The marker stays if a failed job leaves the path absent, so that no glob omits the output in its backup."""
@@ -196,21 +255,34 @@ class _Publication:
             if is_output_moved:
                 self._storage.revalidate(self._spec.output_path)
             if not is_output_moved or is_present(self._storage, self._spec.output_path):
-                remove_tree(self._storage, self._marker_path)
+                parent_path = posixpath.dirname(self._spec.output_path)
+                for commit_id in self._commit_ids:
+                    for name in _format_marker_names(self._spec.output_path, commit_id):
+                        remove_tree(self._storage, f"{parent_path}/{name}")
 
         if self._spec.overwrite:
             _capture_refusal(remove_marker)
 
     def _occupy_backup_path(self) -> None:
         """Readers find no output between the renames, so skip the tombstone's fsync if the old output is there."""
-        if not self._holds_old_output(self._backup_paths[-1]):
-            create_tombstone(self._storage, self._backup_paths[-1])
+        if self._holds_old_output(backup_path := self._backup_paths[-1]):
+            return
+        with ignore_full_storage():
+            with suppress(NotADirectoryError):  # A file occupies the name.
+                create_tombstone(self._storage, backup_path)
+            return
+        for path in (backup_path, f"{backup_path}/{layout.TOMBSTONE_NAME}"):  # A link needs no space.
+            with suppress(FileExistsError, NotADirectoryError):
+                self._storage.link(self._fence_path, path)
+            with suppress(NotADirectoryError):
+                self._storage.sync_directory(posixpath.dirname(path))
 
     def _check_replaced_commit(self) -> None:
         """The path can change between its check and the rename, so only the backup shows what the job replaces."""
         if self._spec.preconditions.commit_id is not None:
+            manifest = None
             try:
-                with self._storage.open_directory(self._backup_paths[-1]) as backup:
+                with suppress(NotADirectoryError), self._storage.open_directory(self._backup_paths[-1]) as backup:
                     manifest = find_manifest_header(backup, "")
             except PermissionError as error:
                 raise PlanningError("the driver may not read the manifest of the output that this job read.") from error
@@ -224,17 +296,23 @@ class _Publication:
     def _abort(self, refusal: _Refusal) -> None:
         if self._spec.overwrite:
             self._occupy_backup_path()
-        if _is_occupied(refusal):
+        if is_path_taken := _is_occupied(refusal):
             refusal = self._backup_refusal or refusal
         if self._spec.overwrite and _is_occupied(refusal):
             if self._find_manifest() is None:
                 raise refusal  # While a cache hides the other output, a new intent would not replace it either.
         else:
             reason = self._describe_refusal(refusal) + (notice := self._describe_backups())
-            if notice and isinstance(refusal, OSError) and refusal is not self._backup_refusal:
-                raise refusal  # A failed job should leave the old output in place, so this one waits for a repair.
-            with nullcontext() if notice else ignore_full_storage():
+            is_repairable = isinstance(refusal, OSError) and not _is_out_of_space(refusal)
+            if notice and is_repairable and refusal is not self._backup_refusal:
+                raise refusal  # The same cause would refuse the old output's return, so the job waits for a repair.
+            try:
                 create_exclusively(self._storage, self._reason_path, reason.encode(errors="backslashreplace"))
+            except OSError as error:
+                if not _is_out_of_space(error) or (notice and is_path_taken):
+                    raise
+                with suppress(FileExistsError):  # The empty reason excludes another intent.
+                    self._storage.link(self._fence_path, self._reason_path)
         reach_crash_point(CrashPoint.ABORT_BEFORE_RENAME)
         self._storage.rename(self._staged_path, self._aborted_path)
         reach_crash_point(CrashPoint.ABORT_AFTER_RENAME)
@@ -244,7 +322,9 @@ class _Publication:
         return "".join(f" {BACKUP_NOTICE} {self._storage.resolve_path(path)}." for path in paths)
 
     def _holds_old_output(self, backup_path: str) -> bool:
-        return is_present(self._storage, f"{backup_path}/{layout.OUTPUT_MANIFEST_NAME}")
+        with suppress(NotADirectoryError):
+            return is_present(self._storage, f"{backup_path}/{layout.OUTPUT_MANIFEST_NAME}")
+        return False
 
     def _find_manifest(self) -> ManifestHeader | None:
         self._storage.revalidate(self._spec.output_path)
@@ -252,7 +332,8 @@ class _Publication:
 
     def _describe_refusal(self, refusal: _Refusal) -> str:
         if not _is_occupied(refusal):
-            return str(refusal.strerror if isinstance(refusal, OSError) else refusal)
+            remedy = ". Free space, then resume the job." if _is_out_of_space(refusal) else ""
+            return f"{refusal.strerror if isinstance(refusal, OSError) else refusal}{remedy}"
         holder = ""
         with suppress(OSError):
             if manifest := self._find_manifest():
@@ -261,6 +342,10 @@ class _Publication:
 
     def _build_failure(self, reason: str) -> Failure:
         return Failure(f"cannot publish output {self._spec.output_path}: {reason}", time.time())
+
+
+def _is_out_of_space(refusal: _Refusal) -> bool:
+    return isinstance(refusal, OSError) and refusal.errno in NO_SPACE_ERRNOS
 
 
 def _is_occupied(refusal: _Refusal) -> bool:

@@ -115,4 +115,6 @@ def _remove_listed_files(directory: Storage, files: Sequence[ManifestFile]) -> i
 
 
 def _list_backup(storage: Storage, backup_path: str) -> set[str]:
-    return set(storage.list_directory(backup_path)) - {layout.TOMBSTONE_NAME}
+    with suppress(NotADirectoryError):  # A file takes the name of a backup that was moved back.
+        return set(storage.list_directory(backup_path)) - {layout.TOMBSTONE_NAME}
+    return set()
