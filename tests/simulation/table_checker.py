@@ -40,11 +40,8 @@ class TableChecker:
     def check_tables(self) -> None:
         outputs = self._file_system.find(OUTPUT_DIRECTORY).entries
         commit_ids = [item for name in outputs if not name.startswith(".") for item in self._check_table(outputs[name])]
-        # A driver that can reach neither the table nor the entry has no evidence, and its failure message says so.
-        renamed_log = self._logs.get(self._file_system.find(f"{TABLE_PATH}-renamed"), _Log())
-        unreachable_ids = self.uncertain_commit_ids.intersection(map(_parse_commit_id, renamed_log.expired_entries))
         for commit_id, state in self.outcomes.items():
-            if commit_ids.count(commit_id) != (state == "committed") and commit_id not in unreachable_ids:
+            if commit_ids.count(commit_id) != (state == "committed"):
                 raise Violation(f"P5: commit {commit_id} is {state}, but the versions are those of {commit_ids}")
         if missing := self.reported_writes - Counter(self.jobs[commit_id][0] for commit_id in commit_ids):
             raise Violation(f"P2: the writes {sorted(missing)} were reported but not applied")

@@ -2,7 +2,7 @@
 
 import os
 
-from partita.storage.delta.snapshot import read_latest_snapshot
+from partita.storage.delta.snapshot import DamagedLogError, read_latest_snapshot
 from partita.storage.delta.verification import verify_table
 from partita.storage.posix import PosixStorage
 from partita.storage.verification import CheckRunner, VerificationReport, verify_output
@@ -11,5 +11,8 @@ from partita.storage.verification import CheckRunner, VerificationReport, verify
 def verify_path(path: str | os.PathLike[str], run_checks: CheckRunner | None) -> VerificationReport:
     """Without run_checks, threads of this process read the files."""
     storage = PosixStorage(path)
-    snapshot = read_latest_snapshot(storage, storage.directory)
-    return verify_table(snapshot, run_checks) if snapshot else verify_output(path, run_checks)
+    try:
+        snapshot = read_latest_snapshot(storage, storage.directory)
+        return verify_table(snapshot, run_checks) if snapshot else verify_output(path, run_checks)
+    except DamagedLogError as error:
+        return VerificationReport("", 0, 0, 0, (str(error),))

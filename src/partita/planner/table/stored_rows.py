@@ -20,15 +20,8 @@ _MAX_DELETED_ROWS_PER_LIVE_ROW = 0.25
 
 @translate_storage_errors()
 def find_table_state(storage: PosixStorage, snapshot: TableSnapshot) -> TableState | None:
-    """Returns that of the last version that Partita wrote in full. Appends and other programs may have followed it."""
-    versions = (
-        version for version in reversed(log.list_versions(storage, snapshot.path)) if version <= snapshot.version
-    )
-    for version in versions:
-        manifest = log.read_version_manifest(storage, snapshot.path, version)
-        if manifest and manifest.table and manifest.table.change.operation != "append":
-            return manifest.table
-    return None
+    manifest = log.find_refresh_manifest(storage, snapshot.path, snapshot.version)
+    return manifest.table if manifest else None
 
 
 @translate_storage_errors()

@@ -31,6 +31,7 @@ from partita.planner.table.stored_rows import (
     mark_compacted_files,
     select_comparable_files,
 )
+from partita.sources.delta_scan import build_reader_options
 from partita.storage.delta import features
 from partita.storage.delta.schema import build_fields, check_partition_type
 from partita.storage.delta.snapshot import add_missing_row_counts, read_latest_snapshot
@@ -63,8 +64,8 @@ class TablePlanner:
         self._operation: TableOperation = "create"
         if self._snapshot is not None:
             features.check_writable(self._snapshot, self._options.append)
-            if self._options.max_deleted_percent is not None:
-                self._snapshot = add_missing_row_counts(self._storage, self._snapshot)
+            has_limit = self._options.max_deleted_percent is not None
+            self._snapshot = add_missing_row_counts(self._storage, self._snapshot, is_required=has_limit)
             if not features.allows_deletion_vectors(self._snapshot):
                 self._options = replace(self._options, purge_deleted=True)
             self._operation = "append" if self._options.append else "rewrite"
@@ -139,6 +140,7 @@ class TablePlanner:
         fields = build_fields(self._output.names, (column.type for column in self._output.columns))
         for name in partition_by:
             check_partition_type(name, self._output.columns[self._output.names.index(name)].type)
+        build_reader_options((), partition_by)  # Refuses a name that a refresh and delta_scan cannot read.
         if len(partition_by) == len(fields):
             raise PlanningError("PARTITION_BY names every column, which a Delta table does not allow")
         if self._snapshot is None or not self._options.append:

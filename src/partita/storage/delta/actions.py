@@ -60,6 +60,8 @@ _decode_statistics = msgspec.json.Decoder(_Statistics).decode
 
 def decode_entry(data: bytes, includes_files: bool) -> LogFileContent:
     """Raises ValueError if data is damaged."""
+    if not data or data.isspace():
+        raise ValueError("it is empty")
     content = LogFileContent([], [], [])
     for action in _decode_lines(data, _AnyAction if includes_files else TableAction):
         if action.protocol or action.meta_data or action.txn or action.sidecar:

@@ -3,12 +3,12 @@
 import json
 import time
 import uuid
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.storage.delta.actions import Json
-from partita.storage.delta.schema import parse_type
+from partita.storage.delta.schema import is_widening, parse_type
 from partita.storage.delta.snapshot import TableSnapshot
 
 _WRITABLE_FEATURES = {"deletionVectors", "timestampNtz", "vacuumProtocolCheck", "domainMetadata", "variantType"}
@@ -35,6 +35,8 @@ def check_readable(snapshot: TableSnapshot) -> None:
     features |= _find_used_legacy_features(snapshot) & {"columnMapping"}
     if (version := snapshot.protocol["minReaderVersion"]) > _READER_VERSION:
         features.add(f"minReaderVersion {version}")
+    if "typeWidening" in features:
+        features.update(_find_unsupported_type_changes(snapshot.fields))
     _refuse_features("Reading", snapshot, features - _READABLE_FEATURES)
 
 
@@ -121,6 +123,17 @@ def _keep_field_metadata(new_type: Any, old_type: Any) -> Any:
         field_type = _keep_field_metadata(field["type"], old_field["type"])
         children.setdefault("fields", []).append(field | {"type": field_type, "metadata": metadata})
     return new_type | children
+
+
+def _find_unsupported_type_changes(schema: Any) -> Iterator[str]:
+    """Files keep the type that they were written with, and a cast is exact only for a widening."""
+    if isinstance(schema, dict):
+        for change in schema.get("delta.typeChanges", ()):
+            if not is_widening(change["fromType"], change["toType"]):
+                yield f"typeWidening (from {change['fromType']} to {change['toType']})"
+        schema = list(schema.values())
+    for child in schema if isinstance(schema, list) else ():
+        yield from _find_unsupported_type_changes(child)
 
 
 def _find_used_legacy_features(snapshot: TableSnapshot) -> set[str]:

@@ -4,6 +4,7 @@ import posixpath
 import re
 import sys
 from collections import defaultdict
+from collections.abc import Iterable
 from contextlib import suppress
 from typing import NamedTuple
 from urllib.parse import unquote
@@ -14,7 +15,7 @@ import xxhash
 from partita.model.errors import CorruptRecordError, FormatVersionError, UnsupportedQueryError
 from partita.model.job import OutputManifest
 from partita.storage.interface import Storage, is_present, list_if_present
-from partita.storage.output_manifest import read_output_manifest
+from partita.storage.output_manifest import find_output_manifest, read_output_manifest
 
 LOG_DIRECTORY = "_delta_log"
 DATA_DIRECTORY = "_data"
@@ -25,7 +26,7 @@ GUARD_NAME = "read-this-delta-table-through-its-log_train.guard"
 files, but reads only files that are named after a split if there are any."""
 GUARD_CONTENT = b"This directory is a Delta table. Read it with delta_scan, deltalake or polars.scan_delta.\n"
 STAGED_ENTRY_NAME = "_log_entry"
-COMMIT_DIRECTORY_PATTERN = re.compile(r"(\d+)-[0-9a-f]+")
+COMMIT_DIRECTORY_PATTERN = re.compile(r"(\d+)-([0-9a-f]{16})")
 _ENTRY_PATTERN = re.compile(r"(\d{20})\.json")
 _CHECKPOINT_PATTERN = re.compile(r"(\d{20})\.checkpoint(?:\.\d{10}\.(\d{10})|(\.[0-9a-f-]{36}))?\.(?:parquet|json)")
 _MAX_COMMIT_INFO_BYTES = 4096
@@ -50,8 +51,28 @@ def get_entry_path(table_path: str, version: int) -> str:
     return posixpath.join(table_path, LOG_DIRECTORY, f"{version:020}.json")
 
 
+def get_pending_path(version: int) -> str:
+    """While this file exists, the modification time of the version's entry may be earlier than its commit."""
+    return f"{LOG_DIRECTORY}/.{version:020}.pending"
+
+
 def get_commit_directory(version: int, commit_id: str) -> str:
     return f"{DATA_DIRECTORY}/{version}-{commit_id}"
+
+
+def parse_commit_directories(names: Iterable[str], last_version: int) -> list[tuple[int, str]]:
+    """Return the version and commit id of each such name in DATA_DIRECTORY, in ascending order."""
+    matches = filter(None, map(COMMIT_DIRECTORY_PATTERN.fullmatch, names))
+    return sorted((int(match[1]), match[2]) for match in matches if int(match[1]) <= last_version)
+
+
+def is_own_file(log_path: str) -> bool:
+    return log_path.startswith(f"{DATA_DIRECTORY}/")
+
+
+def decode_log_path(log_path: str) -> str:
+    """Writers differ in the characters that they percent-encode, and in the spelling of the file scheme."""
+    return unquote(re.sub(r"^file:(//)?", "", log_path) if log_path.startswith("file:") else log_path)
 
 
 def resolve_log_path(table_path: str, log_path: str) -> str:
@@ -60,7 +81,7 @@ def resolve_log_path(table_path: str, log_path: str) -> str:
         raise UnsupportedQueryError(
             f"The file {log_path} of the table {table_path}", "tasks read a mounted file system", "copy the table"
         )
-    path = unquote(re.sub(r"^file:(//)?", "", log_path))
+    path = decode_log_path(log_path)
     return path if path.startswith("/") else f"{table_path}/{path}"
 
 
@@ -127,6 +148,30 @@ def read_version_manifest(storage: Storage, table_path: str, version: int) -> Ou
     with suppress(CorruptRecordError, FormatVersionError):
         return read_output_manifest(storage, directory)
     return None
+
+
+def find_refresh_manifest(storage: Storage, table_path: str, last_version: int) -> OutputManifest | None:
+    """Return that of the last version that Partita wrote in full. Appends and other programs may have followed it."""
+    for version in reversed(list_versions(storage, table_path)):
+        manifest = read_version_manifest(storage, table_path, version) if version <= last_version else None
+        if manifest and manifest.table and manifest.table.change.operation != "append":
+            return manifest
+    return None
+
+
+def find_owner(storage: Storage, table_path: str, last_version: int) -> str:
+    """Return the user of the last version that Partita wrote, or "" if there is none."""
+    if marker := read_commit_marker(storage, table_path, last_version):
+        return marker.user
+    names = list_if_present(storage, posixpath.join(table_path, DATA_DIRECTORY))
+    for version, commit_id in reversed(parse_commit_directories(names, last_version)):
+        if not is_present(storage, get_entry_path(table_path, version)):
+            directory = posixpath.join(table_path, get_commit_directory(version, commit_id))
+            if manifest := find_output_manifest(storage, directory):
+                return manifest.user
+        elif marker := read_commit_marker(storage, table_path, version):
+            return marker.user
+    return ""
 
 
 def _read_entry(storage: Storage, table_path: str, version: int, max_bytes: int = sys.maxsize) -> bytes:

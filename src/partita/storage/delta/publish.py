@@ -7,6 +7,7 @@ nothing, because a failed lookup may be cached. If the table has left its path, 
 log has it. Only that log shows whether the link published the version, or took a name that log cleanup had freed.
 """
 
+import errno
 import posixpath
 import time
 from collections.abc import Iterator
@@ -24,16 +25,18 @@ from partita.storage.delta.snapshot import read_snapshot
 from partita.storage.delta.staged_entry import StagedEntry
 from partita.storage.interface import Storage, is_present, list_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
+from partita.storage.layout import TEMPORARY_SUFFIX
 from partita.storage.output_path import open_output_parent
 from partita.storage.publish import publish_directory
 from partita.storage.records import create_exclusively
+from partita.storage.reserve import NO_SPACE_ERRNOS, ignore_full_storage
 
 _REPLACED_REASON = "the table was removed or replaced while the job ran. Run the job again."
 _MOVED_REASON = (
     "the table was removed or replaced during the commit. Run the job again, unless the table was moved and its log "
     "has a txn action with this job's id."
 )
-"""The entry loses its link if the table is copied to another file system, or if the entry expires."""
+"""A move to another file system cannot be told from a deletion."""
 _CONFLICT_REASON = "another writer committed it first. Run the job again."
 _TXN_RETENTION_PROPERTY = "delta.setTransactionRetentionDuration"
 _UNUSABLE_PATH_ERRORS = (FileNotFoundError, NotADirectoryError, PermissionError)
@@ -62,9 +65,8 @@ def check_existing_table(parent: Storage, spec: JobSpec) -> None:
     if versions := log.list_versions(parent, name):
         if not (spec.overwrite or (spec.settings.table and spec.settings.table.append)):
             raise PlanningError(f"the table {spec.output_path} already exists. Use --overwrite or --append.")
-        marker = log.read_commit_marker(parent, name, versions[-1])
-        if marker is not None and marker.user != spec.user and not spec.force:
-            raise PlanningError(f"the table {spec.output_path} belongs to {marker.user}. Use --force to change it.")
+        if not spec.force and (owner := log.find_owner(parent, name, versions[-1])) not in ("", spec.user):
+            raise PlanningError(f"the table {spec.output_path} belongs to {owner}. Use --force to change it.")
     elif _has_other_files(parent, name):
         raise PlanningError(f"output {spec.output_path} already exists and is not a Delta table. Choose another path.")
 
@@ -79,6 +81,17 @@ def check_committed_version(storage: Storage, table_path: str, job_id: str, comm
 
 def _has_other_files(storage: Storage, table_path: str) -> bool:
     return bool(set(list_if_present(storage, table_path)) - {log.DATA_DIRECTORY, log.LOG_DIRECTORY, log.GUARD_NAME})
+
+
+def _refresh_log_listing(table: Storage) -> None:
+    """Raise OSError while the mount caches a listing of the log, which may lack a checkpoint."""
+    name = f".{table.generate_token()}{TEMPORARY_SUFFIX}"
+    with ignore_full_storage(), suppress(PermissionError), table.open_directory(log.LOG_DIRECTORY) as directory:
+        directory.create_empty_file(name)
+        is_current = name in directory.list_directory("")
+        remove_entries(directory, "", [name])
+        if not is_current:
+            raise OSError(errno.ESTALE, "the mount has cached the listing", directory.resolve_path(""))
 
 
 def _list_nearby_paths(storage: Storage, table_path: str) -> Iterator[str]:
@@ -115,19 +128,43 @@ class _VersionPublication:
         if self._staged_entry.is_withdrawn():
             return self._withdraw_entry()
         if not is_present(self._storage, self._table_path) and self._staged_entry.is_linked():
-            return self._read_moved_outcome()
+            return self._withdraw_entry()
         try:
             with open_output_parent(self._storage, f"{self._table_path}/{log.DATA_DIRECTORY}") as table:
-                refusal = self._find_refusal(table).encode()
-                with self._store.open_record_directory() as records:
-                    verdict = create_exclusively(records, posixpath.basename(self._verdict_path), refusal)
-                # The removal of a committed job's records frees the verdict's name for a paused driver.
-                if not verdict or self._staged_entry.is_linked():
-                    return self._commit_entry(table)
-                remove_entries(table, "", [self._directory])
-                return verdict.decode()
+                verdict = self._commit_verdict(self._find_refusal(table))
+                return self._apply_refusal(table, verdict) if verdict else self._commit_entry(table)
         except (PlanningError, NotADirectoryError):
             return self._withdraw_entry()
+        except OSError as error:
+            if error.errno not in NO_SPACE_ERRNOS or not self._staged_entry.withdraw():
+                raise
+            return f"{error.strerror}. Free space, then resume the job."
+
+    def _commit_verdict(self, refusal: str) -> str:
+        with self._store.open_record_directory() as records:
+            return create_exclusively(records, posixpath.basename(self._verdict_path), refusal.encode()).decode()
+
+    def _apply_refusal(self, table: Storage, refusal: str) -> str:
+        """Restoring or removing a committed job's records frees the verdict's name, so the log overrides a conflict."""
+        if refusal == _CONFLICT_REASON:
+            has_entry, is_applied = self._read_evidence(table)
+            if has_entry or is_applied:
+                return self._finish_commit(table, has_entry, is_applied)
+            if (
+                is_applied is not None
+            ):  # The txn action may have expired. Vacuum removes the files if no version has them.
+                return refusal
+        remove_entries(table, "", [self._directory])
+        return refusal
+
+    def _read_evidence(self, table: Storage) -> tuple[bool, bool | None]:
+        """Return whether the version's name holds the job's entry, and what a checkpoint records."""
+        has_entry = False
+        with suppress(FileNotFoundError):
+            has_entry = self._holds_own_entry(table)
+        with suppress(FileNotFoundError):
+            _refresh_log_listing(table)
+        return has_entry, self._read_checkpointed_outcome(table)
 
     def _find_refusal(self, table: Storage) -> str:
         """Checks again what planning found at the table's path."""
@@ -152,15 +189,14 @@ class _VersionPublication:
         if self._is_directory_removed(table):
             return self._withdraw_entry()
         self._prepare_table(table)
-        has_entry = False
-        if (is_applied := self._read_checkpointed_outcome(table)) is None:
-            self._link_entry(table)
-            has_entry = self._holds_own_entry(table)
-            is_applied = self._read_checkpointed_outcome(table)
-        else:
-            with suppress(FileNotFoundError):
-                has_entry = self._holds_own_entry(table)
-        return self._finish_commit(table, has_entry, is_applied)
+        if self._read_checkpointed_outcome(table) is not None:
+            has_entry, is_applied = self._read_evidence(table)
+            if is_applied is not None:
+                return self._finish_commit(table, has_entry, is_applied)
+        self._link_entry(table)
+        has_entry = self._holds_own_entry(table)
+        _refresh_log_listing(table)
+        return self._finish_commit(table, has_entry, self._read_checkpointed_outcome(table))
 
     def _finish_commit(self, table: Storage, has_entry: bool, is_applied: bool | None) -> str:
         table.sync_directory(log.LOG_DIRECTORY)
@@ -171,11 +207,15 @@ class _VersionPublication:
         if has_entry:
             with suppress(PermissionError):  # The link may have been delayed.
                 table.update_modification_time(self._entry_path)
+                remove_entries(table, "", [log.get_pending_path(self.version)])
             return ""
         remove_entries(table, "", [self._directory])
         return _CONFLICT_REASON
 
     def _link_entry(self, table: Storage) -> None:
+        with ignore_full_storage(), suppress(FileNotFoundError):
+            if not is_present(table, self._entry_path):
+                table.create_empty_file(log.get_pending_path(self.version))
         reach_crash_point(CrashPoint.VERSION_BEFORE_LINK)
         with suppress(FileExistsError, FileNotFoundError):
             with suppress(PermissionError):  # Vacuum and time travel take the modification time for the commit's.
@@ -226,17 +266,20 @@ class _VersionPublication:
         return not table.get_info(self._directory).is_directory
 
     def _withdraw_entry(self) -> str:
-        """For a table that has left its path."""
-        return _MOVED_REASON if self._staged_entry.withdraw() else self._read_moved_outcome()
-
-    def _read_moved_outcome(self) -> str:
-        """For an entry that a log has."""
+        """For a table that has left its path. Another program's hard link raises the link count too."""
+        with ignore_full_storage():
+            if verdict := self._commit_verdict(_REPLACED_REASON):
+                return verdict
+        is_withdrawn = self._staged_entry.withdraw()
         table_path = self._storage.get_real_path(self._table_path)
         for path in _list_nearby_paths(self._storage, table_path):
             with suppress(*_UNUSABLE_PATH_ERRORS), self._storage.open_directory(path) as table:
-                if self._holds_own_entry(table):
-                    return self._finish_commit(table, True, self._read_checkpointed_outcome(table))
+                if is_present(table, self._directory) and any(evidence := self._read_evidence(table)):
+                    return self._finish_commit(table, *evidence)
+        if is_withdrawn:
+            return _MOVED_REASON
         raise OSError(
             f"the table {self._table_path} was moved during the commit, and only its log shows the outcome. "
-            f"Create a symbolic link to it, with any new name, in {posixpath.dirname(table_path)}"
+            f"Create a symbolic link to it, with any new name, in {posixpath.dirname(table_path)}. If it was deleted, "
+            f"remove the hard links to {self._store.job_directory} from snapshots of the storage directory"
         )

@@ -25,6 +25,20 @@ _DELTA_NAMES: dict[DataType, str] = {
 }
 _TYPES = {name: data_type for data_type, name in _DELTA_NAMES.items()}
 _PARTITION_TYPES = {*SIGNED_TYPES, ScalarType.BOOLEAN, ScalarType.VARCHAR, ScalarType.DATE, ScalarType.TIMESTAMP}
+_WIDER_TYPES = {
+    "byte": ("short", "integer", "long", "double"),
+    "short": ("integer", "long", "double"),
+    "integer": ("long", "double"),
+    "float": ("double",),
+    "date": ("timestamp_ntz",),
+}
+_INTEGER_DECIMALS = {
+    "byte": "decimal(3,0)",
+    "short": "decimal(5,0)",
+    "integer": "decimal(10,0)",
+    "long": "decimal(19,0)",
+}
+_DECIMAL_PATTERN = re.compile(r"decimal\((\d+),\s*(\d+)\)")
 _HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
 
 
@@ -34,6 +48,14 @@ def build_fields(names: Iterable[str], types: Iterable[DataType], parent: str = 
         {"name": name, "type": _build_type(parent + name, data_type), "nullable": True, "metadata": {}}
         for name, data_type in zip(names, types, strict=True)
     ]
+
+
+def is_widening(from_type: str, to_type: str) -> bool:
+    """Whether every value of from_type has an equal value in to_type."""
+    source, target = map(_DECIMAL_PATTERN.fullmatch, (_INTEGER_DECIMALS.get(from_type, from_type), to_type))
+    if source and target:
+        return int(target[1]) - int(source[1]) >= int(target[2]) - int(source[2]) >= 0
+    return to_type in _WIDER_TYPES.get(from_type, ())
 
 
 def parse_type(delta_type: Any) -> DataType:
@@ -46,7 +68,7 @@ def parse_type(delta_type: Any) -> DataType:
             return StructType(tuple(f["name"] for f in fields), tuple(parse_type(f["type"]) for f in fields))
         case str() if delta_type in _TYPES:
             return _TYPES[delta_type]
-        case str() if match := re.fullmatch(r"decimal\((\d+), ?(\d+)\)", delta_type):
+        case str() if match := _DECIMAL_PATTERN.fullmatch(delta_type):
             return DecimalType(int(match[1]), int(match[2]))
     raise UnsupportedQueryError(f"The Delta type {delta_type}", "Partita has no equivalent", "store it as a string")
 

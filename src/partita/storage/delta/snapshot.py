@@ -3,8 +3,10 @@
 import dataclasses
 import json
 import posixpath
+import sys
 from collections.abc import Iterator
 from functools import partial
+from operator import attrgetter
 from urllib.parse import unquote
 
 from msgspec.structs import replace
@@ -17,6 +19,10 @@ from partita.storage.interface import Storage, translate_storage_errors
 
 _CONCURRENT_READ_COUNT = 5
 """Overlaps round trips, and bounds the memory of large entries."""
+
+
+class DamagedLogError(PlanningError):
+    """A file of the log is missing or wrong."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -53,59 +59,83 @@ def read_latest_snapshot(storage: Storage, table_path: str, *, includes_files: b
         raise PlanningError(f"cannot read the table {path}: {error.strerror}") from error
 
 
-def read_snapshot(storage: Storage, table_path: str, version: int, *, includes_files: bool = True) -> TableSnapshot:
-    """Without includes_files, files and entry_hash are empty. Raises PlanningError for a damaged log, and OSError."""
+def read_snapshot(
+    storage: Storage,
+    table_path: str,
+    version: int,
+    *,
+    includes_files: bool = True,
+    max_checkpoint_version: int = sys.maxsize,
+) -> TableSnapshot:
+    """Without includes_files, files and entry_hash are empty. Raises DamagedLogError and OSError."""
     absolute_path = posixpath.normpath(storage.resolve_path(table_path))
     with storage.open_directory(table_path) as table:  # So that all entries belong to one table.
         try:
-            return _replay_log(table, absolute_path, version, includes_files)
+            return _replay_log(table, absolute_path, version, includes_files, max_checkpoint_version)
         except (ValueError, KeyError) as error:
-            raise PlanningError(f"cannot read version {version} of the Delta table {absolute_path}: {error}") from error
+            raise DamagedLogError(
+                f"cannot read version {version} of the Delta table {absolute_path}: {error}"
+            ) from error
 
 
 @translate_storage_errors()
-def add_missing_row_counts(storage: Storage, snapshot: TableSnapshot) -> TableSnapshot:
-    """Reads the footers of the files that another program has logged without statistics."""
+def add_missing_row_counts(storage: Storage, snapshot: TableSnapshot, *, is_required: bool) -> TableSnapshot:
+    """Reads the footers of the files for which an entry or a checkpoint has no statistics.
+
+    Unless is_required, it reads only Partita's files, and the count of a lost one stays 0.
+    """
 
     def count_rows(file: TableFile) -> TableFile:
         import pyarrow.parquet as pq
 
+        if not (is_required or log.is_own_file(file.log_path)):
+            return file
         path = log.resolve_log_path(snapshot.path, file.log_path)
         try:
             return replace(file, row_count=pq.read_metadata(path).num_rows)
         except (FileNotFoundError, ValueError) as error:
+            if not is_required:
+                return file
             raise PlanningError(f"cannot count the rows of {path}: {error}") from error
 
     counted = iter(storage.run_parallel(count_rows, [file for file in snapshot.files if not file.row_count]))
     return dataclasses.replace(snapshot, files=tuple(f if f.row_count else next(counted) for f in snapshot.files))
 
 
-def _replay_log(table: Storage, table_path: str, version: int, includes_files: bool) -> TableSnapshot:
+def _replay_log(
+    table: Storage, table_path: str, version: int, includes_files: bool, max_checkpoint_version: int
+) -> TableSnapshot:
+    def identify_path(log_path: str) -> str:
+        return log.decode_log_path(log_path).removeprefix(prefix)
+
+    prefix = f"{table_path}/"
     entry_hash = log.read_entry_hash(table, "", version) if includes_files else ""
     protocol = metadata = None
     files: dict[str, TableFile] = {}
     transactions: dict[str, int] = {}
-    for content in _read_log_files(table, version, includes_files):
+    for content in _read_log_files(table, version, includes_files, max_checkpoint_version):
         for action in content.table_actions:
             protocol, metadata = action.protocol or protocol, action.meta_data or metadata
             if action.txn:
                 transactions[action.txn["appId"]] = action.txn["version"]
         for removed in content.removed_files:  # The actions of one entry have no order.
-            file = files.get(removed.path)
-            if file and _identify_vector(file.deletion_vector) == _identify_vector(removed.deletion_vector):
-                del files[removed.path]
-        files.update({file.log_path: file for file in content.added_files})
+            file = files.get(path := identify_path(removed.path))
+            if file and identify_vector(file.deletion_vector) == identify_vector(removed.deletion_vector):
+                del files[path]
+        files.update({identify_path(file.log_path): file for file in content.added_files})
     if protocol is None or metadata is None:
         raise ValueError("its log has no protocol or no metaData action")
     protocol |= {name: sorted(protocol.get(name) or ()) for name in ("readerFeatures", "writerFeatures")}
     metadata["configuration"] = metadata.get("configuration") or {}
-    ordered_files = tuple(map(files.__getitem__, sorted(files)))
+    ordered_files = tuple(sorted(files.values(), key=attrgetter("log_path")))
     return TableSnapshot(table_path, version, entry_hash, protocol, metadata, ordered_files, transactions)
 
 
-def _read_log_files(table: Storage, version: int, includes_files: bool) -> Iterator[LogFileContent]:
+def _read_log_files(
+    table: Storage, version: int, includes_files: bool, max_checkpoint_version: int
+) -> Iterator[LogFileContent]:
     listing = log.list_log(table, "")
-    checkpoint_version = log.find_checkpoint_version(table, listing, version)
+    checkpoint_version = log.find_checkpoint_version(table, listing, min(version, max_checkpoint_version))
     versions = range(checkpoint_version + 1, version + 1)
     if expired_versions := set(versions).intersection(range(max(listing.versions, default=0))) - set(listing.versions):
         raise ValueError(f"its log has no entry {min(expired_versions)}")
@@ -129,5 +159,5 @@ def _decode_log_file(table: Storage, path: str, data: bytes, includes_files: boo
             yield from _decode_log_file(table, path, table.read_file(path), includes_files)
 
 
-def _identify_vector(vector: DeletionVector | None) -> object:
+def identify_vector(vector: DeletionVector | None) -> object:
     return vector and (vector.storage_type, vector.path_or_inline_dv, vector.offset)

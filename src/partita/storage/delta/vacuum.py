@@ -20,13 +20,19 @@ from partita.storage.delta import log
 from partita.storage.delta.actions import FileAction, decode_removed_files
 from partita.storage.delta.deletion_vectors import get_vector_path
 from partita.storage.delta.features import check_writable
-from partita.storage.delta.snapshot import read_latest_snapshot, read_snapshot
+from partita.storage.delta.log_check import find_log_damage
+from partita.storage.delta.snapshot import DamagedLogError, read_latest_snapshot, read_snapshot
 from partita.storage.interface import Storage, is_present, list_if_present, translate_storage_errors
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
 from partita.storage.posix import PosixStorage
 
 _DEFAULT_RETENTION_SECONDS = 7 * 24 * 3600.0
 _RETENTION_PROPERTY = "delta.deletedFileRetentionDuration"
+_OWN_FILE_PATTERN = re.compile(
+    rf"(part|rejected)-.*{log.DATA_SUFFIX}|deletion_vector_.*\.bin|{OUTPUT_MANIFEST_NAME}|{log.STAGED_ENTRY_NAME}"
+)
+_OTHER_FILE_PATTERN = re.compile(r"part-\d+-[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}[-.].*parquet")
+"""The names that Spark and deltalake generate."""
 _UNIT_SECONDS = {"week": 604_800, "day": 86_400, "hour": 3600, "minute": 60, "second": 1, "millisecond": 1e-3}
 
 
@@ -66,36 +72,83 @@ def remove_unneeded_files(table: Storage, cutoff_time: float) -> VacuumReport:
     # An entry before a gap was linked again after it had expired.
     versions = [item for index, item in enumerate(versions) if versions[-1] - item == len(versions) - 1 - index]
     latest = read_snapshot(table, "", versions[-1])
+    if problems := find_log_damage(table, latest):
+        raise DamagedLogError(f"the log of {table_path} is damaged, so no file was removed: {problems[0]}")
     check_writable(latest, is_append=True)
+    if directory_names and not table.get_info(log.DATA_DIRECTORY).is_directory:
+        raise UsageError(f"{table_path}/{log.DATA_DIRECTORY} is a symbolic link, so another table may need its files")
     table.sync_directory(log.LOG_DIRECTORY)  # The writer of the latest entry may not have made it durable yet.
     entry_paths, index = [log.get_entry_path("", version) for version in versions], len(versions) - 1
     checkpoints = log.list_log(table, "").checkpoints
     if latest.version in checkpoints and not is_present(table, entry_paths[-1]):
         entry_paths[-1:] = checkpoints[latest.version]
-    while index >= 0 and table.get_info(entry_paths[index]).modified_at > cutoff_time:
+    while index >= 0 and _is_committed_after(table, versions[index], entry_paths[index], cutoff_time):
         index -= 1
     recent_paths = entry_paths[index + 1 :]
     if index < 0 and versions[0]:  # The entry of cutoff_time has expired, and the first checkpoint has its tombstones.
         recent_paths += checkpoints.get(min(checkpoints, default=0), ())
     # A file of a retained version is either in the latest one, or was removed since.
-    manifest = log.read_version_manifest(table, "", latest.version)
-    current_files = latest.files + (manifest.table.rejected_files if manifest and manifest.table else ())
+    # The next refresh continues from the last version that is not an append.
+    manifests = (
+        log.read_version_manifest(table, "", latest.version),
+        log.find_refresh_manifest(table, "", latest.version),
+    )
+    states = {manifest.commit_id: manifest.table for manifest in manifests if manifest and manifest.table}
+    current_files = chain(latest.files, *(state.rejected_files for state in states.values()))
     needed_paths = _list_paths(table_path, chain(current_files, _read_removed_files(table, recent_paths)))
     directories = _select_commit_directories(table_path, directory_names, latest.version)
     kept_directories = {path.rpartition("/")[0] for path in needed_paths}
-    if manifest is not None:
-        kept_directories.add(table.resolve_path(log.get_commit_directory(latest.version, manifest.commit_id)))
+    for commit_id, state in states.items():
+        kept_directories.add(f"{table_path}/{log.get_commit_directory(state.change.version, commit_id)}")
     needed_paths |= {f"{directory}/{OUTPUT_MANIFEST_NAME}" for directory in kept_directories}
-    paths = {f"{directory}/{name}" for directory in directories for name in _list_files(table, directory)}
-    if any(not name.startswith(("_", ".", log.GUARD_NAME)) for name in table.list_directory("")):  # Of other writers.
-        removed_paths = _list_paths(table_path, _read_removed_files(table, entry_paths[: index + 1]))
-        paths |= {path for path in removed_paths if path.startswith(f"{table_path}/")}
+    paths = {
+        f"{directory}/{name}"
+        for directory in directories
+        for name in filter(_OWN_FILE_PATTERN.fullmatch, _list_names(table, directory))
+    }
+    if index >= 0 and set(table.list_directory("")) - {log.DATA_DIRECTORY, log.LOG_DIRECTORY, log.GUARD_NAME}:
+        paths |= _find_files_of_other_writers(table, versions[0], entry_paths[: index + 1], cutoff_time)
     try:
         results = table.run_parallel(lambda path: _remove_file(table, path), sorted(paths - needed_paths))
     except PermissionError as error:
         raise UsageError(f"cannot remove {error.filename}: {error.strerror}. Run vacuum as its owner.") from error
     sizes = [size for size in results if size is not None]
     return VacuumReport(versions[max(index, 0)], latest.version, len(sizes), sum(sizes))
+
+
+def _is_committed_after(table: Storage, version: int, entry_path: str, cutoff_time: float) -> bool:
+    is_pending = cutoff_time < math.inf and is_present(table, log.get_pending_path(version))
+    return is_pending or table.get_info(entry_path).modified_at > cutoff_time
+
+
+def _find_files_of_other_writers(
+    table: Storage, first_version: int, entry_paths: list[str], cutoff_time: float
+) -> set[str]:
+    """Return the files in the table that these entries remove, and those whose entries have expired."""
+    table_path = os.path.normpath(table.resolve_path(""))
+    paths = _list_paths(table_path, _read_removed_files(table, entry_paths))
+    if first_version:
+        listing = log.list_log(table, "")
+        checkpoint_version = log.find_checkpoint_version(table, listing, min(listing.checkpoints, default=-1))
+        paths |= _list_paths(table_path, _read_removed_files(table, listing.checkpoints.get(checkpoint_version, ())))
+        max_time = min(
+            cutoff_time, table.get_info(entry_paths[0]).modified_at, time.time() - _DEFAULT_RETENTION_SECONDS
+        )
+        paths.update(_list_old_data_files(table, table_path, max_time))
+    directories = {path.rpartition("/")[0] for path in paths if path.startswith(f"{table_path}/")}
+    real_directories = {directory for directory in directories if table.get_real_path(directory) == directory}
+    return {path for path in paths if path.rpartition("/")[0] in real_directories}
+
+
+def _list_old_data_files(table: Storage, directory: str, max_time: float) -> Iterator[str]:
+    """Tombstones expire too. A Delta writer's file that is older than the whole log belongs to no running write."""
+    names = _list_names(table, directory)
+    for name in () if OUTPUT_MANIFEST_NAME in names else names:
+        with suppress(FileNotFoundError):
+            if "=" in name:
+                yield from _list_old_data_files(table, f"{directory}/{name}", max_time)
+            elif _OTHER_FILE_PATTERN.fullmatch(name) and table.get_info(f"{directory}/{name}").modified_at < max_time:
+                yield f"{directory}/{name}"
 
 
 def _parse_interval(text: str) -> float:
@@ -107,14 +160,17 @@ def _parse_interval(text: str) -> float:
 
 
 def _select_commit_directories(table_path: str, names: Iterable[str], last_version: int) -> list[str]:
-    matches = map(log.COMMIT_DIRECTORY_PATTERN.fullmatch, names)
-    names = [match[0] for match in matches if match and int(match[1]) <= last_version]
-    return [f"{table_path}/{log.DATA_DIRECTORY}/{name}" for name in names]
+    directories = log.parse_commit_directories(names, last_version)
+    return [f"{table_path}/{log.get_commit_directory(*directory)}" for directory in directories]
 
 
-def _list_files(table: Storage, directory: str) -> list[str]:
-    with suppress(FileNotFoundError, NotADirectoryError):  # A writer that lost removes it, or puts a file there.
-        return table.list_directory(directory)
+def _list_names(table: Storage, path: str) -> list[str]:
+    """Does not follow a symbolic link. A writer that lost removes its directory, or puts a file there."""
+    with (
+        suppress(FileNotFoundError, NotADirectoryError),
+        table.open_directory(path, follow_symlinks=False) as directory,
+    ):
+        return directory.list_directory("")
     return []
 
 

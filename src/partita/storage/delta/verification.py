@@ -12,7 +12,8 @@ from partita.model.job import ManifestFile
 from partita.model.table import TableFile
 from partita.storage.delta import log
 from partita.storage.delta.deletion_vectors import read_deleted_rows
-from partita.storage.delta.snapshot import TableSnapshot
+from partita.storage.delta.log_check import find_log_damage
+from partita.storage.delta.snapshot import TableSnapshot, add_missing_row_counts
 from partita.storage.interface import translate_storage_errors
 from partita.storage.output_manifest import find_output_manifest
 from partita.storage.posix import PosixStorage
@@ -29,34 +30,36 @@ class _ExpectedFile(NamedTuple):
 def verify_table(snapshot: TableSnapshot, run_checks: CheckRunner | None = None) -> VerificationReport:
     """The files of other writers have no checksum, so only their sizes and row counts are checked."""
     table = PosixStorage(snapshot.path)
+    has_row_counts = all(file.row_count for file in snapshot.files)
+    snapshot = add_missing_row_counts(table, snapshot, is_required=False)
     marker = log.read_commit_marker(table, "", snapshot.version)
     manifest = log.read_version_manifest(table, "", snapshot.version)
     state = manifest.table if manifest else None
     files = snapshot.files + (state.rejected_files if state else ())
     entries: dict[str, ManifestFile] = {}
-    for directory in {os.path.dirname(file.log_path) for file in files if _is_own_file(file)}:
+    for directory in {os.path.dirname(file.log_path) for file in files if log.is_own_file(file.log_path)}:
         if directory_manifest := find_output_manifest(table, directory):
             entries |= {f"{directory}/{entry.path}": entry for entry in directory_manifest.files}
     expected_files = [_ExpectedFile(file, entries.get(file.log_path), file.size_bytes) for file in files]
     results = (run_checks or table.run_parallel)(partial(_verify_table_file, table.directory), expected_files)
     problems = [f"{file.log_path}: {problem}" for file, problem in zip(files, results, strict=True) if problem]
     row_count = sum(file.live_row_count for file in snapshot.files)
-    if marker and (state is None or (state.entry_hash, state.change.row_count) != (snapshot.entry_hash, row_count)):
-        problems.append(f"{log.get_entry_path('', snapshot.version)}: does not match the manifest of its commit")
+    log_problems = find_log_damage(table, snapshot)
+    if marker and not log_problems and (state is None or (has_row_counts and state.change.row_count != row_count)):
+        log_problems.append(f"{log.get_entry_path('', snapshot.version)}: does not match the manifest of its commit")
+    problems += log_problems
     size_bytes = sum(file.size_bytes for file in snapshot.files)
     return VerificationReport(
         marker.job_id if marker else "", len(snapshot.files), size_bytes, row_count, tuple(problems)
     )
 
 
-def _is_own_file(file: TableFile) -> bool:
-    return file.log_path.startswith(f"{log.DATA_DIRECTORY}/")
-
-
 def _verify_table_file(table_path: str, expected: _ExpectedFile) -> str | None:
     table, (file, entry, _) = PosixStorage(table_path), expected
     path = log.resolve_log_path(table.directory, file.log_path)
-    if _is_own_file(file) and (problem := verify_file("", replace(entry, path=path)) if entry else "in no manifest"):
+    if log.is_own_file(file.log_path) and (
+        problem := verify_file("", replace(entry, path=path)) if entry else "in no manifest"
+    ):
         return problem
     try:
         size_bytes, row_count = os.path.getsize(path), pq.read_metadata(path).num_rows

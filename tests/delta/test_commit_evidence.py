@@ -1,0 +1,146 @@
+"""The outcome of a version's commit comes from the table's log, whatever happened to the job's records."""
+
+import errno
+import os
+import shutil
+import subprocess
+import time
+
+import pytest
+from deltalake import DeltaTable
+from msgspec.structs import replace
+
+from partita.model.errors import PlanningError, StorageUnavailableError
+from partita.storage.committer import check_output_path
+from partita.storage.delta.vacuum import vacuum_table
+from partita.storage.job_store import JobStore
+from partita.storage.posix import PosixStorage
+from partita.storage.reserve import write_reserved_decisions
+from tests.support.delta import TableJob, assert_table_equals
+from tests.support.intercepted_storage import fail_after, fail_before, intercept_once
+
+
+@pytest.fixture
+def path(tmp_path):
+    return tmp_path / "table"
+
+
+@pytest.fixture
+def job(path):
+    TableJob("SELECT 0 AS id", path).commit()
+    return TableJob("SELECT 1 AS id", path)
+
+
+def publish_with(job, client):
+    store, job.store = job.store, JobStore(client, job.spec.job_id)
+    try:
+        return job.publish()
+    finally:
+        job.store = store
+
+
+def interrupt_commit(job, method_name, path_part, interceptor=None):
+    with pytest.raises(StorageUnavailableError):
+        publish_with(
+            job, intercept_once(job.store.storage, method_name, path_part, interceptor or fail_before(errno.EIO))
+        )
+
+
+def expire_log(path):
+    table = DeltaTable(path)
+    table.create_checkpoint()
+    for version in range(table.version()):
+        (path / f"_delta_log/{version:020}.json").unlink()
+
+
+@pytest.mark.parametrize("is_recreated", [False, True])
+def test_hard_link_snapshot_does_not_commit_a_refused_version(job, path, tmp_path, is_recreated):
+    interrupt_commit(job, "write_file", "verdict-")
+    subprocess.run(["cp", "-al", job.store.storage.directory, tmp_path / "snapshot"], check=True)
+    shutil.rmtree(path)
+    if is_recreated:
+        TableJob("SELECT 2 AS id", path).commit()
+    assert "removed or replaced" in job.publish().failure_message
+    assert TableJob("SELECT 3 AS id", path).commit().version == is_recreated
+
+
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_restored_job_keeps_the_files_of_its_committed_version(job, path, tmp_path, is_expired):
+    interrupt_commit(job, "write_file", "verdict-")
+    subprocess.run(["cp", "-a", job.store.storage.directory, tmp_path / "backup"], check=True)
+    job.commit()
+    TableJob("SELECT 2 AS id", path, append=True).commit()
+    if is_expired:
+        expire_log(path)
+    shutil.rmtree(job.store.storage.directory)
+    os.rename(tmp_path / "backup", job.store.storage.directory)
+    assert job.publish().state == "committed"
+    assert_table_equals(path, "FROM range(1, 3) AS t(id)")
+
+
+def test_commit_is_found_in_a_renamed_table_whose_entry_has_expired(job, path):
+    interrupt_commit(job, "write_file", "decision-1")
+    TableJob("SELECT 2 AS id", path, append=True).commit()
+    expire_log(path)
+    path.rename(path.with_name("renamed"))
+    assert job.publish().state == "committed"
+
+
+def test_cached_listing_does_not_hide_that_the_version_was_taken_and_has_expired(job, path):
+    class CachingStorage(PosixStorage):
+        def list_directory(self, name):
+            is_log = os.path.normpath(self.resolve_path(name)).endswith("_delta_log")
+            return cached_names if is_log else super().list_directory(name)
+
+    interrupt_commit(job, "link", "_delta_log")
+    for value in (2, 3):
+        TableJob(f"SELECT {value} AS id", path).commit()
+    cached_names = os.listdir(path / "_delta_log")
+    expire_log(path)
+    with pytest.raises(StorageUnavailableError, match="cached"):
+        publish_with(job, CachingStorage(job.store.storage.directory))
+    assert "another writer" in job.publish().failure_message
+    assert_table_equals(path, "SELECT 3 AS id")
+
+
+def test_pause_before_the_link_does_not_shorten_the_retention(job, path):
+    def link_after_pause(link):
+        for entry_path in path.parent.glob("storage/work-*/*_log_entry"):
+            os.utime(entry_path, (time.time() - 7200,) * 2)
+        fail_after(errno.EIO)(link)
+
+    interrupt_commit(job, "link", "_delta_log", link_after_pause)
+    vacuum_table(path, 3600)
+    assert_table_equals(path, "SELECT 0 AS id", version=0)
+    job.commit()
+    assert len(os.listdir(path / "_delta_log")) == 2
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        ("create_directory", "table"),
+        ("create_directory", "_data"),
+        ("create_directory", "_delta_log"),
+        ("write_file", "guard"),
+    ],
+)
+def test_creation_of_a_table_fails_on_a_full_file_system(path, call):
+    job = TableJob("SELECT 1 AS id", path)
+    write_reserved_decisions(job.store.storage)
+    job.decide_commit()
+    client = intercept_once(job.store.storage, *call, fail_before(errno.ENOSPC))
+    assert "Free space" in publish_with(job, client).failure_message
+    assert TableJob("SELECT 2 AS id", path).commit().version == 0
+
+
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_table_keeps_its_owner_after_a_commit_of_another_program(job, path, is_expired):
+    DeltaTable(path).alter.set_table_properties({"delta.logRetentionDuration": "interval 9 days"})
+    if is_expired:
+        expire_log(path)
+    spec = replace(job.spec, overwrite=True)
+    check_output_path(job.store.storage, spec)
+    check_output_path(job.store.storage, replace(spec, user="another user", force=True))
+    with pytest.raises(PlanningError, match=f"belongs to {spec.user}"):
+        check_output_path(job.store.storage, replace(spec, user="another user"))

@@ -1,0 +1,181 @@
+"""verify and vacuum on a table whose log is damaged, and what vacuum keeps and removes."""
+
+import json
+import os
+import shutil
+import time
+import uuid
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deltalake import DeltaTable, write_deltalake
+
+from partita.client.verification import verify_path
+from partita.model.errors import PlanningError, UsageError
+from partita.storage.delta.vacuum import vacuum_table
+from tests.support.delta import TableJob, assert_table_equals
+
+MONTH_AGO = (time.time() - 31 * 86400,) * 2
+
+
+@pytest.fixture
+def path(tmp_path):
+    return tmp_path / "table"
+
+
+def append_days(path):
+    for day in range(3):
+        TableJob(
+            f"SELECT range AS id, 'day{day}' AS day FROM range(9)", path, options=", PARTITION_BY day", append=True
+        ).commit()
+
+
+def change_entry(path, version, change):
+    entry_path = path / f"_delta_log/{version:020}.json"
+    content = entry_path.read_bytes()
+    assert change(content) != content
+    entry_path.write_bytes(change(content))
+
+
+@pytest.mark.parametrize("version", [0, 1, 2])
+@pytest.mark.parametrize(
+    "change",
+    [
+        pytest.param(lambda entry: entry.replace(b'"day":"day', b'"day":"dax'), id="partition value"),
+        pytest.param(lambda entry: entry.replace(b'"add"', b'"ade"').replace(b'"partita"', b'"partitb"'), id="marker"),
+        pytest.param(lambda entry: entry[: entry.index(b'{"add"')], id="last line"),
+        pytest.param(lambda entry: entry[:-9], id="truncated"),
+        pytest.param(lambda entry: b"", id="empty"),
+    ],
+)
+def test_damaged_entry_is_reported_and_stops_vacuum(path, version, change):
+    append_days(path)
+    assert verify_path(path, None).problems == ()
+    change_entry(path, version, change)
+    assert f"{version:020}.json" in " ".join(verify_path(path, None).problems)
+    with pytest.raises(PlanningError, match="damaged"):
+        vacuum_table(path, 0)
+    assert len(list(path.glob("_data/*/*.data"))) == 3
+
+
+def test_damaged_schema_is_reported_after_its_manifest_was_removed(path):
+    for value in (1, 2):
+        TableJob(f"SELECT {value} AS score", path).commit()
+    vacuum_table(path, 0)
+    change_entry(path, 0, lambda entry: entry.replace(b"score", b"scorg"))
+    assert verify_path(path, None).problems == ("_delta_log: its schema lacks the column score",)
+
+
+def test_checkpoint_that_lacks_a_file_is_reported_and_stops_vacuum(path):
+    append_days(path)
+    DeltaTable(path).create_checkpoint()
+    assert verify_path(path, None).problems == ()
+    rows = pq.read_table(checkpoint_path := path / f"_delta_log/{2:020}.checkpoint.parquet")
+    index = rows["add"].is_valid().to_pylist().index(True)
+    pq.write_table(pa.concat_tables([rows[:index], rows[index + 1 :]]), checkpoint_path)
+    assert "checkpoint.parquet: does not match" in verify_path(path, None).problems[0]
+    with pytest.raises(PlanningError, match="damaged"):
+        vacuum_table(path, 0)
+
+
+@pytest.mark.parametrize("is_own_append", [True, False])
+def test_vacuum_keeps_the_rejected_files_that_a_refresh_after_an_append_reads(crawl, is_own_append):
+    query = f"FROM ({crawl.newest}) WHERE text NOT LIKE '%abc%'"
+    crawl.run_job(query)
+    assert (rejected_paths := list(crawl.table_path.glob("_data/*/rejected-*")))
+    if is_own_append:
+        crawl.plan_job(f"{query} AND id = 1", append=True).commit()
+    else:
+        DeltaTable(crawl.table_path).alter.set_table_properties({"delta.logRetentionDuration": "interval 9 days"})
+    vacuum_table(crawl.table_path, 0)
+    assert all(path.exists() for path in rejected_paths)
+    assert crawl.run_job(query).added_row_count == 0
+
+
+def test_vacuum_keeps_other_files_and_follows_no_symbolic_link(path, tmp_path):
+    for value in (1, 2, 3):
+        TableJob(f"SELECT {value} AS id", path).commit()
+    first, second, _ = sorted(path.glob("_data/*"))
+    first.symlink_to(shutil.move(first, tmp_path / "archive"))
+    (second / "notes.txt").touch()
+    vacuum_table(path, 0)
+    assert len(list(tmp_path.glob("archive/*.data"))) == 1 and os.listdir(second) == ["notes.txt"]
+    (path / "_data").symlink_to(shutil.move(path / "_data", tmp_path / "shared"))
+    with pytest.raises(UsageError, match="symbolic link"):
+        vacuum_table(path, 0)
+
+
+@pytest.mark.parametrize("expired", ["nothing", "entries", "tombstones"])
+@pytest.mark.parametrize("column", ["source", "_source"])
+def test_vacuum_removes_the_deleted_files_of_another_writer(path, column, expired):
+    configuration = {"delta.deletedFileRetentionDuration": "interval 0 seconds"} if expired == "tombstones" else {}
+    for mode in ("error", "overwrite", "append"):
+        write_deltalake(
+            path, pa.table({"id": [1], column: ["a"]}), partition_by=column, mode=mode, configuration=configuration
+        )
+    if expired != "nothing":
+        for file_path in path.rglob("*" if expired == "tombstones" else "*.json"):
+            os.utime(file_path, MONTH_AGO)
+        os.utime(path / f"_delta_log/{2:020}.json")
+        DeltaTable(path).create_checkpoint()
+        DeltaTable(path).cleanup_metadata()
+    kept_paths = {path / "notes.parquet", path / f"part-00000-{uuid.UUID(int=1)}-c000.parquet"}
+    for kept_path in kept_paths:  # The second belongs to a running write.
+        kept_path.touch()
+    os.utime(path / "notes.parquet", MONTH_AGO)
+    TableJob(
+        f"SELECT 2::BIGINT AS id, 'a' AS {column}", path, options=f", PARTITION_BY {column}", purge_deleted=True
+    ).commit()
+    vacuum_table(path, 0, force=True)
+    assert {item for item in path.rglob("*.parquet") if "_delta_log" not in item.parts} == kept_paths
+
+
+def test_refresh_and_verify_count_rows_that_a_checkpoint_omits(crawl):
+    crawl.refresh_with_deletions()
+    DeltaTable(crawl.table_path).alter.set_table_properties({"delta.checkpoint.writeStatsAsJson": "false"})
+    DeltaTable(crawl.table_path).create_checkpoint()
+    crawl.write_pages("b", "range(10050, 10060)")
+    change, report = crawl.run_job(), verify_path(crawl.table_path, None)
+    assert (change.reused_row_count, change.added_row_count, change.deleted_row_count) == (1791, 9, 9)
+    assert (report.problems, report.row_count) == ((), 1800)
+
+
+@pytest.mark.parametrize("spelling", ["{name}", "{path}/{name}", "file:{path}/{name}", "file://{path}/{name}"])
+def test_remove_action_matches_another_spelling_of_the_path(path, spelling):
+    for value in (1, 2):
+        write_deltalake(path, pa.table({"id": [value]}), mode="append")
+    name = DeltaTable(path, 0).file_uris()[0].rpartition("/")[2].replace("-", "%2D")
+    action = {"remove": {"path": spelling.format(path=path, name=name), "dataChange": True}}
+    (path / f"_delta_log/{2:020}.json").write_text(json.dumps(action))
+    TableJob(f"FROM delta_scan('{path}')", path.with_name("copy")).commit()
+    assert_table_equals(path.with_name("copy"), "SELECT 2 AS id")
+
+
+@pytest.mark.parametrize(
+    ("arrow_type", "from_type", "to_type", "is_exact"),
+    [
+        (pa.int32(), "integer", "long", True),
+        (pa.int32(), "integer", "decimal(12,2)", True),
+        (pa.int32(), "integer", "float", False),
+        (pa.int64(), "long", "double", False),
+        (pa.float64(), "double", "long", False),
+        (pa.decimal128(12, 2), "decimal(12,2)", "decimal(13,1)", False),
+    ],
+)
+def test_type_change_is_read_only_if_it_keeps_every_value(path, arrow_type, from_type, to_type, is_exact):
+    write_deltalake(path, pa.table({"id": pa.array([2**24 + 1], arrow_type)}))
+    changes = {"delta.typeChanges": [{"fromType": from_type, "toType": to_type}]}
+    schema = {"type": "struct", "fields": [{"name": "id", "type": to_type, "nullable": True, "metadata": changes}]}
+    features = {"readerFeatures": ["typeWidening"], "writerFeatures": ["typeWidening"]}
+    actions = [
+        {"protocol": {"minReaderVersion": 3, "minWriterVersion": 7, **features}},
+        {"metaData": {"schemaString": json.dumps(schema), "partitionColumns": []}},
+    ]
+    (path / f"_delta_log/{1:020}.json").write_text("\n".join(map(json.dumps, actions)))
+    if is_exact:
+        TableJob(f"FROM delta_scan('{path}')", path.with_name("copy")).commit()
+        assert_table_equals(path.with_name("copy"), f"SELECT {2**24 + 1} AS id")
+    else:
+        with pytest.raises(PlanningError, match="typeWidening"):
+            TableJob(f"FROM delta_scan('{path}')", path.with_name("copy"))
