@@ -6,12 +6,12 @@ import duckdb
 import pytest
 from msgspec.structs import replace
 
-from partita.client.output_reads import may_match_output
 from partita.client.request import JobRequest
 from partita.client.submission import submit_to_cluster
 from partita.duckdb_adapter.script import parse_script
 from partita.model.plan import Source, SourceCall
 from partita.model.settings import JobSettings
+from partita.sources.output_patterns import may_match_output
 from partita.storage.job_store import JobStore
 from tests.support.command import run_command
 

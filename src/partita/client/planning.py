@@ -9,7 +9,7 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
-from partita.client.output_reads import may_match_output, select_output_directories, select_output_links
+from partita.client.output_reads import select_output_directories, select_output_links
 from partita.client.permissions import check_permissions, read_output_umask
 from partita.client.request import JobRequest
 from partita.client.watchdog import check_not_abandoned
@@ -21,7 +21,8 @@ from partita.model.job import JobSpec, OutputManifest, Preconditions
 from partita.model.plan import InputFile, PlannedJob, Source, TableSink
 from partita.model.version import __version__
 from partita.planner.planner import plan_job
-from partita.sources.resolve import resolve_source
+from partita.sources.output_patterns import may_match_output
+from partita.sources.resolve import ResolvedInputs, resolve_source
 from partita.storage.commit_directory import read_commit_directory
 from partita.storage.committer import get_committer
 from partita.storage.output_manifest import find_current_manifest, parse_writes
@@ -89,11 +90,12 @@ def _plan_sources(
     """Also returns every source of the script, even if the optimizer removes its scans."""
     sources: list[_ResolvedSource] = []
     latest_tables: list[Source] = []
+    resolved_inputs = ResolvedInputs()
 
     def resolve_and_record(
         connection: duckdb.DuckDBPyConnection, function_name: str, paths: Sequence[str], options: Mapping[str, str]
     ) -> tuple[Source, tuple[InputFile, ...]]:
-        source, listing = resolve_source(connection, function_name, paths, options)
+        source, listing = resolve_source(connection, function_name, paths, options, resolved_inputs)
         sources.append(_ResolvedSource(source, listing))
         if source.table_path and "version" not in map(str.lower, options):
             latest_tables.append(source)

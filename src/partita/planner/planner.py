@@ -81,6 +81,7 @@ from partita.planner.retained_scans import insert_retainable_exchanges
 from partita.planner.sinks import (
     check_output_settings,
     describe_sink,
+    refuse_reading_earlier_members,
     refuse_reading_members,
     resolve_partition_columns,
 )
@@ -232,6 +233,7 @@ def open_logical_plan(
             replace(lower_query(query, reader, context), member_index=index)
             for index, query in enumerate(bound.queries)
         ]
+        refuse_reading_earlier_members(script, outputs, context)
         root = build_member_root(outputs) if script.members else outputs[0]
         check_round_trip(reader, binder)
         yield _apply_rules(NORMALIZING_RULES, root, context), bound, context

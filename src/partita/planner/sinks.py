@@ -1,5 +1,6 @@
 """Describes what a script writes, and refuses the combinations that cannot be written."""
 
+import itertools
 import os
 from collections.abc import Mapping, Sequence
 
@@ -8,11 +9,14 @@ from msgspec.structs import asdict, replace
 
 from partita.duckdb_adapter.front_end import SourceResolver
 from partita.duckdb_adapter.script import Script
-from partita.ir.operators import Output
+from partita.ir.context import PlanContext
+from partita.ir.operators import Output, Scan, walk_operators
+from partita.ir.sharing import list_shared_ids
 from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.model.plan import Bucketing, DirectorySink, InputFile, ShardedSink, Sink, SinkGroup, Source
 from partita.model.settings import JobSettings
 from partita.physical.builder import StageBuilder
+from partita.sources.output_patterns import may_match_output
 
 
 def check_output_settings(script: Script, settings: JobSettings) -> None:
@@ -50,6 +54,20 @@ def refuse_reading_members(script: Script, resolve: SourceResolver) -> SourceRes
         return source, listing
 
     return resolve_other_source if script.members else resolve
+
+
+def refuse_reading_earlier_members(script: Script, outputs: Sequence[Output], context: PlanContext) -> None:
+    """A glob may cover the target of an earlier COPY, which does not exist yet. outputs are those of script.outputs."""
+    for index, output in enumerate(outputs):
+        trees = [output, *(context.shared[shared_id] for shared_id in list_shared_ids(output, context))]
+        sources = [node.source for tree in trees for node in walk_operators(tree) if isinstance(node, Scan)]
+        for source, member in itertools.product(sources, script.members[:index]):
+            if may_match_output(source, member):
+                raise UnsupportedQueryError(
+                    f"Reading {source.description} after the COPY to {member.output_path}",
+                    "it covers that target, and no output exists before all are complete",
+                    "narrow the path and add the common query from a view, or run the COPY as a later job",
+                )
 
 
 def describe_sink(script: Script, outputs: Sequence[Output], builder: StageBuilder) -> Sink:

@@ -27,11 +27,11 @@ from partita.storage.revalidation import revalidate_entry
 
 _FILE_URL_PREFIX = re.compile(r"\Afile:(//(localhost)?)?(?=/[^/])")
 _FILE_EXTENSION = re.compile(r"\.[A-Za-z]\w*\Z")
-_GLOB_CHARACTER = re.compile(r"[*?\[]")
+GLOB_CHARACTER = re.compile(r"[*?\[]")
 _INTERNAL_NAME = re.compile(f"{re.escape(HIDDEN_SUFFIX)}|{re.escape(REPLACEMENT_GUARD_INFIX)}")
 _LISTING_THREAD_COUNT = 32
 _MAX_OPEN_DIRECTORY_COUNT = 256
-_TYPICAL_OUTPUT_NAME = "part-00000-0123456789abcdef_train.parquet"
+TYPICAL_OUTPUT_NAME = "part-00000-0123456789abcdef_train.parquet"
 _RECURSIVE_COMPONENT = "**"
 _NameFilter = Callable[[Iterable[str]], list[str]]
 
@@ -71,7 +71,7 @@ def expand_path(pattern: str, file_format: str, marker_name: str) -> Expansion:
         )
     pattern = os.path.expanduser(pattern)
     try:
-        if _GLOB_CHARACTER.search(pattern):
+        if GLOB_CHARACTER.search(pattern):
             expansion = _expand_glob(pattern, marker_name, matches_outputs=file_format == "parquet")
             if expansion.paths or not os.path.isfile(pattern):
                 return expansion
@@ -90,7 +90,7 @@ def expand_path(pattern: str, file_format: str, marker_name: str) -> Expansion:
 
 
 def escape_glob(path: str) -> str:
-    return _GLOB_CHARACTER.sub(r"[\g<0>]", path)
+    return GLOB_CHARACTER.sub(r"[\g<0>]", path)
 
 
 def make_absolute(pattern: str) -> str:
@@ -181,7 +181,7 @@ def _refuse_absent_outputs(glob: str, directory: str, entries: _DirectoryEntries
         if _has_parquet_name(output_path) and match_glob(glob, output_path):
             raise ReplacedInputError(output_path, directory + marker)
         for member_name in ("", *(member.name for member in members)):
-            if match_glob(glob, os.path.join(output_path, member_name, _TYPICAL_OUTPUT_NAME)):
+            if match_glob(glob, os.path.join(output_path, member_name, TYPICAL_OUTPUT_NAME)):
                 raise ReplacedInputError(output_path, directory + marker)
 
 
@@ -248,7 +248,7 @@ class _Walker:
     def find_directories(self, parents: list[str], component: str) -> list[str]:
         if component == _RECURSIVE_COMPONENT:
             return self._find_descendants(parents)
-        if not _GLOB_CHARACTER.search(component):
+        if not GLOB_CHARACTER.search(component):
             return self._revalidate_directories([f"{parent}{component}/" for parent in parents])
         directories = []
         for parent, entries in zip(parents, self.list_directories(parents), strict=True):

@@ -1,0 +1,39 @@
+"""Finds out whether a reader's patterns cover an output that may not exist yet."""
+
+import os
+import re
+from collections.abc import Sequence
+
+from partita.duckdb_adapter.script import Script
+from partita.model.plan import Source
+from partita.sources.listing import GLOB_CHARACTER, TYPICAL_OUTPUT_NAME, match_glob
+
+
+def may_match_output(source: Source, script: Script) -> bool:
+    """Whether the patterns of source would list a file of the script's Parquet output, if that existed."""
+    if source.call is None or source.format != "parquet":
+        return False
+    return any(
+        _match_directory(pattern, os.path.realpath(output.output_path), output.options.partition_by)
+        for pattern in source.call.patterns
+        for output in script.outputs
+    )
+
+
+def _match_directory(pattern: str, directory: str, partition_keys: Sequence[str]) -> bool:
+    """pattern is absolute, and directory is a real path. Any value of a partition key may occur."""
+    components = os.path.normpath(pattern).split("/")
+    literals = [re.sub(r"\[([*?\[])\]", r"\1", component) for component in components]
+    is_glob = [bool(GLOB_CHARACTER.search(re.sub(r"\[[*?\[]\]", "", component))) for component in components]
+    literal_count = is_glob.index(True) if any(is_glob) else len(components)
+    root = os.path.realpath("/".join(literals[:literal_count]) or "/")
+    if (common_path := os.path.commonpath([root, directory])) != root:
+        return common_path == directory
+    if literal_count == len(components):  # A directory stands for all files below it.
+        return True
+    key_prefixes = tuple(f"{key.lower()}=" for key in partition_keys)
+    glob = "/".join("*=*" if item.lower().startswith(key_prefixes) else item for item in components[literal_count:])
+    partition_directory = os.path.join(directory, *(f"{key}=0" for key in partition_keys))
+    paths = [f"{parent}/{TYPICAL_OUTPUT_NAME}" for parent in (directory, partition_directory)]
+    paths += [directory] * directory.endswith(".parquet")
+    return any(match_glob(glob, os.path.relpath(path, root)) for path in paths if path != root)

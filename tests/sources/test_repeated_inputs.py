@@ -1,0 +1,47 @@
+"""Reader calls of one input agree on its state, although a writer commits between them."""
+
+import os
+
+import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deltalake import write_deltalake
+
+from partita.client.request import JobRequest
+from partita.model.settings import JobSettings
+from partita.sources import resolve
+from tests.support.in_process_cluster import InProcessCluster
+
+
+def append_to_table(value):
+    write_deltalake("pages", pa.table({"id": [value]}), mode="append")
+
+
+def add_file(value):
+    pq.write_table(pa.table({"id": [value]}), f"pages/{value}.parquet")
+
+
+@pytest.mark.parametrize(
+    ("resolver_name", "add_row", "readers"),
+    [
+        ("resolve_delta_scan", append_to_table, ["delta_scan('pages')", "delta_scan('./link/')"]),
+        ("resolve_schema", add_file, ["'pages/*.parquet'", "read_parquet('pages/*.parquet', filename = true)"]),
+    ],
+)
+def test_two_calls_read_the_same_rows(tmp_path, monkeypatch, resolver_name, add_row, readers):
+    def resolve_and_add_row(*arguments):
+        result = resolver(*arguments)
+        add_row(next(values))
+        return result
+
+    monkeypatch.chdir(tmp_path)
+    os.mkdir("pages")
+    os.symlink("pages", "link")
+    resolver, values = getattr(resolve, resolver_name), iter(range(100))
+    add_row(next(values))
+    monkeypatch.setattr(resolve, resolver_name, resolve_and_add_row)
+    query = " UNION ALL ".join(f"SELECT id FROM {reader}" for reader in readers)
+    script = f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)"
+    InProcessCluster(tmp_path / "storage").run_request(JobRequest(script, JobSettings()))
+    assert duckdb.sql("FROM 'output/*.parquet'").fetchall() == [(0,), (0,)]
