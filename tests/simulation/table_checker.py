@@ -33,7 +33,6 @@ class TableChecker:
         """By commit id: the script, and the version that it read from its own table."""
         self.outcomes: dict[str, str] = {}
         """By commit id."""
-        self.uncertain_commit_ids: set[str] = set()
         self._world, self._file_system = world, world.file_system
         self._logs: dict[Directory, _Log] = {}
 

@@ -228,8 +228,6 @@ class TableSchedule:
         if history.has_outcome:
             if self._checker.outcomes.setdefault(history.intents[-1].commit_id, history.state) != history.state:
                 raise Violation(f"P5: {job_id} has two outcomes")
-            if history.state == "failed" and "unless the table was moved" in history.failure_message:
-                self._checker.uncertain_commit_ids.add(history.intents[-1].commit_id)
             self._checker.check_tables()
             clean_up_job(store, history)
 

@@ -80,9 +80,16 @@ class BackgroundCluster:
                 record = msgspec.json.decode(path.read_bytes(), type=NodeRecord)
                 process = psutil.Process(record.process_id)
                 # A worker's executors have its command line, but do not lead a session.
-                if process.cmdline() == record.command and os.getsid(process.pid) == process.pid:
+                is_node = process.cmdline() == record.command and os.getsid(process.pid) == process.pid
+                if is_node and not self._serves_other_directory(record.command):
                     processes[path.stem] = process
         return processes
+
+    def _serves_other_directory(self, command: list[str]) -> bool:
+        """A copy of the storage directory has the original's process records. A renamed directory keeps its nodes."""
+        with suppress(OSError):
+            return not os.path.samefile(command[command.index("--storage") + 1], self._storage.directory)
+        return False
 
     def _start_node(self, name: str, command: list[str]) -> subprocess.Popen[bytes]:
         with open(self.node_directory / f"{name}.log", "ab") as log:

@@ -21,6 +21,7 @@ from partita.control.messages import (
     Refusal,
 )
 from partita.model.errors import CorruptRecordError
+from partita.model.job import NO_PORT
 from partita.model.status import JobStatus
 from partita.model.version import __version__
 from partita.storage.cluster import load_secret, read_latest_epoch
@@ -129,7 +130,7 @@ class DriverClient:
         except CorruptRecordError as error:
             raise DriverUnavailableError(str(error)) from error
         self._connected_at = time.monotonic()
-        if epoch is None:
+        if epoch is None or epoch.port == NO_PORT:
             raise DriverUnavailableError("no driver has served this storage directory")
         try:
             return DriverConnection(epoch.host, epoch.port, load_secret(self._storage))

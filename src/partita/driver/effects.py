@@ -26,7 +26,7 @@ from partita.scheduler.graph.layout import FALLBACK_RECORD_NAME, decode_layout, 
 from partita.sources.defects import is_defect_current
 from partita.storage.cleanup import clean_up_job, remove_intermediate_files
 from partita.storage.commit_directory import create_staging_directory
-from partita.storage.committer import link_output_files, publish_output, stage_output, write_table_checkpoint
+from partita.storage.committer import fail_job, link_output_files, publish_output, stage_output, write_table_checkpoint
 from partita.storage.delta.log import DATA_DIRECTORY
 from partita.storage.interface import Storage
 from partita.storage.job_store import JobStore, SavedWork
@@ -123,7 +123,7 @@ def _run_command(store: JobStore, command: commands.StorageCommand, publish: _Pu
         case commands.FailJob():
             _try_write_status(store, command.history, command.status)
             failure = Failure(command.message, command.decided_at)
-            return events.HistoryRead(command, store.commit_decision(command.history, failure))
+            return events.HistoryRead(command, fail_job(store, command.history, failure))
         case commands.FinalizeJob():
             if command.status is not None:
                 _try_write_status(store, command.history, command.status)

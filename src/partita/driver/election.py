@@ -16,9 +16,16 @@ from partita.control.errors import VersionMismatchError
 from partita.control.messages import ClientHello, DriverStatus, DriverStatusRequest, HelloReply, Refusal
 from partita.control.process import retry_storage_call, run_in_thread, run_until_first_exits
 from partita.model.errors import CorruptRecordError, StorageUnavailableError
-from partita.model.job import EpochRecord
+from partita.model.job import NO_PORT, EpochRecord
 from partita.model.version import __version__
-from partita.storage.cluster import claim_epoch, find_latest_epoch_number, load_secret, read_activity, read_latest_epoch
+from partita.storage.cluster import (
+    claim_epoch,
+    find_latest_epoch_number,
+    identify_storage,
+    load_secret,
+    read_activity,
+    read_latest_epoch,
+)
 from partita.storage.interface import Storage
 from partita.storage.mount import probe_mount
 
@@ -26,7 +33,6 @@ TAKEOVER_SECONDS = 5.0
 _REACQUIRE_SECONDS = 60.0
 """How long a replaced driver waits for its first answer from the successor, or for a sign of its activity. Two
 drivers without workers that reach storage but not each other would otherwise replace each other every few seconds."""
-_NO_PORT = 0
 _POLL_SECONDS = 0.5
 _EPOCH_POLL_SECONDS = 1.0
 
@@ -57,12 +63,13 @@ class Election:
             self._was_replaced &= self.secret == previous_secret  # Another secret means another cluster's directory.
             if latest.driver_id == self._candidate.driver_id:
                 return latest  # A claim that raised an error had taken effect.
-            if latest.port != _NO_PORT and (self._was_replaced or not self._holds_address_of(latest)):
+            if latest.port != NO_PORT and (self._was_replaced or not self._holds_address_of(latest)):
                 await self._wait_as_standby(latest)
             # If a later epoch exists, this claim loses to it.
             epoch = latest.epoch + 1
             claim = msgspec.structs.replace(self._candidate, epoch=epoch, started_at=time.time())
             try:
+                claim = await run_in_thread(identify_storage, self._storage, claim)
                 if await run_in_thread(claim_epoch, self._storage, claim) == claim:
                     return claim
             except (StorageUnavailableError, CorruptRecordError) as error:
@@ -157,7 +164,7 @@ def _read_epoch_or_placeholder(storage: Storage) -> EpochRecord:
         return record
     probe_mount(storage)  # Raises during an outage, and if the file system is not mounted.
     epoch = find_latest_epoch_number(storage)
-    return _try_read_epoch(storage) or EpochRecord(epoch, "", "", _NO_PORT)
+    return _try_read_epoch(storage) or EpochRecord(epoch, "", "", NO_PORT)
 
 
 def _try_read_epoch(storage: Storage) -> EpochRecord | None:

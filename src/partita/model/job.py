@@ -19,6 +19,7 @@ FORMAT_VERSION = 3
 DEFAULT_STALL_TIMEOUT_SECONDS = 3600.0
 OUTPUT_MANIFEST_NAME = "_manifest.json"
 MAX_PRIORITY = 16
+NO_PORT = 0
 MAX_BAD_FILE_COUNT = 10_000
 _REPLACED_TAG = "replaced"
 
@@ -119,7 +120,11 @@ class EpochRecord(Record, frozen=True):
     """Unique per driver process."""
     host: str
     port: int
+    """NO_PORT if no driver can be reached through this record."""
     started_at: float = 0.0
+    storage_path: str = ""
+    storage_inode: int = 0
+    """The directory that the driver serves, and the inode of its epochs directory. A copy differs in both."""
 
 
 class TaskManifest(Record, frozen=True, tag="manifest"):
@@ -169,7 +174,10 @@ class CommitIntent(Record, frozen=True, tag="commit"):
 
     commit_id: str
     staging_directory: str
-    """Relative to the job directory, or an absolute path in the commit directory of a local run."""
+    """Relative to the job directory, or an absolute path in the commit directory of a local run.
+
+    Empty if the output already records the job.
+    """
     decided_at: float = 0.0
     table: TableIntent | None = None
 

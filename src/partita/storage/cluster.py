@@ -2,8 +2,10 @@
 
 import secrets
 
+from msgspec.structs import replace
+
 from partita.model.errors import UsageError
-from partita.model.job import EpochRecord
+from partita.model.job import NO_PORT, EpochRecord
 from partita.storage import layout
 from partita.storage.crash_points import CrashPoint
 from partita.storage.interface import Storage, list_if_present, read_if_present, translate_storage_errors
@@ -27,7 +29,22 @@ def read_epoch(storage: Storage, epoch: int) -> EpochRecord | None:
     """One lookup: a driver of epoch N has been replaced once epoch N + 1 exists."""
     path = layout.get_epoch_path(epoch)
     data = read_if_present(storage, path)
-    return None if data is None else decode_record(path, data, EpochRecord)
+    if data is None:
+        return None
+    record: EpochRecord = decode_record(path, data, EpochRecord)
+    # Machines may mount one directory at different paths, and some mounts generate their own inode numbers.
+    is_copy = record.storage_path not in ("", storage.resolve_path("")) and record.storage_inode != _read_inode(storage)
+    return replace(record, host="", port=NO_PORT) if is_copy else record
+
+
+@translate_storage_errors()
+def identify_storage(storage: Storage, record: EpochRecord) -> EpochRecord:
+    """Return record with the identity of the directory, so that no node or client of a copy contacts its driver."""
+    return replace(record, storage_path=storage.resolve_path(""), storage_inode=_read_inode(storage))
+
+
+def _read_inode(storage: Storage) -> int:
+    return storage.get_info(layout.EPOCHS_DIRECTORY).inode
 
 
 @translate_storage_errors()

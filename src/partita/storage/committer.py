@@ -2,17 +2,22 @@
 
 import itertools
 import posixpath
+import time
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from partita.model.assignment import StagingDirectory
+from partita.model.errors import CorruptRecordError, PlanningError, StorageUnavailableError, UsageError
 from partita.model.job import (
     AppliedWrite,
     CommitIntent,
+    Failure,
     JobHistory,
     JobSpec,
+    Published,
     RunDecision,
     StageLedger,
     TaskManifest,
@@ -20,6 +25,7 @@ from partita.model.job import (
 )
 from partita.model.plan import Plan, Sink, TableSink
 from partita.model.settings import JobSettings
+from partita.model.table import TableIntent
 from partita.model.task import FileSnapshot, OutputFile
 from partita.storage.cleanup import remove_entries, remove_tree
 from partita.storage.commit_directory import create_staging_directory
@@ -143,15 +149,50 @@ def publish_output(store: JobStore, spec: JobSpec, history: JobHistory) -> JobHi
     """
     history = store.read_history(history)
     while history.state == "publishing":
-        decision = get_committer(spec.settings).publish_intent(store, history.apply_run_settings(spec), history)
+        decision: RunDecision = Published(time.time())
+        if history.intents[-1].staging_directory:
+            decision = _correct_failure(
+                store,
+                spec,
+                get_committer(spec.settings).publish_intent(store, history.apply_run_settings(spec), history),
+            )
         history = store.append_decision(history, decision, _OUTCOME_CRASH_POINTS)
     return history
+
+
+@translate_storage_errors()
+def fail_job(store: JobStore, history: JobHistory, failure: Failure) -> JobHistory:
+    """Compete for the failure of a running job. If its output already records the job, it is committed instead."""
+    decision: RunDecision = failure
+    with suppress(CorruptRecordError):
+        decision = _correct_failure(store, store.read_spec(), failure)
+    history = store.commit_decision(history, decision)
+    return history if decision is failure else publish_output(store, store.read_spec(), history)
 
 
 def write_table_checkpoint(store: JobStore, history: JobHistory) -> None:
     """Call after the job's outcome is recorded, so that no client of a shared cluster waits for it."""
     if history.state == "committed" and (table := history.intents[-1].table):
         write_checkpoint_if_due(store.storage, store.read_spec().output_path, table.change.version, table.umask)
+
+
+def _correct_failure(store: JobStore, spec: JobSpec, decision: RunDecision) -> RunDecision:
+    """After a restore of the storage directory, a committed job runs again, and fails on its own or a later write.
+
+    Return an intent without a staging directory, which needs no publication, if the output records the job.
+    """
+    write = None
+    if isinstance(decision, Failure) and spec.request_digest:
+        with suppress(
+            PlanningError, StorageUnavailableError, UsageError
+        ):  # An unreadable output must not block a failure.
+            write = get_committer(spec.settings).find_write(store.storage, spec.output_path, spec.job_id)
+    if write is None or write.identity.request_digest != spec.request_digest:
+        return decision
+    if (manifest := write.manifest) is None:
+        return CommitIntent(store.storage.generate_token(), "", time.time())
+    table = TableIntent(manifest.table.change, "", store.read_plan_summary().sink.umask) if manifest.table else None
+    return CommitIntent(manifest.commit_id, "", time.time(), table)
 
 
 def _add_replaced_writes(storage: Storage, spec: JobSpec) -> JobSpec:

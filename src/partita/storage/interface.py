@@ -19,6 +19,7 @@ class FileInfo(NamedTuple):
     size_bytes: int
     modified_at: float
     link_count: int
+    inode: int = 0
 
 
 class Storage(Protocol):

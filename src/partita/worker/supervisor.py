@@ -32,7 +32,7 @@ from partita.control.process import (
     run_until_first_exits,
 )
 from partita.model.assignment import AttemptFailure
-from partita.model.job import EpochRecord
+from partita.model.job import NO_PORT, EpochRecord
 from partita.model.version import __version__
 from partita.worker.launcher import ExecutorLauncher
 from partita.worker.pool import ExecutorPool
@@ -107,8 +107,8 @@ class Supervisor:
     async def _follow_drivers(self) -> None:
         while True:
             epoch = self._monitor.epoch
-            if epoch is None:
-                await self._wait_for_new_epoch(None)
+            if epoch is None or epoch.port == NO_PORT:
+                await self._wait_for_new_epoch(epoch)
             else:
                 await run_until_first_exits(self._connect_repeatedly(epoch), self._wait_for_new_epoch(epoch))
 
