@@ -8,6 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
 
+from partita.client import planning
 from partita.client.request import JobRequest
 from partita.model.settings import JobSettings
 from partita.sources import resolve
@@ -45,3 +46,34 @@ def test_two_calls_read_the_same_rows(tmp_path, monkeypatch, resolver_name, add_
     script = f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)"
     InProcessCluster(tmp_path / "storage").run_request(JobRequest(script, JobSettings()))
     assert duckdb.sql("FROM 'output/*.parquet'").fetchall() == [(0,), (0,)]
+
+
+def move_to_directory():
+    os.rename("recent/2.parquet", "pages/2.parquet")
+
+
+def move_to_table():
+    append_to_table(2)
+    os.unlink("recent/2.parquet")
+
+
+@pytest.mark.parametrize(
+    ("add_row", "move_row", "reader"),
+    [(add_file, move_to_directory, "'pages/*.parquet'"), (append_to_table, move_to_table, "delta_scan('pages')")],
+)
+def test_row_that_moves_to_an_input_that_was_listed_earlier_is_read(tmp_path, monkeypatch, add_row, move_row, reader):
+    def move_and_resolve(connection, function_name, paths, *arguments):
+        if paths[0].startswith("recent") and os.path.exists("recent/2.parquet"):
+            move_row()
+        return resolve.resolve_source(connection, function_name, paths, *arguments)
+
+    monkeypatch.chdir(tmp_path)
+    for name in ("pages", "recent"):
+        os.mkdir(name)
+    add_row(0)
+    for value in (1, 2):
+        pq.write_table(pa.table({"id": [value]}), f"recent/{value}.parquet")
+    monkeypatch.setattr(planning, "resolve_source", move_and_resolve)
+    script = f"COPY (FROM {reader} UNION ALL FROM 'recent/*.parquet') TO '{tmp_path}/output' (FORMAT parquet)"
+    InProcessCluster(tmp_path / "storage").run_request(JobRequest(script, JobSettings()))
+    assert duckdb.sql("FROM 'output/*.parquet' ORDER BY id").fetchall() == [(0,), (1,), (2,)]

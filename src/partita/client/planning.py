@@ -22,7 +22,8 @@ from partita.model.plan import InputFile, PlannedJob, Source, TableSink
 from partita.model.version import __version__
 from partita.planner.planner import plan_job
 from partita.sources.output_patterns import may_match_output
-from partita.sources.resolve import ResolvedInputs, resolve_source
+from partita.sources.resolve import resolve_source
+from partita.sources.resolved_inputs import ResolvedInputs
 from partita.storage.commit_directory import read_commit_directory
 from partita.storage.committer import get_committer
 from partita.storage.output_manifest import find_current_manifest, parse_writes
@@ -104,6 +105,10 @@ def _plan_sources(
 
     is_shared = read_commit_directory(storage) is None  # A local run removes its storage directory.
     job = plan_job(script, request.settings, resolve_and_record, has_state_directory=is_shared)
+    if resolved_inputs.synchronize():
+        sources.clear()
+        latest_tables.clear()
+        job = plan_job(script, request.settings, resolve_and_record, has_state_directory=is_shared)
     if isinstance(job.plan.sink, TableSink):
         _check_read_versions(latest_tables, job.plan.sink)
     sink = replace(job.plan.sink, umask=read_output_umask(storage, script.output_path))

@@ -22,7 +22,7 @@ from partita.sources.work_files import refuse_work_files
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
 
 _RETRY_DELAYS_SECONDS = (0.1, 0.5, 1.5)
-_MAX_RELISTING_COUNT = 4
+MAX_RELISTING_COUNT = 4
 
 
 @dataclass(frozen=True)
@@ -36,6 +36,7 @@ class Listing:
     max_directory_entry_count: int
     statuses: Mapping[str, FileStatus]
     """By absolute path."""
+    has_globs: bool
 
 
 @dataclass
@@ -57,13 +58,18 @@ class _Matches:
         return dict(zip(paths, filter(None, statuses), strict=True))
 
 
-def list_input_files(file_format: str, patterns: Sequence[str], allows_empty_pattern: bool = False) -> Listing:
-    """Starts again if a directory or file disappears meanwhile."""
+def list_input_files(
+    file_format: str, patterns: Sequence[str], allows_empty_pattern: bool = False, previous: Listing | None = None
+) -> Listing:
+    """Starts again if a directory or file disappears meanwhile.
+
+    With a previous listing of the same patterns, it lists once, and the files of previous keep their versions.
+    """
     match_patterns = partial(_match_patterns, file_format, patterns, allows_empty_pattern)
 
     def list_once() -> Listing:
         try:
-            return _build_listing(match_patterns)
+            return _build_listing(match_patterns, previous)
         except FileNotFoundError as error:
             raise UnstableListingError(error.filename or patterns[0], "disappeared") from error
         except OSError as error:
@@ -99,11 +105,12 @@ def _match_patterns(file_format: str, patterns: Sequence[str], allows_empty_patt
     return matches
 
 
-def _build_listing(match_patterns: Callable[[], _Matches]) -> Listing:
+def _build_listing(match_patterns: Callable[[], _Matches], previous: Listing | None) -> Listing:
     """The names must still be current after the versions, because tasks accept every earlier change."""
     matches = match_patterns()
-    statuses = matches.read_statuses(matches.paths)
-    if matches.has_globs:
+    statuses = dict(previous.statuses) if previous else {}
+    statuses |= matches.read_statuses([path for path in matches.paths if path not in statuses])
+    if matches.has_globs and not previous:
         matches = _relist_until_stable(match_patterns, matches, statuses)
     _remove_placeholders(matches, statuses)
     committed_files = list(map(matches.committed_by_path.get, matches.spelled_paths))
@@ -112,7 +119,9 @@ def _build_listing(match_patterns: Callable[[], _Matches]) -> Listing:
         files = list(map(_add_manifest_entry, files, committed_files))
     if len(set(matches.paths)) < len(files):
         files = list(_add_occurrences(files))
-    return Listing(matches.spelled_paths, tuple(files), committed_files, matches.max_entry_count, statuses)
+    return Listing(
+        matches.spelled_paths, tuple(files), committed_files, matches.max_entry_count, statuses, matches.has_globs
+    )
 
 
 def _relist_until_stable(
@@ -123,7 +132,7 @@ def _relist_until_stable(
     A rewrite between the listing of a file and its stat call may have moved rows to such a file. The number of
     repetitions is limited, because a crawler may add files continually.
     """
-    for _ in range(_MAX_RELISTING_COUNT):
+    for _ in range(MAX_RELISTING_COUNT):
         earlier_paths, matches = set(matches.paths), match_patterns()
         if not (new_paths := [path for path in matches.paths if path not in earlier_paths]):
             break

@@ -2,7 +2,6 @@
 
 import os
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
 
 import duckdb
 import msgspec
@@ -14,20 +13,11 @@ from partita.model.plan import InputFile, Source, SourceCall, estimate_listing_b
 from partita.sources.delta_scan import resolve_delta_scan
 from partita.sources.errors import translate_duckdb_error
 from partita.sources.estimates import estimate_source
-from partita.sources.input_files import Listing, list_input_files
+from partita.sources.input_files import list_input_files
 from partita.sources.listing import make_absolute
 from partita.sources.manifests import find_common_bucketing
+from partita.sources.resolved_inputs import ResolvedInputs
 from partita.sources.schema import resolve_schema
-
-
-@dataclass(frozen=True)
-class ResolvedInputs:
-    """What the earlier reader calls of one job have found. Later calls of the same input must find the same."""
-
-    table_versions: dict[str, int] = field(default_factory=dict)
-    """The latest version of each Delta table, by real path."""
-    listings: dict[tuple[str, tuple[str, ...], bool], Listing] = field(default_factory=dict)
-    """By the arguments of list_input_files."""
 
 
 def resolve_source(
