@@ -64,6 +64,11 @@ def test_union_pads_rows_beside_a_quoted_line_break():
     assert duckdb.sql("FROM 'output/*.parquet'").fetchall() == [(1, "x\ny", None), (2, None, None), (3, None, "z")]
 
 
+def test_union_has_a_file_with_only_a_byte_order_mark():
+    write_files("csv", "id,title\n1,a\n", "\ufeff")
+    check_rows("SELECT id, title FROM read_csv('*.csv', union_by_name = true, header = true)", 1)
+
+
 def test_file_with_fewer_columns_than_names_is_not_bad():
     write_files("csv", "a,b\n1,2\n", "a,b,c\n3,4,5\n")
     query = "FROM read_csv('*.csv', union_by_name = true, names = ['a', 'b', 'c'])"

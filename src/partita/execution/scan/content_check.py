@@ -1,11 +1,13 @@
 """Checks, before any scan, what DuckDB would accept silently: a damaged compressed stream, or a drifted schema."""
 
+import codecs
 import os
 import shutil
 import tempfile
 from collections.abc import Hashable
 from contextlib import ExitStack
 from functools import cached_property
+from pathlib import Path
 from typing import IO
 
 import duckdb
@@ -49,7 +51,7 @@ class ContentChecker:
         """Empty content has no value to lose, and DuckDB's sniffer rejects it if header or names are stated."""
         codec = infer_codec(path, self._compression_option)
         if codec is None:
-            if size_bytes:
+            if _has_content(path, size_bytes):
                 self._check_values(path, path)
             return
         if not size_bytes:
@@ -58,7 +60,7 @@ class ContentChecker:
         spare_bytes = shutil.disk_usage(self._context.spill_directory).free * _MAX_COPY_DISK_SHARE
         max_copy_bytes = min(spare_bytes, _MAX_COPY_BYTES) if self._has_detected_types and codec == "gzip" else 0
         is_copied = self._decompress_file(path, codec, max_copy_bytes)
-        if not is_copied or os.path.getsize(self._copy.name):
+        if not is_copied or _has_content(self._copy.name, os.path.getsize(self._copy.name)):
             self._check_values(path, self._copy.name if is_copied else path)
 
     @cached_property
@@ -104,6 +106,11 @@ class ContentChecker:
                 f"input file {path} is intact, but does not fit the reader's options when a task reads it alone: "
                 f"{shorten_message(error).replace(readable_path, path)}. Read it with a separate call."
             ) from error
+
+
+def _has_content(path: str, size_bytes: int) -> bool:
+    """A byte order mark is none."""
+    return Path(path).read_bytes() != codecs.BOM_UTF8 if size_bytes == len(codecs.BOM_UTF8) else size_bytes > 0
 
 
 def _read_chunk(stream: pa.NativeFile, codec: str) -> pa.Buffer:
