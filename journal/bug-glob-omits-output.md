@@ -1,0 +1,20 @@
+# A glob omitted an output that is named like a file
+
+**Found by** a tester of the connectors (a model).
+
+**Symptom.** `clean/*.parquet` read the files that DuckDB had written, and silently omitted the output
+`clean/night-2.parquet`.
+
+**Cause.** The output is a directory, and the last component of a glob matched only files.
+
+**Fix.** A matching directory that ends in `.parquet` and has a Partita manifest stands for its files, in its own
+position. It adds nothing if another pattern of the call enters it.
+
+**Attempts.** Reading every such output would repeat rows in a job that writes `d/clean.parquet` from `d/*.parquet`, on
+its second run. So an output whose manifest names other matches as inputs is refused, as is one with subdirectories.
+Directories with other names are skipped as in DuckDB.
+
+**Cost.** One listing and two reads of the manifest for each such output.
+
+**Tests.** `tests/sources/test_omitted_files.py`: `test_glob_reads_an_output_that_is_named_like_a_file_once` and
+`test_ambiguous_match_of_an_output_is_refused`.

@@ -1,0 +1,23 @@
+# The readers of one job saw different moments
+
+**Found by** reading the listing code (a model), and then reproduced in tests.
+
+**Symptom.** Two spellings of one `delta_scan` path read two versions, and two calls of one glob two sets of files. A
+file that was renamed from the second reader's directory into the first's between their listings was read by neither.
+
+**Cause.** Each reader call was resolved by itself.
+
+**Fix.** Calls share the version of a table by its real path, and the listing of equal patterns. After planning, a job
+with several inputs lists them all again until none changes, and is planned again if one did.
+
+**Attempts.** Two limits remain. The files that only the last of five listings has are unconfirmed: a split of the
+newest file after every listing cannot be told from a crawler, which must fail no job. Rows that existed at the
+submission are lost only if five splits in a row each fall between a listing and its `stat` calls
+(`tests/known_issues/test_input_listings.py`). And Lustre reports a partly read striped directory only from the first
+`close` (`ll_dir_flush`), which Python makes itself and whose error it discards. No Lustre was available to reproduce
+that or to test a listing through the C library.
+
+**Cost.** One more listing of the names for a job with several inputs. Beside a crawler, up to four more and a second
+planning. Not timed.
+
+**Tests.** `tests/sources/test_repeated_inputs.py`.

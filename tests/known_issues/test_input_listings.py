@@ -1,0 +1,55 @@
+"""Inputs that are not yet read as they should be."""
+
+import itertools
+from pathlib import Path
+
+import duckdb
+import pytest
+
+from partita.client.request import JobRequest
+from partita.model.errors import PermanentTaskError
+from partita.model.settings import JobSettings
+from partita.sources import input_files
+from tests.support.in_process_cluster import InProcessCluster
+from tests.support.inline import run_script
+
+
+@pytest.fixture(autouse=True)
+def change_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The files of the fifth listing are not confirmed")
+def test_split_of_the_newest_file_after_each_of_five_listings_loses_no_rows(monkeypatch):
+    def split_and_read_statuses(*arguments, **options):
+        for index in itertools.islice(indexes, 1):
+            text = Path(f"{index}.csv").read_text()
+            Path(f"{index + 1}.csv").write_text(text[1:])
+            Path(f"{index}.csv").write_text(text[:1])
+        return read_statuses(*arguments, **options)
+
+    Path("0.csv").write_text("content")
+    indexes, read_statuses = iter(range(5)), input_files.read_file_statuses
+    monkeypatch.setattr(input_files, "read_file_statuses", split_and_read_statuses)
+    files = input_files.list_input_files("csv", ["*.csv"]).files
+    assert "".join(Path(file.path).read_text() for file in files) == "content"
+
+
+@pytest.mark.xfail(strict=True, raises=PermanentTaskError, reason="DuckDB accepts surplus names only in a union")
+def test_union_has_a_file_with_fewer_columns_than_names(tmp_path):
+    Path("0.csv").write_text("a,b\n1,2\n")
+    Path("1.csv").write_text("a,b,c\n3,4,5\n")
+    query = "FROM read_csv('*.csv', union_by_name = true, names = ['a', 'b', 'c'])"
+    run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
+    assert duckdb.sql("FROM 'output/*.parquet'").fetchall() == [(1, 2, None), (3, 4, 5)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The file of an empty output has no hive directory")
+def test_duckdb_finds_the_hive_keys_beside_an_empty_partitioned_output(tmp_path):
+    cluster = InProcessCluster(tmp_path / "storage")
+    Path("clean").mkdir()
+    for row_count in (0, 1):
+        query = f"SELECT range AS id, 'en' AS lang FROM range({row_count})"
+        script = f"COPY ({query}) TO '{tmp_path}/clean/{row_count}' (FORMAT parquet, PARTITION_BY (lang))"
+        cluster.run_request(JobRequest(script, JobSettings()))
+    assert duckdb.sql("FROM read_parquet('clean/**/*.parquet', union_by_name = true)").fetchall() == [(0, "en")]
