@@ -122,6 +122,9 @@ class FaultyStorage:
                 self._file_system.get_directory(source_entry)
             self._file_system.rename(source_entry, target_entry)
 
+        if "/../" in target:
+            self.get_info(target.partition("/../")[0])
+            target = posixpath.normpath(target)
         self._call("rename", rename_entry, source, target, target_directory=target_directory)
 
     def restrict_mode(self, path: str, umask: int) -> None:

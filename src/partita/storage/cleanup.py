@@ -7,7 +7,7 @@ from contextlib import suppress
 from partita.model.job import JobHistory
 from partita.storage import layout
 from partita.storage.crash_points import CrashPoint, reach_crash_point
-from partita.storage.interface import Storage, list_if_present, translate_storage_errors
+from partita.storage.interface import Storage, is_present, list_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.reserve import ignore_full_storage
 
@@ -23,7 +23,20 @@ def clean_up_job(store: JobStore, history: JobHistory) -> int:
     if store.read_spec().overwrite:
         with ignore_full_storage():  # gc needs no queue entry.
             store.storage.create_directory(f"{layout.TRASH_DIRECTORY}/{layout.REPLACED_PREFIX}{store.job_id}")
-    return discard_directory(store.storage, store.job_directory)
+    # If the job's records are removed, a new job can take the name of its directory. The rename's target therefore
+    # leads through a directory that only this submission's records have.
+    name, root_path = layout.CLEANUP_PREFIX + store.submission_id, ""
+    with store.open_record_directory() as records:
+        if not is_present(store.storage, store.job_directory):
+            store.storage.get_info(layout.TRASH_DIRECTORY)  # Raises if the file system is not mounted.
+            return 0
+        with ignore_full_storage():
+            records.create_directory(name)
+            root_path = f"{store.record_directory}/{name}/../../../"
+        file_count = discard_directory(store.storage, store.job_directory, root_path)
+        with suppress(FileNotFoundError):
+            records.remove_directory(name)
+    return file_count
 
 
 @translate_storage_errors()
@@ -32,14 +45,17 @@ def remove_intermediate_files(store: JobStore, paths: Sequence[str]) -> None:
     remove_entries(store.storage, store.job_directory, paths)
 
 
-def discard_directory(storage: Storage, path: str) -> int:
-    """Rename a directory into the trash, so that a late writer gets ENOENT, then remove it."""
+def discard_directory(storage: Storage, path: str, root_path: str = "") -> int:
+    """Rename a directory into the trash, so that a late writer gets ENOENT, then remove it.
+
+    Nothing happens unless root_path, another relative path of the storage directory, resolves.
+    """
     trash_path = f"{layout.TRASH_DIRECTORY}/{storage.generate_token()}"
     reach_crash_point(CrashPoint.CLEANUP_BEFORE_RENAME)
     with storage.open_directory("") as root:
         root.get_info(layout.TRASH_DIRECTORY)  # Raises if the file system is not mounted.
         with suppress(FileNotFoundError):
-            root.rename(path, trash_path)
+            root.rename(path, root_path + trash_path)
         reach_crash_point(CrashPoint.CLEANUP_AFTER_RENAME)
         root.sync_directory("")
         with suppress(PermissionError):  # The driver calls empty_trash.

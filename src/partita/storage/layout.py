@@ -60,6 +60,7 @@ STATUS_PREFIX = "status-"
 LOG_PREFIX = "log-"
 HOT_KEY_VALUES_NAME = "hot-keys"
 REPLACED_PREFIX = "replaced-"
+CLEANUP_PREFIX = "cleanup-"
 TOMBSTONE_NAME = "partita-seal"
 """Not hidden: a reader that lists a replaced directory after its cleanup must get an error, not an empty table."""
 
