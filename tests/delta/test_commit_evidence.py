@@ -6,6 +6,8 @@ import shutil
 import subprocess
 import time
 
+import duckdb
+import polars as pl
 import pytest
 from deltalake import DeltaTable
 from msgspec.structs import replace
@@ -144,3 +146,18 @@ def test_table_keeps_its_owner_after_a_commit_of_another_program(job, path, is_e
     check_output_path(job.store.storage, replace(spec, user="another user", force=True))
     with pytest.raises(PlanningError, match=f"belongs to {spec.user}"):
         check_output_path(job.store.storage, replace(spec, user="another user"))
+
+
+@pytest.mark.parametrize("is_own_checkpoint", [True, False])
+def test_recursive_glob_does_not_read_a_checkpoint(job, path, monkeypatch, is_own_checkpoint):
+    if is_own_checkpoint:
+        monkeypatch.setattr("partita.storage.delta.checkpoint._MAX_ENTRY_COUNT", 1)
+    else:
+        DeltaTable(path).create_checkpoint()
+    job.commit()
+    assert list(path.glob("_delta_log/*.checkpoint.parquet"))
+    with pytest.raises(duckdb.Error):
+        duckdb.sql(f"SELECT count(*) FROM '{path}/**/*.parquet'").fetchall()
+    with pytest.raises(pl.exceptions.PolarsError):
+        pl.read_parquet(f"{path}/**/*.parquet")
+    assert_table_equals(path, "SELECT 1 AS id")

@@ -41,3 +41,19 @@ def test_overwrite_ends_on_a_full_file_system(storage, store, output_path, has_o
     job = create_job(storage, "new", output_path, overwrite=True)
     history = publish_output(JobStore(FullStorage(storage.directory), "new"), job.read_spec(), commit_intent(job, [2]))
     assert (history.state, read_values(output_path)) == expected
+
+
+def test_abort_releases_reserved_space_if_its_directory_must_grow(storage, store, output_path):
+    class FullDirectoryStorage(FullStorage):
+        def rename(self, source, target, target_directory=None):
+            if "space" in storage.list_directory("reserve"):
+                self.create_directory(target)
+            super().rename(source, target, target_directory)
+
+    write_reserved_decisions(storage)
+    assert "space" in storage.list_directory("reserve")
+    history = commit_intent(store, [1])
+    assert (
+        publish_output(JobStore(FullDirectoryStorage(storage.directory), "job"), store.read_spec(), history).state
+        == "failed"
+    )

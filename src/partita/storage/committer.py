@@ -5,6 +5,7 @@ import posixpath
 import time
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -41,6 +42,7 @@ from partita.storage.output_manifest import find_output_write, list_output_write
 from partita.storage.output_path import check_committed_output, check_existing_output, check_publishable, open_mount
 from partita.storage.posix import PosixStorage
 from partita.storage.publish import publish_directory
+from partita.storage.reserve import retry_with_reserved_space
 from partita.storage.staged_files import link_files
 from partita.storage.staging import (
     JobResult,
@@ -151,11 +153,10 @@ def publish_output(store: JobStore, spec: JobSpec, history: JobHistory) -> JobHi
     while history.state == "publishing":
         decision: RunDecision = Published(time.time())
         if history.intents[-1].staging_directory:
-            decision = _correct_failure(
-                store,
-                spec,
-                get_committer(spec.settings).publish_intent(store, history.apply_run_settings(spec), history),
+            publish = partial(
+                get_committer(spec.settings).publish_intent, store, history.apply_run_settings(spec), history
             )
+            decision = _correct_failure(store, spec, retry_with_reserved_space(store.storage, publish))
         history = store.append_decision(history, decision, _OUTCOME_CRASH_POINTS)
     return history
 

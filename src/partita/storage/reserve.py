@@ -1,20 +1,23 @@
 """Decision records that are written in advance, so that a job can end on a full file system.
 
-Only the end of a job frees its space. Linking an existing record needs no new block.
+Only the end of a job frees its space. Linking an existing record needs no new block, unless its directory must grow.
+For that, a publication can release a reserved file.
 """
 
 import errno
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 
 from partita.model.job import Cancellation, Expiration, Failure, Published, RunDecision
-from partita.storage.interface import Storage, translate_storage_errors
+from partita.storage.interface import Result, Storage, translate_storage_errors
 from partita.storage.layout import RESERVE_DIRECTORY
 from partita.storage.records import create_exclusively, encode_record
 
 NO_SPACE_ERRNOS = (errno.ENOSPC, errno.EDQUOT)
 BACKUP_NOTICE = "The previous output is kept in"
 """A failure with this text waits for space, because nothing else tells the user where that output is."""
+_SPACE_NAME = "space"
+_SPACE_BYTES = 64 << 10
 _RESERVED_DECISIONS = (
     Published(),
     Failure("the storage file system was full, so the cause could not be recorded. Free space, then resume the job."),
@@ -30,6 +33,22 @@ def write_reserved_decisions(storage: Storage) -> None:
     for decision in _RESERVED_DECISIONS:
         if _get_name(decision) not in names:
             create_exclusively(storage, f"{RESERVE_DIRECTORY}/{_get_name(decision)}", encode_record(decision))
+    if _SPACE_NAME not in names:
+        with ignore_full_storage(), storage.open_directory(RESERVE_DIRECTORY) as directory:
+            try:
+                directory.write_file(_SPACE_NAME, bytes(_SPACE_BYTES))
+            except OSError:
+                directory.remove_file(_SPACE_NAME)
+                raise
+
+
+def retry_with_reserved_space(storage: Storage, operation: Callable[[], Result]) -> Result:
+    """Repeat an operation that found no space once, after releasing the reserved file."""
+    with ignore_full_storage():
+        return operation()
+    with suppress(FileNotFoundError):
+        storage.remove_file(f"{RESERVE_DIRECTORY}/{_SPACE_NAME}")
+    return operation()
 
 
 def find_reserved_decision(decision: RunDecision, error: OSError) -> str | None:
