@@ -27,7 +27,7 @@ def is_odd(number):
     return number != 0 and is_even(number - 1)
 """
 PROGRAM = """
-import abc, collections, dataclasses, functools, os, re, numpy, rules
+import abc, collections, dataclasses, functools, os, re, typing, numpy, rules
 from partita.api.python_functions import build_sql_function, resolve_file_paths
 class WordSet(set):
     pass
@@ -44,7 +44,7 @@ KEEP, DROP = object(), object()
 DEFAULT = KEEP
 VARIABLES = [
     {'news': 1, 'casino': 2}, collections.Counter('pq'), WordSet(rules.WORDS), set(rules.Label),
-    {0, 8}, KEEP, DROP, DEFAULT, re.compile("a+"),
+    {0, 8}, KEEP, DROP, DEFAULT, typing.TypeVar('T'), re.compile("a+"),
     collections.defaultdict(int, dict.fromkeys(sorted(rules.WORDS), 7)), collections.OrderedDict(x=1, y=2),
     numpy.arange(5), Scorer().score_text,
     (text, text if os.environ["PYTHONHASHSEED"] == "1" else "ab" * len(rules.WORDS)),
@@ -118,3 +118,10 @@ def test_deeply_nested_variable_is_part_of_the_identity():
 def test_invalid_version_is_refused(version):
     with pytest.raises(partita.UsageError, match="version is"):
         build_function(1, version)
+
+
+def test_shared_tuples_are_hashed_once():
+    values = [(1,), (2,)]
+    for _ in range(100):
+        values = [(value, value) for value in values]
+    assert len({build_function(value, "1").reuse_identity for value in values}) == 2

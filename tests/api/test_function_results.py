@@ -5,6 +5,7 @@ import ctypes
 import datetime
 import functools
 import gzip
+import math
 import sqlite3
 import time
 from decimal import Decimal
@@ -35,6 +36,7 @@ def call_function(session, function, return_type="BIGINT", kind="scalar", **opti
         (Decimal("1.5"), "BIGINT"),
         (0.6, "BOOLEAN"),
         (["en", "de"], "VARCHAR"),
+        ({"label": "en"}, "JSON"),
         ("Grüße".encode(), "VARCHAR"),
         (datetime.datetime(2026, 1, 2, 3), "DATE"),
         ([1.0, 0.5], "BIGINT[]"),
@@ -164,3 +166,33 @@ def test_next_job_repeats_a_call_that_raised(session, pages, tmp_path, method_na
     assert write_rows().get_status().output_row_count == 9
     (tmp_path / "available").touch()
     assert write_rows().get_status().output_row_count == 10
+
+
+def test_absent_field_of_an_arrow_result_is_null(session):
+    """PyArrow infers no field for an optional key that no row of the batch has."""
+    assert call_function(session, lambda: {"label": "en"}, LABEL_TYPE, "arrow") == [{"label": "en", "score": None}] * 2
+
+
+def test_map_batches_keeps_a_date_that_python_cannot_represent(session):
+    rows = session.sql("SELECT DATE 'infinity' AS day, range::INTEGER AS id FROM range(1)")
+    mapped = rows.map_batches(lambda batch: {"day": batch["day"], "id": [7]})
+    assert mapped.select("day::VARCHAR AS day", "id").to_arrow().to_pylist() == [{"day": "infinity", "id": 7}]
+
+
+@pytest.mark.parametrize(
+    ("value", "return_type", "expected_text"),
+    [
+        (math.nan, "DOUBLE", "nan"),
+        (np.float64("nan"), "FLOAT", "nan"),
+        ([0.5, math.nan, None], "DOUBLE[]", "[0.5, nan, NULL]"),
+        (np.array([[0.5, math.nan]], np.float32), "FLOAT[2][]", "[[0.5, nan]]"),
+        ({"Score": math.nan}, "STRUCT(score DOUBLE)", "{'score': nan}"),
+        ((math.nan, 1), "STRUCT(score DOUBLE, id BIGINT)", "{'score': nan, 'id': 1}"),
+        ({"en": math.nan}, "MAP(VARCHAR, DOUBLE)", "{en=nan}"),
+        ({"key": ["en"], "value": [math.nan]}, "MAP(VARCHAR, DOUBLE)", "{en=nan}"),
+    ],
+    ids=str,
+)
+def test_scalar_function_keeps_nan(session, value, return_type, expected_text):
+    session.create_function("compute", lambda _: value, ["BIGINT"], return_type)
+    assert session.sql("SELECT compute(range)::VARCHAR FROM range(1)").to_arrow()[0].to_pylist() == [expected_text]

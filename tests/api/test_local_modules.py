@@ -6,6 +6,8 @@ import sys
 
 import pytest
 
+import partita
+
 PROGRAM = """
 import sys
 from partita.api.python_functions import build_sql_function
@@ -87,3 +89,16 @@ def test_package_in_a_pip_target_directory_is_stored_by_name(tmp_path):
     (tmp_path / "target/local_offset.py").unlink()
     command = [sys.executable, "-c", "import pickle, sys; print(pickle.load(sys.stdin.buffer)())"]
     assert subprocess.check_output(command, input=code, cwd=tmp_path / "target") == b"8\n"
+
+
+@pytest.mark.parametrize("body", ["globals().get('LIMIT', 0)", "[name for name in globals() if name.isupper()]"])
+def test_unstored_variable_is_not_taken_for_undefined(tmp_path, body):
+    function = pickle.loads(store_function(tmp_path, {}, "LIMIT = 5", f"lambda: {body}"))
+    with pytest.raises(partita.UsageError, match="reads LIMIT through globals"):
+        function()
+
+
+def test_globals_holds_new_variables_and_those_of_a_stored_module(tmp_path):
+    modules = {"rules.py": "LIMIT = 5\ndef list_limits(): return [v for k, v in globals().items() if k.isupper()]"}
+    function = "lambda: (globals().setdefault('model', 1), 'model' in globals(), rules.list_limits())"
+    assert pickle.loads(store_function(tmp_path, modules, "import rules", function))() == (1, True, [5])

@@ -9,7 +9,7 @@ import inspect
 import types
 from collections.abc import Iterable, Iterator, Mapping
 from enum import Enum
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import xxhash
 
@@ -32,7 +32,8 @@ class _Node(NamedTuple):
     digest: str
     value: object
     """The reference keeps its id from being reused."""
-    parts: list[object]
+    references: list[object]
+    """The parts that are or contain a mutable object."""
 
 
 class CodeHasher:
@@ -57,7 +58,7 @@ class CodeHasher:
             yield str(numbers.setdefault(id(value), len(numbers)))
             if is_visited:
                 return
-        for part in node.parts:
+        for part in node.references:
             yield from self._number_references(part, numbers)
 
     def _hash_value(self, value: Any) -> str:
@@ -73,9 +74,15 @@ class CodeHasher:
             self._depths[key] = len(self._depths)
             parts = list(self._list_parts(value))
             text = ",".join((type(value).__name__, *map(self._hash_value, parts)))
-            self._nodes[key] = _Node(xxhash.xxh3_128_hexdigest(text.encode()), value, parts)
+            references = list(filter(self._has_mutable_object, parts))
+            self._nodes[key] = _Node(xxhash.xxh3_128_hexdigest(text.encode()), value, references)
             del self._depths[key]
         return self._nodes[key].digest
+
+    def _has_mutable_object(self, value: object) -> bool:
+        if (node := self._nodes.get(id(value))) is None:
+            return id(value) in self._depths
+        return type(value) not in _IMMUTABLE_TYPES or bool(node.references)
 
     def _list_parts(self, value: Any) -> Iterable[object]:
         if type(value) in (set, frozenset):
@@ -98,6 +105,8 @@ class CodeHasher:
             return value.__qualname__, type(value), value.__bases__, _list_members(value), attributes
         if isinstance(value, types.ModuleType):
             return value.__name__, *map(_omit_process_attributes, [state] if state else arguments[1:])
+        if isinstance(value, TypeVar):
+            arguments = arguments[:-1]  # cloudpickle's random tracking id.
         if isinstance(value, set | frozenset):
             arguments = set(value)
         return constructor, arguments, state, list(list_items or ()), list(dict_items or ())

@@ -20,6 +20,7 @@ import xxhash
 
 from partita.api.code_digest import CodeHasher
 from partita.duckdb_adapter.function_calls import CACHE_WRAPPER_TYPE, restore_cache_wrapper
+from partita.duckdb_adapter.function_globals import guard_globals
 from partita.model.errors import UsageError
 
 _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep
@@ -84,11 +85,22 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         """cloudpickle would give the functions of a module another dictionary than the module has."""
         code, initial_globals, *other_arguments = arguments
         module = self._get_module_copy(function.__globals__, initial_globals)
-        return constructor, (code, _DeferredCall(vars, (module,)), *other_arguments), *rest
+        variables, names = _DeferredCall(vars, (module,)), set(_list_code_names(code))
+        if "globals" in names and names.isdisjoint(("eval", "exec")):  # These need a dict, and raise NameError.
+            submitted_names = frozenset(name for name in function.__globals__ if not name.startswith("__"))
+            variables = _DeferredCall(guard_globals, (module, submitted_names))
+        return constructor, (code, variables, *other_arguments), *rest
 
     def _get_module_copy(self, variables: Mapping[str, Any], initial_globals: Mapping[str, Any]) -> _DeferredCall:
         empty_module = _DeferredCall(types.ModuleType, (variables.get("__name__", ""),), initial_globals)
         return self._modules.setdefault(id(variables), empty_module)
+
+
+def _list_code_names(code: types.CodeType) -> Iterator[str]:
+    yield from code.co_names
+    for constant in code.co_consts:
+        if isinstance(constant, types.CodeType):
+            yield from _list_code_names(constant)
 
 
 def _isolate_class(cls: type, constructor: Any, arguments: Any, state: Any, *rest: Any) -> tuple[Any, ...]:

@@ -102,7 +102,7 @@ class FunctionCaller:
     function: PythonFunction
     implementation: Callable[..., Any]
     file_paths: dict[str, str]
-    check_value: Callable[[Any], None] | None = None
+    convert_value: Callable[[Any], Any] | None = None
     """Raises ResultTypeError for an invalid result of a scalar function."""
 
     def call_with_values(self, position: int, *values: Any) -> Any:
@@ -111,9 +111,7 @@ class FunctionCaller:
             return None
         try:
             result = self._call(values, position, position)
-            if self.check_value:
-                self.check_value(result)
-            return result
+            return self.convert_value(result) if self.convert_value else result
         except BaseException as cause:
             self._handle_failed_row(cause, position, values)
             return None
@@ -149,7 +147,8 @@ class FunctionCaller:
         record.begin_call(self.function.name, self.function.timeout_seconds, first_position, last_position)
         try:
             result = self.implementation(*arguments)
-            interrupt_expired_call()  # A bare except in the function may have caught the first FunctionTimeout.
+            if self.function.timeout_seconds:
+                interrupt_expired_call()  # A bare except in the function may have caught the first FunctionTimeout.
             record.end_call()
         except BaseException:  # Unlike finally, this also covers a FunctionTimeout in the first end_call.
             record.end_call()

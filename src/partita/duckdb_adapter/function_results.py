@@ -30,22 +30,26 @@ class ResultChecker:
         self._children = {
             name.lower(): ResultChecker(child) for name, child in children if isinstance(child, DuckDBPyType)
         }
+        self._is_floating = data_type.id in ("float", "double")
         self._exact_classes, self._is_convertible = _get_rule(data_type)
 
-    def check_value(self, value: Any) -> None:
+    def convert_value(self, value: Any) -> Any:
+        """Checks the result of a scalar function, and returns it in a form that DuckDB reads unchanged."""
         if value is None or isinstance(value, self._exact_classes):
-            return
-        if not self._children:
-            if not self._is_convertible(value):
-                raise self._build_error(value)
-        elif self._type_id == "struct":
-            self._check_struct(value)
-        elif self._type_id == "map":
-            self._check_map(value)
-        elif isinstance(value, _SEQUENCE_TYPES):
-            self._children["child"]._check_values(value)
-        elif not isinstance(value, str):
-            raise self._build_error(value)
+            # DuckDB would read a float NaN as NULL.
+            return "nan" if self._is_floating and isinstance(value, float) and value != value else value
+        if self._type_id in ("list", "array") and isinstance(value, _SEQUENCE_TYPES):
+            return self._children["child"]._convert_values(value)
+        if self._type_id == "struct" and isinstance(value, Mapping):
+            members = zip(self._match_fields(value), value.items(), strict=True)
+            return {name: self._children[key].convert_value(member) for key, (name, member) in members}
+        if self._type_id == "struct" and isinstance(value, _SEQUENCE_TYPES) and len(value) == len(self._children):
+            return tuple(map(ResultChecker.convert_value, self._children.values(), value))
+        if self._type_id == "map" and isinstance(value, Mapping):
+            return self._convert_map(value)
+        if not self._is_convertible(value):
+            raise ResultTypeError(f"{value!r:.200} is not a value of type {self._type_name}")
+        return value
 
     def check_array(self, array: Any) -> None:
         """array is a pyarrow.Array or ChunkedArray."""
@@ -60,49 +64,36 @@ class ResultChecker:
                 checker.check_array(member)
         elif self._type_id in ("list", "array") and hasattr(array.type, "value_field"):
             self._children["child"].check_array(pc.list_flatten(array))
-        elif object not in self._exact_classes:
+        elif object not in self._exact_classes and not (self._type_id == "date" and pa.types.is_date(array.type)):
             values = array.drop_null()
             if len(values) and not isinstance(values[0].as_py(), self._exact_classes):
-                self._check_values(values.to_pylist())
+                self._convert_values(values.to_pylist())
 
     def check_columns(self, columns: Iterable[Any]) -> None:
         """For the type of a batch function, a list of rows."""
         for checker, column in zip(self._children["child"]._children.values(), columns, strict=True):
             checker.check_array(column)
 
-    def _check_values(self, values: Any) -> None:
-        if not (
-            isinstance(values, np.ndarray) and values.ndim == 1 and issubclass(values.dtype.type, self._exact_classes)
-        ):
-            for value in values:
-                self.check_value(value)
+    def _convert_values(self, values: Any) -> Any:
+        if isinstance(values, np.ndarray) and values.dtype != object:
+            is_exact = values.ndim == 1 and issubclass(values.dtype.type, self._exact_classes)
+            if is_exact and not (values.dtype.kind == "f" and np.isnan(values).any()):
+                return values
+            values = values.tolist()
+        return list(map(self.convert_value, values))
 
-    def _check_struct(self, value: Any) -> None:
-        if isinstance(value, Mapping):
-            for name, member in zip(self._match_fields(value), value.values(), strict=True):
-                self._children[name].check_value(member)
-        elif isinstance(value, _SEQUENCE_TYPES) and len(value) == len(self._children):
-            for checker, member in zip(self._children.values(), value, strict=True):
-                checker.check_value(member)
-        elif not isinstance(value, str):
-            raise self._build_error(value)
-
-    def _check_map(self, value: Any) -> None:
-        if isinstance(value, Mapping):
-            # DuckDB also takes a map as {"key": [...], "value": [...]}.
-            is_columnar = value.keys() == {"key", "value"} and all(isinstance(item, list) for item in value.values())
-            members = (value["key"], value["value"]) if is_columnar else (value.keys(), value.values())
-            for checker, items in zip(self._children.values(), members, strict=True):
-                checker._check_values(items)
+    def _convert_map(self, value: Mapping[Any, Any]) -> dict[str, Any]:
+        """DuckDB also takes a map as {"key": [...], "value": [...]}."""
+        is_columnar = value.keys() == {"key", "value"} and all(isinstance(item, list) for item in value.values())
+        members = (value["key"], value["value"]) if is_columnar else (value.keys(), value.values())
+        keys, items = map(ResultChecker._convert_values, self._children.values(), members)
+        return {"key": keys, "value": items} if is_columnar else dict(zip(keys, items, strict=True))
 
     def _match_fields(self, names: Iterable[object]) -> list[str]:
         keys = [str(name).lower() for name in names]
-        if sorted(keys) != sorted(self._children):
+        if not self._children.keys() >= set(keys):  # An absent field is NULL.
             raise ResultTypeError(f"it has the fields {keys}, expected {self._type_name}")
         return keys
-
-    def _build_error(self, value: object) -> ResultTypeError:
-        return ResultTypeError(f"{value!r:.200} is not a value of type {self._type_name}")
 
 
 def _get_rule(data_type: DuckDBPyType) -> tuple[tuple[type, ...], Callable[[Any], bool]]:
@@ -112,7 +103,9 @@ def _get_rule(data_type: DuckDBPyType) -> tuple[tuple[type, ...], Callable[[Any]
             return (int, np.integer, np.bool_), _is_integral
         case "boolean":
             return (bool, np.bool_, str), lambda value: isinstance(value, _NUMBER_TYPES) and value in (0, 1)
-        case "varchar" | "enum" if str(data_type) != "JSON":
+        case "varchar" if str(data_type) == "JSON":
+            return (str, int, float), _is_missing
+        case "varchar" | "enum":
             return (str,), _is_missing
         case "blob":
             return (bytes, bytearray, memoryview), lambda value: isinstance(value, str) and "\\" not in value
@@ -121,13 +114,13 @@ def _get_rule(data_type: DuckDBPyType) -> tuple[tuple[type, ...], Callable[[Any]
         case "time":
             return (datetime.time, str), _is_missing
         case "list" | "array" | "struct" | "map":
-            return (), _is_missing
+            return (str,), _is_missing
     return (object,), _is_missing
 
 
 def _is_missing(value: Any) -> bool:
-    """DuckDB converts NaN, the missing value of NumPy and pandas, to NULL."""
-    return isinstance(value, float) and np.isnan(value).item()
+    """DuckDB converts NaN, pandas.NaT and pandas.NA to NULL."""
+    return (isinstance(value, float) and np.isnan(value).item()) or type(value).__name__ in ("NAType", "NaTType")
 
 
 def _is_integral(value: Any) -> bool:

@@ -86,7 +86,7 @@ def _load_callables(
     for name in _list_variants(function):
         has_positions = name.startswith(POSITIONED_PREFIX)
         if function.kind == "scalar":
-            caller = FunctionCaller(function, code, file_paths, checker.check_value)
+            caller = FunctionCaller(function, code, file_paths, checker.convert_value)
             callables[name] = partial(caller.call_with_values, *([] if has_positions else [NO_POSITION]))
             continue
         if function.kind == "arrow":

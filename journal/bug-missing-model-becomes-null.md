@@ -1,0 +1,19 @@
+# A missing model file became NULL in every row
+
+**Found by** a tester of the clients (a model).
+
+**Symptom.** With `on_error="null"`, a loader that opened an absent path through PyArrow, NumPy or ctypes committed only
+NULLs.
+
+**Cause.** A failed system call was recognized only by `OSError.errno`, which these libraries omit.
+
+**Fix.** The job also fails for the subclasses of `OSError` that name a path or a connection, for an `OSError` or
+`RuntimeError` that quotes a system error's text, for any error inside a cached function without parameters, which
+receives nothing of the row, and for an error that was raised `from` one of these.
+
+**Rejected.** Failing for every `OSError`: `gzip` and `bz2` raise it for an invalid value.
+
+**Limit.** Another exception type from an uncached loader, or from one with parameters, cannot be told from an error of
+the row. It is counted, and no later job reuses the NULL.
+
+**Test.** `tests/api/test_function_results.py`.
