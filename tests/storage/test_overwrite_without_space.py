@@ -47,7 +47,7 @@ def test_abort_releases_reserved_space_if_its_directory_must_grow(storage, store
     class FullDirectoryStorage(FullStorage):
         def rename(self, source, target, target_directory=None):
             if "space" in storage.list_directory("reserve"):
-                self.create_directory(target)
+                raise OSError(errno.ENOSPC, "No space left on device", source, None, target)
             super().rename(source, target, target_directory)
 
     write_reserved_decisions(storage)

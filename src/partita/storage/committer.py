@@ -39,7 +39,7 @@ from partita.storage.interface import Storage, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.layout import format_link_permit_name
 from partita.storage.output_manifest import find_output_write, list_output_writes, read_output_head
-from partita.storage.output_path import check_committed_output, check_existing_output, check_publishable, open_mount
+from partita.storage.output_path import check_committed_output, check_existing_output, check_publishable
 from partita.storage.posix import PosixStorage
 from partita.storage.publish import publish_directory
 from partita.storage.reserve import retry_with_reserved_space
@@ -50,6 +50,7 @@ from partita.storage.staging import (
     StagedContent,
     arrange_parquet_files,
     generate_sibling_path,
+    list_replaced_writes,
     name_parquet_file,
     stage_directory,
 )
@@ -197,13 +198,9 @@ def _correct_failure(store: JobStore, spec: JobSpec, decision: RunDecision) -> R
 
 
 def _add_replaced_writes(storage: Storage, spec: JobSpec) -> JobSpec:
-    """Without its id in the output, the retry of a replaced job would run again and replace this job's rows."""
     if spec.settings.table is not None or not spec.overwrite:
         return spec
-    with open_mount(storage, spec.output_path) as location:
-        writes = list_output_writes(*location)
-    texts = {job_id: replace(write, is_replaced=True).format_text() for job_id, write in writes.items()}
-    return replace(spec, earlier_writes=texts | spec.earlier_writes)
+    return replace(spec, earlier_writes=list_replaced_writes(storage, spec.output_path) | spec.earlier_writes)
 
 
 def _complete_output(store: JobStore, result: JobResult, partial_output: PartialOutput) -> CommitIntent | None:

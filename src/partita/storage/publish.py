@@ -14,19 +14,20 @@ import errno
 import posixpath
 import re
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from functools import cached_property
 
 from msgspec.structs import replace
 
 from partita.model.errors import PlanningError
-from partita.model.job import CommitIntent, Failure, JobHistory, JobSpec, Preconditions, Published
+from partita.model.job import CommitIntent, Failure, JobHistory, JobSpec, OutputManifest, Preconditions, Published
 from partita.storage import layout
 from partita.storage.cleanup import remove_entries, remove_tree
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.interface import Storage, is_present
 from partita.storage.job_store import JobStore
-from partita.storage.output_manifest import ManifestHeader, find_manifest_header, parse_writes
+from partita.storage.output_manifest import ManifestHeader, find_manifest_header, find_output_manifest, parse_writes
 from partita.storage.output_path import check_replaceable, open_output_parent
 from partita.storage.records import create_exclusively, read_recomputable_record
 from partita.storage.replaced_outputs import create_tombstone
@@ -198,10 +199,8 @@ class _Publication:
             reach_crash_point(CrashPoint.PUBLISH_AFTER_RENAME)
 
     def _rename_to_backup(self, parent: Storage, name: str) -> None:
-        if manifest := check_replaceable(parent, name, self._spec):
-            write = parse_writes(manifest).get(self._spec.job_id)
-            if write and write.request_digest and write.request_digest == self._spec.request_digest:
-                raise PlanningError("it already records this job as committed.")
+        """Leaves an output whose job the staged manifest does not record. The next intent then records it."""
+        if (manifest := self._check_replaceable(parent, name)) and not self._is_unrecorded(manifest.job_id):
             with self._open_backup_parent() as (backup_parent, backup_path):
                 self._create_marker(parent, name, manifest.members)
                 if self._spec.preconditions.commit_id is not None:  # The steps above take longer than another commit.
@@ -210,6 +209,23 @@ class _Publication:
                 reach_crash_point(CrashPoint.REPLACE_BEFORE_RENAME)
                 parent.rename(name, backup_path, backup_parent)
                 reach_crash_point(CrashPoint.REPLACE_AFTER_RENAME)
+
+    def _check_replaceable(self, parent: Storage, name: str) -> OutputManifest | None:
+        manifest = check_replaceable(parent, name, self._spec)
+        write = parse_writes(manifest).get(self._spec.job_id) if manifest else None
+        if write and write.request_digest and write.request_digest == self._spec.request_digest:
+            raise PlanningError("it already records this job as committed.")
+        return manifest
+
+    def _is_unrecorded(self, job_id: str) -> bool:
+        """Return whether the job committed to the output path after the staging. Earlier releases cannot tell."""
+        return bool(self._spec.request_digest) and not self._spec.needs_migration and job_id not in self._staged_writes
+
+    @cached_property
+    def _staged_writes(self) -> Collection[str]:
+        if (manifest := find_output_manifest(self._storage, self._staged_path)) is None:
+            raise OSError(errno.EIO, "the staged manifest cannot be read", self._staged_path)
+        return manifest.writes
 
     @contextmanager
     def _open_backup_parent(self) -> Iterator[tuple[Storage, str]]:
@@ -287,6 +303,10 @@ class _Publication:
             except PermissionError as error:
                 raise PlanningError("the driver may not read the manifest of the output that this job read.") from error
             self._check_commit_id(manifest)
+        elif self._spec.request_digest:
+            manifest = find_manifest_header(self._storage, self._backup_paths[-1])
+            if manifest and self._is_unrecorded(manifest.job_id):
+                self._check_replaceable(self._storage, self._backup_paths[-1])
 
     def _check_commit_id(self, manifest: ManifestHeader | None) -> None:
         if (manifest.commit_id if manifest else "") != self._spec.preconditions.commit_id:

@@ -43,9 +43,12 @@ def write_reserved_decisions(storage: Storage) -> None:
 
 
 def retry_with_reserved_space(storage: Storage, operation: Callable[[], Result]) -> Result:
-    """Repeat an operation that found no space once, after releasing the reserved file."""
-    with ignore_full_storage():
+    """If a link or a rename of the operation finds no space, release the reserved file and repeat it once."""
+    try:
         return operation()
+    except OSError as error:
+        if error.errno not in NO_SPACE_ERRNOS or error.filename2 is None:
+            raise
     with suppress(FileNotFoundError):
         storage.remove_file(f"{RESERVE_DIRECTORY}/{_SPACE_NAME}")
     return operation()

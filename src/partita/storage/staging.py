@@ -32,7 +32,8 @@ from partita.storage.cleanup import remove_entries
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.interface import Storage
 from partita.storage.job_store import JobStore
-from partita.storage.output_manifest import encode_output_manifest, list_output_names
+from partita.storage.output_manifest import encode_output_manifest, list_output_names, list_output_writes
+from partita.storage.output_path import open_mount
 from partita.storage.staged_files import LostOutputFilesError, complete_directory, list_directories
 
 _FILE_SUFFIX = "_train.parquet"
@@ -134,22 +135,40 @@ def stage_directory(
     return intent
 
 
+def list_replaced_writes(storage: Storage, output_path: str) -> dict[str, str]:
+    """Without its id in the output, the retry of a replaced job would run again and replace this job's rows."""
+    with open_mount(storage, output_path) as location:
+        writes = list_output_writes(*location)
+    return {job_id: msgspec.structs.replace(write, is_replaced=True).format_text() for job_id, write in writes.items()}
+
+
 def restage_output(store: JobStore, intent: CommitIntent, aborted_path: str) -> CommitIntent:
-    """Link the files of an aborted directory into a new one. Raises OSError."""
+    """Link the files of an aborted directory into a new one, whose manifest has the output's writes. Raises OSError."""
     source = store.storage.resolve_path(aborted_path)
     data = store.storage.read_file(f"{source}/{layout.OUTPUT_MANIFEST_NAME}")
-    names = sorted(list_output_names(msgspec.json.decode(data, type=OutputManifest)))
+    manifest = msgspec.json.decode(data, type=OutputManifest)
+    names = sorted(list_output_names(manifest))
+    if (spec := store.read_spec()).request_digest and not spec.needs_migration:
+        writes = manifest.writes | list_replaced_writes(store.storage, spec.output_path)
+        del writes[spec.job_id]  # It must stay the last.
+        writes[spec.job_id] = manifest.writes[spec.job_id]
+        data = encode_output_manifest(msgspec.structs.replace(manifest, writes=writes))
     staging_path = generate_sibling_path(store.storage, StagingDirectory(intent.commit_id, intent.staging_directory))
+    manifest_path = get_private_path(staging_path, layout.OUTPUT_MANIFEST_NAME)
+    umask = store.read_plan_summary().sink.umask
 
     def link_file(name: str) -> None:
-        _link_staged_file(job_directory, f"{source}/{name}", f"{staging_path}/{name}")
+        path = manifest_path if name == layout.OUTPUT_MANIFEST_NAME else f"{source}/{name}"
+        _link_staged_file(job_directory, path, f"{staging_path}/{name}")
 
     with _open_job_directory(store, staging_path) as job_directory:
         for directory in (directories := list_directories(staging_path, names)):
             job_directory.create_directory(directory)
+        job_directory.write_file(manifest_path, data)
+        job_directory.restrict_mode(manifest_path, umask)
         job_directory.run_parallel(link_file, names)
         job_directory.create_empty_file(staging_path + layout.FENCE_SUFFIX)
-        _finish_directories(job_directory, directories, store.read_plan_summary().sink.umask)
+        _finish_directories(job_directory, directories, umask)
     return CommitIntent(intent.commit_id, staging_path, time.time())
 
 
