@@ -2,7 +2,6 @@
 
 import importlib
 import os
-import shutil
 import sys
 
 import pyarrow as pa
@@ -61,7 +60,7 @@ def test_reused_job_id_runs_the_new_function(single_slot_cluster, tmp_path):
         assert pq.read_table(tmp_path / str(offset))[0].to_pylist() == [offset]
         storage = single_slot_cluster.storage
         single_slot_cluster.wait_for_cleanup(JobStore(storage, "sums"))
-        shutil.rmtree(storage.resolve_path("jobs/sums"))
+        os.rename(storage.resolve_path("jobs/sums"), tmp_path / f"removed-{offset}")
 
 
 def test_no_executor_runs_the_functions_of_two_jobs(session, pages):
