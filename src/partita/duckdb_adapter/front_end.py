@@ -18,7 +18,7 @@ from partita.duckdb_adapter.reader_options import READER_FORMATS, infer_reader_n
 from partita.duckdb_adapter.readers import SOURCE_TABLE_PREFIX, ReaderReplacer
 from partita.duckdb_adapter.script import Script, SetupStatement
 from partita.duckdb_adapter.session_settings import capture_settings, is_semantic_setting
-from partita.duckdb_adapter.tokens import tokenize
+from partita.duckdb_adapter.tokens import TABLE_KEYWORDS, tokenize
 from partita.duckdb_adapter.utc_offsets import check_time_columns
 from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, refuse_virtual_column
 from partita.ir.quoting import quote_identifier
@@ -78,7 +78,9 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
         if _is_file_variable(statement):
             # DuckDB reads these files itself, but resolve must check them and record a read of the job's output.
             replacer.replace_readers(f"SELECT {statement.body}")
-        if statement.kind != "setting" or statement.name not in ignored_settings:
+        if statement.kind == "variable":
+            tables.set_variable(statement)
+        elif statement.kind != "setting" or statement.name not in ignored_settings:
             binder.run_statement(sql := replacer.replace_in_statement(statement))
             if statement.kind in ("view", "macro"):
                 definitions.append(msgspec.structs.replace(statement, sql=sql))
@@ -146,6 +148,17 @@ class _SourceTables:
             self._binder.run_statement(f"CREATE TABLE {self._table_names[call]} ({columns})")
         return self._table_names[call]
 
+    def set_variable(self, statement: SetupStatement) -> None:
+        """Runs statement without the empty tables, so that it fails instead of reading one."""
+        self._binder.run_statement("BEGIN" + "".join(f"; DROP TABLE {name}" for name in self._table_names.values()))
+        try:
+            self._binder.run_statement(statement.sql)
+        except PlanningError as error:
+            if SOURCE_TABLE_PREFIX in str(error):
+                raise _refuse_reading_variable() from error
+            raise
+        self._binder.run_statement("ROLLBACK")  # It restores the tables and keeps the variable.
+
 
 def _remove_unused_views(script: Script) -> Script:
     """Binding a view lists its files. A string can name a view too, and query() can compute a name."""
@@ -168,25 +181,38 @@ def _remove_unused_views(script: Script) -> Script:
 def _check_variables(statements: Sequence[SetupStatement]) -> None:
     """A variable is evaluated at once, but here views and macros read empty tables, at paths that are already fixed."""
     variable_names: set[str] = set()
-    reading_names: set[str] = set()
-    for statement in statements:
-        names = _list_names(statement.body)
-        if statement.kind in ("view", "macro") and names & {"from", *reading_names}:
-            reading_names |= {statement.name.lower(), "query", "query_table"}
+    for index, statement in enumerate(statements):
         if statement.kind != "variable":
             continue
-        strings = {token.text.strip("'").lower() for token in tokenize(statement.body) if "from" in names}
-        if (names | strings) & reading_names:
-            raise UnsupportedQueryError(
-                "SET VARIABLE from a view or a macro that reads files",
-                "the job has not run when the variable is set",
-                "write the value as a subquery of the main query",
-            )
+        if any("from" in _list_names(used.body) for used in _list_used_definitions(statement, statements[:index])):
+            raise _refuse_reading_variable()
         if statement.name.lower() in variable_names:
             raise UnsupportedQueryError(
                 "Setting a variable twice", "a view may have used its first value", "rename one"
             )
         variable_names.add(statement.name.lower())
+
+
+def _refuse_reading_variable() -> UnsupportedQueryError:
+    return UnsupportedQueryError(
+        "SET VARIABLE from a view or a macro that reads files",
+        "the job has not run when the variable is set",
+        "write the value as a subquery of the main query",
+    )
+
+
+def _list_used_definitions(statement: SetupStatement, statements: Sequence[SetupStatement]) -> list[SetupStatement]:
+    """Returns the views and macros that statement may use, in any order of definition, since one can be replaced."""
+    used, unused = [statement], [other for other in statements if other.kind in ("view", "macro")]
+    for current in used:
+        names = _list_names(current.body)
+        if names & {"query", "query_table"}:
+            return used[1:] + unused
+        if has_table := bool(names & TABLE_KEYWORDS):
+            names |= {token.text.strip("'").lower() for token in tokenize(current.body)}
+        used += [other for other in unused if other.name.lower() in names and (has_table or other.kind == "macro")]
+        unused = [other for other in unused if other not in used]
+    return used[1:]
 
 
 def has_file_variable(script: Script) -> bool:
@@ -200,15 +226,12 @@ def has_clock_call(script: Script) -> bool:
 
 def is_unrepeatable_variable(statement: SetupStatement, earlier_statements: Sequence[SetupStatement]) -> bool:
     """Whether evaluating the SET VARIABLE statement again could give another value."""
-    names = _list_names(statement.body)
-    for earlier in reversed(earlier_statements):
-        if earlier.kind == "macro" and earlier.name.lower() in names:
-            names |= _list_names(earlier.body)
-    return bool(names & {"from", *_UNREPEATABLE_NAMES})
+    statements = [statement, *_list_used_definitions(statement, earlier_statements)]
+    return any(_list_names(used.body) & (TABLE_KEYWORDS | _UNREPEATABLE_NAMES) for used in statements)
 
 
 def _is_file_variable(statement: SetupStatement) -> bool:
-    return statement.kind == "variable" and "from" in _list_names(statement.body)
+    return statement.kind == "variable" and not TABLE_KEYWORDS.isdisjoint(_list_names(statement.body))
 
 
 def _is_unrepeatable(script: Script) -> bool:

@@ -9,7 +9,15 @@ from partita.duckdb_adapter.binder import Binder, find_expressions
 from partita.duckdb_adapter.query_edits import QueryEdits
 from partita.duckdb_adapter.reader_calls import ReaderCall, evaluate_reader_call
 from partita.duckdb_adapter.script import SetupStatement
-from partita.duckdb_adapter.tokens import Token, find_token, get_text, split_tokens, strip_parentheses, tokenize
+from partita.duckdb_adapter.tokens import (
+    TABLE_KEYWORDS,
+    Token,
+    find_token,
+    get_text,
+    split_tokens,
+    strip_parentheses,
+    tokenize,
+)
 from partita.duckdb_adapter.types import Json
 from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, check_virtual_columns
 from partita.ir.quoting import quote_identifier
@@ -58,7 +66,7 @@ class ReaderReplacer:
         if statement.kind == "view":
             return prefix + self.replace_readers(statement.body)
         tokens = [token for token in tokenize(statement.body) if token.kind != "comment"]
-        if statement.kind != "macro" or not any(token.word == "FROM" for token in tokens):
+        if statement.kind != "macro" or not any(token.text.lower() in TABLE_KEYWORDS for token in tokens):
             return statement.sql
         return prefix + ", ".join(self._replace_in_overload(statement.body, part) for part in _split_overloads(tokens))
 

@@ -9,6 +9,10 @@ from partita.ir.quoting import unquote_identifier
 
 _OPENING_BRACKETS = ("(", "[", "{")
 _CLOSING_BRACKETS = (")", "]", "}")
+TABLE_KEYWORDS = frozenset(
+    {"from", "table", "summarize", "describe", "show", "pivot", "pivot_wider", "unpivot", "pivot_longer"}
+)
+"""A query that reads a table or a file has one of these."""
 
 
 @dataclass(frozen=True, slots=True)

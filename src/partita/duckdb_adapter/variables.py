@@ -2,13 +2,15 @@
 
 import bisect
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from partita.duckdb_adapter.tokens import Token, tokenize
 from partita.model.errors import UsageError
 
 PLACEHOLDER = re.compile(r"\{([^\W\d][\w-]*)\}")
 _NUMBER = re.compile(r"-?[0-9]+(\.[0-9]+)?([eE][-+]?[0-9]+)?")
+_UNICODE_SPACE = re.compile("[\u00a0\u2000-\u200b\u202f\u205f\u2060\u3000\ufeff]")
+"""Before DuckDB parses a script, it replaces these by spaces wherever it takes them to be outside quotes."""
 
 
 def substitute_variables(text: str, variables: Mapping[str, str]) -> str:
@@ -18,24 +20,53 @@ def substitute_variables(text: str, variables: Mapping[str, str]) -> str:
             raise UsageError(f"--var name {name!r} is invalid: use letters, digits and underscores")
         if "\0" in value or not _is_valid_unicode(value):
             raise UsageError(f"--var {name} contains a NUL character or is not valid UTF-8")
+    if any(_UNICODE_SPACE.search(value) for name, value in variables.items() if f"{{{name}}}" in text):
+        text = _remove_ambiguous_quotes(text)
     tokens = tokenize(text)
     token_starts = [token.start for token in tokens]
+    escape_string_starts = _find_escape_strings(tokens)
 
     def format_replacement(match: re.Match[str]) -> str:
         name = match[1]
         token = tokens[bisect.bisect_right(token_starts, match.start()) - 1]
         if name not in variables or token.kind == "comment":
             return match[0]
-        return _escape_value(name, variables[name], token)
+        return _escape_value(name, variables[name], token, token.start in escape_string_starts)
 
     return PLACEHOLDER.sub(format_replacement, text)
+
+
+def _remove_ambiguous_quotes(text: str) -> str:
+    """Returns an equivalent script for the pass that replaces _UNICODE_SPACE. It knows no block comment or escape."""
+    for token in reversed(tokenize(text)):
+        replacement = token.text
+        if token.text.startswith("/*"):
+            replacement = re.sub("['\"$-]", " ", token.text)
+        elif token.kind == "string_const" and token.word.startswith("E"):
+            replacement = re.sub(r"\\.", lambda match: "''" if match[0] == "\\'" else match[0], token.text)
+        elif token.is_name and "$" in token.text and not token.text.startswith('"'):
+            raise UsageError(f"a --var value has a Unicode space, which DuckDB may change: quote the name {token.text}")
+        if replacement != token.text:
+            text = text[: token.start] + replacement + text[token.end :]
+    return text
+
+
+def _find_escape_strings(tokens: Sequence[Token]) -> set[int]:
+    """Returns the start of each E'' string, and of each string that continues one on a later line."""
+    starts, is_escape_string = set(), False
+    for token in tokens:
+        if token.kind != "comment":
+            is_escape_string = token.kind == "string_const" and (is_escape_string or token.word.startswith("E"))
+            if is_escape_string:
+                starts.add(token.start)
+    return starts
 
 
 def _is_valid_unicode(value: str) -> bool:
     return not any("\ud800" <= character <= "\udfff" for character in value)
 
 
-def _escape_value(name: str, value: str, token: Token) -> str:
+def _escape_value(name: str, value: str, token: Token, is_escape_string: bool) -> str:
     if token.text.startswith('"'):
         return value.replace('"', '""')
     if token.kind != "string_const":
@@ -50,7 +81,7 @@ def _escape_value(name: str, value: str, token: Token) -> str:
         if "$" in value or "$" in token.text.split("$", 2)[2].rsplit("$", 2)[0]:
             raise UsageError(f"--var {name} cannot be escaped in a dollar-quoted string with '$': write '{{{name}}}'")
         return value
-    if token.word.startswith("E"):
+    if is_escape_string:
         text_before_placeholders = token.text.replace("\\\\", "")
         if f"\\{{{name}}}" in text_before_placeholders:
             raise UsageError(f"--var {name} follows a backslash in an escape string: write '{{{name}}}'")

@@ -1,0 +1,75 @@
+"""A --var value reaches the query unchanged, and SET VARIABLE never reads the empty table that replaces a reader."""
+
+import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from partita.duckdb_adapter.front_end import has_file_variable, is_unrepeatable_variable
+from partita.duckdb_adapter.script import parse_script, parse_setup_statements
+from partita.duckdb_adapter.variables import substitute_variables
+from partita.model.errors import UnsupportedQueryError, UsageError
+from partita.model.settings import JobSettings
+from partita.planner.planner import plan_job
+
+
+@pytest.mark.parametrize("value", ["a\u3000b\u00a0'\ufeff", "docs\\new\\", "\\'\u2003"])
+@pytest.mark.parametrize(
+    "operand",
+    [
+        "/* the page's title */ '{v}'",
+        "/* \" */ '\"'[:0] || '{v}'",
+        "/* $$ */ '$$'[:0] || '{v}'",
+        "E'\\'\\\\'[:0] || '{v}'",
+        "E'{v}'",
+        "E''\n'{v}'",
+        "E'' -- it's continued\n''\n'{v}'",
+        "E''[:0] || ''\n'{v}'",
+    ],
+)
+def test_value_is_unchanged(operand, value):
+    with duckdb.connect() as connection:
+        assert connection.execute(substitute_variables(f"SELECT {operand}", {"v": value})).fetchall() == [(value,)]
+
+
+def test_unicode_space_is_refused_beside_a_name_with_a_dollar_sign():
+    with pytest.raises(UsageError, match=r"quote the name a\$b\$"):
+        substitute_variables("SELECT 1 AS a$b$, '$b$ {v}'", {"v": "\u3000"})
+
+
+@pytest.mark.parametrize(
+    ("definitions", "value"),
+    [
+        ("CREATE VIEW v AS SUMMARIZE 'PATH'", "(SELECT max(count) FROM v)"),
+        ("CREATE VIEW v AS UNPIVOT 'PATH' ON id", "(SELECT max(value) FROM v)"),
+        ("CREATE VIEW v AS TABLE 'PATH'", "(TABLE v)"),
+        ("CREATE VIEW v AS FROM 'PATH'", "(TABLE 'v')"),
+        ("CREATE MACRO m() AS (TABLE 'PATH')", "m()"),
+        (
+            "CREATE MACRO a() AS 1; CREATE MACRO b() AS a(); CREATE OR REPLACE MACRO a() AS (FROM 'PATH')",
+            "b()",
+        ),
+        (
+            "CREATE MACRO a() AS 1; CREATE MACRO b() AS a();"
+            "CREATE OR REPLACE MACRO a() AS (SELECT size FROM read_blob('PATH'))",
+            "b()",
+        ),
+    ],
+)
+def test_variable_over_a_definition_that_reads_files_is_refused(tmp_path, definitions, value):
+    pq.write_table(pa.table({"id": [7]}), path := tmp_path / "input.parquet")
+    text = f"{definitions}; SET VARIABLE n = {value}; COPY (SELECT getvariable('n')) TO '{tmp_path}/output.parquet'"
+    with pytest.raises(UnsupportedQueryError, match="SET VARIABLE from a view or a macro"):
+        plan_job(parse_script(text.replace("PATH", str(path))), JobSettings())
+
+
+def test_variable_that_reads_a_file_without_from_is_a_file_variable(tmp_path):
+    script = parse_script(f"SET VARIABLE n = (TABLE 'a.csv'); COPY (SELECT 1) TO '{tmp_path}/output.parquet'")
+    assert has_file_variable(script)
+
+
+def test_variable_over_a_replaced_random_macro_is_unrepeatable():
+    *macros, variable = parse_setup_statements(
+        "CREATE MACRO a() AS 1; CREATE MACRO b() AS a(); CREATE OR REPLACE MACRO a() AS random(); SET VARIABLE n = b()"
+    )
+    assert is_unrepeatable_variable(variable, macros)
