@@ -289,6 +289,10 @@ def get_integer_value(expression: Expression) -> int | None:
     return int(match[1]) if match else None
 
 
+def append_orders(orders: tuple[SortKey, ...], ties: tuple[SortKey, ...]) -> tuple[SortKey, ...]:
+    return (*orders, *(tie for tie in ties if all(tie.attribute != key.attribute for key in orders)))
+
+
 def build_sort_key(orders: Sequence[SortKey]) -> Call:
     """Returns a BLOB whose byte order is the order of the rows, and which is equal only for tied rows."""
     arguments = [argument for key in orders for argument in (key.attribute, build_string(key.modifiers))]

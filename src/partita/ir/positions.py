@@ -15,7 +15,7 @@ _Origin = tuple[op.Operator, tuple[Attribute, ...]]
 def add_source_order(operator: op.Operator, context: PlanContext) -> tuple[op.Operator, tuple[SortKey, ...]]:
     """Returns operator with sort keys for the order of the files, and of the elements of each unnested list.
 
-    A join, an aggregate or a union ends the order of the rows below it, so there may be no key.
+    An aggregate, a union or a join that may repeat rows ends the order of the rows below it, so there may be no key.
     """
     operator, attributes = _OriginTracer(context, must_be_unique=False).trace_origin(operator)
     return operator, tuple(map(SortKey, attributes))
@@ -81,7 +81,27 @@ class _OriginTracer:
             case op.Filter() | op.Tee() | op.Window() | op.TopK() | op.Join(kind="semi" | "anti" | "mark"):
                 child, origin = self.trace_origin(operator.children[0])
                 return operator.replace_children([child, *operator.children[1:]]), origin
+            case op.Constant() if operator.row_count > 1:
+                number = Attribute(self.context.allocate_id(), "row_number", BIGINT, 8)
+                sql = f"(SELECT *, row_number() OVER () FROM {operator.sql})"
+                return replace(operator, outputs=(*operator.outputs, number), sql=sql), (number,)
+            case op.Join(kind="inner" | "left", asof_condition=None) if not self.must_be_unique:
+                return self._trace_lookup(operator)
         return self._trace_unordered(operator) if self.must_be_unique else (operator, ())
+
+    def _trace_lookup(self, join: op.Join) -> _Origin:
+        """A scalar subquery is a join with at most one match, which order_joins may have put on either side."""
+        if is_lookup_join(join, self.context):
+            left, origin = self.trace_origin(join.left)
+            if origin:
+                return replace(join, left=left), origin
+        keys = tuple(replace(key, left=key.right, right=key.left) for key in join.keys)
+        if join.is_symmetric and is_lookup_join(
+            replace(join, left=join.right, right=join.left, keys=keys), self.context
+        ):
+            right, origin = self.trace_origin(join.right)
+            return replace(join, right=right), origin
+        return join, ()
 
     def _trace_unordered(self, operator: op.Operator) -> _Origin:
         match operator:
@@ -100,10 +120,6 @@ class _OriginTracer:
                 return replace(operator, left=left, right=right), left_origin + right_origin
             case op.UnionAll():
                 return self._trace_union(operator)
-            case op.Constant() if operator.row_count > 1:
-                number = Attribute(self.context.allocate_id(), "row_number", BIGINT, 8)
-                sql = f"(SELECT *, row_number() OVER () FROM {operator.sql})"
-                return replace(operator, outputs=(*operator.outputs, number), sql=sql), (number,)
         assert isinstance(operator, op.Constant)
         return operator, ()
 

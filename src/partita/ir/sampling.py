@@ -9,7 +9,7 @@ import msgspec
 
 from partita.ir.context import PlanContext
 from partita.ir.operators import Operator, Project, Scan
-from partita.model.plan import ROUTING_KEY_COUNT, InputFile, RowGroupSample, Source
+from partita.model.plan import POSITION_COLUMN, ROUTING_KEY_COUNT, InputFile, RowGroupSample, Source
 
 _MIN_SAMPLED_FILE_COUNT = 256
 _MIN_SAMPLED_ROW_GROUP_COUNT = 16
@@ -23,6 +23,8 @@ def sample_scan(operator: Operator, share: float, context: PlanContext) -> tuple
         return replace(operator, child=child), kept_share
     if not isinstance(operator, Scan) or not (listing := context.listings[operator.source_index]):
         return operator, 1.0
+    if any(attribute.name == POSITION_COLUMN for attribute in operator.outputs):
+        return operator, 1.0  # Positions depend on the listing, and a copy of the scan may need the same ones.
     file_count = min(len(listing), max(math.ceil(share * len(listing)), _MIN_SAMPLED_FILE_COUNT))
     file_share = file_count / len(listing)
     indexes = sorted(secrets.SystemRandom().sample(range(len(listing)), file_count))

@@ -1,7 +1,19 @@
 """Proofs about equalities and unique keys. False means only that no proof was found."""
 
+from partita.ir.context import PlanContext
 from partita.ir.expressions import NULL_SAFE_EQUAL, Attribute, Call, Expression, find_attributes
-from partita.ir.operators import Aggregate, Constant, DomainScan, Join, Operator, Project, TopK, Unary, Unnest
+from partita.ir.operators import (
+    Aggregate,
+    Constant,
+    DomainScan,
+    Join,
+    Operator,
+    Project,
+    SharedScan,
+    TopK,
+    Unary,
+    Unnest,
+)
 
 
 def split_equality(
@@ -16,9 +28,12 @@ def split_equality(
     return None
 
 
-def is_unique(operator: Operator, attributes: set[Attribute]) -> bool:
-    """Whether no two rows agree on all these attributes."""
+def is_unique(operator: Operator, attributes: set[Attribute], context: PlanContext | None = None) -> bool:
+    """Whether no two rows agree on all these attributes. With context, the proof includes shared subplans."""
     match operator:
+        case SharedScan() if context:
+            origins = {o for output, o in zip(operator.outputs, operator.origins, strict=True) if output in attributes}
+            return is_unique(context.shared[operator.shared_id], origins, context)
         case Aggregate():
             return not operator.is_partial and set(operator.keys) <= attributes
         case TopK(count=1, is_partial=False) if set(operator.keys) <= attributes:
@@ -29,19 +44,20 @@ def is_unique(operator: Operator, attributes: set[Attribute]) -> bool:
             return operator.row_count <= 1
         case Project():
             values = (operator.definitions.get(attribute, attribute) for attribute in attributes)
-            return is_unique(operator.child, {value for value in values if isinstance(value, Attribute)})
-        case Join():
-            return operator.kind != "full" and is_lookup_join(operator) and is_unique(operator.left, attributes)
+            return is_unique(operator.child, {value for value in values if isinstance(value, Attribute)}, context)
+        case Join() if operator.kind != "full":
+            is_right_unique = is_lookup_join(operator, context) or is_unique(operator.right, attributes, context)
+            return is_right_unique and is_unique(operator.left, attributes, context)
         case Unary() if not isinstance(operator, Unnest):
-            return is_unique(operator.child, attributes)
+            return is_unique(operator.child, attributes, context)
     return False
 
 
-def is_lookup_join(join: Join) -> bool:
+def is_lookup_join(join: Join, context: PlanContext | None = None) -> bool:
     """Whether the result holds each left row at most once."""
     if join.is_existence_test or join.asof_condition:
         return True
     left, right = set(join.left.attributes), set(join.right.attributes)
     values = [pair[1] for condition in join.conditions if (pair := split_equality(condition, left, right))]
     keys = {key.right for key in join.keys} | {value for value in values if isinstance(value, Attribute)}
-    return is_unique(join.right, keys)
+    return is_unique(join.right, keys, context)

@@ -25,6 +25,7 @@ from partita.ir.expressions import (
     Call,
     Expression,
     SortKey,
+    append_orders,
     build_call,
     build_cast,
     build_infix,
@@ -85,6 +86,8 @@ class _Lowering:
                 return self._ctes[node.cte_index]()
             case bound.DelimJoin():
                 return self._lower_dependent_join(node)
+            case bound.Sample():
+                return self._lower_sample(node.sample_options, self.lower(node.children[0]))
         children = [self.lower(child) for child in node.children]
         if len(children) == 1 and _draws_random_values(node) and not has_free_domain(children[0].operator):
             operator, self._reader.row_id = add_row_id(children[0].operator, self._context)
@@ -95,8 +98,6 @@ class _Lowering:
 
     def _lower_node(self, node: bound.Operator, children: Sequence[Relation]) -> Relation:
         match node:
-            case bound.Sample():
-                return self._lower_sample(node.sample_options, children[0])
             case bound.Get():
                 return self._lower_get(node, children)
             case bound.DelimGet() if self._domains and len(node.chunk_types) == len(self._domains[-1][1]):
@@ -128,9 +129,8 @@ class _Lowering:
                 (child,) = children
                 definitions = Definitions(self._context)
                 orders = self._reader.read_orders(node.orders, child.columns, definitions.define)
-                return Relation(
-                    definitions.extend(child.operator), select_columns(child.columns, node.projections), orders
-                )
+                columns = select_columns(child.columns, node.projections)
+                return Relation(definitions.extend(child.operator), columns, append_orders(orders, child.orders))
             case bound.Limit():
                 count, offset = _read_limit(node.limit_val, UNLIMITED_COUNT), _read_limit(node.offset_val, 0)
                 return replace(children[0], operator=TopK(children[0].operator, (), children[0].orders, count, offset))
@@ -213,20 +213,21 @@ class _Lowering:
 
     def _lower_sample(self, options: bound.SampleOptions, child: Relation) -> Relation:
         is_percentage, size = options.is_percentage, options.sample_size.value
-        if self._reader.row_id is None or options.repeatable or is_percentage == (options.method == "Reservoir"):
+        if has_free_domain(child.operator) or options.repeatable or is_percentage == (options.method == "Reservoir"):
             raise UnsupportedQueryError(
                 "This SAMPLE",
                 "only a bernoulli or system percentage or a row count, without a seed or a correlation, is partitioned",
                 "filter on hash(key, seed) % 100",
             )
-        value = self._reader.build_random_value("random", self._reader.row_id)
+        operator, read_share = child.operator, 1.0
+        if is_percentage and options.method == "System":
+            operator, read_share = sample_scan(operator, size / 100, self._context)
+        operator, row_id = add_row_id(operator, self._context)
+        value = self._reader.build_random_value("random", row_id)
         if is_percentage:
-            operator, read_share = child.operator, 1.0
-            if options.method == "System":
-                operator, read_share = sample_scan(operator, size / 100, self._context)
             is_kept = build_infix("<", [value, build_cast(build_string(repr(size / 100 / read_share)), DOUBLE)])
             return replace(child, operator=Filter(operator, (is_kept,)))
-        operator, key = self._context.define_attribute(child.operator, "sample_key", value)
+        operator, key = self._context.define_attribute(operator, "sample_key", value)
         return Relation(TopK(operator, (), (SortKey(key),), size), child.columns)
 
     def _lower_values(self, node: bound.ExpressionGet, child: Relation) -> Relation:

@@ -15,6 +15,7 @@ from partita.ir.expressions import (
     Call,
     Expression,
     SortKey,
+    append_orders,
     build_case,
     build_cast,
     build_coalesce,
@@ -39,7 +40,7 @@ class _Selection:
     prefers_last_tie: bool
 
     def break_ties(self, ties: tuple[SortKey, ...]) -> tuple[SortKey, ...]:
-        return _append_orders(self.orders, _reverse_orders(ties) if self.prefers_last_tie else ties)
+        return append_orders(self.orders, _reverse_orders(ties) if self.prefers_last_tie else ties)
 
 
 def select_rows(root: Operator, context: PlanContext) -> Operator:
@@ -95,7 +96,7 @@ def _select_row(aggregate: Aggregate, context: PlanContext) -> Operator:
         )
 
     child, row_id = add_row_id(child, context)
-    ties = _append_orders(ties, (SortKey(row_id),))
+    ties = append_orders(ties, (SortKey(row_id),))
     calls = {result: call for result, call in aggregate.calls.items() if result not in values}
     for selection, results in selections.items():
         for result in calls.keys() & results:
@@ -162,7 +163,3 @@ def _build_result(value: Expression, selection: _Selection, is_candidate: Attrib
 
 def _reverse_orders(orders: tuple[SortKey, ...]) -> tuple[SortKey, ...]:
     return tuple(SortKey(key.attribute, not key.is_descending, not key.is_nulls_first) for key in orders)
-
-
-def _append_orders(orders: tuple[SortKey, ...], ties: tuple[SortKey, ...]) -> tuple[SortKey, ...]:
-    return (*orders, *(tie for tie in ties if all(tie.attribute != key.attribute for key in orders)))
