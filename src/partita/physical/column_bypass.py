@@ -10,6 +10,7 @@ from partita.ir.expressions import Attribute
 from partita.ir.operators import Fetch, Filter, Join, Operator, Project, Scan, find_path, walk_operators
 from partita.ir.quoting import unquote_identifier
 from partita.ir.sharing import calls_python
+from partita.ir.uniqueness import is_unique
 from partita.model import thresholds
 from partita.model.plan import (
     ROW_INDEX_COLUMN,
@@ -20,7 +21,7 @@ from partita.model.plan import (
     Stage,
 )
 from partita.optimizer.distribution.distribution import derive_distribution
-from partita.optimizer.estimates import bound_row_count, estimate_bytes, estimate_unfiltered_bytes, estimate_width
+from partita.optimizer.estimates import estimate_bytes, estimate_unfiltered_bytes, estimate_width
 from partita.physical.narrow_queries import ROW_INDEX, build_indexed_select
 from partita.physical.streamed_scans import stream_scan
 
@@ -77,7 +78,7 @@ def _is_small_lookup(operator: Operator, inputs: Mapping[Operator, Select], cont
     ):
         return False
     input_bytes = sum(estimate_unfiltered_bytes(leaf, context) for leaf in inputs if find_path(operator.right, leaf))
-    has_one_match = operator.is_existence_test or bound_row_count(operator.right, context) <= 1
+    has_one_match = operator.is_existence_test or is_unique(operator.right, set(), context)
     return (
         has_one_match
         and input_bytes + estimate_bytes(operator.right, context) <= thresholds.MAX_LOOKUP_BYTES

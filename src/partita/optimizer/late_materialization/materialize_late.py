@@ -5,8 +5,9 @@ from collections.abc import Iterator
 from functools import partial
 
 from partita.ir.context import PlanContext
-from partita.ir.operators import Filter, Operator, Output, Project, SharedScan, walk_operators
+from partita.ir.operators import Filter, Join, Operator, Output, Project, SharedScan, walk_operators
 from partita.ir.sharing import replace_in_plan, walk_plan
+from partita.ir.uniqueness import is_unique
 from partita.model import thresholds
 from partita.model.units import format_size
 from partita.optimizer.costs import Alternative, build_alternative
@@ -64,9 +65,17 @@ def _generate_alternatives(root: Operator, context: PlanContext) -> Iterator[Alt
             for width in (math.inf, thresholds.WIDE_VALUE_BYTES, thresholds.NARROW_VALUE_BYTES)
         )
         for split in {tuple(step.operands for step in steps): (rows, steps) for rows, steps in splits}.values():
+            if _appends_single_row(split[0], context):
+                continue  # A fetch below the join reads the same rows, and exchanges no copies of the single row.
             alternative = build_alternative(root, context, partial(_fetch_above, operator, *split))
             if alternative.has_fetch:
                 yield alternative
+
+
+def _appends_single_row(operator: Operator, context: PlanContext) -> bool:
+    while isinstance(operator, Project):
+        operator = operator.child
+    return isinstance(operator, Join) and not operator.operands and is_unique(operator.right, set(), context)
 
 
 def _may_end_stage(operator: Operator) -> bool:

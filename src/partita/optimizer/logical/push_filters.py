@@ -1,6 +1,7 @@
 """Moves each predicate down to the lowest operator at which it gives the same result."""
 
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from dataclasses import replace
 
 from partita.duckdb_adapter.function_properties import can_fail, has_exact_equality, is_volatile, rejects_nulls
@@ -42,6 +43,7 @@ from partita.ir.operators import (
 from partita.ir.types import BOOLEAN
 from partita.ir.uniqueness import split_equality
 from partita.model import thresholds
+from partita.model.errors import PlanningError
 from partita.optimizer.estimates import estimate_width
 
 Predicates = Sequence[Expression]
@@ -54,21 +56,21 @@ def push_filters(root: Operator, context: PlanContext) -> Operator:
     A copy of it that cannot fail moves there instead, and keeps the rows for which the predicate raises an error.
     Along the way, a filter on a mark makes its join a semi or anti join, and one that rejects NULL an inner join.
     """
-    return _push(root, ())
+    return _push(root, (), context)
 
 
-def _push(operator: Operator, predicates: Predicates) -> Operator:
+def _push(operator: Operator, predicates: Predicates, context: PlanContext) -> Operator:
     predicates = _normalize(predicates)
     match operator:
         case Filter():
-            return _push(operator.child, [*operator.predicates, *predicates])
+            return _push(operator.child, [*operator.predicates, *predicates], context)
         case Join():
-            return _push_into_join(operator, predicates)
+            return _push_into_join(operator, predicates, context)
         case UnionAll():
             mappings = [dict(zip(operator.outputs, origins, strict=True)) for origins in operator.origins]
             pairs = zip(operator.branches, mappings, strict=True)
             return operator.replace_children(
-                [_push(b, [substitute_attributes(p, m) for p in predicates]) for b, m in pairs]
+                [_push(b, [substitute_attributes(p, m) for p in predicates], context) for b, m in pairs]
             )
         case Project():
             # Right above a scan, substituting would only evaluate a definition twice.
@@ -86,7 +88,7 @@ def _push(operator: Operator, predicates: Predicates) -> Operator:
             below, above = _extract_predicates(predicates, operator.child, operator.operands)
         case _:
             below, above = [], list(predicates)
-    return filter_operator(map_children(operator, lambda child: _push(child, below)), above)
+    return filter_operator(map_children(operator, lambda child: _push(child, below, context)), above)
 
 
 def stays_small(predicate: Expression, project: Project) -> bool:
@@ -97,7 +99,7 @@ def stays_small(predicate: Expression, project: Project) -> bool:
     )
 
 
-def _push_into_join(join: Join, predicates: Predicates) -> Operator:
+def _push_into_join(join: Join, predicates: Predicates, context: PlanContext) -> Operator:
     if join.mark:
         is_negated = build_not(join.mark) in predicates and not join.in_comparisons
         if join.mark in predicates or is_negated:
@@ -110,12 +112,12 @@ def _push_into_join(join: Join, predicates: Predicates) -> Operator:
                 mark=None,
             )
             others = [substitute_attributes(p, {join.mark: value}) for p in predicates if p != test]
-            return extend_operator(_push(filtering_join, others), {join.mark: value})
+            return extend_operator(_push(filtering_join, others, context), {join.mark: value})
     if null_test := _find_unmatched_row_test(join, predicates):
         nulls = {attribute: build_cast(NULL, attribute.type) for attribute in join.right.attributes}
         others = [substitute_attributes(predicate, nulls) for predicate in predicates if predicate != null_test]
-        return extend_operator(_push(replace(join, kind="anti"), others), nulls)
-    join = _simplify_outer_join(join, predicates)
+        return extend_operator(_push(replace(join, kind="anti"), others, context), nulls)
+    join = _simplify_outer_join(join, predicates, context)
     conditions: Predicates = _normalize(join.conditions)
     is_plain = join.asof_condition is None
     if join.kind == "inner" and is_plain and join.domain_id is None:
@@ -139,7 +141,7 @@ def _push_into_join(join: Join, predicates: Predicates) -> Operator:
         sides = [set(side.attributes) for side in join.children]
         predicates = [c for c in conditions if any(find_attributes(c) <= side for side in sides)]
         conditions = [condition for condition in conditions if condition not in predicates]
-    left, right = _push(join.left, left_predicates), _push(join.right, right_predicates)
+    left, right = _push(join.left, left_predicates, context), _push(join.right, right_predicates, context)
     return filter_operator(replace(join, left=left, right=right, conditions=tuple(conditions)), predicates)
 
 
@@ -153,13 +155,25 @@ def _find_unmatched_row_test(join: Join, predicates: Predicates) -> Expression |
     )
 
 
-def _simplify_outer_join(join: Join, predicates: Predicates) -> Join:
+def _simplify_outer_join(join: Join, predicates: Predicates, context: PlanContext) -> Join:
     def rejects_side(side: Operator) -> bool:
-        return any(rejects_nulls(predicate, set(side.attributes)) for predicate in predicates)
+        attributes = set(side.attributes)
+        return any(rejects_nulls(p, attributes) or _is_untrue_for_nulls(p, attributes, context) for p in predicates)
 
     if join.kind == "full" and rejects_side(join.left):
         join = replace(join, kind="left")
     return replace(join, kind="inner") if join.kind == "left" and rejects_side(join.right) else join
+
+
+def _is_untrue_for_nulls(predicate: Expression, attributes: set[Attribute], context: PlanContext) -> bool:
+    """Evaluates a predicate that reads only attributes, as DuckDB does to simplify an outer join."""
+    inputs = find_attributes(predicate)
+    if not set() < inputs <= attributes or is_volatile(predicate) or contains_python_call(predicate):
+        return False
+    value = substitute_attributes(predicate, {attribute: build_cast(NULL, attribute.type) for attribute in inputs})
+    with suppress(PlanningError):  # A task raises the error if an unmatched row reaches the predicate.
+        return not context.engine.evaluate_expression(value.sql)
+    return False
 
 
 def _transfer_predicates(
