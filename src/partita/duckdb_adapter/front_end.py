@@ -23,7 +23,8 @@ from partita.duckdb_adapter.utc_offsets import check_time_columns
 from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, refuse_virtual_column
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError, UnsupportedQueryError
-from partita.model.plan import POSITION_COLUMN, ROW_INDEX_COLUMN, InputFile, Source
+from partita.model.plan import InputFile, Source
+from partita.model.table import HIDDEN_COLUMN_PREFIX
 
 SourceResolver = Callable[
     [duckdb.DuckDBPyConnection, str, Sequence[str], Mapping[str, str]], tuple[Source, tuple[InputFile, ...]]
@@ -137,7 +138,7 @@ class _SourceTables:
                     "For a directory, add /*.parquet; for another extension, call the reader, such as read_csv."
                 )
             source, listing = self._resolve(self._binder.connection, function_name, call.paths, dict(call.options))
-            if any(column.name.lower() in (POSITION_COLUMN, ROW_INDEX_COLUMN) for column in source.columns):
+            if any(column.name.lower().startswith(HIDDEN_COLUMN_PREFIX) for column in source.columns):
                 raise PlanningError(
                     f"{source.description} has a column named like one of Partita's own, __partita_*: rename it"
                 )
