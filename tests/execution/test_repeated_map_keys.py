@@ -32,3 +32,23 @@ def test_values_around_the_map_survive_an_exchange(tmp_path, value):
     text = f"COPY (SELECT id, value::VARCHAR AS text FROM ({rows})) TO '{tmp_path}/output' (FORMAT parquet)"
     run_script(text, JobSettings(bucket_count=2, task_size_bytes=1, late_materialization="off"))
     assert assert_matches_duckdb(text, tmp_path / "output") == 40
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        pa.array([1, 2], pa.timestamp("ns", "UTC")),
+        pa.array([1, 2], pa.time64("ns")),
+        pa.array([1, 2], pa.time64("us")),
+        pa.array([b"a" * 16, b"b" * 16], pa.uuid()),
+        pa.array(["1", "{}"], pa.json_()),
+    ],
+    ids=lambda values: str(values.type),
+)
+def test_values_in_the_map_survive_an_exchange(tmp_path, values):
+    table = pa.table({"id": [1], "value": pa.MapArray.from_arrays([0, 2], pa.array(["a", "a"]), values)})
+    pq.write_table(table, tmp_path / "input.parquet")
+    query = f"SELECT id, first(value) AS value FROM '{tmp_path}/input.parquet' GROUP BY id"
+    text = f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)"
+    run_script(text, JobSettings(late_materialization="off"))
+    assert assert_matches_duckdb(text, tmp_path / "output") == 1

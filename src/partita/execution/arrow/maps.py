@@ -1,6 +1,6 @@
 """Separates the maps of a column from its other values, and merges both in SQL. See REPEATED_MAP_KEY_MESSAGE.
 
-Only maps whose content Parquet stores exactly are separated. The others, which no input file holds, stay in Arrow.
+Only maps whose content Parquet stores exactly are separated. The others stay in Arrow, which rejects a repeated key.
 """
 
 from collections.abc import Callable, Sequence
@@ -10,7 +10,13 @@ import pyarrow as pa
 from partita.execution.parquet.types import can_pyarrow_write, get_parquet_type
 from partita.ir.quoting import quote_identifier
 
-_OTHER_STORABLE_TYPES = (pa.uuid(), pa.json_(pa.large_string()), pa.time64("us"))
+_OTHER_STORABLE_TYPES = (
+    pa.uuid(),
+    pa.json_(pa.large_string()),
+    pa.time64("us"),
+    pa.time64("ns"),
+    pa.timestamp("ns", "UTC"),
+)
 
 
 def has_storable_map(data_type: pa.DataType) -> bool:
@@ -65,7 +71,7 @@ def _build_type(
 def _is_storable(field: pa.Field) -> bool:
     if fields := _list_fields(field.type):
         return all(map(_is_storable, fields))
-    return can_pyarrow_write(field) or field.type in _OTHER_STORABLE_TYPES
+    return can_pyarrow_write(field) or get_parquet_type(field.type) in _OTHER_STORABLE_TYPES
 
 
 def _list_fields(data_type: pa.DataType) -> list[pa.Field]:
