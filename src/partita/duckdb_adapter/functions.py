@@ -4,6 +4,7 @@ import inspect
 import pickle
 import sys
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from functools import partial
 from itertools import accumulate
 from pathlib import Path
@@ -13,6 +14,7 @@ import duckdb
 from duckdb.func import FunctionNullHandling, PythonUDFType
 
 from partita.duckdb_adapter.function_calls import FunctionCaller, ResultTypeError, file_hashes
+from partita.duckdb_adapter.script import Script
 from partita.model.call_record import NO_POSITION
 from partita.model.errors import PermanentTaskError
 from partita.model.functions import POSITIONED_PREFIX, SINGLE_ROW_SUFFIX, PythonFunction
@@ -56,6 +58,15 @@ def register_functions(
                 null_handling=FunctionNullHandling.SPECIAL,
                 side_effects=function.kind == "batch" and not is_planning,
             )
+
+
+def register_script_functions(connection: duckdb.DuckDBPyConnection, script: Script) -> None:
+    """For planning. A function's arguments keep the time zone of its registration."""
+    for statement in script.setup_statements if script.functions else ():
+        if statement.kind == "setting" and statement.name.lower() == "timezone":
+            with suppress(duckdb.Error):  # Binding the script reports an invalid statement.
+                connection.execute(statement.sql)
+    register_functions(connection, script.functions, is_planning=True)
 
 
 def remove_function(connection: duckdb.DuckDBPyConnection, name: str) -> None:

@@ -39,6 +39,8 @@ class Session:
         # Databases use the same temporary file names, so each needs its own directory.
         temporary_directory = context.spill_directory / f"duckdb-{next(_session_numbers)}"
         self._database.execute(f"SET temp_directory = {quote_string(str(temporary_directory))}")
+        for statement in plan.setup_statements if plan.functions else ():
+            self._database.execute(statement)  # A function's arguments keep the time zone of its registration.
         register_functions(self._database, plan.functions, context.job_directory)
         self.tail_cache = TailCache()
         self.get_checked_kinds = functools.lru_cache(lambda job_directory, stage_index: set[Hashable]())
