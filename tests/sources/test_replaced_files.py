@@ -133,3 +133,17 @@ def test_replaced_schema_file_prevents_the_reuse_of_other_files(cluster):
         months.append(read_result(cluster, job))
         assert months[-1] == sorted(month for (month,) in duckdb.sql(query).fetchall())
     assert months == [[2, 3], [1, 3]]
+
+
+def test_resume_after_a_change_of_permissions_reads_each_row_once(cluster):
+    for index in range(4):
+        write_ids(f"pages/{index}.parquet", [index, index + 1])
+    job = submit_query(cluster, "SELECT DISTINCT id FROM 'pages/*.parquet'", task_size_bytes=1, bucket_count=4)
+    os.makedirs("output/other")
+    with pytest.raises(PermanentTaskError, match="output"):
+        cluster.run_job(job)
+    shutil.rmtree("output")
+    os.chmod("pages/0.parquet", 0o640)
+    write_ids("pages/3.parquet", [3, 4, 5])
+    job.resume()
+    assert read_result(cluster, job) == list(range(6))
