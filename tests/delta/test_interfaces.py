@@ -55,8 +55,8 @@ def test_repeating_an_interrupted_append_adds_its_rows_once(crawl, job_id_argume
 
     run_command(*arguments)
     assert_table_equals(crawl.table_path, "SELECT unnest([1, 2]) AS id")
-    run_command(*arguments)
-    assert_table_equals(crawl.table_path, f"SELECT unnest({[1, 2] if job_id_arguments else [1, 2, 2]}) AS id")
+    run_command(*arguments, exit_code=0 if job_id_arguments else 2)
+    assert_table_equals(crawl.table_path, "SELECT unnest([1, 2]) AS id")
 
 
 def test_api_reuses_results_of_an_unchanged_function_and_pins_delta_scan(crawl):

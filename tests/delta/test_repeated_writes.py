@@ -5,7 +5,7 @@ import shutil
 import subprocess
 import sys
 import time
-from contextlib import closing
+from contextlib import closing, nullcontext
 from unittest import mock
 
 import duckdb
@@ -339,6 +339,20 @@ def test_unreported_append_of_other_input_is_another_write(cluster, session, pat
     assert read_ids(path) == [1, 22]
 
 
+@pytest.mark.parametrize("is_reported", [False, True])
+def test_unreported_append_is_not_repeated_after_another_file_has_arrived(cluster, session, path, is_reported):
+    def append_files(value, **options):
+        duckdb.execute(f"COPY (SELECT {value} AS id) TO '{path}-{value}.parquet'")
+        session.sql(f"FROM '{path}-*.parquet'").write_delta(path, append=True, **options)
+
+    job_id = commit_unreported_write(cluster, append_files, 1)
+    if is_reported:
+        session.get_job(job_id).wait()
+    with nullcontext() if is_reported else expect_refusal(job_id, "all of its input"):
+        append_files(2)
+    assert read_ids(path) == ([1, 1, 2] if is_reported else [1])
+
+
 def test_unreported_update_of_an_empty_table_is_applied_once(cluster, session, path):
     session.sql("SELECT 1 AS id WHERE false").write_delta(path)
     rows = session.sql(f"FROM delta_scan('{path}') UNION ALL SELECT 5")
@@ -367,7 +381,7 @@ def test_job_id_outlives_job_records_vacuum_and_log_entries(session, path):
 def test_job_id_of_an_entry_without_txn_is_recognized(cluster, session, path):
     session.sql("SELECT 1 AS id").write_delta(path, append=True, job_id="old")
     cluster.wait_for_cleanup(JobStore(cluster.storage, "old"))
-    shutil.rmtree(cluster.storage.resolve_path("jobs/old"))
+    os.rename(cluster.storage.resolve_path("jobs/old"), path.with_name("removed"))
     entry_path = path / f"_delta_log/{0:020}.json"
     entry_path.write_text("".join(line for line in entry_path.read_text().splitlines(True) if '"txn"' not in line))
     session.sql("SELECT 1 AS id").write_delta(path, append=True, job_id="old")
@@ -606,10 +620,10 @@ def test_job_that_lost_to_a_local_run_with_its_id_is_not_run_again(session, path
         return partita.client.submission.submit_job(*arguments)
 
     monkeypatch.setattr("partita.client.submission.submit_job", submit_job)
-    with pytest.raises(partita.JobFailedError, match="another writer committed it first"):
+    for _ in range(2):
         append_row(session)
-    append_row(session)
-    assert read_ids(path) == [1]
+        assert read_ids(path) == [1]
+    assert DeltaTable(path).version() == 0
 
 
 def test_command_limits_deleted_rows_and_finds_a_local_job_id(cluster, path):

@@ -162,6 +162,9 @@ def _check_clean_failure(history: History) -> Iterator[str]:
             yield f"a driver or worker crashed with exit code {node_exit.exit_code}"
     for command in history.select_events(Command):
         is_usage_error = command.exit_code == 2 and command.name not in ("run_changed", "cancel_foreign")
+        if is_usage_error and "is an identical write" in command.message:
+            earlier_commands = (c for c in history.commands[command.job_id] if c.started_at < command.started_at)
+            is_usage_error = not any(c.exit_code in (-signal.SIGKILL, 5) for c in earlier_commands)
         if "Traceback" in command.message or is_usage_error or command.exit_code > 5:
             yield f"partita {command.name} for {command.job_id} exited with {command.exit_code}: {command.message}"
     for job in history.jobs.values():
@@ -217,7 +220,7 @@ def _check_outcome_stability(history: History) -> Iterator[str]:
             ):
                 yield f"{job_id} had ended, but its status was {command.report['state']}"
             if command.name == "run_changed" and command.exit_code not in (2, 5):
-                yield f"reusing the id {job_id} with other settings exited with {command.exit_code}, expected 2"
+                yield f"a repetition of {job_id} that must be refused exited with {command.exit_code}, expected 2"
         for earlier_outcome, earlier in outcomes:
             for later_outcome, later in outcomes:
                 if later.started_at < earlier.finished_at or later_outcome == earlier_outcome:

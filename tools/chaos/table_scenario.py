@@ -80,14 +80,20 @@ class TableScenario(Scenario):
             self._run_until_known(job_id, "wait", [match[1]])
             return
         time.sleep(self._draw_delay() / 2)
-        self._resume_until_final(job_id, self._run_until_known(job_id, "run", arguments), arguments)
+        self._repeat_unnamed_job(job_id, arguments)
 
     def _run_unnamed_twice(self, **definition: Any) -> None:
-        """After a reported commit, the same command is a second write."""
-        random_state = self._random.getstate()
-        for _ in range(2):
-            self._random.setstate(random_state)
-            job_id, arguments = self._define_unnamed_job(**definition)
+        """After a reported commit, the same command is refused, and a second write needs a job id."""
+        job_id, arguments = self._define_unnamed_job(**definition)
+        self._repeat_unnamed_job(job_id, arguments)
+        self._run_until_known(job_id, "run_changed", arguments)
+        self._run_plain(**definition)
+
+    def _repeat_unnamed_job(self, job_id: str, arguments: list[str]) -> None:
+        """A retry that may be a second write is refused, with the id to pass."""
+        self._resume_until_final(job_id, self._run_until_known(job_id, "run", arguments), arguments)
+        if match := re.search(r"job (\S+) is an identical write", self._last_message):
+            arguments = [*arguments, "--job-id", match[1]]
             self._resume_until_final(job_id, self._run_until_known(job_id, "run", arguments), arguments)
 
     def _run_competing_appends(self, **definition: Any) -> None:

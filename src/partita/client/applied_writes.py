@@ -1,17 +1,24 @@
 """Finds out whether a request has already been applied. Only the output's own record answers that."""
 
+import os
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
 from partita.client.errors import AmbiguousWriteError
 from partita.client.job import JobClient, add_output_size
+from partita.client.output_reads import select_output_directories
+from partita.client.planning import PlannedRequest
 from partita.client.request import JobRequest
 from partita.duckdb_adapter.front_end import has_clock_call, has_file_variable
 from partita.duckdb_adapter.script import Script
 from partita.model.errors import CorruptRecordError, FormatVersionError, JobNotFoundError, UsageError
 from partita.model.job import AppliedWrite, JobSpec, WriteIdentity
+from partita.model.plan import InputFile
 from partita.model.status import JobStatus
 from partita.storage.acknowledgements import is_acknowledged
 from partita.storage.committer import get_committer
+from partita.storage.interface import is_present, translate_storage_errors
+from partita.storage.layout import LISTINGS_NAME
 from partita.storage.output_path import open_mount
 from partita.storage.posix import PosixStorage
 from partita.storage.submission import list_open_job_ids
@@ -52,20 +59,29 @@ def list_applied_writes(storage: PosixStorage, request: JobRequest, output_path:
         return get_committer(request.settings).list_writes(*location)
 
 
-def find_retried_job(storage: PosixStorage, request: JobRequest, script: Script, spec: JobSpec) -> JobClient | None:
-    """Returns the job that the unnamed write spec retries, if that job commits without this request or has committed.
+def find_retried_job(
+    storage: PosixStorage, request: JobRequest, script: Script, planned: PlannedRequest
+) -> JobClient | None:
+    """Returns the job that an unnamed write retries, if that job commits without this request or has committed.
 
-    Raises AmbiguousWriteError if there is such a job, and spec may be a second write. An unfinished job that this
-    call misses is harmless: its commit and that of spec exclude each other by their preconditions.
+    Raises AmbiguousWriteError if there is such a job, and request may be a second write. An unfinished job that this
+    call misses is harmless: its commit and that of request exclude each other by their preconditions.
     """
+    spec = planned.spec
     if job := _find_active_job(storage, spec):
         job_id = job.spec.job_id
     else:
         writes = list_applied_writes(storage, request, spec.output_path)
         job_ids = [job_id for job_id, write in writes.items() if write.may_be_repeated_by(spec)]
         if not job_ids:
+            latest_job = find_unacknowledged_job(storage, request, writes) if request.may_accumulate else None
+            if latest_job and _is_input_included(latest_job, planned.other_inputs):
+                reason = "no command has reported its commit, while this request reads all of its input and more"
+                raise AmbiguousWriteError(latest_job.spec.job_id, reason)
             return None
         job = JobClient.find(storage, job_id := job_ids[-1])
+        if job and job.store.read_history().job_state in ("failed", "cancelled"):  # As after a restore of storage.
+            job = None
     if reason := _explain_ambiguity(job, request, script, spec):
         if request.may_accumulate:
             raise AmbiguousWriteError(job_id, reason)
@@ -73,10 +89,38 @@ def find_retried_job(storage: PosixStorage, request: JobRequest, script: Script,
     return job
 
 
+def find_unacknowledged_job(
+    storage: PosixStorage, request: JobRequest, writes: Mapping[str, WriteIdentity]
+) -> JobClient | None:
+    """Returns the latest of writes that has the script of request, if it is unnamed and nobody has seen its commit."""
+    request_digest = request.compute_digest()
+    job_id = next((key for key in reversed(list(writes)) if writes[key].request_digest == request_digest), None)
+    job = JobClient.find(storage, job_id) if job_id and writes[job_id].retry_digests else None
+    return job if job and not is_acknowledged(job.store, job.store.read_history()) else None
+
+
 def check_retry(job: JobClient, request: JobRequest, script: Script, spec: JobSpec) -> None:
     """Raises AmbiguousWriteError unless the unnamed write spec is the retry of job."""
     if reason := _explain_ambiguity(job, request, script, spec):
         raise AmbiguousWriteError(job.spec.job_id, reason)
+
+
+def _is_input_included(job: JobClient, other_inputs: Sequence[InputFile]) -> bool:
+    """Whether other_inputs has each file that job read outside its output, unchanged."""
+    if not has_listings(job):
+        return False
+    files = [file for _, listing in job.store.read_submitted_inputs() for file in listing]
+    own_directories = select_output_directories({os.path.dirname(file.path) for file in files}, job.spec.output_path)
+    files = [file for file in files if os.path.dirname(file.path) not in own_directories]
+    versions = {file.path: file.planned_version for file in other_inputs}
+    return bool(files) and all(file.is_unchanged(versions.get(file.path), job.spec.submitted_at) for file in files)
+
+
+@translate_storage_errors()
+def has_listings(job: JobClient) -> bool:
+    """gc removes the listings of a finished job."""
+    with job.store.open_record_directory() as directory:
+        return is_present(directory, LISTINGS_NAME)
 
 
 def _find_active_job(storage: PosixStorage, spec: JobSpec) -> JobClient | None:

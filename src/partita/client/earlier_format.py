@@ -7,8 +7,8 @@ from pathlib import PurePath
 
 import xxhash
 
+from partita.client.applied_writes import has_listings
 from partita.client.job import JobClient
-from partita.model.errors import StorageUnavailableError
 from partita.model.job import JobSpec
 from partita.model.plan import InputFile, PlannedJob
 from partita.sources.changes import find_changed_paths
@@ -48,10 +48,9 @@ def find_marked_job_ids(
 
 def may_have_same_input(job: JobClient, other_inputs: Sequence[InputFile]) -> bool:
     """Whether job may have read each of other_inputs in its current version."""
-    try:
-        files = {file.path: file for _, listing in job.store.read_submitted_inputs() for file in listing}
-    except StorageUnavailableError:  # gc removes the listings of a finished job.
+    if not has_listings(job):
         return _is_input_older(other_inputs, job.spec.submitted_at)
+    files = {file.path: file for _, listing in job.store.read_submitted_inputs() for file in listing}
     return all(
         file.path in files and files[file.path].is_unchanged(file.planned_version, job.spec.submitted_at)
         for file in other_inputs

@@ -11,6 +11,7 @@ from partita.client.applied_writes import (
     check_retry,
     find_applied_request,
     find_retried_job,
+    find_unacknowledged_job,
     list_applied_writes,
 )
 from partita.client.discovery import wait_for_cluster
@@ -40,7 +41,6 @@ from partita.model.functions import PythonFunction
 from partita.model.job import Failure, JobSpec
 from partita.model.status import JobStatus
 from partita.sources.changes import ChangedInputError
-from partita.storage.acknowledgements import is_acknowledged
 from partita.storage.committer import check_output_path, get_committer
 from partita.storage.hot_key_values import create_value_file
 from partita.storage.posix import PosixStorage
@@ -148,11 +148,8 @@ def _find_unacknowledged_job_id(storage: PosixStorage, request: JobRequest, scri
     if request.job_id is not None or not request.overwrite:
         return None
     with suppress(PlanningError, CorruptRecordError, FormatVersionError):
-        for job_id in list(list_applied_writes(storage, request, script.output_path))[-1:]:
-            job = JobClient.find(storage, job_id)
-            is_same = job and job.spec.retry_digests and job.spec.request_digest == request.compute_digest()
-            if job and is_same and not is_acknowledged(job.store, job.store.read_history()):
-                return job_id
+        if job := find_unacknowledged_job(storage, request, list_applied_writes(storage, request, script.output_path)):
+            return job.spec.job_id
     return None
 
 
@@ -161,7 +158,7 @@ def _find_repeated_job(
 ) -> Submission | None:
     """For a request without a job id."""
     spec = planned.spec
-    if spec.retry_digests and (job := find_retried_job(storage, request, script, spec)):
+    if spec.retry_digests and (job := find_retried_job(storage, request, script, planned)):
         return Submission(job, "committed" if job.store.read_history().state == "committed" else "resumed")
     if job := _find_earlier_release_job(storage, request, script, planned):
         return Submission(job, "resumed")
