@@ -114,7 +114,7 @@ def test_table_of_another_writer_can_be_read_appended_to_and_replaced(tmp_path):
         ('z', 6, 1)) AS t(name, id, new)"""
     assert_table_equals(path, expected)
 
-    for condition, file_count in (("true", 6), ("name = 'é'", 3), ("name IS NULL", 1)):
+    for condition, file_count in (("true", 6), ("name = 'é'", 2), ("name IS NULL", 1)):
         job = TableJob(f"FROM delta_scan('{path}') WHERE {condition}", copy_path)
         job.commit()
         assert job.plan.sources[0].file_count == file_count

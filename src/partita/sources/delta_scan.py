@@ -14,7 +14,7 @@ from partita.ir.quoting import format_empty_relation
 from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.model.plan import Column, InputFile, Source
 from partita.model.table import TableFile
-from partita.sources.errors import translate_os_error
+from partita.sources.errors import translate_duckdb_error, translate_os_error
 from partita.sources.estimates import estimate_source
 from partita.sources.versions import read_file_version
 from partita.storage.delta.features import check_readable
@@ -55,7 +55,10 @@ def resolve_delta_scan(
     columns = tuple(Column(f["name"], str(connection.sqltype(str(parse_type(f["type"]))))) for f in snapshot.fields)
     partition_names = tuple(snapshot.metadata["partitionColumns"]) if listing else ()
     sizes = {file.path: entry.size_bytes for file, entry in zip(listing, snapshot.files, strict=True)}
-    estimate = estimate_source(connection, "parquet", sizes, sum(sizes.values()), columns)
+    try:
+        estimate = estimate_source(connection, "parquet", sizes, sum(sizes.values()), columns)
+    except duckdb.Error as error:
+        raise translate_duckdb_error(paths[0], error) from error
     source = Source(
         format="parquet",
         description=f"{paths[0]} at version {snapshot.version}",

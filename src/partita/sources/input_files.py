@@ -11,7 +11,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from partita.duckdb_adapter.variables import PLACEHOLDER
-from partita.model.errors import PlanningError
+from partita.model.errors import CorruptRecordError, FormatVersionError, PlanningError
 from partita.model.plan import FileStatus, InputFile
 from partita.sources.errors import ReplacedInputError, UnstableListingError, translate_os_error
 from partita.sources.listing import expand_path
@@ -74,6 +74,8 @@ def list_input_files(
             raise UnstableListingError(error.filename or patterns[0], "disappeared") from error
         except OSError as error:
             raise translate_os_error(patterns[0], error) from error
+        except (CorruptRecordError, FormatVersionError) as error:
+            raise PlanningError(f"cannot check {patterns[0]} against its manifest: {error}") from error
 
     for delay_seconds in _RETRY_DELAYS_SECONDS:
         with suppress(UnstableListingError, ReplacedInputError):

@@ -14,6 +14,7 @@ from partita.duckdb_adapter.reader_options import READER_FORMATS, infer_codec, i
 from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.sources.errors import ReplacedInputError, UnstableListingError, translate_os_error
 from partita.sources.versions import revalidate_entries
+from partita.storage.delta import log
 from partita.storage.file_systems import is_on_network_mount
 from partita.storage.layout import (
     HIDDEN_SUFFIX,
@@ -50,6 +51,8 @@ class Expansion:
     """The number of entries of the largest directory that was listed."""
     output_directories: frozenset[str] = frozenset()
     """The paths that are no files, but directories that are named like a Parquet file and hold the marker file."""
+    table_directories: tuple[str, ...] = ()
+    """The Delta tables with a version of Partita that the glob has entered."""
 
 
 @dataclass(frozen=True)
@@ -164,9 +167,15 @@ def _expand_glob(
         path_groups[:2] = [sorted(itertools.chain(*path_groups[:2]))]
     paths = list(itertools.chain.from_iterable(path_groups))
     marked = tuple(directory for directory, entries in walker.entries.items() if marker_name in entries.file_names)
-    marked += tuple(directory for directory in partition_parents if directory not in walker.entries)
+    unlisted = tuple(directory for directory in partition_parents if directory not in walker.entries)
+    logged = [
+        directory for directory, entries in walker.entries.items() if log.LOG_DIRECTORY in entries.directory_names
+    ]
+    tables = tuple(filter(_is_partita_table, (*logged, *unlisted)))
     output_directories = frozenset(directory + name for directory, names in output_names.items() for name in names)
-    return Expansion(paths, names_by_directory, glob, marked, walker.max_entry_count, output_directories)
+    return Expansion(
+        paths, names_by_directory, glob, marked + unlisted, walker.max_entry_count, output_directories, tables
+    )
 
 
 def _refuse_absent_outputs(glob: str, directory: str, entries: _DirectoryEntries) -> None:
@@ -183,6 +192,12 @@ def _refuse_absent_outputs(glob: str, directory: str, entries: _DirectoryEntries
         for member_name in ("", *(member.name for member in members)):
             if match_glob(glob, os.path.join(output_path, member_name, TYPICAL_OUTPUT_NAME)):
                 raise ReplacedInputError(output_path, directory + marker)
+
+
+def _is_partita_table(directory: str) -> bool:
+    """Another program's vacuum may have removed the guard file."""
+    own_paths = (directory + log.GUARD_NAME, directory + log.DATA_DIRECTORY)
+    return os.path.isdir(directory + log.LOG_DIRECTORY) and any(map(os.path.exists, own_paths))
 
 
 def _has_parquet_name(path: str) -> bool:

@@ -17,6 +17,7 @@ _SUSPECT_NAME = re.compile("/(?:[_.]|" + "|".join(f"(?<={re.escape(suffix)}/)" f
 def refuse_work_files(expansion: Expansion) -> None:
     """A name counts only if a wildcard matches its prefix or suffix, so a glob can still ask for such files."""
     _refuse_unpublished_files(expansion)
+    _refuse_table_files(expansion)
     if expansion.glob is None:
         return
     literal_length = re.split(r"[*?\[]", expansion.glob)[0].rfind("/") + 1
@@ -38,6 +39,16 @@ def _iterate_work_names(glob: str, path: str) -> Iterator[str]:
         is_upload = name.endswith(_UPLOAD_SUFFIXES) and component.endswith("*")
         if (is_hidden or is_upload) and "=" not in name and (name != "_SUCCESS" or os.path.getsize(path)):
             yield name
+
+
+def _refuse_table_files(expansion: Expansion) -> None:
+    """Only the log tells which files and rows belong to a table."""
+    for table in expansion.table_directories:
+        if any(directory.startswith(table) for directory in expansion.names_by_directory):
+            raise PlanningError(
+                f"{expansion.glob} matches files of the Delta table {table[:-1] or '.'}: "
+                "read it with delta_scan, or narrow the glob"
+            )
 
 
 def _refuse_unpublished_files(expansion: Expansion) -> None:
