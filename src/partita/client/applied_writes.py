@@ -9,6 +9,7 @@ from partita.client.job import JobClient, add_output_size
 from partita.client.output_reads import select_output_directories
 from partita.client.planning import PlannedRequest
 from partita.client.request import JobRequest
+from partita.client.write_digests import compute_directory_digest
 from partita.duckdb_adapter.front_end import has_clock_call, has_file_variable
 from partita.duckdb_adapter.script import Script
 from partita.model.errors import CorruptRecordError, FormatVersionError, JobNotFoundError, UsageError
@@ -35,6 +36,7 @@ def find_applied_request(storage: PosixStorage, request: JobRequest, output_path
         if request.settings.table is None:
             return None
         raise build_different_write_error(job_id, output_path)
+    check_working_directory(job_id, write.identity)
     if write.identity.is_replaced:
         raise UsageError(
             f"job id {job_id} was committed earlier, but its output {output_path} was replaced by a later job. "
@@ -44,6 +46,15 @@ def find_applied_request(storage: PosixStorage, request: JobRequest, output_path
         return JobStatus(job_id, "committed", output_path)
     committer.check_committed(storage, output_path, job_id, manifest.commit_id)
     return add_output_size(JobStatus(job_id, "committed", output_path, finished_at=manifest.created_at), manifest)
+
+
+def check_working_directory(job_id: str, identity: WriteIdentity) -> None:
+    """Raises UsageError if the job's script names other files here than it did at the submission."""
+    if identity.directory_digest and identity.directory_digest != compute_directory_digest():
+        raise UsageError(
+            f"job id {job_id} belongs to a job whose relative input paths started from another working directory. "
+            "Repeat the command there, or choose another --job-id."
+        )
 
 
 def build_different_write_error(job_id: str, output_path: str) -> UsageError:

@@ -13,7 +13,7 @@ from partita.client.output_reads import select_output_directories, select_output
 from partita.client.permissions import check_permissions, read_output_umask
 from partita.client.request import JobRequest
 from partita.client.watchdog import check_not_abandoned
-from partita.client.write_digests import compute_input_digest, compute_retry_digest
+from partita.client.write_digests import compute_directory_digest, compute_input_digest, compute_retry_digest
 from partita.duckdb_adapter.front_end import has_clock_call
 from partita.duckdb_adapter.script import Script
 from partita.model.errors import PlanningError
@@ -43,6 +43,7 @@ class _ResolvedSource(NamedTuple):
     source: Source
     listing: Sequence[InputFile]
     """Before the optimizer has removed files."""
+    has_relative_path: bool = False
 
 
 def read_output_head(storage: PosixStorage, request: JobRequest, script: Script) -> str:
@@ -61,7 +62,7 @@ def plan_request(storage: PosixStorage, request: JobRequest, script: Script, hea
     own_paths = _find_own_paths(sources, script.output_path, replaces_files, manifest)
     # The patterns count too, because an absent output matches none.
     reads_output = bool(own_paths) or (
-        replaces_files and any(may_match_output(source, script) for source, _ in sources)
+        replaces_files and any(may_match_output(item.source, script) for item in sources)
     )
     spec = replace(
         _build_spec(request, job),
@@ -73,6 +74,8 @@ def plan_request(storage: PosixStorage, request: JobRequest, script: Script, hea
     )
     if reads_output and manifest is not None:
         spec = replace(spec, earlier_writes={key: write.format_text() for key, write in parse_writes(manifest).items()})
+    if request.job_id is not None and any(item.has_relative_path for item in sources):
+        spec = replace(spec, directory_digest=compute_directory_digest())
     # Running such a request again after its commit would add its rows twice, update them twice or be refused.
     depends_on_output = reads_output or (request.settings.table is not None and not request.overwrite)
     if request.job_id is not None or not depends_on_output:
@@ -97,7 +100,9 @@ def _plan_sources(
         connection: duckdb.DuckDBPyConnection, function_name: str, paths: Sequence[str], options: Mapping[str, str]
     ) -> tuple[Source, tuple[InputFile, ...]]:
         source, listing = resolve_source(connection, function_name, paths, options, resolved_inputs)
-        sources.append(_ResolvedSource(source, listing))
+        sources.append(
+            _ResolvedSource(source, listing, not all(path.startswith(("/", "~", "file:")) for path in paths))
+        )
         if source.table_path and "version" not in map(str.lower, options):
             latest_tables.append(source)
         check_not_abandoned()
@@ -120,15 +125,15 @@ def _find_own_paths(
     sources: Sequence[_ResolvedSource], output_path: str, replaces_files: bool, manifest: OutputManifest | None
 ) -> set[str]:
     """Returns the directories of the output that sources read, and the listed symbolic links to its files."""
-    files = [file for source, listing in sources if source.table_path or replaces_files for file in listing]
+    files = [file for source, listing, _ in sources if source.table_path or replaces_files for file in listing]
     directories = {os.path.dirname(file.path) for file in files}
-    directories.update(source.table_path for source, _ in sources if source.table_path)
+    directories.update(item.source.table_path for item in sources if item.source.table_path)
     output_sizes = {file.size_bytes for file in manifest.files} if manifest else set()
     return select_output_directories(directories, output_path) | select_output_links(files, output_path, output_sizes)
 
 
 def _list_other_inputs(sources: Sequence[_ResolvedSource], own_paths: set[str]) -> list[InputFile]:
-    files = (file for source, listing in sources if source.format != "table" for file in listing)
+    files = (file for source, listing, _ in sources if source.format != "table" for file in listing)
     return [file for file in files if file.path not in own_paths and os.path.dirname(file.path) not in own_paths]
 
 

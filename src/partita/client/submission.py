@@ -9,6 +9,7 @@ import msgspec
 from partita.client.applied_writes import (
     build_different_write_error,
     check_retry,
+    check_working_directory,
     find_applied_request,
     find_retried_job,
     find_unacknowledged_job,
@@ -213,6 +214,7 @@ def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Su
     spec = job.spec
     if not _is_same_request(job, request, script):
         raise _build_job_id_error(spec, f"belongs to a job of {spec.user} with a different script or settings")
+    check_working_directory(spec.job_id, spec.write_identity)
     history = job.store.read_history()
     state = history.state
     if commit_id := history.published_commit_id:

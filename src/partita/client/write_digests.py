@@ -17,6 +17,10 @@ def compute_input_digest(files: Iterable[InputFile]) -> str:
     return xxhash.xxh3_128_hexdigest(b"".join(sorted(set(map(msgspec.msgpack.encode, files)))))
 
 
+def compute_directory_digest() -> str:
+    return xxhash.xxh3_64_hexdigest(os.getcwdb())
+
+
 def compute_retry_digest(request: JobRequest, script: Script, files: Sequence[InputFile]) -> str:
     """Equal if request may repeat another, also from a Python session that has made other calls before.
 

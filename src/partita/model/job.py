@@ -22,6 +22,7 @@ MAX_PRIORITY = 16
 NO_PORT = 0
 MAX_BAD_FILE_COUNT = 10_000
 _REPLACED_TAG = "replaced"
+_DIRECTORY_PREFIX = "cwd-"
 
 
 class Preconditions(Record, frozen=True):
@@ -41,14 +42,21 @@ class WriteIdentity(Record, frozen=True):
     retry_digests: tuple[str, ...] = ()
     is_replaced: bool = False
     """A later job has overwritten the Parquet output without reading it."""
+    directory_digest: str = ""
 
     @classmethod
     def parse_text(cls, text: str) -> Self:
         *parts, request_digest = text.split("/")
-        return cls(request_digest, is_replaced=True) if parts == [_REPLACED_TAG] else cls(request_digest, tuple(parts))
+        directory_part = parts.pop() if parts and parts[-1].startswith(_DIRECTORY_PREFIX) else ""
+        is_replaced = parts == [_REPLACED_TAG]
+        retry_digests = () if is_replaced else tuple(parts)
+        return cls(request_digest, retry_digests, is_replaced, directory_part.removeprefix(_DIRECTORY_PREFIX))
 
     def format_text(self) -> str:
-        return "/".join([*([_REPLACED_TAG] if self.is_replaced else self.retry_digests), self.request_digest])
+        parts = [_REPLACED_TAG] if self.is_replaced else list(self.retry_digests)
+        if self.directory_digest:
+            parts.append(_DIRECTORY_PREFIX + self.directory_digest)
+        return "/".join([*parts, self.request_digest])
 
     def may_be_repeated_by(self, spec: "JobSpec") -> bool:
         return not set(self.retry_digests).isdisjoint(spec.retry_digests)
@@ -87,6 +95,8 @@ class JobSpec(Record, frozen=True):
     """The RESULT_VERSION of the submitter."""
     retry_digests: tuple[str, ...] = ()
     """Set with input_digest, since 0.6.0. A request that shares one may be a retry (client/write_digests.py)."""
+    directory_digest: str = ""
+    """Of the working directory. Set for a named job that has a relative input path."""
 
     @property
     def needs_acknowledgement(self) -> bool:
@@ -95,7 +105,7 @@ class JobSpec(Record, frozen=True):
 
     @property
     def write_identity(self) -> WriteIdentity:
-        return WriteIdentity(self.request_digest, self.retry_digests)
+        return WriteIdentity(self.request_digest, self.retry_digests, directory_digest=self.directory_digest)
 
     @property
     def needs_migration(self) -> bool:
