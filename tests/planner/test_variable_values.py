@@ -73,3 +73,11 @@ def test_variable_over_a_replaced_random_macro_is_unrepeatable():
         "CREATE MACRO a() AS 1; CREATE MACRO b() AS a(); CREATE OR REPLACE MACRO a() AS random(); SET VARIABLE n = b()"
     )
     assert is_unrepeatable_variable(variable, macros)
+
+
+def test_macro_parameter_in_a_path_is_refused_although_it_names_a_function(tmp_path):
+    for name in "duckdb", "alice":
+        pq.write_table(pa.table({"name": [name]}), tmp_path / f"{name}.parquet")
+    setup = f"CREATE MACRO pages(user) AS TABLE FROM read_parquet('{tmp_path}/' || user || '.parquet');"
+    with pytest.raises(UnsupportedQueryError, match="as a macro parameter"):
+        plan_job(parse_script(f"{setup} COPY (FROM pages('alice')) TO '{tmp_path}/output.parquet'"), JobSettings())

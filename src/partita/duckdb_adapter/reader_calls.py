@@ -38,14 +38,19 @@ def evaluate_reader_call(function: Json, binder: Binder, parameter_names: Collec
             positional.append(expression)
     if len(positional) != 1:
         raise PlanningError(f"{name} takes one path or list of paths, but got {len(positional)} unnamed arguments")
+    _check_parameters(f"The path of {name}", positional[0], parameter_names)
     return ReaderCall(name, _evaluate_paths(name, positional[0], binder), tuple(options))
 
 
-def _format_option(description: str, expression: Json, binder: Binder, parameter_names: Collection[str]) -> str:
-    if any(
-        column["column_names"][0].lower() in parameter_names for column in find_expressions(expression, "COLUMN_REF")
-    ):
+def _check_parameters(description: str, expression: Json, parameter_names: Collection[str]) -> None:
+    """Outside its macro, a parameter such as user or current_date would evaluate as the function of that name."""
+    columns = find_expressions(expression, "COLUMN_REF")
+    if any(column["column_names"][0].lower() in parameter_names for column in columns):
         raise _refuse_argument(f"{description} as a macro parameter")
+
+
+def _format_option(description: str, expression: Json, binder: Binder, parameter_names: Collection[str]) -> str:
+    _check_parameters(description, expression, parameter_names)
     sql = binder.print_expression({**expression, "alias": ""})
     if {call["function_name"].lower() for call in find_expressions(expression, "FUNCTION")} <= _CONSTRUCTORS:
         return sql
