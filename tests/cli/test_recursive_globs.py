@@ -16,6 +16,7 @@ import pytest
 from partita.storage.cleanup import clean_up_job
 from partita.storage.committer import publish_output
 from partita.storage.crash_points import CrashPoint
+from partita.storage.layout import REPLACEMENT_GUARD_NAME
 from partita.storage.mount import initialize_storage
 from partita.storage.posix import PosixStorage
 from partita.storage.replaced_outputs import GRACE_SECONDS, remove_queued_outputs
@@ -53,6 +54,11 @@ def test_crash_exposes_neither_staged_nor_replaced_files(workspace, lake, crash_
     run_job(workspace, launcher=launcher)
     workspace_row_count = count_rows(workspace.directory)
     interrupt_job(workspace, crash_point, "--overwrite", launcher=launcher)
+    if crash_point == CrashPoint.PUBLISH_AFTER_RENAME:  # The guard of the two renames is still there.
+        with pytest.raises(duckdb.Error, match="is-being-replaced"):
+            count_rows(lake)
+        (guard_path,) = lake.glob(f"*/{REPLACEMENT_GUARD_NAME}")
+        guard_path.unlink()
     assert count_rows(lake) == OTHER_ROW_COUNT + OUTPUT_ROW_COUNT
     assert count_rows(workspace.directory) == workspace_row_count
     commit_directory = find_commit_directory(workspace)
@@ -117,15 +123,19 @@ def test_staged_files_of_a_cluster_are_no_input(workspace):
 
 @pytest.mark.parametrize("partition", ["", "day=1"])
 def test_glob_over_the_storage_of_a_cluster_returns_no_unpublished_row(tmp_path, monkeypatch, partition):
-    """Reads after each change to storage, during two commits and their cleanups. Only Polars may fail."""
+    """Reads after each change to storage, during two commits and their cleanups. Only a guard may raise."""
     storage = initialize_storage(tmp_path / "storage")
     pattern = str(tmp_path / "**" / partition.replace("1", "*") / "*.parquet")
 
     def add_check(method):
         def call_and_check(*arguments):
             method(*arguments)
-            expected_count = len(list(tmp_path.glob("output*")))
-            assert len(duckdb.sql(f"FROM glob('{pattern}')").fetchall()) == expected_count
+            expected_count = len([path for path in tmp_path.glob("output*") if "." not in path.name])
+            paths = [Path(path) for (path,) in duckdb.sql(f"FROM glob('{pattern}')").fetchall()]
+            if any(path.name == REPLACEMENT_GUARD_NAME for path in paths):
+                with pytest.raises(duckdb.Error, match="is-being-replaced"):
+                    count_rows(tmp_path)
+            assert len([path for path in paths if path.name != REPLACEMENT_GUARD_NAME]) == expected_count
             with suppress(polars.exceptions.ComputeError):
                 assert polars.read_parquet(pattern).height == expected_count
 

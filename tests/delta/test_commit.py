@@ -11,6 +11,7 @@ from deltalake import DeltaTable, write_deltalake
 
 from partita.model.errors import PlanningError, StorageUnavailableError
 from partita.storage.crash_points import CrashPoint
+from partita.storage.delta.log import GLOB_GUARD_PATH
 from partita.storage.delta.vacuum import vacuum_table
 from partita.storage.job_store import JobStore
 from tests.support.delta import TableJob, assert_table_equals, read_with_deltalake
@@ -86,7 +87,7 @@ def test_reader_that_ignores_the_log_raises_an_error(crawl):
     crawl.refresh_with_deletions()
     with pytest.raises(pa.ArrowInvalid, match="read-this-delta-table-through-its-log"):
         pyarrow.dataset.dataset(crawl.table_path)
-    with pytest.raises(duckdb.IOException, match="No files found"):
+    with pytest.raises(duckdb.Error, match="read-this-delta-table-through-its-log"):
         duckdb.sql(f"FROM '{crawl.table_path}/**/*.parquet'")
 
 
@@ -122,7 +123,7 @@ def test_table_of_another_writer_can_be_read_appended_to_and_replaced(tmp_path):
     TableJob(f"FROM delta_scan('{path}', version = 0)", path).commit()
     vacuum_table(path, 0)
     assert sorted(read_with_deltalake(path).to_pylist(), key=lambda row: row["id"]) == rows.to_pylist()
-    assert not list(path.rglob("*.parquet"))
+    assert list(path.rglob("*.parquet")) == [path / GLOB_GUARD_PATH]
 
 
 @pytest.mark.parametrize(

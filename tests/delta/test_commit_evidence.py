@@ -8,8 +8,9 @@ import time
 
 import duckdb
 import polars as pl
+import pyarrow as pa
 import pytest
-from deltalake import DeltaTable
+from deltalake import DeltaTable, write_deltalake
 from msgspec.structs import replace
 
 from partita.model.errors import PlanningError, StorageUnavailableError
@@ -115,7 +116,7 @@ def test_pause_before_the_link_does_not_shorten_the_retention(job, path):
     vacuum_table(path, 3600)
     assert_table_equals(path, "SELECT 0 AS id", version=0)
     job.commit()
-    assert len(os.listdir(path / "_delta_log")) == 2
+    assert not list(path.glob("_delta_log/.*"))
 
 
 @pytest.mark.parametrize(
@@ -148,14 +149,22 @@ def test_table_keeps_its_owner_after_a_commit_of_another_program(job, path, is_e
         check_output_path(job.store.storage, replace(spec, user="another user"))
 
 
-@pytest.mark.parametrize("is_own_checkpoint", [True, False])
-def test_recursive_glob_does_not_read_a_checkpoint(job, path, monkeypatch, is_own_checkpoint):
-    if is_own_checkpoint:
-        monkeypatch.setattr("partita.storage.delta.checkpoint._MAX_ENTRY_COUNT", 1)
-    else:
+@pytest.mark.parametrize("error_code", [errno.EDQUOT, errno.EXDEV, errno.EPERM])
+def test_job_fails_if_the_link_of_its_entry_is_refused(job, path, error_code):
+    client = intercept_once(job.store.storage, "link", "_delta_log", fail_before(error_code))
+    assert "then resume the job" in publish_with(job, client).failure_message
+    assert_table_equals(path, "SELECT 0 AS id")
+
+
+@pytest.mark.parametrize("source", ["checkpoint", "earlier writer", "later writer"])
+def test_recursive_glob_reads_no_parquet_file_of_a_table(path, source):
+    if source == "earlier writer":
+        write_deltalake(path, pa.table({"id": [0]}))
+    TableJob("SELECT 1 AS id", path).commit()
+    if source == "checkpoint":
         DeltaTable(path).create_checkpoint()
-    job.commit()
-    assert list(path.glob("_delta_log/*.checkpoint.parquet"))
+    if source == "later writer":
+        write_deltalake(path, pa.table({"id": [1]}), mode="overwrite")
     with pytest.raises(duckdb.Error):
         duckdb.sql(f"SELECT count(*) FROM '{path}/**/*.parquet'").fetchall()
     with pytest.raises(pl.exceptions.PolarsError):

@@ -22,7 +22,7 @@ from partita.storage import (
     reserve,
     staging,
 )
-from partita.storage.delta import identity, staged_entry, vacuum
+from partita.storage.delta import identity, vacuum
 from partita.storage.delta.publish import _VersionPublication
 from partita.storage.interface import is_present
 from partita.storage.job_store import JobStore, SavedWork
@@ -225,7 +225,7 @@ def trust_name_of_expired_entry() -> Patch:
 
 
 def fail_if_table_was_renamed() -> Patch:
-    return _wrap(staged_entry, "_read_link_count", lambda *arguments: 1)
+    return _wrap(_VersionPublication, "_withdraw_entry", lambda *arguments: "the table was removed")
 
 
 def date_entry_by_its_staging() -> Patch:

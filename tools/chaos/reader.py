@@ -12,6 +12,7 @@ import numpy as np
 import pyarrow.parquet as pq
 from msgspec.structs import replace
 
+from partita.storage.layout import REPLACEMENT_GUARD_NAME
 from tools.chaos.history import HistoryWriter, Observation
 
 POLL_INTERVAL_SECONDS = 0.05
@@ -86,7 +87,7 @@ def list_stray_files(output_path: Path) -> list[Path]:
     for directory, directory_names, file_names in os.walk(output_path.parent):
         directory_names[:] = [name for name in directory_names if Path(directory, name) != output_path]
         paths += [Path(directory, name) for name in file_names if name.endswith(".parquet")]
-    return paths
+    return [path for path in paths if path.name != REPLACEMENT_GUARD_NAME]  # It makes the reader fail.
 
 
 def find_format_problems(output_path: Path) -> Iterator[str]:

@@ -1,11 +1,12 @@
 """A driver and workers on this machine that outlive the command that started them."""
 
+import fcntl
 import os
 import socket
 import subprocess
 import time
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -49,8 +50,9 @@ class BackgroundCluster:
         for index in range(size.worker_count):
             worker_arguments = [*storage_arguments, *size.format_worker_arguments()]
             commands[f"worker{index}"] = build_module_command("partita.worker", worker_arguments)
-        running_names = self.find_processes().keys()
-        children = {name: self._start_node(name, commands[name]) for name in commands if name not in running_names}
+        with self._lock_records():
+            running_names = self.find_processes().keys()
+            children = {name: self._start_node(name, commands[name]) for name in commands if name not in running_names}
         try:
             return self._wait_until_ready(children, size.worker_count)
         except BaseException:
@@ -84,6 +86,16 @@ class BackgroundCluster:
                 if is_node and not self._serves_other_directory(record.command):
                     processes[path.stem] = process
         return processes
+
+    @contextmanager
+    def _lock_records(self) -> Iterator[None]:
+        """A simultaneous start would overwrite the records, and stop would then miss their nodes."""
+        descriptor = os.open(self.node_directory, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            yield
+        finally:
+            os.close(descriptor)
 
     def _serves_other_directory(self, command: list[str]) -> bool:
         """A copy of the storage directory has the original's process records. A renamed directory keeps its nodes."""

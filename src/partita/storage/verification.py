@@ -14,7 +14,7 @@ from partita.model.job import ManifestFile
 from partita.model.record import Record
 from partita.storage.interface import translate_storage_errors
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
-from partita.storage.output_manifest import read_output_manifest
+from partita.storage.output_manifest import find_output_manifest, read_output_manifest
 from partita.storage.posix import PosixStorage
 
 CheckRunner = Callable[[Callable[[Any], str | None], Sequence[Any]], list[str | None]]
@@ -44,6 +44,10 @@ def verify_output(output_path: str | os.PathLike[str], run_checks: CheckRunner |
     ]
     unexpected_paths = _list_parquet_files(storage.directory) - {file.path for file in manifest.files}
     problems += [f"{path}: not in the manifest" for path in sorted(unexpected_paths)]
+    for name in manifest.members:
+        member = find_output_manifest(storage, name)
+        if member is None or (member.commit_id, member.files) != (manifest.commit_id, manifest.list_member_files(name)):
+            problems.append(f"{name}/{OUTPUT_MANIFEST_NAME}: is missing, or does not match {OUTPUT_MANIFEST_NAME}")
     row_count = sum(file.row_count for file in manifest.files)
     if row_count != manifest.row_count:
         problems.append(f"{OUTPUT_MANIFEST_NAME}: its files have {row_count} rows, expected {manifest.row_count}")

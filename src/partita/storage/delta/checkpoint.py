@@ -12,7 +12,7 @@ from pathlib import Path
 
 from partita.model import thresholds
 from partita.storage.delta import log
-from partita.storage.interface import Storage, is_present
+from partita.storage.interface import Storage
 from partita.storage.layout import TEMPORARY_SUFFIX
 from partita.storage.posix import PosixStorage
 
@@ -24,13 +24,7 @@ _logger = logging.getLogger(__name__)
 def write_checkpoint_if_due(storage: Storage, table_path: str, version: int, umask: int) -> None:
     """No guarantee depends on a checkpoint, so a failure is only logged, and the next version gets one instead."""
     try:
-        checkpoint_version = max(log.list_log(storage, table_path).checkpoints, default=-1)
-        is_due = _is_checkpoint_due(storage, table_path, version, checkpoint_version)
-        guard_path = f"{table_path}/{log.CHECKPOINT_GUARD_PATH}"
-        if (is_due or checkpoint_version >= 0) and not is_present(storage, guard_path):
-            with storage.open_directory(table_path) as table:
-                _replace_log_file(table, log.CHECKPOINT_GUARD_PATH, log.GUARD_CONTENT, umask)
-        if is_due:
+        if _is_checkpoint_due(storage, table_path, version):
             arguments = (storage.resolve_path(""), table_path, str(version), str(umask))
             subprocess.run([sys.executable, "-Pm", __name__, *arguments], capture_output=True, text=True, check=True)
     except (OSError, subprocess.CalledProcessError) as error:
@@ -38,10 +32,11 @@ def write_checkpoint_if_due(storage: Storage, table_path: str, version: int, uma
         _logger.warning("checkpoint not written", extra={"table_path": table_path, "reason": reason})
 
 
-def _is_checkpoint_due(storage: Storage, table_path: str, version: int, checkpoint_version: int) -> bool:
-    if version - max(checkpoint_version, 0) >= _MAX_ENTRY_COUNT:
+def _is_checkpoint_due(storage: Storage, table_path: str, version: int) -> bool:
+    checkpoints = log.list_log(storage, table_path).checkpoints
+    if version - max(checkpoints, default=0) >= _MAX_ENTRY_COUNT:
         return True
-    paths = [log.get_entry_path(table_path, item) for item in range(checkpoint_version + 1, version + 1)]
+    paths = [log.get_entry_path(table_path, item) for item in range(max(checkpoints, default=-1) + 1, version + 1)]
     return sum(storage.get_info(path).size_bytes for path in paths) > thresholds.MAX_REPLAYED_LOG_BYTES
 
 
@@ -59,15 +54,11 @@ def _write_checkpoint(table: Storage, version: int, umask: int) -> None:
         DeltaTable(table_copy, version, without_files=True).create_checkpoint()
         for name in (f"{version:020}.checkpoint.parquet", _POINTER_NAME):
             path = f"{log.LOG_DIRECTORY}/{name}"
-            _replace_log_file(table, path, Path(table_copy, path).read_bytes(), umask)
-
-
-def _replace_log_file(table: Storage, path: str, data: bytes, umask: int) -> None:
-    temporary_path = f"{log.LOG_DIRECTORY}/.{table.generate_token()}{TEMPORARY_SUFFIX}"
-    table.write_file(temporary_path, data)
-    table.restrict_mode(temporary_path, umask)
-    table.rename(temporary_path, path)
-    table.sync_directory(log.LOG_DIRECTORY)
+            temporary_path = f"{log.LOG_DIRECTORY}/.{table.generate_token()}{TEMPORARY_SUFFIX}"
+            table.write_file(temporary_path, Path(table_copy, path).read_bytes())
+            table.restrict_mode(temporary_path, umask)
+            table.rename(temporary_path, path)
+            table.sync_directory(log.LOG_DIRECTORY)
 
 
 def main() -> None:

@@ -25,8 +25,8 @@ GUARD_NAME = "read-this-delta-table-through-its-log_train.guard"
 """The one visible file, on which a reader of the directory fails. Hugging Face `datasets` would otherwise load the JSON
 files, but reads only files that are named after a split if there are any."""
 GUARD_CONTENT = b"This directory is a Delta table. Read it with delta_scan, deltalake or polars.scan_delta.\n"
-CHECKPOINT_GUARD_PATH = f"{LOG_DIRECTORY}/read-this-delta-table-through-its-log.parquet"
-"""Makes a recursive glob fail instead of returning the rows of a checkpoint."""
+GLOB_GUARD_PATH = f"{LOG_DIRECTORY}/read-this-delta-table-through-its-log.parquet"
+"""Makes a recursive glob fail instead of returning the rows of a checkpoint or of other writers' files."""
 STAGED_ENTRY_NAME = "_log_entry"
 COMMIT_DIRECTORY_PATTERN = re.compile(r"(\d+)-([0-9a-f]{16})")
 _ENTRY_PATTERN = re.compile(r"(\d{20})\.json")

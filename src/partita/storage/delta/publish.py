@@ -39,6 +39,7 @@ _MOVED_REASON = (
 """A move to another file system cannot be told from a deletion."""
 _CONFLICT_REASON = "another writer committed it first. Run the job again."
 _TXN_RETENTION_PROPERTY = "delta.setTransactionRetentionDuration"
+_PERMANENT_ERRNOS = (*NO_SPACE_ERRNOS, errno.EXDEV, errno.EPERM, errno.EACCES)
 _UNUSABLE_PATH_ERRORS = (FileNotFoundError, NotADirectoryError, PermissionError)
 
 
@@ -136,9 +137,10 @@ class _VersionPublication:
         except (PlanningError, NotADirectoryError):
             return self._withdraw_entry()
         except OSError as error:
-            if error.errno not in NO_SPACE_ERRNOS or not self._staged_entry.withdraw():
+            if error.errno not in _PERMANENT_ERRNOS or not self._staged_entry.withdraw():
                 raise
-            return f"{error.strerror}. Free space, then resume the job."
+            remedy = "Free space" if error.errno in NO_SPACE_ERRNOS else "Repair the table's log directory"
+            return f"{error.strerror}. {remedy}, then resume the job."
 
     def _commit_verdict(self, refusal: str) -> str:
         with self._store.open_record_directory() as records:
@@ -228,10 +230,11 @@ class _VersionPublication:
         if self.version == 0:
             table.create_directory(log.LOG_DIRECTORY)
             new_paths += ("", log.DATA_DIRECTORY, log.LOG_DIRECTORY)
-        if not (is_present(table, log.GUARD_NAME) and table.get_info(log.GUARD_NAME).size_bytes):
-            with suppress(PermissionError, FileExistsError):
-                table.write_file(log.GUARD_NAME, log.GUARD_CONTENT)
-            new_paths.append(log.GUARD_NAME)
+        for path in (log.GUARD_NAME, log.GLOB_GUARD_PATH):
+            if not (is_present(table, path) and table.get_info(path).size_bytes):
+                with suppress(PermissionError, FileExistsError):
+                    table.write_file(path, log.GUARD_CONTENT)
+                new_paths.append(path)
         for path in new_paths:
             with suppress(PermissionError, FileNotFoundError):  # The submitter created it, or has removed it.
                 table.restrict_mode(path, self._intent.umask)
