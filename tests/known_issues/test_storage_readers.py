@@ -1,0 +1,76 @@
+"""Readers and moves that the commit protocol cannot serve, and a file service that it cannot trust."""
+
+import errno
+import shutil
+from contextlib import suppress
+
+import duckdb
+import pyarrow as pa
+import pyarrow.dataset
+import pytest
+from deltalake import DeltaTable
+
+from partita.model.errors import StorageUnavailableError, UsageError
+from partita.storage.committer import publish_output
+from partita.storage.job_store import JobStore
+from partita.storage.mount import initialize_storage, probe_mount
+from tests.support.delta import TableJob
+from tests.support.intercepted_storage import fail_before, intercept_once
+from tests.support.jobs import commit_intent, commit_job, create_job
+from tools.moosefs import get_skip_reason, run_local_moosefs
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@expect_failure("no guard can match a pattern that spells out the name of the absent output")
+def test_glob_with_the_name_of_the_output_does_not_omit_it_during_an_overwrite(tmp_path):
+    storage = initialize_storage(tmp_path / "storage")
+    for day in (1, 2):
+        commit_job(create_job(storage, f"day{day}", tmp_path / f"lake/{day}/clean"), [day])
+    job = create_job(storage, "new", tmp_path / "lake/1/clean", overwrite=True)
+    client = intercept_once(storage, "rename", "../", fail_before(errno.EIO))
+    with suppress(StorageUnavailableError):
+        publish_output(JobStore(client, "new"), job.read_spec(), commit_intent(job, [3]))
+    with suppress(duckdb.Error):
+        assert len(duckdb.sql(f"FROM '{tmp_path}/lake/*/clean/*.parquet'").fetchall()) == 2
+
+
+@expect_failure("the files of an unfinished job are valid Parquet files on the output's file system")
+def test_reader_that_skips_invalid_files_finds_no_unpublished_row(tmp_path):
+    commit_intent(create_job(initialize_storage(tmp_path / "storage"), "job", tmp_path / "output"), [1])
+    assert pyarrow.dataset.dataset(tmp_path, exclude_invalid_files=True).count_rows() == 0
+
+
+@expect_failure("a move to another file system copies and deletes the table, which leaves no evidence of the commit")
+def test_job_whose_table_moves_to_another_file_system_does_not_fail(tmp_path):
+    job = TableJob("SELECT 1 AS id", tmp_path / "table")
+    store, job.store = (
+        job.store,
+        JobStore(
+            intercept_once(job.store.storage, "write_file", "decision-1", fail_before(errno.EIO)), job.spec.job_id
+        ),
+    )
+    with suppress(StorageUnavailableError):
+        job.publish()
+    shutil.copytree(tmp_path / "table", tmp_path / "other/mount/copy")
+    shutil.rmtree(tmp_path / "table")
+    assert publish_output(store, job.spec, store.read_history()).state != "failed"
+
+
+@expect_failure("deltalake's full vacuum deletes every file that PyArrow would list")
+def test_pyarrow_raises_an_error_for_a_table_after_a_full_vacuum(tmp_path):
+    TableJob("SELECT 1 AS id", path := tmp_path / "table").commit()
+    DeltaTable(path).vacuum(0, dry_run=False, enforce_retention_duration=False, full=True)
+    with suppress(pa.ArrowInvalid):
+        assert pyarrow.dataset.dataset(path).count_rows() == 1
+
+
+@expect_failure("nodes accept MooseFS with its default settings, which lose confirmed writes at a power loss")
+def test_moosefs_without_durable_settings_is_refused(tmp_path):
+    if reason := get_skip_reason():
+        pytest.skip(reason)
+    with run_local_moosefs(tmp_path) as (_, (mount_point,)), suppress(UsageError):
+        probe_mount(initialize_storage(mount_point / "storage"))
+        raise AssertionError("the mount was accepted")
