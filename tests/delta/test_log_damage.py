@@ -120,10 +120,10 @@ def test_vacuum_removes_the_deleted_files_of_another_writer(path, column, expire
         os.utime(path / f"_delta_log/{2:020}.json")
         DeltaTable(path).create_checkpoint()
         DeltaTable(path).cleanup_metadata()
-    kept_paths = {path / "notes.parquet", path / f"part-00000-{uuid.UUID(int=1)}-c000.parquet"}
+    kept_paths = {path / f"{column}=a/notes.parquet", path / f"{column}=a/part-00000-{uuid.UUID(int=1)}-c000.parquet"}
     for kept_path in kept_paths:  # The second belongs to a running write.
         kept_path.touch()
-    os.utime(path / "notes.parquet", MONTH_AGO)
+    os.utime(path / f"{column}=a/notes.parquet", MONTH_AGO)
     TableJob(
         f"SELECT 2::BIGINT AS id, 'a' AS {column}", path, options=f", PARTITION_BY {column}", purge_deleted=True
     ).commit()
