@@ -8,10 +8,10 @@ workers' zone, UTC. Arrow functions were not affected.
 **Cause.** DuckDB fixes the zone of a scalar function's arguments when the function is registered. Executors and the
 planner registered functions before they applied the job's settings.
 
-**Fix.** Both set the zone first.
+**Fix.** Executors apply the settings first. The planner registers the functions again after each `SET TimeZone`, for
+the calls that DuckDB evaluates while binding.
 
-**Limit.** The planner cannot apply a zone that comes from a variable or a macro before it binds the script. A call with
-constant arguments that DuckDB evaluates while binding then still gets the client's zone.
+**Failed attempt.** Running `SET TimeZone` before the rest of the script missed a zone that comes from a variable.
 
 **Cost.** One more run of the job's `SET` statements in each executor of a job with functions.
 

@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 
 import partita
+from partita.storage.output_manifest import read_output_manifest
+from partita.storage.posix import PosixStorage
 
 
 @pytest.mark.parametrize("method_name", ["sql", "partial_sql"])
@@ -19,3 +21,11 @@ def test_to_arrow_keeps_the_order_without_insertion_order(cluster):
         session.execute("SET preserve_insertion_order = false; SET threads = 8")
         ids = session.sql("FROM range(2000000) ORDER BY range DESC").to_arrow()[0]
     assert np.array_equal(ids.to_numpy(), np.arange(2_000_000)[::-1])
+
+
+def test_session_buckets_a_single_repartitioned_output(session, pages, tmp_path):
+    session.write_parquet({tmp_path / "bucketed": pages.repartition(3, hash_by="url")})
+    rows = session.sql("SELECT DISTINCT url FROM {0}", session.read_parquet(tmp_path / "bucketed" / "*.parquet"))
+    manifest = read_output_manifest(PosixStorage(str(tmp_path)), str(tmp_path / "bucketed"))
+    assert manifest.bucketing is not None
+    assert rows.count() == 700

@@ -57,6 +57,9 @@ def test_lossy_result_fails_the_job(session, value, return_type, kind):
     [
         (3.0, "BIGINT", 3),
         (3, "DOUBLE", 3.0),
+        (np.int16(3), "BIGINT", 3),
+        (np.float32(0.5), "FLOAT", 0.5),
+        ([np.True_], "BOOLEAN[]", [True]),
         (1, "BOOLEAN", True),
         ("2026-01-02", "DATE", datetime.date(2026, 1, 2)),
         (np.array([1.0, 0.5]), "FLOAT[2]", [1.0, 0.5]),
@@ -183,7 +186,7 @@ def test_map_batches_keeps_a_date_that_python_cannot_represent(session):
     ("value", "return_type", "expected_text"),
     [
         (math.nan, "DOUBLE", "nan"),
-        (np.float64("nan"), "FLOAT", "nan"),
+        (np.float32("nan"), "FLOAT", "nan"),
         ([0.5, math.nan, None], "DOUBLE[]", "[0.5, nan, NULL]"),
         (np.array([[0.5, math.nan]], np.float32), "FLOAT[2][]", "[[0.5, nan]]"),
         ({"Score": math.nan}, "STRUCT(score DOUBLE)", "{'score': nan}"),

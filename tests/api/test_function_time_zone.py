@@ -18,5 +18,6 @@ def test_argument_has_the_zone_of_the_job(session, kind, function):
 
 def test_constant_argument_has_the_zone_of_the_job(session):
     session.create_function("get_minute", lambda value: value.minute, ["TIMESTAMPTZ"], "BIGINT")
-    session.execute(f"SET TimeZone = '{ZONE}'; SET VARIABLE minute = get_minute({TIMESTAMP})")
+    session.execute(f"SET VARIABLE zone = '{ZONE}'; SET TimeZone = getvariable('zone')")
+    session.execute(f"SET VARIABLE minute = get_minute({TIMESTAMP})")
     assert session.sql("SELECT getvariable('minute')").to_arrow()[0].to_pylist() == [45]

@@ -142,7 +142,7 @@ class Dataset:
         request = self.context.build_request(
             {os.fspath(path): self},
             options,
-            bucket_output_by=() if shards else self._bucket_columns,
+            bucket_output_by=() if shards else self.bucket_columns,
             shard_count=shards,
             shuffle_seed=shuffle_seed,
         )
@@ -188,11 +188,11 @@ class Dataset:
 
     def explain(self) -> str:
         """Returns the stages and exchanges of write_parquet, as `partita explain` prints them."""
-        request = self.context.build_request({"output": self}, {}, bucket_output_by=self._bucket_columns)
+        request = self.context.build_request({"output": self}, {}, bucket_output_by=self.bucket_columns)
         return format_plan(plan_job(parse_request(request), request.settings).plan)
 
     @property
-    def _bucket_columns(self) -> tuple[str, ...]:
+    def bucket_columns(self) -> tuple[str, ...]:
         return self.partition_columns if self.is_repartitioned else ()
 
     def _define(self, query: str) -> Definition:

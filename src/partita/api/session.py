@@ -170,7 +170,8 @@ class Session:
             raise UsageError("outputs must name at least one path, and each path once")
         self._check_ownership(datasets)
         fields = {"job_id": job_id, "overwrite": overwrite, "priority": priority, "resume": resume, "force": force}
-        request = self._context.build_request(datasets, options)
+        bucket_columns = next(iter(datasets.values())).bucket_columns if len(datasets) == 1 else ()
+        request = self._context.build_request(datasets, options, bucket_output_by=bucket_columns)
         return self._context.submit_request(request, wait, fields | {"max_bad_files": max_bad_files})
 
     def get_job(self, job_id: str) -> Job:

@@ -13,6 +13,7 @@ from partita.duckdb_adapter.csv_cast_bounds import CastBounds, find_cast_bounds
 from partita.duckdb_adapter.csv_casts import ReaderCast, find_reader_casts
 from partita.duckdb_adapter.field_usage import add_field_usage
 from partita.duckdb_adapter.function_registry import list_function_names
+from partita.duckdb_adapter.functions import apply_time_zone, register_functions
 from partita.duckdb_adapter.reader_calls import ReaderCall
 from partita.duckdb_adapter.reader_options import READER_FORMATS, infer_reader_name
 from partita.duckdb_adapter.readers import SOURCE_TABLE_PREFIX, ReaderReplacer
@@ -64,6 +65,7 @@ class BoundScript:
 
 def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: SourceResolver) -> BoundScript:
     """Leaves the script's macros and views in a catalog that other connections do not search."""
+    register_functions(connection, script.functions, is_planning=True)
     binder = Binder(connection)
     binder.create_private_catalog()
     tables = _SourceTables(binder, resolve)
@@ -83,6 +85,8 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
             tables.set_variable(statement)
         elif statement.kind != "setting" or statement.name not in ignored_settings:
             binder.run_statement(sql := replacer.replace_in_statement(statement))
+            if statement.kind == "setting" and statement.name.lower() == "timezone":
+                apply_time_zone(connection, script.functions)
             if statement.kind in ("view", "macro"):
                 definitions.append(msgspec.structs.replace(statement, sql=sql))
     replacer.check_calls_unchanged()

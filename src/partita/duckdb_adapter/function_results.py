@@ -18,6 +18,7 @@ _INTEGER_TYPE_IDS = frozenset(
     prefix + name for prefix in ("", "u") for name in ("tinyint", "smallint", "integer", "bigint", "hugeint")
 )
 _NUMBER_TYPES = (numbers.Real, Decimal, np.bool_)
+_NUMPY_NUMBER_TYPES = (np.integer, np.floating, np.bool_)
 _SEQUENCE_TYPES = (list, tuple, np.ndarray)
 
 
@@ -35,6 +36,8 @@ class ResultChecker:
 
     def convert_value(self, value: Any) -> Any:
         """Checks the result of a scalar function, and returns it in a form that DuckDB reads unchanged."""
+        if isinstance(value, _NUMPY_NUMBER_TYPES):  # DuckDB rejects most of them.
+            value = value.item()
         if value is None or isinstance(value, self._exact_classes):
             # DuckDB would read a float NaN as NULL.
             return "nan" if self._is_floating and isinstance(value, float) and value != value else value

@@ -4,7 +4,6 @@ import inspect
 import pickle
 import sys
 from collections.abc import Callable, Iterable
-from contextlib import suppress
 from functools import partial
 from itertools import accumulate
 from pathlib import Path
@@ -14,7 +13,6 @@ import duckdb
 from duckdb.func import FunctionNullHandling, PythonUDFType
 
 from partita.duckdb_adapter.function_calls import FunctionCaller, ResultTypeError, file_hashes
-from partita.duckdb_adapter.script import Script
 from partita.model.call_record import NO_POSITION
 from partita.model.errors import PermanentTaskError
 from partita.model.functions import POSITIONED_PREFIX, SINGLE_ROW_SUFFIX, PythonFunction
@@ -60,13 +58,12 @@ def register_functions(
             )
 
 
-def register_script_functions(connection: duckdb.DuckDBPyConnection, script: Script) -> None:
-    """For planning. A function's arguments keep the time zone of its registration."""
-    for statement in script.setup_statements if script.functions else ():
-        if statement.kind == "setting" and statement.name.lower() == "timezone":
-            with suppress(duckdb.Error):  # Binding the script reports an invalid statement.
-                connection.execute(statement.sql)
-    register_functions(connection, script.functions, is_planning=True)
+def apply_time_zone(connection: duckdb.DuckDBPyConnection, functions: Iterable[PythonFunction]) -> None:
+    """Registers the planner's scalar functions again, because their arguments keep the zone of the registration."""
+    for function in functions:
+        if function.kind == "scalar":
+            remove_function(connection, function.name)
+            register_functions(connection, [function], is_planning=True)
 
 
 def remove_function(connection: duckdb.DuckDBPyConnection, name: str) -> None:

@@ -11,7 +11,6 @@ from partita.duckdb_adapter.binder import Binder, refuse_deep_nesting
 from partita.duckdb_adapter.bound_expressions import ExpressionReader
 from partita.duckdb_adapter.databases import borrow_database
 from partita.duckdb_adapter.front_end import BoundScript, SourceResolver, bind_script
-from partita.duckdb_adapter.functions import register_script_functions
 from partita.duckdb_adapter.lowering.query import lower_query
 from partita.duckdb_adapter.lowering.reader_casts import refuse_uncast_values
 from partita.duckdb_adapter.round_trip import check_round_trip
@@ -211,7 +210,6 @@ def open_logical_plan(
         borrow_database(is_reusable=not has_settings and not script.functions) as connection,
         connection.cursor() as cursor,
     ):
-        register_script_functions(connection, script)
         bound = bind_script(script, cursor, resolve)
         binder = Binder(connection)
         binder.run_statement("; ".join(bound.setting_statements))

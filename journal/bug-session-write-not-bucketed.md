@@ -1,0 +1,14 @@
+# `Session.write_parquet` did not bucket a repartitioned dataset
+
+**Found by** a tester of the clients (a model), as a lead.
+
+**Symptom.** The output had the right rows but no bucketing in its manifest, so later joins exchanged it.
+
+**Cause.** Only `Dataset.write_parquet` passed the bucket columns to the job.
+
+**Fix.** The session passes them too for a single output. A job with several outputs cannot be bucketed, as on the
+command line, and its manifests claim no bucketing.
+
+**Cost.** None.
+
+**Test.** `tests/api/test_dataset_queries.py`.
