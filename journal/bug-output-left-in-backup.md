@@ -17,3 +17,6 @@ through cached entries.
 **Cost.** An overwrite reads its staged manifest once more.
 
 **Test.** `tests/storage/test_replacement_readers.py`, `test_racing_overwrites.py` and `test_overwrite_without_space.py`.
+
+**Failed attempt.** The new check of the backup waited for ever if that manifest was unreadable. One of 1,500 schedules
+found it, with request digests added to the simulator's jobs. None of them reached the move back, so only scripted tests cover it.

@@ -1,5 +1,7 @@
 """An overwrite whose path receives another job's output after its own was staged."""
 
+import errno
+
 import pytest
 from msgspec.structs import replace
 
@@ -8,7 +10,7 @@ from partita.storage.job_store import JobStore
 from partita.storage.output_manifest import list_output_writes
 from partita.storage.submission import submit_job
 from partita.storage.verification import verify_output
-from tests.support.intercepted_storage import intercept_once, run_before
+from tests.support.intercepted_storage import fail_before, intercept_once, run_before
 from tests.support.jobs import build_planned_job, build_spec, commit_intent, commit_job, read_values
 
 
@@ -48,3 +50,10 @@ def test_paused_overwrite_returns_an_output_that_it_may_not_replace(storage, out
     history = publish_output(JobStore(client, "job"), job.read_spec(), commit_intent(job, [3]))
     assert "belongs to another user" in history.failure_message
     assert read_values(output_path) == [2]
+
+
+def test_overwrite_fails_if_the_moved_manifest_is_unreadable(storage, output_path, create_overwrite):
+    job = create_overwrite("job")
+    client = intercept_once(storage, "read_file", "replaced-", fail_before(errno.EACCES))
+    assert publish_output(JobStore(client, "job"), job.read_spec(), commit_intent(job, [2])).state == "failed"
+    assert read_values(output_path) == [1]

@@ -295,18 +295,18 @@ class _Publication:
 
     def _check_replaced_commit(self) -> None:
         """The path can change between its check and the rename, so only the backup shows what the job replaces."""
-        if self._spec.preconditions.commit_id is not None:
-            manifest = None
-            try:
-                with suppress(NotADirectoryError), self._storage.open_directory(self._backup_paths[-1]) as backup:
-                    manifest = find_manifest_header(backup, "")
-            except PermissionError as error:
-                raise PlanningError("the driver may not read the manifest of the output that this job read.") from error
+        has_precondition, manifest = self._spec.preconditions.commit_id is not None, None
+        if not (has_precondition or self._spec.request_digest):
+            return
+        try:
+            with suppress(NotADirectoryError), self._storage.open_directory(self._backup_paths[-1]) as backup:
+                manifest = find_manifest_header(backup, "")
+        except PermissionError as error:
+            raise PlanningError("the driver may not read the manifest of the output that it replaces.") from error
+        if has_precondition:
             self._check_commit_id(manifest)
-        elif self._spec.request_digest:
-            manifest = find_manifest_header(self._storage, self._backup_paths[-1])
-            if manifest and self._is_unrecorded(manifest.job_id):
-                self._check_replaceable(self._storage, self._backup_paths[-1])
+        elif manifest and self._is_unrecorded(manifest.job_id):
+            self._check_replaceable(self._storage, self._backup_paths[-1])
 
     def _check_commit_id(self, manifest: ManifestHeader | None) -> None:
         if (manifest.commit_id if manifest else "") != self._spec.preconditions.commit_id:
