@@ -12,8 +12,9 @@ definitions, in their order.
 The search of the text remains for readers that are not replaced, such as `read_blob`, and follows replaced macros.
 
 **The same mistake elsewhere.** `(TABLE 'file')` in a variable or macro was not known to read a file, and a variable over a
-replaced macro was not known to be random.
+replaced macro was not known to be random. `delta_scan` in a variable failed with DuckDB's advice to install an extension, and
+is now refused.
 
 **Cost.** One transaction per variable in the planner.
 
-**Tests.** `tests/planner/test_variable_values.py`, the three tests named `test_variable_*`.
+**Tests.** `tests/planner/test_variable_values.py`, the tests named `test_variable_*`.

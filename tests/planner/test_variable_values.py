@@ -4,6 +4,7 @@ import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from deltalake import write_deltalake
 
 from partita.duckdb_adapter.front_end import has_file_variable, is_unrepeatable_variable
 from partita.duckdb_adapter.script import parse_script, parse_setup_statements
@@ -73,6 +74,13 @@ def test_variable_over_a_replaced_random_macro_is_unrepeatable():
         "CREATE MACRO a() AS 1; CREATE MACRO b() AS a(); CREATE OR REPLACE MACRO a() AS random(); SET VARIABLE n = b()"
     )
     assert is_unrepeatable_variable(variable, macros)
+
+
+def test_variable_over_a_delta_table_is_refused(tmp_path):
+    write_deltalake(tmp_path / "table", pa.table({"id": [7]}))
+    setup = f"SET VARIABLE n = (FROM delta_scan('{tmp_path}/table'));"
+    with pytest.raises(UnsupportedQueryError, match="delta_scan in SET VARIABLE"):
+        plan_job(parse_script(f"{setup} COPY (SELECT 1) TO '{tmp_path}/output.parquet'"), JobSettings())
 
 
 def test_macro_parameter_in_a_path_is_refused_although_it_names_a_function(tmp_path):

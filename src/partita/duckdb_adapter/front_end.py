@@ -79,6 +79,12 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
     definitions = []
     for statement in script.setup_statements:
         if _is_file_variable(statement):
+            if "delta_scan" in _list_names(statement.body) - macro_names:
+                raise UnsupportedQueryError(
+                    "delta_scan in SET VARIABLE",
+                    "only a job's tasks read Delta tables",
+                    "write the value as a subquery of the main query",
+                )
             # DuckDB reads these files itself, but resolve must check them and record a read of the job's output.
             replacer.replace_readers(f"SELECT {statement.body}")
         if statement.kind == "variable":
