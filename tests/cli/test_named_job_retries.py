@@ -59,7 +59,7 @@ def test_interrupted_local_job_reads_a_file_that_was_added_since(workspace):
 
 def test_local_job_that_another_run_displaced_is_not_reported_as_cancelled(workspace):
     for job_id in ("day-1", "day-2"):
-        interrupt_job(workspace, CrashPoint.DECISION_BEFORE_LINK, f"--job-id={job_id}")
+        interrupt_job(workspace, CrashPoint.STAGING_BEFORE_MANIFEST, f"--job-id={job_id}")
         (workspace.directory / "marker").unlink()
     assert run_job(workspace, "--job-id=day-1")["state"] == "committed"
     workspace.assert_output_is_exact()
