@@ -15,6 +15,9 @@ A retry reports the commit only if the job's records show that nobody was told; 
 **Rejected.** Refusing every repetition is simpler, but the plain retry of a killed command would then need an operator.
 Hashing the files before pruning for all scripts would double an append of one partition once another partition arrives.
 
+The first version refused a notebook's retry, and then also the job id that it had named, as "a different script". That id
+now matches by retry digest.
+
 **Suspected items.** A retry whose clock selects other partitions has a second digest, of the unpruned listing. With `flock`
 disabled, as where locks do not span machines, two identical commands still share one job, but only one succeeds.
 

@@ -218,16 +218,24 @@ def test_local_append_that_is_killed_during_its_cleanup_is_not_repeated(path):
     assert read_ids(path) == [1]
 
 
+@pytest.mark.parametrize("has_records", [False, True])
 @pytest.mark.parametrize("change", ["map_batches", "setting", "unused macro"])
-def test_append_is_recognized_after_other_calls_of_its_session(cluster, session, path, change):
-    def run_cell():
+def test_append_is_recognized_after_other_calls_of_its_session(cluster, session, path, change, has_records):
+    def run_cell(**options):
         rows = session.sql("SELECT 1 AS id")
-        (rows.map_batches(lambda batch: batch) if change == "map_batches" else rows).write_delta(path, append=True)
+        rows = rows.map_batches(lambda batch: batch) if change == "map_batches" else rows
+        rows.write_delta(path, append=True, **options)
 
-    commit_unreported_write(cluster, run_cell)
+    job_id = commit_unreported_write(cluster, run_cell)
+    if not has_records:
+        cluster.wait_for_cleanup(JobStore(cluster.storage, job_id))
+        os.rename(cluster.storage.resolve_path(f"jobs/{job_id}"), path.with_name("removed"))
     session.execute("CREATE MACRO unused(x) AS x" if change == "unused macro" else "SET TimeZone = 'UTC'")
-    with expect_refusal(reason="differs in details"):
+    with expect_refusal(job_id):
         run_cell()
+    run_cell(job_id=job_id)
+    with pytest.raises(UsageError, match="different script"):
+        session.sql("SELECT 2 AS id").write_delta(path, append=True, job_id=job_id)
     assert read_ids(path) == [1]
 
 

@@ -4,10 +4,12 @@ import os
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from partita.client.errors import AmbiguousWriteError
 from partita.client.job import JobClient, add_output_size
 from partita.client.output_reads import select_output_directories
-from partita.client.planning import PlannedRequest
+from partita.client.planning import PlannedRequest, plan_request
 from partita.client.request import JobRequest
 from partita.client.write_digests import compute_directory_digest
 from partita.duckdb_adapter.front_end import has_clock_call, has_file_variable
@@ -25,14 +27,14 @@ from partita.storage.posix import PosixStorage
 from partita.storage.submission import list_open_job_ids
 
 
-def find_applied_request(storage: PosixStorage, request: JobRequest, output_path: str, job_id: str) -> JobStatus | None:
+def find_applied_request(storage: PosixStorage, request: JobRequest, script: Script, job_id: str) -> JobStatus | None:
     """Needs no record of the job, which may have run locally or on another cluster."""
-    committer = get_committer(request.settings)
+    committer, output_path = get_committer(request.settings), script.output_path
     with open_mount(storage, output_path) as location:
         write = committer.find_write(*location, job_id)
     if write is None:
         return None
-    if not _is_same_write(write, request):
+    if not (_is_same_write(write, request) or is_equivalent_write(storage, request, script, write.identity)):
         if request.settings.table is None:
             return None
         raise build_different_write_error(job_id, output_path)
@@ -46,6 +48,13 @@ def find_applied_request(storage: PosixStorage, request: JobRequest, output_path
         return JobStatus(job_id, "committed", output_path)
     committer.check_committed(storage, output_path, job_id, manifest.commit_id)
     return add_output_size(JobStatus(job_id, "committed", output_path, finished_at=manifest.created_at), manifest)
+
+
+def is_equivalent_write(storage: PosixStorage, request: JobRequest, script: Script, identity: WriteIdentity) -> bool:
+    """Whether request, without its job id, would be refused as a possible retry of the write with identity."""
+    if not identity.retry_digests:
+        return False
+    return identity.may_be_repeated_by(plan_request(storage, replace(request, job_id=None), script, head="").spec)
 
 
 def check_working_directory(job_id: str, identity: WriteIdentity) -> None:

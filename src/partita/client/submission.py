@@ -13,6 +13,7 @@ from partita.client.applied_writes import (
     find_applied_request,
     find_retried_job,
     find_unacknowledged_job,
+    is_equivalent_write,
     list_applied_writes,
 )
 from partita.client.discovery import wait_for_cluster
@@ -131,9 +132,7 @@ def _find_named_job(storage: PosixStorage, request: JobRequest, script: Script) 
         return None
     job = JobClient.find(storage, request.job_id)
     # A job fails if a run with its id in another storage directory commits first.
-    if (job is None or _is_stopped(job)) and (
-        status := find_applied_request(storage, request, script.output_path, request.job_id)
-    ):
+    if (job is None or _is_stopped(job)) and (status := find_applied_request(storage, request, script, request.job_id)):
         return status
     return _repeat_named_job(job, request, script) if job else None
 
@@ -212,7 +211,13 @@ def _is_same_request(job: JobClient, request: JobRequest, script: Script) -> boo
 def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Submission:
     """A job that is running or finished is not planned again, because its input may have been moved since."""
     spec = job.spec
-    if not _is_same_request(job, request, script):
+    if not (
+        _is_same_request(job, request, script)
+        or (
+            spec.output_path == script.output_path
+            and is_equivalent_write(job.storage, request, script, spec.write_identity)
+        )
+    ):
         raise _build_job_id_error(spec, f"belongs to a job of {spec.user} with a different script or settings")
     check_working_directory(spec.job_id, spec.write_identity)
     history = job.store.read_history()
