@@ -7,7 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable
 
-from partita.model.errors import CorruptRecordError, PartitaError, PermanentTaskError, UnsupportedQueryError
+from partita.model.errors import CorruptRecordError, PermanentTaskError, UnsupportedQueryError
 from partita.model.table import COMPARISON_STEP_NAME
 from partita.storage.delta.vacuum import vacuum_table
 from tests.delta.forms import FUNCTIONS, FUNCTIONS_AS_MACROS
@@ -220,26 +220,6 @@ def test_only_a_row_that_the_query_evaluates_raises_an_error(crawl, template):
 def test_limit_without_order_ends_the_scan(crawl):
     for _ in range(2):
         assert "LIMIT without ORDER BY" in crawl.run_job(f"FROM {crawl.source} LIMIT 100").note
-
-
-def test_damaged_deletion_vector_fails_the_refresh(crawl):
-    crawl.refresh_with_deletions()
-    for path in crawl.table_path.glob("_data/*/deletion_vector_*"):
-        path.write_bytes(path.read_bytes().replace(b"\0\0", b"\0\1"))
-    with pytest.raises(PermanentTaskError, match=r"checksum of its deletion vector.*--full-refresh"):
-        crawl.run_job()
-    crawl.run_job(full_refresh=True)
-
-
-@pytest.mark.parametrize("damaged_bytes", [b"PAR1", b"__partita_measure_0"])
-def test_damaged_rejected_file_is_replaced_once_it_is_deleted(crawl, damaged_bytes):
-    crawl.run_job()
-    path = next(crawl.table_path.glob("_data/*/rejected-*"))
-    path.write_bytes(path.read_bytes().replace(damaged_bytes, damaged_bytes[:-1] + b"x"))
-    with pytest.raises(PartitaError, match=f"Delete _data/.*{path.name}"):
-        crawl.run_job()
-    path.unlink()
-    assert get_counts(crawl.run_job()) == ("refresh", 1800, 0, 0)
 
 
 def test_rows_of_a_file_whose_deletion_vector_is_missing_are_replaced(crawl):

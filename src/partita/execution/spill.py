@@ -45,7 +45,7 @@ class SpillFile:
 
 
 class ValueFile:
-    """Holds a column of large strings or blobs. In place of each value, a query sees the reference "OFFSET LENGTH"."""
+    """Holds a column of large strings or blobs. A query sees each value as the reference "OFFSET LENGTH CHECKSUM"."""
 
     def __init__(self, spill_directory: Path) -> None:
         self._directory = spill_directory
@@ -60,7 +60,8 @@ class ValueFile:
             references: list[bytes | None] = []
             with _translate_errors(self._directory):
                 for value in batch[column_name].view(pa.large_binary()).to_pylist():
-                    references.append(None if value is None else b"%d %d" % (offset, len(value)))
+                    checksum = xxhash.xxh3_64_intdigest(value or b"")
+                    references.append(None if value is None else b"%d %d %d" % (offset, len(value), checksum))
                     if value and offset == self._size_bytes:  # Otherwise an earlier scan has written it.
                         self._size_bytes += self._file.write(value)
                     offset += len(value or b"")
@@ -75,10 +76,12 @@ class ValueFile:
         return _replace_column(batch, column_index, values)
 
     def _read_value(self, reference: str | bytes) -> bytes:
-        offset, length = map(int, reference.split())
+        offset, length, checksum = map(int, reference.split())
         value = os.pread(self._file.fileno(), length, offset)
         if len(value) != length:
             raise OSError(f"read {len(value)} bytes at offset {offset}, expected {length}")
+        if xxhash.xxh3_64_intdigest(value) != checksum:
+            raise OSError(f"the spilled value at offset {offset} does not match its checksum")
         return value
 
 

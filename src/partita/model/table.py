@@ -88,7 +88,7 @@ class RowLayout(Record, frozen=True):
     """The choices and fingerprints under which rows got their identities."""
 
     file_tag: str
-    """Ends the name of each file. Files with one tag have the same columns, options and settings."""
+    """Files with one tag have the same columns, options and settings."""
     branch_fingerprints: tuple[str, ...]
     filter_fingerprints: tuple[str, ...]
     parts: dict[str, str]
@@ -98,6 +98,11 @@ class RowLayout(Record, frozen=True):
     stable_thresholds: tuple[str, ...] = ()
     """The fingerprints of the range tests that no refresh has changed."""
     digested_key_names: tuple[str, ...] = ()
+
+    @property
+    def keyed_file_tag(self) -> str:
+        """Ends the name of each new file. A stored file can be compared if its tag starts with this."""
+        return self.file_tag + self.key_fingerprint[:16]
 
 
 class TableOutput(Record, frozen=True):

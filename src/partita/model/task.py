@@ -141,7 +141,7 @@ class OutputFile(Record, frozen=True, omit_defaults=True):
     file_changes: tuple[FileChange, ...] = ()
     """If set, this is no Parquet file, and holds the deletion vectors of these changes to a table."""
     tag: str = ""
-    """RowLayout.file_tag, in a table."""
+    """RowLayout.keyed_file_tag, in a table."""
     member_index: int = 0
     is_shard: bool = False
     """The file is a shard, or a piece of one, whose index is key_range.start. It is published even without rows."""

@@ -29,8 +29,6 @@ MAX_JOIN_FILTER_ROW_COUNT = 100_000
 MAX_LOOKUP_BYTES = 4 << 20
 SMALL_TABLE_FILE_BYTES = 4 << 20
 """A refresh merges smaller files."""
-MAX_CHECKED_TABLE_FILE_COUNT = 5000
-"""The planner of a refresh checks only that more files exist. One of another size then fails the task that reads it."""
 
 # Records
 MAX_PLAIN_RECORD_BYTES = 4 << 20

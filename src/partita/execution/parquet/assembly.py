@@ -16,7 +16,7 @@ from partita.execution.file_writer import DurableFileWriter
 from partita.execution.parquet import thrift
 from partita.execution.parquet.footer import MAGIC, TRAILER_BYTES, ParquetFooter
 from partita.execution.parquet.page_selection import PageSelection
-from partita.execution.parquet.pages import DICTIONARY_PAGE, PLAIN, RLE
+from partita.execution.parquet.pages import DICTIONARY_PAGE, PLAIN, RLE, add_page_checksums
 from partita.execution.parquet.schema import BYTE_ARRAY, FILE_SCHEMA, SchemaNode, parse_schema
 from partita.model.task import merge_geometry_columns
 from partita.model.version import __version__
@@ -38,15 +38,16 @@ ChunkWriter = Callable[[DurableFileWriter], thrift.Fields]
 """Writes the pages of a column chunk, and returns its metadata with offsets that count from the first page."""
 
 
-def split_file(content: pa.Buffer) -> list[tuple[SchemaNode, list[ChunkWriter]]]:
+def split_file(content: pa.Buffer, has_page_checksums: bool = False) -> list[tuple[SchemaNode, list[ChunkWriter]]]:
     """Returns the columns of a Parquet file that has one row group, or none."""
     end = len(content) - TRAILER_BYTES
     metadata = content[end - int.from_bytes(content[end : end + 4], "little") : end].to_pybytes()
     row_groups = thrift.decode_struct_list(thrift.decode_struct(metadata)[_FILE_ROW_GROUPS])
     assert len(row_groups) <= 1
     chunks: list[ChunkWriter] = []
+    copy_chunk = _copy_chunk_with_checksums if has_page_checksums else _copy_chunk
     for chunk in thrift.decode_struct_list(row_groups[0][_GROUP_COLUMNS]) if row_groups else ():
-        chunks.append(partial(_copy_chunk, content, thrift.decode_struct(chunk[_CHUNK_METADATA].content)))
+        chunks.append(partial(copy_chunk, content, thrift.decode_struct(chunk[_CHUNK_METADATA].content)))
     return [
         (node, chunks[node.leaf_indexes.start : node.leaf_indexes.stop])
         for node in parse_schema(metadata).root.children
@@ -209,6 +210,22 @@ def _copy_chunk(content: pa.Buffer, metadata: thrift.Fields, file: DurableFileWr
     start = thrift.decode_integer(metadata.get(_DICTIONARY_OFFSET, metadata[_DATA_OFFSET]))
     file.write(content.slice(start, thrift.decode_integer(metadata[_COMPRESSED_SIZE])))
     return _shift_offsets(metadata, _PAGE_OFFSETS, -start)
+
+
+def _copy_chunk_with_checksums(content: pa.Buffer, metadata: thrift.Fields, file: DurableFileWriter) -> thrift.Fields:
+    """DuckDB's writer has no option for page checksums."""
+    start = thrift.decode_integer(metadata.get(_DICTIONARY_OFFSET, metadata[_DATA_OFFSET]))
+    chunk = content.slice(start, thrift.decode_integer(metadata[_COMPRESSED_SIZE]))
+    first_offset, new_offsets = file.size_bytes, {}
+    for offset, header, body in add_page_checksums(chunk):
+        new_offsets[start + offset] = file.size_bytes - first_offset
+        file.write(header)
+        file.write(body)
+    metadata = _shift_offsets(
+        metadata, (_UNCOMPRESSED_SIZE, _COMPRESSED_SIZE), file.size_bytes - first_offset - len(chunk)
+    )
+    old_offsets = {key: thrift.decode_integer(metadata[key]) for key in _PAGE_OFFSETS if key in metadata}
+    return metadata | {key: thrift.encode_int64(new_offsets[offset]) for key, offset in old_offsets.items()}
 
 
 def _build_key_values(geometry_columns: Mapping[str, str]) -> thrift.Fields:

@@ -2,6 +2,7 @@
 
 import re
 import zlib
+from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -106,10 +107,21 @@ def read_page_header(read_range: RangeReader, offset: int, chunk_end: int) -> Pa
     raise ValueError(f"the page header at offset {offset} is corrupt")
 
 
-def encode_plain_page_header(value_count: int, uncompressed_bytes: int, compressed_bytes: int) -> bytes:
-    fields = dict(enumerate(map(thrift.encode_int32, (DATA_PAGE, uncompressed_bytes, compressed_bytes)), start=1))
+def encode_plain_page_header(value_count: int, uncompressed_bytes: int, body: pa.Buffer, has_crc: bool) -> bytes:
+    fields = dict(enumerate(map(thrift.encode_int32, (DATA_PAGE, uncompressed_bytes, len(body))), start=1))
+    fields |= {_CRC: _encode_crc(body)} if has_crc else {}
     details = dict(enumerate(map(thrift.encode_int32, (value_count, PLAIN, RLE, RLE)), start=1))
     return thrift.encode_struct(fields | {_DETAILS[DATA_PAGE]: thrift.encode_struct_field(details)})
+
+
+def add_page_checksums(chunk: pa.Buffer) -> Iterator[tuple[int, bytes, pa.Buffer]]:
+    """Yields for each page its offset in chunk, a header with a CRC, and its body."""
+    offset = 0
+    while offset < len(chunk):
+        body = read_page_header(lambda start, end: chunk[start:end], offset, len(chunk)).body
+        fields, content = thrift.decode_struct(chunk[offset : body.start].to_pybytes()), chunk[body.start : body.stop]
+        yield offset, thrift.encode_struct(fields | {_CRC: _encode_crc(content)}), content
+        offset = body.stop
 
 
 def verify_page(read_range: RangeReader, chunk: ColumnChunk, offset: int, data_end: int, checks_gzip: bool) -> int:
@@ -174,6 +186,11 @@ def decode_runs(content: bytes, bit_width: int, count: int) -> NDArray[np.int64]
             values[index : index + length] = int.from_bytes(run[:4].tobytes(), "little")
         index += length
     return values
+
+
+def _encode_crc(body: pa.Buffer) -> thrift.Field:
+    """The field is a signed integer."""
+    return thrift.encode_int32((zlib.crc32(body) ^ 1 << 31) - (1 << 31))
 
 
 def _verify_gzip_stream(read_range: RangeReader, header: PageHeader) -> None:

@@ -25,6 +25,7 @@ def write_text_chunk(
     report: Callable[[Digests], None],
     file: DurableFileWriter,
     page_bytes: int | None = None,
+    has_page_checksums: bool = False,
 ) -> thrift.Fields:
     """The column is optional and not nested. With page_bytes, the chunk gets an offset index.
 
@@ -41,7 +42,7 @@ def write_text_chunk(
         levels.append(np.unpackbits(page[: offsets[1]][-row_count // 8 :], count=row_count, bitorder="little"))
         value_ends.append(gather_ends(page, offsets[1::2]))
         compressed_page = codec.compress(page)
-        file.write(header := encode_plain_page_header(row_count, len(page), len(compressed_page)))
+        file.write(header := encode_plain_page_header(row_count, len(page), compressed_page, has_page_checksums))
         file.write(compressed_page)
         uncompressed_bytes += len(header) + len(page)
         boundaries.append((file.size_bytes, boundaries[-1][1] + row_count))

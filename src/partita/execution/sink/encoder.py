@@ -37,10 +37,18 @@ _RELATION = "__partita_output"
 
 
 class Encoder:
-    def __init__(self, cursor: Cursor, columns: tuple[Column, ...], options: ParquetOptions, context: TaskContext):
+    def __init__(
+        self,
+        cursor: Cursor,
+        columns: tuple[Column, ...],
+        options: ParquetOptions,
+        context: TaskContext,
+        has_page_checksums: bool = False,
+    ):
         self._cursor = cursor
         self._columns = columns
         self._options = options
+        self._has_page_checksums = has_page_checksums
         self._column_indexes: Mapping[str, int] = {}
         self._digests = np.zeros(0, np.uint64)
         self._context = context
@@ -80,11 +88,19 @@ class Encoder:
             if sizes[name] >= thresholds.MIN_OUTPUT_TEXT_VALUE_BYTES * len(table):
                 arguments = name, table[name], pa.Codec(self._options.compression, self._level)
                 report, page_bytes = partial(self._add_summaries, name), self._options.text_page_bytes
-                chunks[name] = [partial(write_text_chunk, *arguments, report, page_bytes=page_bytes)]
+                chunks[name] = [
+                    partial(
+                        write_text_chunk,
+                        *arguments,
+                        report,
+                        page_bytes=page_bytes,
+                        has_page_checksums=self._has_page_checksums,
+                    )
+                ]
                 del sizes[name]
-        columns = split_file(self._encode_with_pyarrow(table, sizes)) if sizes else []
+        columns = split_file(self._encode_with_pyarrow(table, sizes), self._has_page_checksums) if sizes else []
         if self._duckdb_columns:
-            columns += split_file(content := self._encode_with_duckdb(table))
+            columns += split_file(content := self._encode_with_duckdb(table), self._has_page_checksums)
             assembler.add_geometry_columns(self._describe_geometry_columns(table, content))
         for node, column_chunks in columns:
             assert node.list_elements() == self._nodes[node.name].list_elements()

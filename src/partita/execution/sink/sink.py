@@ -20,7 +20,7 @@ from partita.execution.sink.encoder import Encoder
 from partita.execution.sink.file_check import StoredRows, check_footer
 from partita.execution.sink.partitions import DirectoryCheck, divide_rows
 from partita.model import thresholds
-from partita.model.plan import KeyRange, Sink
+from partita.model.plan import KeyRange, Sink, TableSink
 from partita.model.task import OutputFile
 
 _MAX_UNFINISHED_FILE_COUNT = 8
@@ -79,7 +79,9 @@ def divide_into_files(batches: Batches, sink: Sink, key_range: KeyRange, pipelin
     columns_by_name = {column.name.lower(): column for column in sink.columns}
     keys = tuple(columns_by_name[name.lower()] for name in options.partition_by)
     indexes = [i for i, column in enumerate(sink.columns) if options.write_partition_columns or column not in keys]
-    encoder = Encoder(cursor, columns := tuple(sink.columns[index] for index in indexes), options, context)
+    columns = tuple(sink.columns[index] for index in indexes)
+    # A refresh reads single pages of a table's files, so it cannot use their whole-file checksums.
+    encoder = Encoder(cursor, columns, options, context, has_page_checksums=isinstance(sink, TableSink))
     column_indexes = {column.name: index for index, column in enumerate(sink.columns)}
     key_indexes = {name: index for name, index in column_indexes.items() if index not in indexes}
     row_group_indexes, directory_check = itertools.count(), DirectoryCheck(keys, cursor)

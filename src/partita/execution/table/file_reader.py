@@ -5,27 +5,29 @@ import math
 import os
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+import xxhash
 from pyroaring import BitMap64
 
 from partita.duckdb_adapter.scan_sql import ROW_INDEX_BITS
-from partita.execution.arrow.fingerprint import attach_digests, digest_rows
-from partita.execution.parquet.footer import read_footer
+from partita.execution.arrow.fingerprint import attach_digests, digest_rows, hash_summaries
+from partita.execution.parquet.footer import MAGIC, ParquetFooter, read_footer
 from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.scan.snapshot import map_concurrently
 from partita.execution.sink.file_check import StoredRows
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import InputFileError, IntegrityError, PermanentTaskError, StorageUnavailableError
 from partita.model.plan import POSITION_COLUMN, Column
-from partita.model.table import DeletionVector, TableFile
+from partita.model.table import KEY_HASH_COLUMN, ORIGIN_ROW_GROUP_COLUMN, DeletionVector, TableFile
 from partita.model.task import FileSnapshot, FileSplit, RowGroups
 from partita.sources.versions import read_file_version
 from partita.storage.delta import deletion_vectors
+from partita.storage.delta.file_suffix import parse_file_suffix
 from partita.storage.delta.log import resolve_log_path
 from partita.storage.posix import PosixStorage
 
@@ -33,6 +35,7 @@ _BATCH_BYTES = 3 << 20
 _PREFETCHED_ROW_GROUP_COUNT = 16
 _BUFFERED_VALUE_BYTES = 16
 _MAX_OPEN_FILE_COUNT = 32
+_PLACEHOLDER_BATCH_ROW_COUNT = 1 << 16
 _MISMATCH = "its size or row count differs from the log"
 _Converter = Callable[[pa.RecordBatch, int], pa.RecordBatch]
 """Takes a batch as PyArrow returns it, and the index of its first row. It must digest the rows."""
@@ -44,12 +47,13 @@ class TableFileReader:
         self._pipeline = pipeline
         self._batch_indexes = itertools.count()
 
-    def read_deleted_rows(self, files: Sequence[TableFile]) -> list[BitMap64]:
-        """Opens each file of deletion vectors once."""
+    def read_deleted_rows(self, files: Sequence[TableFile]) -> list[BitMap64 | None]:
+        """Returns None for a damaged vector. Opens each intact file of deletion vectors once."""
 
-        def read_group(group: dict[DeletionVector, TableFile]) -> list[BitMap64]:
-            with self.translate_errors(next(iter(group.values()))):
+        def read_group(group: dict[DeletionVector, TableFile]) -> Sequence[BitMap64 | None]:
+            with self.translate_errors(next(iter(group.values()))), suppress(ValueError):
                 return deletion_vectors.read_vector_file(self._storage, self._storage.directory, list(group))
+            return [read_group(dict([item]))[0] for item in group.items()] if len(group) > 1 else [None]
 
         groups: defaultdict[str, dict[DeletionVector, TableFile]] = defaultdict(dict)
         for file in files:
@@ -60,13 +64,22 @@ class TableFileReader:
         bitmaps = dict(zip(itertools.chain(*groups.values()), itertools.chain(*results), strict=True))
         return [bitmaps[file.deletion_vector] if file.deletion_vector else BitMap64() for file in files]
 
+    def has_valid_checksum(self, file: TableFile) -> bool:
+        """Reads the whole file."""
+        checksum, path = xxhash.xxh3_64(), resolve_log_path(self._storage.directory, file.log_path)
+        with self.translate_errors(file), open(path, "rb") as stream:
+            while block := stream.read(_BATCH_BYTES):
+                checksum.update(block)
+                self._pipeline.context.counters.progress_bytes += len(block)
+        return checksum.hexdigest() == parse_file_suffix(file.log_path).checksum
+
     def read_snapshot(self, file: TableFile) -> FileSnapshot:
         """Unlike the job's snapshot of the table, it has the file's row groups. Their sizes are estimates."""
         path = resolve_log_path(self._storage.directory, file.log_path)
         with self.translate_errors(file), open(path, "rb") as stream:
-            version, footer = read_file_version(stream.fileno()), read_footer(stream.fileno(), file.size_bytes)
+            version, footer = read_file_version(stream.fileno()), _read_verified_footer(stream.fileno(), file)
             metadata = footer.parse_metadata()
-            if (version.size_bytes, metadata.num_rows) != (file.size_bytes, file.row_count):
+            if metadata.num_rows != file.row_count:
                 raise ValueError(_MISMATCH)
         counts = [metadata.row_group(index).num_rows for index in range(metadata.num_row_groups)]
         sizes = [(file.size_bytes - len(footer.content)) // len(counts)] * len(counts)
@@ -82,7 +95,10 @@ class TableFileReader:
     def scan_files(
         self, splits: Sequence[FileSplit], columns: tuple[Column, ...], column_indexes: Mapping[str, int]
     ) -> Batches:
-        """Yields the position and the other columns for every row, even of a deleted one."""
+        """Yields the position and the other columns for every row, even of a deleted one.
+
+        The rows of a damaged file of rejected rows match nothing, so the refresh removes it and fetches them again.
+        """
         schema = self._pipeline.session.get_cursor("stage").get_transport(columns).schema
 
         def add_positions(first_position: int, batch: pa.RecordBatch, first_row: int) -> pa.RecordBatch:
@@ -94,6 +110,9 @@ class TableFileReader:
             """Reads the first batch, and with it the first _PREFETCHED_ROW_GROUP_COUNT row groups."""
             file, start = split.file.table_file, split.first_routing_key << ROW_INDEX_BITS
             assert file is not None
+            if file.is_rejected and not self.has_valid_checksum(file):
+                placeholders = _build_unmatched_rows(schema.remove(0), file.row_count)
+                return (add_positions(start, batch, first_row) for batch, first_row in placeholders)
             batches = self.read_rows(file, partial(add_positions, start), schema.names[1:])
             batches = itertools.chain(list(itertools.islice(batches, 1)), batches)
             expressions = [f"row_number() OVER () - 1 + {start}", *map(quote_identifier, schema.names[1:])]
@@ -125,8 +144,11 @@ class TableFileReader:
                 os.posix_fadvise(stream.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
             # The hidden columns of many row groups are requested concurrently. Whole rows are streamed.
             step = _PREFETCHED_ROW_GROUP_COUNT if column_names else 1
-            reader = pq.ParquetFile(stream, pre_buffer=step > 1, buffer_size=1 << 20, page_checksum_verification=True)
-            if (stream.size(), reader.metadata.num_rows) != (file.size_bytes, file.row_count):
+            metadata = pq.read_metadata(pa.BufferReader(MAGIC + _read_verified_footer(stream.fileno(), file).content))
+            reader = pq.ParquetFile(
+                stream, metadata=metadata, pre_buffer=step > 1, buffer_size=1 << 20, page_checksum_verification=True
+            )
+            if metadata.num_rows != file.row_count:
                 raise ValueError(_MISMATCH)
             if missing_names := set(column_names or ()).difference(reader.schema_arrow.names):
                 raise ValueError(f"it lacks the columns {sorted(missing_names)}")
@@ -143,12 +165,12 @@ class TableFileReader:
                     counters.progress_bytes += batch.nbytes
                     yield convert(batch, row_index)
                     row_index += len(batch)
+            if row_index != file.row_count:
+                raise ValueError(_MISMATCH)
 
     @contextmanager
     def translate_errors(self, file: TableFile) -> Iterator[None]:
-        remedy = "Run the job again with --full-refresh."
-        if file.is_rejected:
-            remedy = f"Delete {file.log_path}, which holds no row of the table, and submit a new job."
+        remedy = f"Move {file.log_path} out of the table and submit a new job, which computes its rows again."
         try:
             yield
         except IntegrityError as error:
@@ -158,3 +180,25 @@ class TableFileReader:
             if getattr(error, "errno", None) and not isinstance(error, FileNotFoundError | PermissionError):
                 raise StorageUnavailableError(message) from error
             raise PermanentTaskError(f"{message}. {remedy}") from error
+
+
+def _build_unmatched_rows(schema: pa.Schema, row_count: int) -> Iterator[tuple[pa.RecordBatch, int]]:
+    """Yields each batch with the index of its first row. Without ORIGIN_ROW_COLUMN, each row is stale."""
+    for start in range(0, row_count, _PLACEHOLDER_BATCH_ROW_COUNT):
+        indexes = np.arange(start, min(start + _PLACEHOLDER_BATCH_ROW_COUNT, row_count), dtype=np.uint64)
+        hashes = pa.array(hash_summaries(indexes, 0))  # They spread the rows over the key ranges.
+        arrays = [
+            hashes if field.name in (ORIGIN_ROW_GROUP_COLUMN, KEY_HASH_COLUMN) else pa.nulls(len(hashes), field.type)
+            for field in schema
+        ]
+        yield pa.record_batch(arrays, schema.names), start
+
+
+def _read_verified_footer(descriptor: int, file: TableFile) -> ParquetFooter:
+    """Raises ValueError if it is damaged. The pages have their own checksums."""
+    if os.fstat(descriptor).st_size != file.size_bytes:
+        raise ValueError(_MISMATCH)
+    footer = read_footer(descriptor, file.size_bytes)
+    if footer.compute_hash() != parse_file_suffix(file.log_path).footer_hash:
+        raise ValueError("the hash of its footer does not match")
+    return footer

@@ -59,9 +59,15 @@ def update_table_files(pipeline: Pipeline) -> TaskResult:
     vectors = bytearray(deletion_vectors.FILE_HEADER)
     for (index, file), old_rows in zip(files.items(), old_vectors, strict=True):
         rows = stale_rows[index]
-        change = FileChange(index, len(rows), restored_row_count=len(old_rows - rows))
-        is_compacted = file.is_compacted and len(rows) >= len(old_rows)
-        if index in merged_indexes or is_compacted or len(rows) > max_deleted_share * file.row_count:
+        # For a damaged vector this is an upper bound, so that --max-deleted-rows misses no deletion.
+        restored_count = min(file.deleted_row_count, file.row_count - len(rows))
+        change = FileChange(
+            index, len(rows), restored_row_count=restored_count if old_rows is None else len(old_rows - rows)
+        )
+        is_compacted = file.is_compacted and len(rows) >= file.deleted_row_count
+        is_due = index in merged_indexes or is_compacted or len(rows) > max_deleted_share * file.row_count
+        # A retained run can hold the intact rows of a damaged file. A scan without that run replaces the file.
+        if is_due and (len(rows) == file.row_count or not file.is_rejected or reader.has_valid_checksum(file)):
             changes.append(change)
             if len(rows) < file.row_count:
                 rewritten_indexes[_get_directory(file)].append(index)
@@ -76,7 +82,8 @@ def update_table_files(pipeline: Pipeline) -> TaskResult:
             batch for i in indexes for batch in _read_live_rows(reader, files[i], stale_rows[i], columns, pipeline)
         )
         output_files += write_directory(batches, sink, directory, pipeline)
-    deleted_rows, row_counts = dict(zip(files, old_vectors, strict=True)), Counter[str]()
+    deleted_rows = {index: rows for index, rows in zip(files, old_vectors, strict=True) if rows is not None}
+    row_counts = Counter[str]()
     for output in output_files:
         row_counts[output.partition_directory] += output.row_count
     if changes:
@@ -105,6 +112,9 @@ def update_table_files(pipeline: Pipeline) -> TaskResult:
 def _read_live_rows(
     reader: TableFileReader, file: TableFile, stale_rows: BitMap64, columns: tuple[Column, ...], pipeline: Pipeline
 ) -> Batches:
+    with reader.translate_errors(file):
+        if not (file.is_rejected or reader.has_valid_checksum(file)):  # It also covers the page headers.
+            raise ValueError("its checksum does not match")
     stale_indexes, is_live, digests = np.frombuffer(stale_rows.to_array(), np.int64), np.ones(file.row_count, bool), []
     is_live[stale_indexes] = False
     schema = pipeline.session.get_cursor("sink").get_transport(columns).schema

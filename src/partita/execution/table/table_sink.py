@@ -51,7 +51,11 @@ def write_directory(batches: Batches, sink: TableSink, directory: str, pipeline:
 def _write_files(batches: Batches, sink: TableSink, pipeline: Pipeline) -> tuple[OutputFile, ...]:
     sink = replace(sink, options=replace(sink.options, file_size_bytes=sink.table.file_size_bytes))
     files = write_output(batches, sink, pipeline)
-    return tuple(replace(file, tag=layout.file_tag) for file in files) if (layout := sink.table.row_layout) else files
+    return (
+        tuple(replace(file, tag=layout.keyed_file_tag) for file in files)
+        if (layout := sink.table.row_layout)
+        else files
+    )
 
 
 def _remove_rejected_rows(

@@ -5,11 +5,11 @@ from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
-from partita.model import thresholds
 from partita.model.plan import InputFile, Source
 from partita.model.table import REWRITTEN_COLUMN, TableFile, TableState
 from partita.storage.delta import log
 from partita.storage.delta.deletion_vectors import get_vector_path
+from partita.storage.delta.file_suffix import parse_file_suffix
 from partita.storage.delta.snapshot import TableSnapshot
 from partita.storage.interface import list_if_present, translate_storage_errors
 from partita.storage.posix import PosixStorage
@@ -26,12 +26,12 @@ def find_table_state(storage: PosixStorage, snapshot: TableSnapshot) -> TableSta
 
 @translate_storage_errors()
 def select_comparable_files(storage: PosixStorage, files: Sequence[TableFile], file_tag: str) -> list[TableFile]:
-    """Returns the files that have file_tag and are intact. A refresh replaces the rows of all others.
+    """Returns the files whose tag starts with file_tag, and that are intact. A refresh replaces the rows of all others.
 
-    Another program can restore a version whose deletion vectors a vacuum has removed.
+    Another program can restore a version whose deletion vectors a vacuum has removed, or whose rows have the
+    hash of another key.
     """
-    suffix = f"-{file_tag}{log.DATA_SUFFIX}"
-    files = [file for file in files if file.log_path.endswith(suffix)]
+    files = [file for file in files if parse_file_suffix(file.log_path).tag.startswith(file_tag)]
     vectors = {vector.path_or_inline_dv: vector for file in files if (vector := file.deletion_vector)}
     vector_paths = {location: get_vector_path(storage.directory, vector) for location, vector in vectors.items()}
     sizes = dict.fromkeys(filter(None, vector_paths.values())) | {file.log_path: file.size_bytes for file in files}
@@ -45,7 +45,7 @@ def select_comparable_files(storage: PosixStorage, files: Sequence[TableFile], f
 
 
 def _find_lost_paths(storage: PosixStorage, sizes: Mapping[str, int | None]) -> set[str]:
-    """Returns the missing paths and, unless there are too many to check, those with another size."""
+    """Returns the missing paths, and those with another size. No task opens a file that a retained run covers."""
 
     def is_lost(path: str) -> bool:
         try:
@@ -53,14 +53,10 @@ def _find_lost_paths(storage: PosixStorage, sizes: Mapping[str, int | None]) -> 
         except FileNotFoundError:
             return True
 
-    # A listing also fills the cache of a FUSE mount, which would look up the names of one directory serially.
+    # A listing fills the cache of a FUSE mount, which would look up the names of one directory serially.
     directories = list({path.rpartition("/")[0] for path in sizes})
-    listings = storage.run_parallel(lambda directory: list_if_present(storage, directory), directories)
-    if len(sizes) <= thresholds.MAX_CHECKED_TABLE_FILE_COUNT:
-        return set(itertools.compress(sizes, storage.run_parallel(is_lost, list(sizes))))
-    return set(sizes).difference(
-        f"{directory}/{name}" for directory, names in zip(directories, listings, strict=True) for name in names
-    )
+    storage.run_parallel(lambda directory: list_if_present(storage, directory), directories)
+    return set(itertools.compress(sizes, storage.run_parallel(is_lost, list(sizes))))
 
 
 def mark_compacted_files(files: Sequence[TableFile]) -> list[TableFile]:

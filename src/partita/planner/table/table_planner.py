@@ -159,7 +159,9 @@ class TablePlanner:
         elif not is_compatible(state.row_layout, layout):
             self._note = describe_change(state.row_layout, layout)
         else:
-            files = select_comparable_files(self._storage, self._removed_files + state.rejected_files, layout.file_tag)
+            files = select_comparable_files(
+                self._storage, self._removed_files + state.rejected_files, layout.keyed_file_tag
+            )
             if not all(file.is_rejected for file in files):
                 return files
             self._note = f"every file of version {state.change.version} is missing, or another program has replaced it"

@@ -22,6 +22,7 @@ from partita.model.task import OutputFile
 from partita.storage.delta import deletion_vectors, log
 from partita.storage.delta.entry_check import check_entry
 from partita.storage.delta.entry_format import format_entry
+from partita.storage.delta.file_suffix import format_file_suffix
 from partita.storage.delta.identity import format_write_id
 from partita.storage.delta.schema import parse_partition_directory
 from partita.storage.staging import JobResult, StagedContent, format_file_stem
@@ -60,7 +61,7 @@ def arrange_version(result: JobResult, commit_id: str) -> StagedContent:
 
 def name_table_file(file: OutputFile, commit_id: str) -> str:
     kind = "rejected" if file.partition_directory == REJECTED_DIRECTORY else "part"
-    return f"{kind}-{format_file_stem(file)}{file.tag and '-'}{file.tag}{log.DATA_SUFFIX}"
+    return f"{kind}-{format_file_stem(file)}{format_file_suffix(file)}"
 
 
 def _check_deleted_rows(table_path: str, table: TableOutput, change: TableChange, max_percent: float) -> None:
