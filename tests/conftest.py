@@ -1,5 +1,8 @@
 import os
 import signal
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 
@@ -13,6 +16,16 @@ def pytest_configure() -> None:
 @pytest.fixture(scope="session", autouse=True)
 def isolate_state_directory(tmp_path_factory: pytest.TempPathFactory) -> None:
     os.environ["XDG_STATE_HOME"] = str(tmp_path_factory.mktemp("state"))
+
+
+@pytest.fixture
+def small_mount(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
+    """An empty file system of 1 MiB."""
+    path = tmp_path_factory.mktemp("mount")
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", path], capture_output=True).returncode:
+        pytest.skip("mounting a small tmpfs needs root")
+    yield path
+    subprocess.run(["umount", path], check=True)
 
 
 @pytest.fixture

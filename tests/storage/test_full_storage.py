@@ -1,7 +1,6 @@
 """A job can end, and so free its space, on a real file system that has no free block."""
 
 import errno
-import subprocess
 import time
 from pathlib import Path
 
@@ -19,18 +18,10 @@ from tests.support.jobs import commit_intent, create_job, read_values
 
 
 @pytest.fixture
-def mount(tmp_path: Path):
-    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", tmp_path], capture_output=True).returncode:
-        pytest.skip("mounting a small tmpfs needs root")
-    yield tmp_path
-    subprocess.run(["umount", tmp_path], check=True)
-
-
-@pytest.fixture
-def store(mount: Path) -> JobStore:
-    storage = initialize_storage(mount / "storage")
+def store(small_mount: Path) -> JobStore:
+    storage = initialize_storage(small_mount / "storage")
     write_reserved_decisions(storage)
-    return create_job(storage, "job", mount / "output")
+    return create_job(storage, "job", small_mount / "output")
 
 
 def fill_storage(store: JobStore) -> None:
@@ -49,11 +40,11 @@ def test_cancel(store):
     assert_has_space(store)
 
 
-def test_publish(store, mount):
+def test_publish(store, small_mount):
     history = commit_intent(store, [1])
     fill_storage(store)
     clean_up_job(store, publish_output(store, store.read_spec(), history))
-    assert read_values(mount / "output") == [1]
+    assert read_values(small_mount / "output") == [1]
     assert_has_space(store)
 
 

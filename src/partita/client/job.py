@@ -29,6 +29,7 @@ from partita.model.plan import FileVersion, PlannedJob
 from partita.model.status import FINAL_JOB_STATES, JobState, JobStatus, MemberStatus, SampleStatus
 from partita.storage import layout
 from partita.storage.acknowledgements import claim_outcome, mark_observed
+from partita.storage.cluster import find_latest_epoch_number, read_activity
 from partita.storage.hot_key_values import add_hot_key_values
 from partita.storage.interface import translate_storage_errors
 from partita.storage.job_store import JobStore
@@ -42,6 +43,8 @@ _MIN_RETRY_SECONDS = 0.002
 _MAX_RETRY_SECONDS = 1.0
 _MAX_DRIVER_DELAY_SECONDS = 30.0
 """Driver requests time out sooner, so a call that takes longer is blocked on storage."""
+_STALL_GRACE_SECONDS = 45.0
+"""Added to the stall timeout, so that a driver that works can fail the job, or find a lost file, first."""
 
 
 class JobClient:
@@ -53,6 +56,8 @@ class JobClient:
         self.store = JobStore(storage, spec.job_id, spec.submission_id)
         self._driver = DriverClient(storage)
         self._driver_error: str | None = None
+        self._has_live_status = False
+        self._driver_activity: bytes | None = None
         self._history: JobHistory | None = None
         """From the last call, if the job was unfinished then."""
         self._lock_file: BinaryIO | None = None
@@ -111,19 +116,24 @@ class JobClient:
         """Returns the final status, across driver restarts. Calls on_status at least every interval_seconds or so.
 
         Raises TimeoutError after timeout_seconds, and OutcomeUnknownError if storage fails or blocks for the job's
-        stall timeout. Raises AmbiguousWriteError as acknowledge_outcome does.
+        stall timeout, or if no driver ends a job that is stalled for longer.
+        Raises AmbiguousWriteError as acknowledge_outcome does.
         """
         started_at = storage_read_at = progress_at = time.monotonic()
+        stalled_since = None
         status = self._build_empty_status("pending")
         while True:
             requested_at = time.monotonic()
             wait_seconds = max(0.0, min(interval_seconds, started_at + timeout_seconds - requested_at))
             deadline = min(storage_read_at + self.spec.stall_timeout_seconds, started_at + timeout_seconds)
             deadline = max(deadline, requested_at + wait_seconds + _MAX_DRIVER_DELAY_SECONDS)
+            previous_count, is_running = status.committed_task_count, False
             try:
                 status = _call_with_deadline(partial(self.get_status, wait_seconds), deadline)
                 if status.state == "committed":
                     _call_with_deadline(self.acknowledge_outcome, deadline)
+                elif status.state not in FINAL_JOB_STATES:
+                    is_running = self._is_running(status, previous_count, deadline)
                 storage_read_at = time.monotonic()
             except (StorageUnavailableError, JobNotFoundError) as error:
                 reason = "the job's records are missing" if isinstance(error, JobNotFoundError) else str(error)
@@ -140,6 +150,10 @@ class JobClient:
             now = time.monotonic()
             if now - started_at >= timeout_seconds:
                 raise TimeoutError(f"job {self.spec.job_id} is still {status.state} after {timeout_seconds} seconds")
+            stalled_since = None if is_running else stalled_since or now
+            if stalled_since and now - stalled_since >= self.spec.stall_timeout_seconds + _STALL_GRACE_SECONDS:
+                reason = status.stall_reason or "the driver has not loaded it"
+                raise self.build_unknown_outcome_error(f"it has been stalled for {now - stalled_since:.0f} s: {reason}")
             if now - requested_at >= wait_seconds:
                 progress_at = now
             else:
@@ -151,6 +165,7 @@ class JobClient:
     def cancel(self, force: bool = False) -> JobState:
         """Returns the job's state afterwards, which is not "cancelled" if the commit was decided first."""
         self._check_owner("cancel", force)
+        self._check_driver_version()
         with self._report_unknown_outcome():
             history = self.store.commit_latest_decision(Cancellation(get_user_name(), time.time()))
         self.notify_driver()
@@ -164,6 +179,7 @@ class JobClient:
         Does nothing to a job that is running or committed.
         """
         self._check_owner("resume", force)
+        self._check_driver_version()
         history = self.store.read_history()
         previous = history.get_run_options(self.spec)
         max_bad_files = previous.max_bad_files if max_bad_files is None else max_bad_files
@@ -247,6 +263,25 @@ class JobClient:
         if not force and self.spec.user != get_user_name():
             raise UsageError(f"job {self.spec.job_id} belongs to {self.spec.user}. Use --force to {command} it.")
 
+    def _check_driver_version(self) -> None:
+        """A cluster of another version may be unable to read a decision of this one."""
+        try:
+            with suppress(DriverUnavailableError, StorageUnavailableError):
+                self._driver.get_job_status(self.spec.job_id)
+        except VersionMismatchError as error:
+            raise UsageError(str(error)) from error
+
+    def _is_running(self, status: JobStatus, previous_task_count: int, deadline: float) -> bool:
+        """A driver that this client cannot reach applies the stall timeout itself, as long as it can write."""
+        if self._driver_error is None:
+            is_stalled = status.state == "stalled" and status.committed_task_count <= previous_task_count
+            return self._has_live_status and not is_stalled
+        previous_activity = self._driver_activity
+        self._driver_activity = _call_with_deadline(
+            lambda: read_activity(self.storage, find_latest_epoch_number(self.storage)), deadline
+        )
+        return self._driver_activity not in (previous_activity, None)
+
     @contextmanager
     def _report_unknown_outcome(self) -> Iterator[None]:
         try:
@@ -257,10 +292,12 @@ class JobClient:
     def _request_status(self, wait_seconds: float) -> JobStatus | None:
         self._driver_error = None
         try:
-            return self._driver.get_job_status(self.spec.job_id, wait_seconds)
+            status = self._driver.get_job_status(self.spec.job_id, wait_seconds)
         except (DriverUnavailableError, VersionMismatchError) as error:
             self._driver_error = f"waiting for a driver ({error})"
             return None
+        self._has_live_status = status is not None and status.state not in FINAL_JOB_STATES
+        return status
 
     def _get_final_status(self, history: JobHistory, live_status: JobStatus | None) -> JobStatus:
         """Takes the state and the error message from history, and the figures from the best status available."""

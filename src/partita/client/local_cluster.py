@@ -6,13 +6,14 @@ They start before the script is parsed, so that their imports overlap planning. 
 import os
 import subprocess
 import tempfile
-import threading
 from collections.abc import Sequence
+from concurrent.futures import wait
 from contextlib import suppress
 from typing import NamedTuple, Self
 
 from partita.client.errors import ClusterStartError
 from partita.control.spawn import start_module
+from partita.control.threads import start_daemon_call
 from partita.worker.resources import choose_slots
 
 _MAX_RESTART_COUNT = 3
@@ -112,10 +113,8 @@ class _Node:
 
     def wait_for_exit(self) -> None:
         # Popen.wait with a timeout polls at doubling intervals, which would delay the end of every run.
-        timer = threading.Timer(_EXIT_TIMEOUT_SECONDS, self.process.kill)
-        timer.start()
-        try:
-            self.process.wait()
-        finally:
-            timer.cancel()
+        exit_status = start_daemon_call(self.process.wait)
+        if wait([exit_status], _EXIT_TIMEOUT_SECONDS).not_done:
+            self.process.kill()
+            wait([exit_status], _EXIT_TIMEOUT_SECONDS)  # A process that is blocked on a hung mount outlives SIGKILL.
         self.log.close()

@@ -126,6 +126,8 @@ class DriverStatus(Record, frozen=True):
     seconds_without_storage: float
     """Time since the driver last read the epoch records."""
     web_url: str | None
+    write_problem: str | None = None
+    """Set while the driver's write probe fails or is blocked."""
 
 
 class ClusterStatus(Record, frozen=True):

@@ -18,6 +18,7 @@ import msgspec
 from partita.control.channel import Channel
 from partita.control.messages import ClearCacheOrder, Order, PrefetchOrder, StartOrder, StopOrder, WorkerHello
 from partita.control.process import run_in_thread, run_until_first_exits
+from partita.control.storage_health import WriteProbe
 from partita.control.threads import start_daemon_call
 from partita.driver.activity import ActivityPublisher
 from partita.driver.call_queue import CallQueue
@@ -44,6 +45,7 @@ from partita.scheduler.events import (
     Computed,
     Event,
     JobChanged,
+    StorageCommandFailed,
     TimerFired,
     WorkContinued,
     WorkerJoined,
@@ -91,6 +93,8 @@ class ActiveDriver:
         self._storage_results = CallQueue()
         self._waiting_worker_ids: set[str] = set()
         self._activity = ActivityPublisher(storage, epoch.epoch)
+        self.write_probe = WriteProbe(storage, storage.directory)
+        self._has_failed_storage_call = False
         self._failure_counts: Counter[str] = Counter()
         self._storage_calls: set[asyncio.Future[Event | None]] = set()
         self._outcome: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -112,6 +116,7 @@ class ActiveDriver:
             self._discover_jobs(),
             self._publish_activity(),
             self._poll_trash(),
+            self.write_probe.watch_writes(self._check_storage_suspect),
         )
 
     async def wait_for_storage_commands(self) -> None:
@@ -240,7 +245,13 @@ class ActiveDriver:
         if error := call.exception():
             self._outcome.set_exception(error)
         elif event := call.result():
+            self._has_failed_storage_call |= isinstance(event, StorageCommandFailed)
             self.handle_event(event)
+
+    def _check_storage_suspect(self) -> bool:
+        """True if a storage call is in flight, or has failed since the last check."""
+        has_failed, self._has_failed_storage_call = self._has_failed_storage_call, False
+        return has_failed or bool(self._storage_calls)
 
     def _announce_finished_job(self, job_id: str) -> None:
         del self._failure_counts[job_id]
@@ -254,7 +265,7 @@ class ActiveDriver:
         while True:
             await asyncio.sleep(_TIMER_SECONDS)
             self._activity.loop_ran_at = time.monotonic()
-            self.handle_event(TimerFired(frozenset(self._waiting_worker_ids)))
+            self.handle_event(TimerFired(frozenset(self._waiting_worker_ids), self.write_probe.get_problem()))
             self._collect_garbage()
 
     def _collect_garbage(self) -> None:

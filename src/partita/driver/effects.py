@@ -19,7 +19,7 @@ from partita.model.errors import (
     StorageUnavailableError,
 )
 from partita.model.job import Failure, JobHistory, JobSpec, TaskManifest
-from partita.model.plan import InputFile
+from partita.model.plan import InputFile, Plan
 from partita.model.status import JobStatus
 from partita.scheduler import commands, events
 from partita.scheduler.graph.layout import FALLBACK_RECORD_NAME, decode_layout, encode_decision
@@ -31,7 +31,7 @@ from partita.storage.delta.log import DATA_DIRECTORY
 from partita.storage.interface import Storage
 from partita.storage.job_store import JobStore, SavedWork
 from partita.storage.layout import LOCAL_STORAGE_PREFIX
-from partita.storage.lost_files import find_lost_files, probe_job_directory
+from partita.storage.lost_files import find_lost_files, probe_job_directory, restore_job_directory
 from partita.storage.output_path import check_parent_writable
 from partita.storage.reports import write_status
 from partita.storage.staged_files import LostOutputFilesError
@@ -60,21 +60,22 @@ def run_storage_command(
         return _run_command(JobStore(storage, command.job_id, command.submission_id), command, publish)
     except StorageUnavailableError as error:
         return events.StorageCommandFailed(command, str(error), "unavailable")
-    except (CorruptRecordError, IntegrityError, MigrationError, PlanningError) as error:
+    except (CorruptRecordError, FormatVersionError, IntegrityError, MigrationError, PlanningError) as error:
         return events.StorageCommandFailed(command, str(error), "corrupt")
-    except (JobNotFoundError, FormatVersionError) as error:
+    except JobNotFoundError as error:
         return events.StorageCommandFailed(command, str(error), "unknown_job")
 
 
 def _run_command(store: JobStore, command: commands.StorageCommand, publish: _Publisher) -> events.StorageEvent:
     match command:
         case commands.ReadHistory():
-            return events.HistoryRead(command, store.read_history(command.known_history), store.submission_id)
+            return events.HistoryRead(command, store.read_history(command.known_history), store.cached_spec)
         case commands.LoadJob():
             spec = store.read_spec()
             target_path = f"{spec.output_path}/{DATA_DIRECTORY}/version" if spec.settings.table else spec.output_path
             check_parent_writable(store.storage, target_path, "the driver")
-            plan, listings, saved_work = read_or_migrate_plan(store), store.read_listings(), store.load_saved_work()
+            plan, listings = read_or_migrate_plan(store), store.read_listings()
+            saved_work = _load_saved_work(store, plan)
             return events.JobLoaded(command, spec, plan, listings, saved_work, _find_skipped_files(saved_work))
         case commands.CommitLayout():
             content = encode_decision(command.layout)
@@ -133,6 +134,16 @@ def _run_command(store: JobStore, command: commands.StorageCommand, publish: _Pu
         case _:
             raise TypeError(f"unknown storage command {type(command).__name__}")
     return events.StorageEvent(command)
+
+
+def _load_saved_work(store: JobStore, plan: Plan) -> SavedWork:
+    try:
+        return store.load_saved_work()
+    except StorageUnavailableError as error:
+        if not isinstance(error.__cause__, FileNotFoundError):
+            raise
+    restore_job_directory(store, plan)
+    return store.load_saved_work()
 
 
 def _find_skipped_files(saved_work: SavedWork) -> dict[str, str]:

@@ -25,6 +25,8 @@ from partita.storage.cluster import (
     load_secret,
     read_activity,
     read_latest_epoch,
+    read_unreachable_report,
+    write_health_probe,
 )
 from partita.storage.interface import Storage
 from partita.storage.mount import probe_mount
@@ -33,6 +35,10 @@ TAKEOVER_SECONDS = 5.0
 _REACQUIRE_SECONDS = 60.0
 """How long a replaced driver waits for its first answer from the successor, or for a sign of its activity. Two
 drivers without workers that reach storage but not each other would otherwise replace each other every few seconds."""
+_CONFIRMATION_SECONDS = 10.0
+"""How long a driver that answers must be the only one that cannot write, or be unreachable for all workers."""
+_UNREACHABLE_BACKOFF_FACTOR = 4
+"""If workers reach no driver, takeovers must become rare, because each restarts the stall timeouts of the jobs."""
 _POLL_SECONDS = 0.5
 _EPOCH_POLL_SECONDS = 1.0
 
@@ -49,6 +55,9 @@ class Election:
         self._candidate = EpochRecord(0, driver_id, host, port)
         self._was_replaced = False
         self._takeover_at = 0.0
+        self._active_write_problem: str | None = None
+        self._unreachable_timeout_seconds = _CONFIRMATION_SECONDS
+        self._unreachable_since: float | None = None
         self._storage_read_at = time.monotonic()
         self._storage_available_at = time.monotonic()
         """The end of this driver's latest storage outage."""
@@ -87,10 +96,13 @@ class Election:
         """Returns when the active driver has failed or has been replaced."""
         _logger.info("standing by", extra={"epoch": active.epoch, "active_driver_id": active.driver_id})
         self._takeover_at = time.monotonic() + (_REACQUIRE_SECONDS if self._was_replaced else TAKEOVER_SECONDS)
+        self._active_write_problem = self._unreachable_since = None
         await run_until_first_exits(
             self._wait_for_other_epoch(active),
             self._watch_driver(active),
             self._watch_activity(active),
+            self._watch_writes(),
+            self._watch_unreachable_reports(),
             self._wait_for_takeover_time(),
         )
 
@@ -118,6 +130,7 @@ class Election:
                         status = await channel.receive_message(_STATUS_DECODER)
                         self._takeover_at = time.monotonic() + TAKEOVER_SECONDS
                         self._was_replaced = False
+                        self._active_write_problem = status.write_problem
                         if self._has_better_storage_than(status):
                             return
                         await asyncio.sleep(_POLL_SECONDS)
@@ -136,7 +149,45 @@ class Election:
             value = await retry_storage_call(read_activity, self._storage, active.epoch)
             if value not in (previous_value, None):
                 self._takeover_at = time.monotonic() + TAKEOVER_SECONDS
+                self._unreachable_since, self._unreachable_timeout_seconds = None, _CONFIRMATION_SECONDS
                 previous_value = value
+
+    async def _watch_writes(self) -> None:
+        """Returns if the active driver cannot write while this one can."""
+        writable_since = None
+        while True:
+            await asyncio.sleep(_EPOCH_POLL_SECONDS)
+            if not (self._active_write_problem and await self._can_write_promptly()):
+                writable_since = None
+            elif writable_since is None:
+                writable_since = time.monotonic()
+            elif time.monotonic() - writable_since >= _CONFIRMATION_SECONDS:
+                _logger.warning("the active driver cannot write", extra={"reason": self._active_write_problem})
+                return
+
+    async def _can_write_promptly(self) -> bool:
+        started_at = time.monotonic()
+        try:
+            await run_in_thread(write_health_probe, self._storage)
+        except StorageUnavailableError:
+            return False
+        return time.monotonic() - started_at < TAKEOVER_SECONDS
+
+    async def _watch_unreachable_reports(self) -> None:
+        """Returns if workers keep reporting that they cannot reach the driver, and its activity shows no other."""
+        previous_value = await retry_storage_call(read_unreachable_report, self._storage)
+        while True:
+            await asyncio.sleep(_EPOCH_POLL_SECONDS)
+            value = await retry_storage_call(read_unreachable_report, self._storage)
+            if value == previous_value:
+                continue
+            previous_value, now = value, time.monotonic()
+            if self._unreachable_since is None or self._storage_available_at > self._unreachable_since:
+                self._unreachable_since = now
+            elif now - self._unreachable_since >= self._unreachable_timeout_seconds:
+                _logger.warning("no worker reaches the active driver")
+                self._unreachable_timeout_seconds *= _UNREACHABLE_BACKOFF_FACTOR
+                return
 
     def _has_better_storage_than(self, status: DriverStatus) -> bool:
         """False during an outage that affects both drivers, and while the active one recovers from it."""

@@ -26,12 +26,14 @@ from partita.driver.active_driver import ActiveDriver
 from partita.driver.election import Election
 from partita.driver.selector import WorkerThrottlingSelector
 from partita.driver.server import ControlServer
-from partita.model.job import EpochRecord
+from partita.model.errors import StorageUnavailableError
 from partita.scheduler.config import build_config
+from partita.storage.cluster import find_latest_epoch_number
 from partita.storage.file_systems import is_network_mounted, is_on_network_mount
 from partita.storage.mount import initialize_storage, measure_lookup_seconds, probe_mount
 from partita.storage.mount_points import record_mount_point
 from partita.storage.posix import PosixStorage
+from partita.storage.reserve import NO_SPACE_ERRNOS
 
 _READ_BUFFER_BYTES = 128 << 10
 """With the default of 64 KiB, each manifest of an 8,000-bucket exchange makes asyncio pause and resume the socket."""
@@ -89,7 +91,7 @@ class DriverNode:
         # While a failed mount is replaced, a retry would create the directory on the disk below the mount point.
         is_mounted = await run_in_thread(is_network_mounted, self._storage.directory)
         await retry_storage_call(initialize_storage, self._storage.directory, is_mounted)
-        await retry_storage_call(probe_mount, self._storage)
+        await retry_storage_call(_probe_unless_full, self._storage)
         await run_in_thread(record_mount_point, self._storage.directory)
         lookup_seconds = await retry_storage_call(measure_lookup_seconds, self._storage)
         config = build_config(lookup_seconds, await retry_storage_call(is_on_network_mount, self._storage.directory))
@@ -101,7 +103,7 @@ class DriverNode:
             )
             driver = ActiveDriver(self._storage, epoch, config)
             server = ControlServer(
-                driver, self._election.secret, self._engine_version, partial(self._get_status, epoch), self.selector
+                driver, self._election.secret, self._engine_version, partial(self._get_status, driver), self.selector
             )
             self.active_driver, self._server = driver, server
             try:
@@ -119,6 +121,22 @@ class DriverNode:
         with contextlib.suppress(asyncio.CancelledError):
             await self._server.serve_connection(reader, writer)
 
-    def _get_status(self, epoch: EpochRecord) -> DriverStatus:
-        seconds_without_storage = self._election.get_seconds_without_storage()
-        return DriverStatus(epoch.epoch, epoch.driver_id, os.getpid(), seconds_without_storage, self._get_web_url())
+    def _get_status(self, driver: ActiveDriver) -> DriverStatus:
+        return DriverStatus(
+            driver.epoch.epoch,
+            driver.epoch.driver_id,
+            os.getpid(),
+            self._election.get_seconds_without_storage(),
+            self._get_web_url(),
+            driver.write_probe.get_problem(),
+        )
+
+
+def _probe_unless_full(storage: PosixStorage) -> None:
+    """Only a driver can end the jobs that fill the file system, and an earlier driver has probed it."""
+    try:
+        probe_mount(storage)
+    except StorageUnavailableError as error:
+        is_full = isinstance(error.__cause__, OSError) and error.__cause__.errno in NO_SPACE_ERRNOS
+        if not (is_full and find_latest_epoch_number(storage)):
+            raise

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from partita.scheduler.commands import Command
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.dispatch.workers import WorkerPool
+from partita.scheduler.recovery.stall import Stall
 
 
 @dataclass
@@ -14,5 +15,7 @@ class SchedulerContext:
     pool: WorkerPool
     now: float = 0.0
     """The time of the event being handled."""
+    write_stall: Stall | None = None
+    """Set while the driver's write probe fails or is blocked."""
     outbox: list[Command] = field(default_factory=list)
     """The commands that this event has caused so far."""

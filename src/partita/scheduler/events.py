@@ -21,6 +21,8 @@ class TimerFired(Event, frozen=True):
 
     waiting_worker_ids: frozenset[str] = frozenset()
     """The driver has received a message from each, and has not had time to report it."""
+    write_problem: str | None = None
+    """Set while the driver's write probe fails or is blocked."""
 
 
 class WorkContinued(Event, frozen=True):
@@ -100,7 +102,8 @@ class StorageCommandFailed(StorageEvent, frozen=True):
 
 class HistoryRead(StorageEvent, frozen=True):
     history: JobHistory
-    submission_id: str = ""
+    spec: JobSpec | None = None
+    """Set if the command had no submission id."""
 
 
 class JobLoaded(StorageEvent, frozen=True):

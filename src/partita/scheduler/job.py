@@ -26,6 +26,7 @@ class Job:
         self.final_status: JobStatus | None = None
         """Set once a run of this driver has ended."""
         self._history: JobHistory | None = None
+        self._spec: JobSpec | None = None
         self._final_timeline: list[AttemptStatus] = []
         self._context = context
         self._requests = StorageRequests(job_id, context.outbox, context.config)
@@ -46,7 +47,7 @@ class Job:
             self._issue(commands.ReadHistory(self.job_id, self._history or JobHistory()))
 
     def handle_storage_event(self, event: events.StorageEvent) -> None:
-        if isinstance(event, events.StorageCommandFailed) and event.kind == "unavailable":
+        if isinstance(event, events.StorageCommandFailed) and self._should_retry(event):
             self._requests.schedule_retry(event.command, event.message, self._context.now)
             return
         if not self._requests.complete(event.command):
@@ -55,7 +56,8 @@ class Job:
             case events.StorageCommandFailed(), _:
                 self._handle_unreadable_record(event)
             case events.HistoryRead(), _:
-                self._requests.submission_id = self._requests.submission_id or event.submission_id
+                if event.spec is not None and not self._requests.submission_id:
+                    self._requests.submission_id, self._spec = event.spec.submission_id, event.spec
                 self._apply_history(event.history)
             case events.JobLoaded(), None:
                 self._load_graph(event)
@@ -86,12 +88,14 @@ class Job:
         is_waiting = self._history is not None and self._history.state == "running" and not self.is_idle
         if is_waiting and now - self._history_read_at >= self._context.config.history_poll_seconds:
             self.read_history()
-        self._stall = self._find_stall()
+        self._stall = self._find_stall() or (self._stall if self._requests.is_pending(commands.FailJob) else None)
         if (run := self.run) is not None:
             run.end_expired_backoffs()
             run.loss_detector.handle_timer()
-            if self._stall and self._stall.observed_at - self._stall.since >= run.spec.stall_timeout_seconds:
-                run.fail(JobError(f"stalled for {run.spec.stall_timeout_seconds:g} seconds: {self._stall.reason}"))
+        if self._stall and self._spec and self._history and self._history.state == "running":
+            timeout_seconds = self._history.apply_run_settings(self._spec).stall_timeout_seconds
+            if self._stall.observed_at - self._stall.since >= timeout_seconds:
+                self._fail(self._history, f"stalled for {timeout_seconds:g} seconds: {self._stall.reason}")
 
     def advance(self) -> None:
         """Issue whatever the run's state now calls for."""
@@ -179,7 +183,7 @@ class Job:
         self._context.outbox.append(commands.NotifyJobFinished(self.job_id))
 
     def _load_graph(self, event: events.JobLoaded) -> None:
-        self._requests.submission_id = event.spec.submission_id
+        self._requests.submission_id, self._spec = event.spec.submission_id, event.spec
         history = self._history or JobHistory()
         options = history.get_run_options(event.spec)
         self._requests.is_job_large = sum(map(len, event.listings)) > _LARGE_JOB_FILE_COUNT
@@ -227,6 +231,12 @@ class Job:
         )
         self._issue(command)
 
+    def _should_retry(self, event: events.StorageCommandFailed) -> bool:
+        """A job whose commit is decided cannot fail, so a damaged record stalls it with that reason."""
+        is_publishing = self._history is not None and self._history.state == "publishing"
+        is_publication = is_publishing and isinstance(event.command, commands.PublishOutput)
+        return event.kind == "unavailable" or (event.kind == "corrupt" and is_publication)
+
     def _handle_unreadable_record(self, event: events.StorageCommandFailed) -> None:
         history = self._history
         is_decision_unreadable = isinstance(event.command, commands.ReadHistory | commands.FailJob)
@@ -237,16 +247,20 @@ class Job:
             self._requests.abandon_all()
             self._requests.submission_id = ""
             self._drop_run()
-            self._history = self.final_status = None
+            self._history = self._spec = self.final_status = None
             self._is_history_outdated = False
-        elif self.run is not None:
-            self.run.fail(JobError(event.message))
         else:
-            self._issue(commands.FailJob(self.job_id, history, event.message, self._context.now, self.get_status()))
+            self._fail(history, event.message)
+
+    def _fail(self, history: JobHistory, message: str) -> None:
+        if self.run is not None:
+            self.run.fail(JobError(message))
+        elif not self._requests.is_pending(commands.FailJob):
+            self._issue(commands.FailJob(self.job_id, history, message, self._context.now, self.get_status()))
 
     def _find_stall(self) -> Stall | None:
         now = self._context.now
-        stalls = [self._requests.find_stall(now)]
+        stalls = [self._requests.find_stall(now, self._context.write_stall)]
         progressed_at, function_stalls = 0.0, []
         if (run := self.run) is not None:
             progressed_at = run.progressed_at

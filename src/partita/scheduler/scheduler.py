@@ -14,6 +14,7 @@ from partita.scheduler.dispatch.shared_state import request_selections
 from partita.scheduler.dispatch.workers import Worker, WorkerPool
 from partita.scheduler.graph.task_set import RunningAttempt
 from partita.scheduler.job import Job
+from partita.scheduler.recovery.stall import Stall
 from partita.scheduler.run import JobRun
 
 _MAX_FINISHED_JOB_COUNT = 100
@@ -213,6 +214,8 @@ class Scheduler:
         gap_seconds = 0.0 if self._timer_fired_at is None else now - self._timer_fired_at
         paused_seconds = gap_seconds if gap_seconds > config.unresponsive_seconds / 2 else 0.0
         self._timer_fired_at = now
+        since = self._context.write_stall.since if self._context.write_stall else now
+        self._context.write_stall = Stall(since, now, event.write_problem) if event.write_problem else None
         for worker in list(self._pool.workers.values()):
             if worker.worker_id in event.waiting_worker_ids:
                 self._pool.record_message(worker, now)

@@ -1,6 +1,7 @@
 """The records through which the nodes of a cluster find and authenticate each other."""
 
 import secrets
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -8,8 +9,9 @@ from partita.model.errors import UsageError
 from partita.model.job import NO_PORT, EpochRecord
 from partita.storage import layout
 from partita.storage.crash_points import CrashPoint
-from partita.storage.interface import Storage, list_if_present, read_if_present, translate_storage_errors
+from partita.storage.interface import Storage, is_present, list_if_present, read_if_present, translate_storage_errors
 from partita.storage.records import create_exclusively, decode_record, encode_record, replace_file
+from partita.storage.reserve import NO_SPACE_ERRNOS, link_reserved_block
 
 
 @translate_storage_errors()
@@ -52,7 +54,17 @@ def claim_epoch(storage: Storage, record: EpochRecord) -> EpochRecord:
     """Compete for record.epoch and return the winner. Repeat the call after StorageUnavailableError."""
     path = layout.get_epoch_path(record.epoch)
     crash_points = (CrashPoint.EPOCH_BEFORE_LINK, CrashPoint.EPOCH_AFTER_LINK)
-    return decode_record(path, create_exclusively(storage, path, encode_record(record), crash_points), EpochRecord)
+    try:
+        winner = create_exclusively(storage, path, encode_record(record), crash_points)
+    except OSError as error:
+        if error.errno not in NO_SPACE_ERRNOS:
+            raise
+        link_reserved_block(storage, path, encode_record(record))
+        if not is_present(storage, path):
+            raise
+        winner = storage.read_file(path)
+        storage.sync_directory(layout.EPOCHS_DIRECTORY)
+    return decode_record(path, winner, EpochRecord)
 
 
 @translate_storage_errors()
@@ -65,6 +77,33 @@ def read_activity(storage: Storage, epoch: int) -> bytes | None:
     """Return a value that each write_activity of this epoch changes, or None."""
     data = read_if_present(storage, layout.ACTIVITY_PATH)
     return data if data and data.startswith(b"%d " % epoch) else None
+
+
+@translate_storage_errors()
+def report_unreachable_driver(storage: Storage) -> None:
+    """Changes only metadata, because every worker may call it at once."""
+    try:
+        storage.update_modification_time(layout.UNREACHABLE_PATH)
+    except FileNotFoundError:
+        storage.create_empty_file(layout.UNREACHABLE_PATH)
+
+
+@translate_storage_errors()
+def read_unreachable_report(storage: Storage) -> float | None:
+    """Return a value that each report_unreachable_driver changes, or None."""
+    with suppress(FileNotFoundError):
+        return storage.get_info(layout.UNREACHABLE_PATH).modified_at
+    return None
+
+
+@translate_storage_errors()
+def write_health_probe(storage: Storage) -> None:
+    path = f"{layout.SCRATCH_DIRECTORY}/health-{storage.generate_token()}"
+    try:
+        storage.write_file(path, b"probe")
+    finally:
+        with suppress(FileNotFoundError):
+            storage.remove_file(path)
 
 
 @translate_storage_errors()

@@ -26,6 +26,7 @@ from partita.storage import layout
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.interface import Storage, is_present, list_if_present, read_if_present, translate_storage_errors
 from partita.storage.records import (
+    RECOMPUTABLE_RECORD_ERRORS,
     Value,
     create_exclusively,
     decode_record,
@@ -81,6 +82,8 @@ class JobStore:
         self.record_directory = layout.get_record_directory(job_id)
         self.job_directory = layout.get_job_directory(job_id)
         """Relative to the storage directory. Attempts create files in it, and never the directory itself."""
+        self.cached_spec: JobSpec | None = None
+        """Set by read_spec, and by the call that binds the store to a submission."""
 
     @translate_storage_errors()
     def read_spec(self) -> JobSpec:
@@ -158,7 +161,7 @@ class JobStore:
         for generation in range(_MAX_ADAPTIVE_GENERATION_COUNT):
             record_name = self._format_name(name, generation, layout.ADAPTIVE_SUFFIX)
             winner = self._commit_recomputable_record(record_name, frame_payload(content), crash_points)
-            with suppress(CorruptRecordError):
+            with suppress(*RECOMPUTABLE_RECORD_ERRORS):
                 return unframe_payload(record_name, winner)
         raise CorruptRecordError(f"{self.job_directory}/{record_name}", "and so is each earlier generation")
 
@@ -199,7 +202,7 @@ class JobStore:
             if name.endswith(layout.TASK_SUFFIX):
                 saved_work.task_records.append(_decode_task_record(subject, generation, data))
             else:
-                with suppress(CorruptRecordError):
+                with suppress(*RECOMPUTABLE_RECORD_ERRORS):
                     saved_work.adaptive_records[subject] = unframe_payload(name, data)
         saved_work.task_records.sort(key=lambda record: record.generation)
         return saved_work
@@ -292,6 +295,7 @@ class JobStore:
         if spec.submission_id != self.submission_id:
             self.storage.revalidate(self.record_directory)  # In case the cached entry is the outdated one.
             raise JobNotFoundError(self.job_id)
+        self.cached_spec = spec
         return spec
 
     def _read_decisions(self, directory: Storage, history: JobHistory) -> JobHistory:
@@ -337,7 +341,7 @@ def _read_checkpoints(directory: Storage, names: Sequence[str]) -> list[TaskReco
     def read_checkpoint(name: str) -> list[TaskRecord]:
         try:
             return decode_record(name, read_recomputable_record(directory, name) or b"", list[TaskRecord])
-        except CorruptRecordError:
+        except RECOMPUTABLE_RECORD_ERRORS:
             return []
 
     checkpoint_names = [name for name in names if name.endswith(layout.CHECKPOINT_SUFFIX)]
@@ -347,5 +351,5 @@ def _read_checkpoints(directory: Storage, names: Sequence[str]) -> list[TaskReco
 def _decode_task_record(task_id: str, generation: int, data: bytes) -> TaskRecord:
     try:
         return decode_record(f"the record of task {task_id}", data, TaskManifest | TaskSplit)
-    except CorruptRecordError:
+    except RECOMPUTABLE_RECORD_ERRORS:
         return CorruptTaskRecord(task_id, generation)

@@ -15,6 +15,7 @@ from partita.model.errors import UsageError
 SECRET_PATH = "secret"
 EPOCHS_DIRECTORY = "epochs"
 ACTIVITY_PATH = f"{EPOCHS_DIRECTORY}/activity"
+UNREACHABLE_PATH = f"{EPOCHS_DIRECTORY}/unreachable"
 JOBS_DIRECTORY = "jobs"
 TRASH_DIRECTORY = "trash"
 SCRATCH_DIRECTORY = "scratch"

@@ -25,6 +25,8 @@ _ZLIB_HEADER = b"\x78\x01"
 _EARLIER_HEADERS = tuple(b"%s %d " % (_MAGIC, version) for version in range(1, FORMAT_VERSION))
 _LOSS_ERRNOS = (errno.EIO, errno.ENXIO, errno.ESTALE, errno.EBADF, errno.EBADMSG, errno.EUCLEAN)
 _UNREADABLE_AFTER_READ_COUNT = 3
+RECOMPUTABLE_RECORD_ERRORS = (CorruptRecordError, FormatVersionError)
+"""The checksum does not cover the version, so an unknown version may be damage too."""
 
 
 def frame_payload(payload: bytes) -> bytes:

@@ -2,12 +2,18 @@
 
 from contextlib import suppress
 
-from partita.model.errors import CorruptRecordError
 from partita.model.job import JobHistory
 from partita.storage import layout
 from partita.storage.interface import list_if_present, read_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
-from partita.storage.records import Value, decode_record, encode_record, read_recomputable_record, replace_file
+from partita.storage.records import (
+    RECOMPUTABLE_RECORD_ERRORS,
+    Value,
+    decode_record,
+    encode_record,
+    read_recomputable_record,
+    replace_file,
+)
 
 
 @translate_storage_errors()
@@ -23,7 +29,7 @@ def read_status(store: JobStore, history: JobHistory, status_type: type[Value]) 
     with store.storage.open_directory(store.record_directory) as directory:
         for decision_count in range(len(history.decisions), -1, -1):
             name = f"{layout.STATUS_PREFIX}{decision_count}"
-            with suppress(CorruptRecordError):
+            with suppress(*RECOMPUTABLE_RECORD_ERRORS):
                 return decode_record(name, read_recomputable_record(directory, name) or b"", status_type)
     return None
 

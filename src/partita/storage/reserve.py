@@ -1,7 +1,7 @@
 """Decision records that are written in advance, so that a job can end on a full file system.
 
 Only the end of a job frees its space. Linking an existing record needs no new block, unless its directory must grow.
-For that, a publication can release a reserved file.
+For that, a publication can release a reserved file. A new driver overwrites the allocated block of another.
 """
 
 import errno
@@ -10,7 +10,7 @@ from contextlib import contextmanager, suppress
 
 from partita.model.job import Cancellation, Expiration, Failure, Published, RunDecision
 from partita.storage.interface import Result, Storage, translate_storage_errors
-from partita.storage.layout import RESERVE_DIRECTORY
+from partita.storage.layout import RESERVE_DIRECTORY, TEMPORARY_SUFFIX
 from partita.storage.records import create_exclusively, encode_record
 
 NO_SPACE_ERRNOS = (errno.ENOSPC, errno.EDQUOT)
@@ -18,6 +18,7 @@ BACKUP_NOTICE = "The previous output is kept in"
 """A failure with this text waits for space, because nothing else tells the user where that output is."""
 _SPACE_NAME = "space"
 _SPACE_BYTES = 64 << 10
+_BLOCK_NAMES = tuple(f"block-{index}" for index in range(4))
 _RESERVED_DECISIONS = (
     Published(),
     Failure("the storage file system was full, so the cause could not be recorded. Free space, then resume the job."),
@@ -33,13 +34,31 @@ def write_reserved_decisions(storage: Storage) -> None:
     for decision in _RESERVED_DECISIONS:
         if _get_name(decision) not in names:
             create_exclusively(storage, f"{RESERVE_DIRECTORY}/{_get_name(decision)}", encode_record(decision))
-    if _SPACE_NAME not in names:
-        with ignore_full_storage(), storage.open_directory(RESERVE_DIRECTORY) as directory:
-            try:
-                directory.write_file(_SPACE_NAME, bytes(_SPACE_BYTES))
-            except OSError:
-                directory.remove_file(_SPACE_NAME)
-                raise
+    for name, size_bytes in {_SPACE_NAME: _SPACE_BYTES, **dict.fromkeys(_BLOCK_NAMES, 1)}.items():
+        if name not in names:
+            with ignore_full_storage(), storage.open_directory(RESERVE_DIRECTORY) as directory:
+                # link_reserved_block must not take a file that is still being written.
+                temporary_name = storage.generate_token() + TEMPORARY_SUFFIX
+                try:
+                    directory.write_file(temporary_name, bytes(size_bytes))
+                except OSError:
+                    directory.remove_file(temporary_name)
+                    raise
+                directory.rename(temporary_name, name)
+
+
+def link_reserved_block(storage: Storage, path: str, data: bytes) -> None:
+    """Compete for path with data of at most one block, without allocating one. Does nothing if none is reserved."""
+    with storage.open_directory(RESERVE_DIRECTORY) as directory:
+        temporary_name = storage.generate_token() + TEMPORARY_SUFFIX
+        for name in _BLOCK_NAMES:
+            with suppress(FileNotFoundError):
+                directory.rename(name, temporary_name)
+                directory.write_file(temporary_name, data)
+                with suppress(FileExistsError):
+                    directory.link(temporary_name, storage.resolve_path(path))
+                directory.remove_file(temporary_name)
+                return
 
 
 def retry_with_reserved_space(storage: Storage, operation: Callable[[], Result]) -> Result:

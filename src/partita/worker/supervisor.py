@@ -29,11 +29,14 @@ from partita.control.process import (
     handle_parent_exit,
     handle_stop_signals,
     read_engine_version,
+    run_in_thread,
     run_until_first_exits,
 )
 from partita.model.assignment import AttemptFailure
+from partita.model.errors import StorageUnavailableError
 from partita.model.job import NO_PORT, EpochRecord
 from partita.model.version import __version__
+from partita.storage.cluster import report_unreachable_driver
 from partita.worker.launcher import ExecutorLauncher
 from partita.worker.pool import ExecutorPool
 from partita.worker.storage_monitor import StorageMonitor
@@ -42,6 +45,7 @@ _EPOCH_POLL_SECONDS = 5.0
 """While the driver answers. At 1,000 workers this is the metadata service's idle load."""
 _SUSPECT_DRIVER_SECONDS = 2.5 * HEARTBEAT_SECONDS
 _RECONNECT_SECONDS = 15.0
+_UNREACHABLE_REPORT_SECONDS = 5.0
 _MIN_RETRY_SECONDS = 0.005
 _MAX_RETRY_SECONDS = 0.5
 
@@ -81,7 +85,8 @@ class Supervisor:
         await run_until_first_exits(
             self._pool.supervise_executors(),
             self._follow_drivers(),
-            self._monitor.watch_writes(self._pool.check_storage_suspect),
+            self._monitor.write_probe.watch_writes(self._pool.check_storage_suspect),
+            self._report_unreachable_drivers(),
             self._stopped.wait(),
         )
         _logger.info("worker stopped")
@@ -125,6 +130,14 @@ class Supervisor:
             if (reason := self._monitor.get_unhealthy_reason()) not in (logged_reason, None):
                 _logger.log(logging.WARNING if epoch else logging.INFO, "waiting for storage", extra={"reason": reason})
             logged_reason = reason
+
+    async def _report_unreachable_drivers(self) -> None:
+        """A standby that reaches the driver has no other evidence that workers do not."""
+        while True:
+            await asyncio.sleep(_UNREACHABLE_REPORT_SECONDS)
+            if self._monitor.epoch and time.monotonic() - self._last_contact_at > _UNREACHABLE_REPORT_SECONDS:
+                with contextlib.suppress(StorageUnavailableError):
+                    await run_in_thread(report_unreachable_driver, self._monitor.storage)
 
     def _is_driver_answering(self) -> bool:
         return self._channel is not None and time.monotonic() - self._last_contact_at < _SUSPECT_DRIVER_SECONDS

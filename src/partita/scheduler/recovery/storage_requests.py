@@ -11,7 +11,7 @@ from partita.scheduler.config import SchedulerConfig, compute_backoff_seconds
 from partita.scheduler.recovery.stall import Stall
 
 Result = TypeVar("Result")
-_HUNG_READ_SECONDS = 10.0
+_HUNG_COMMAND_SECONDS = 10.0
 
 
 @dataclass
@@ -74,11 +74,16 @@ class StorageRequests:
         self._requests.clear()
         self._callbacks.clear()
 
-    def find_stall(self, now: float) -> Stall | None:
-        """Only a history read is known to be short, so only its duration shows a hung mount."""
+    def find_stall(self, now: float, write_stall: Stall | None) -> Stall | None:
+        """Only a history read is known to be short. Another command counts as blocked if the driver cannot write."""
         for request in self._requests.values():
             if request.error and not isinstance(request.command, DeleteFiles):
                 return Stall(request.issued_at, now, f"the driver cannot use storage: {request.error}")
-            if isinstance(request.command, ReadHistory) and now - request.issued_at > _HUNG_READ_SECONDS:
+            if now - request.issued_at <= _HUNG_COMMAND_SECONDS:
+                continue
+            if isinstance(request.command, ReadHistory):
                 return Stall(request.issued_at, now, "storage does not answer the driver")
+            if write_stall and not isinstance(request.command, DeleteFiles):
+                since = max(request.issued_at, write_stall.since)
+                return Stall(since, now, f"the driver cannot use storage: {write_stall.reason}")
         return None

@@ -1,0 +1,82 @@
+"""A client stops waiting for a job that no driver ends, and writes nothing to a cluster of another version."""
+
+import itertools
+import threading
+import time
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+from partita.client import job as job_module
+from partita.client import local_cluster
+from partita.client.errors import OutcomeUnknownError
+from partita.client.job import JobClient
+from partita.control import client as control_client
+from partita.model.errors import UsageError
+from partita.model.job import Failure, JobHistory
+from partita.model.status import JobStatus
+from partita.storage.cluster import write_activity
+from tests.support.cluster import TIMEOUT_SECONDS, Cluster
+from tests.support.fault_job import SETTINGS, FaultJob
+
+STALL_TIMEOUT_SECONDS = 100
+WAIT_TIMEOUT_SECONDS = 1000
+
+
+@pytest.fixture
+def client(cluster: Cluster, job: FaultJob, monkeypatch: pytest.MonkeyPatch) -> JobClient:
+    """Its clock advances by a second at each reading."""
+    store = cluster.submit_script(job.script, SETTINGS, stall_timeout_seconds=STALL_TIMEOUT_SECONDS)
+    clock = SimpleNamespace(monotonic=itertools.count(1).__next__, sleep=lambda seconds: None, time=time.time)
+    monkeypatch.setattr(job_module, "time", clock)
+    return JobClient.open(cluster.storage, store.job_id)
+
+
+@pytest.mark.parametrize(
+    ("live_status", "reason"),
+    [(JobStatus("job", "stalled", stall_reason="a write is blocked"), "a write is blocked"), (None, "has not loaded")],
+)
+def test_wait_ends_if_the_driver_does_not_end_the_job(client, monkeypatch, live_status, reason):
+    monkeypatch.setattr(control_client.DriverClient, "get_job_status", lambda *arguments: live_status)
+    with pytest.raises(OutcomeUnknownError, match=rf"stalled for 1[45]\d s: .*{reason}"):
+        client.wait(timeout_seconds=WAIT_TIMEOUT_SECONDS)
+
+
+def test_wait_ends_without_a_driver(client):
+    with pytest.raises(OutcomeUnknownError, match="waiting for a driver"):
+        client.wait(timeout_seconds=WAIT_TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize(("state", "task_count_step"), [("running", 0), ("pending", 0), ("stalled", 1)])
+def test_wait_continues_while_the_job_runs(client, monkeypatch, state, task_count_step):
+    statuses = (JobStatus("job", state, committed_task_count=count) for count in itertools.count(1, task_count_step))
+    monkeypatch.setattr(control_client.DriverClient, "get_job_status", lambda *arguments: next(statuses))
+    with pytest.raises(TimeoutError):
+        client.wait(timeout_seconds=WAIT_TIMEOUT_SECONDS)
+
+
+def test_wait_continues_while_an_unreachable_driver_records_activity(client):
+    with pytest.raises(TimeoutError):
+        client.wait(lambda status: write_activity(client.storage, 0), timeout_seconds=WAIT_TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("method", [JobClient.resume, JobClient.cancel])
+def test_client_of_another_version_writes_no_decision(cluster, job, monkeypatch, method):
+    store = cluster.submit_script(job.script, SETTINGS)
+    history = store.commit_decision(JobHistory(), Failure("failed", time.time()))
+    cluster.start_driver().wait_for_log("became the active driver")
+    monkeypatch.setattr(control_client, "__version__", "99.0")
+    with pytest.raises(UsageError, match=r"not 99\.0"):
+        method(JobClient.open(cluster.storage, store.job_id))
+    assert store.read_history() == history
+
+
+def test_local_cluster_stops_although_a_node_outlives_sigkill(monkeypatch):
+    exited = threading.Event()
+    process = Mock(wait=lambda: exited.wait(TIMEOUT_SECONDS) or exited.set())
+    monkeypatch.setattr(local_cluster, "start_module", lambda *arguments, **options: process)
+    monkeypatch.setattr(local_cluster, "_EXIT_TIMEOUT_SECONDS", 0.01)
+    local_cluster.LocalCluster(local_cluster.ClusterSize()).stop()
+    assert process.kill.called and not exited.is_set()
+    exited.set()
