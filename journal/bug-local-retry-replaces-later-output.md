@@ -10,6 +10,8 @@
 The mark is a prefix of the value in `writes`, because 0.5.0 rejects a manifest with an unknown field. The client could have
 copied the ids at planning, but a queued job would then lack those of the commits before its own.
 
+A request with Python functions is refused for such an id even if its digest differs, as it may for a true retry.
+
 **Suspected item.** A local run publishes an interrupted run's decided commit before it plans, which may replace what a
 cluster has committed since. That is unchanged: the commit was decided and its outcome unknown, as for a late driver.
 

@@ -6,9 +6,11 @@ import duckdb
 import pytest
 from msgspec.structs import replace
 
+import partita
 from partita.client.request import JobRequest
 from partita.client.submission import submit_to_cluster
 from partita.duckdb_adapter.script import parse_script
+from partita.model.errors import UsageError
 from partita.model.plan import Source, SourceCall
 from partita.model.settings import JobSettings
 from partita.sources.output_patterns import may_match_output
@@ -135,3 +137,16 @@ def test_update_keeps_the_job_id_of_a_manifest_without_writes(tmp_path):
     for day in (2, 1):
         run_overwrite(f"{query}{day}", output, f"--job-id=day-{day}")
     assert read_ids(output) == [0, 1, 2]
+
+
+def test_retry_with_another_function_name_does_not_replace_a_later_output(tmp_path):
+    def write_day(day):
+        rows = session.sql(f"SELECT {day} AS id").map_batches(lambda batch: batch)
+        rows.write_parquet(tmp_path / "output", overwrite=True, job_id=f"day-{day}")
+
+    with partita.connect(slots=1) as session:
+        for day in (1, 2):
+            write_day(day)
+        with pytest.raises(UsageError, match="job id day-1 "):
+            write_day(1)
+    assert read_ids(tmp_path / "output") == [2]

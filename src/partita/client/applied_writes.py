@@ -35,7 +35,8 @@ def find_applied_request(storage: PosixStorage, request: JobRequest, script: Scr
     if write is None:
         return None
     if not (_is_same_write(write, request) or is_equivalent_write(storage, request, script, write.identity)):
-        if request.settings.table is None:
+        # The digest of a job with functions can change with the release, or with the earlier calls of its session.
+        if request.settings.table is None and not (write.identity.is_replaced and request.functions):
             return None
         raise build_different_write_error(job_id, output_path)
     check_working_directory(job_id, write.identity)
