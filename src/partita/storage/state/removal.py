@@ -1,7 +1,6 @@
 """Removes the runs that other runs have superseded, and those that hold purged rows."""
 
 import functools
-import posixpath
 from collections.abc import Iterable
 from contextlib import suppress
 
@@ -11,8 +10,9 @@ from partita.storage import layout
 from partita.storage.cleanup import discard_directory
 from partita.storage.interface import Storage, is_present, translate_storage_errors
 from partita.storage.state.matching import ListedFiles, match_runs
+from partita.storage.state.purges import Purge, record_purge, resolve_directories
 from partita.storage.state.runs import RUN_KEY_PREFIX, Run, format_table_marker, read_input_sizes, read_runs
-from partita.storage.state.store import StateStore
+from partita.storage.state.store import StateEntry, StateStore
 
 _PROBED_FILE_COUNT = 32
 
@@ -28,23 +28,26 @@ def remove_superseded_runs(state: StateStore, job_id: str, fingerprint: str, lis
 
 @translate_storage_errors()
 def purge_runs(storage: Storage, table_path: str, input_paths: Iterable[str]) -> None:
-    """Remove the runs that the table has used, and all runs of any job over it or over its inputs' directories."""
-    state, get_real_path = StateStore(storage), functools.cache(storage.get_real_path)
+    """Remove the runs that the table has used, and all runs of any job over it or over its inputs' directories.
 
-    def resolve_directories(paths: Iterable[str]) -> set[str]:
-        return set(map(get_real_path, map(posixpath.dirname, paths)))
+    Each unfinished job gets a record of the purge first, so that it publishes no such run later.
+    """
+    state = StateStore(storage)
 
-    purged_directories, table_prefix = resolve_directories(input_paths), f"{get_real_path(table_path)}/"
-    directories_by_entry = {}
+    @functools.cache
+    def read_directories(entry: StateEntry) -> set[str]:
+        return resolve_directories(storage, read_input_sizes(state, entry) or ())
+
+    directories = resolve_directories(storage, input_paths)
     for entry in state.list_entries(RUN_KEY_PREFIX):
-        directories = directories_by_entry[entry] = resolve_directories(read_input_sizes(state, entry) or ())
         if is_present(storage, entry.get_path(format_table_marker(table_path))):
-            purged_directories |= directories
-    for entry, directories in directories_by_entry.items():
-        covers_table = any(f"{directory}/".startswith(table_prefix) for directory in directories)
-        if covers_table or not directories or directories & purged_directories:
+            directories |= read_directories(entry)
+    purge = Purge(storage.get_real_path(table_path), frozenset(directories))
+    record_purge(storage, purge)
+    state.remove_unpublished_entries()  # Before the listing, which could otherwise miss an entry that is being renamed.
+    for entry in state.list_entries(RUN_KEY_PREFIX):
+        if not read_directories(entry) or purge.covers_any(read_directories(entry)):
             state.remove_entry(entry)
-    state.remove_unpublished_entries()
     for name in storage.list_directory(layout.SCRATCH_DIRECTORY):
         if (path := f"{layout.SCRATCH_DIRECTORY}/{name}").startswith(layout.RETAINED_PREFIX):
             discard_directory(storage, path)

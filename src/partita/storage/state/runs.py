@@ -15,6 +15,7 @@ from partita.model.record import Record
 from partita.model.task import ExchangeFile, FileSnapshot, KeyHistogram
 from partita.storage.job_store import JobStore
 from partita.storage.records import frame_payload, unframe_payload
+from partita.storage.state.purges import is_purged
 from partita.storage.state.store import StateEntry, StateStore
 
 RUN_KEY_PREFIX = "run"
@@ -90,7 +91,11 @@ def publish_run(
     contents = {_MANIFEST_NAME: content, _INPUTS_NAME: zlib.compress(inputs, 1)}
     if output_table_path:
         contents[format_table_marker(output_table_path)] = b""
-    state.publish_entry(key, contents, linked_sizes)
+    paths = [file.path for file in files]
+    if not is_purged(store.storage, store.job_directory, paths):
+        entry = state.publish_entry(key, contents, linked_sizes)
+        if is_purged(store.storage, store.job_directory, paths):  # Its listing may have preceded the publication.
+            state.remove_entry(entry)
 
 
 def format_table_marker(table_path: str) -> str:
