@@ -74,5 +74,6 @@ export function formatDuration(seconds) {
 }
 
 export function formatTime(unixTime) {
-  return unixTime === null ? "–" : new Date(unixTime * 1000).toLocaleString("sv-SE", { timeZoneName: "short" });
+  const options = { dateStyle: "short", timeStyle: "long" }; // Unlike the default style, it pads the hour.
+  return unixTime === null ? "–" : new Date(unixTime * 1000).toLocaleString("sv-SE", options);
 }
