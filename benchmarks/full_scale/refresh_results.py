@@ -55,7 +55,7 @@ class RefreshModel(ResultModel):
         (vector_file,) = build_output_files(f"{attempt_id}-vectors", len(changes), task.key_range)
         files = (replace(vector_file, partition_directory=CHANGES_DIRECTORY, file_changes=tuple(changes)),)
         if rewritten_count:
-            tag = self.sink.table.row_layout.file_tag
+            tag = self.sink.table.row_layout.keyed_file_tag
             files = (*build_output_files(attempt_id, rewritten_count, task.key_range, tag), *files)
         locations = {file.deletion_vector.path_or_inline_dv for file in table_files.values() if file.deletion_vector}
         open_count = len(locations) + sum(file.is_compacted for file in table_files.values())

@@ -148,7 +148,7 @@ class ResultModel:
         metrics = replace(metrics, files_opened=metrics.files_opened + open_count)
         if (index := stage.output_exchange_index) is None:
             layout = self._plan.sink.table.row_layout if isinstance(self._plan.sink, TableSink) else None
-            files = build_output_files(attempt_id, row_count, task.key_range, layout.file_tag if layout else "")
+            files = build_output_files(attempt_id, row_count, task.key_range, layout.keyed_file_tag if layout else "")
             return TaskResult(metrics, input_counts, row_count, output_files=files)
         written = self._build_exchange(index, attempt_id, row_count)
         return TaskResult(
