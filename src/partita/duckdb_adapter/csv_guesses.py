@@ -1,16 +1,16 @@
 """Finds the guesses of DuckDB's CSV sniffer that would silently drop or alter rows."""
 
-import glob
+import operator
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
+from dataclasses import replace
 
-import duckdb
-
-from partita.duckdb_adapter.reader_options import FILE_OPTIONS
-from partita.duckdb_adapter.reader_sql import format_function_call, format_path_list
+from partita.duckdb_adapter.csv_dialects import CsvFile, Dialect, hash_rows
 from partita.ir.quoting import quote_string
 
 _MAX_TITLE_LINE_COUNT = 4
+_MAX_PREAMBLE_LINE_COUNT = 30
+"""Applies instead if a blank line, a comment or the column types confirm where the table starts."""
 _NAME_OPTIONS = frozenset({"names", "column_names"})
 _SAMPLE_ROW_COUNT = 100
 _MAX_ENTRY_LENGTH = 500
@@ -22,81 +22,110 @@ _FIELD_PATH = re.compile(
     r"(?i)[a-z_]\w*(\.\w+)*\.(\d+|\w*_\w*|ur[il]s?|href|domain|hostname|path|file(name)?|hash|digest|md5|sha\d+|ip)"
 )
 """A dotted column name whose last part is no top-level domain."""
-_LINE_OPTIONS = {
-    "auto_detect": "false",
-    "header": "false",
-    "columns": "{line: 'VARCHAR'}",
-    "ignore_errors": "true",
-    "strict_mode": "false",  # A quoted field may hold other line ends than the file's.
-    "delim": "chr(1)",
-    "quote": "''",
-    "escape": "''",
-}
+_MISSING_VALUE = re.compile(r"(?i)\s*(#?n/?a|null|none|nil|nan|unknown|\\N|[-?.]+)?\s*")
 
 
-def check_csv_guesses(connection: duckdb.DuckDBPyConnection, path: str, options: Mapping[str, str]) -> None:
+def check_csv_guesses(file: CsvFile, dialect: Dialect) -> None:
     """Raises ValueError with the guess and the option that overrides it."""
-    options = {name: value for name, value in options.items() if name in FILE_OPTIONS["csv"] - {"auto_detect"}}
-
-    def format_call(call_options: Mapping[str, str]) -> str:
-        return format_function_call("csv", format_path_list([path]), {**call_options, "hive_partitioning": "false"})
-
-    stated_options = {name: options[name] for name in ("compression", "encoding") if name in options}
-    all_lines = format_call(_LINE_OPTIONS | stated_options)
-
-    def find_line(condition: str = "true", offset: int = 0, lines: str = all_lines) -> str:
-        sql = f"SELECT line FROM {lines} WHERE {condition} LIMIT 1 OFFSET {offset}"
-        return "".join(line or "" for (line,) in connection.execute(sql).fetchall())
-
-    sql = f"SELECT SkipRows, HasHeader, Delimiter, Quote, Comment, Columns FROM {format_sniffer_call(path, options)}"
-    ((skipped_count, has_header, delimiter, quote, comment, columns),) = connection.execute(sql).fetchall()
-    # With text in every column, nothing tells a header from a row, and DuckDB assumes a header.
-    is_header_assumed = has_header and "header" not in options and all(c["type"] == "VARCHAR" for c in columns)
-    is_title = has_header and not (is_header_assumed and skipped_count > _MAX_TITLE_LINE_COUNT)
-    if skipped_count and "skip" not in options and not is_title and find_line(offset=skipped_count - 1)[:1] not in "#":
+    is_header_guessed = dialect.has_header and "header" not in file.options
+    is_title_guessed = dialect.skipped_line_count and "skip" not in file.options
+    first_line = file.find_line(offset=dialect.skipped_line_count)
+    header = [field.strip("\"'") for field in first_line.split(dialect.delimiter)]
+    # DuckDB takes a line for a header if it has text above another type, or if all columns are text.
+    is_header_assumed = is_header_guessed and all(
+        sql_type == "VARCHAR" or _MISSING_VALUE.fullmatch(field)
+        for field, sql_type in zip(header, dialect.column_types.values(), strict=False)
+    )
+    if is_title_guessed and not _is_title(file, dialect, header, is_header_assumed):
         raise ValueError(
-            f"DuckDB would guess that its first {skipped_count} lines are a title, because later lines have more "
-            "fields. Pass skip, and for a list with one value per line also a delim that does not occur in it."
+            f"DuckDB would guess that its first {dialect.skipped_line_count} lines are a title, because later lines "
+            "have more fields. Pass skip, and for a list with one value per line also a delim that it does not contain."
         )
-    if is_header_assumed and "columns" not in options:
-        names = [column["name"] for column in columns]
-        if options.keys() & _NAME_OPTIONS:
-            is_row = names[0].lower() not in find_line(offset=skipped_count).lower()
-        else:
-            sql = f"FROM {format_call(options)} LIMIT {_SAMPLE_ROW_COUNT}"
-            is_row = any(map(_LIST_ENTRY.fullmatch, names)) and not _is_header(
-                names, connection.execute(sql).fetchall()
-            )
-        if is_row:
-            raise ValueError(
-                f"DuckDB would guess that the line {find_line(offset=skipped_count)[:80]!r} is a header, and drop it. "
-                "Pass header = false or header = true."
-            )
-    if quote == "'" and "quote" not in options and (line := find_line(is_odd := f"{_format_count(quote)} % 2 = 1")):
-        # A quoted line break leaves a line that is no complete row, whereas an apostrophe in a word does not.
-        is_partial_row = f"{is_odd} AND {_format_count(delimiter)} < {len(columns) - 1}"
-        if not re.fullmatch("'.*'", find_line(offset=skipped_count)) and not find_line(is_partial_row):
-            raise ValueError(f"DuckDB would guess that the apostrophe in {line[:80]!r} is a quote. Pass quote.")
-    if comment == "#" and "comment" not in options:
-        lines = _add_unquoted_text(all_lines, "'" if quote == "'" else '"')
-        if line := find_line("unquoted_text SIMILAR TO '[^#]*[^#[:space:]]#.*'", lines=lines):
+    if is_header_guessed and _is_row(file, dialect, first_line, header, is_header_assumed):
+        raise ValueError(
+            f"DuckDB would guess that the line {first_line[:80]!r} is a header, and drop it. "
+            "Pass header = false or header = true."
+        )
+    if "quote" not in file.options:
+        _check_quote(file, dialect, first_line)
+    if dialect.comment == "#" and "comment" not in file.options:
+        lines = _add_unquoted_text(file.lines_sql, dialect.quote or '"')
+        sql = f"SELECT line FROM {lines} WHERE unquoted_text SIMILAR TO '[^#]*[^#[:space:]]#.*' LIMIT 1"
+        for (line,) in file.connection.execute(sql).fetchall():
             raise ValueError(f"DuckDB would guess that a comment starts within {line[:80]!r}. Pass comment and skip.")
 
 
-def format_sniffer_call(path: str, options: Mapping[str, str]) -> str:
-    options = {name: value for name, value in options.items() if name != "auto_detect"}
-    return format_function_call("csv", quote_string(glob.escape(path)), options).replace("read_", "sniff_", 1)
+def _is_title(file: CsvFile, dialect: Dialect, header: Sequence[str], is_header_assumed: bool) -> bool:
+    """Whether the skipped lines are too few to be a table, and do not start with an earlier version of header."""
+    is_text = "trim(line) != '' AND line[1] != '#'"
+    skipped_lines = f"FROM {file.lines_sql} LIMIT {dialect.skipped_line_count}"
+    sql = f"SELECT line FROM ({skipped_lines}) WHERE {is_text} LIMIT {_MAX_PREAMBLE_LINE_COUNT + 1}"
+    lines = [line for (line,) in file.connection.execute(sql).fetchall()]
+    if len(lines) > 1 and {field.strip("\"'") for field in lines[0].split(dialect.delimiter)} <= set(header):
+        return False
+    is_separated = file.find_line(offset=dialect.skipped_line_count - 1)[:1] in "#"
+    if is_separated or (dialect.has_header and not is_header_assumed):
+        return len(lines) <= _MAX_PREAMBLE_LINE_COUNT
+    return dialect.has_header and len(lines) <= _MAX_TITLE_LINE_COUNT
 
 
-def _is_header(names: Sequence[str], rows: Sequence[Sequence[str | None]]) -> bool:
+def _is_row(file: CsvFile, dialect: Dialect, line: str, header: Sequence[str], is_header_assumed: bool) -> bool:
+    """Whether line, which DuckDB takes for a header, may be a row. header has its fields."""
+    has_stated_names = bool(file.options.keys() & {*_NAME_OPTIONS, "columns"})
+    if has_stated_names and _has_stated_name(header, list(dialect.column_types)):
+        return False
+    if is_header_assumed and file.options.keys() & _NAME_OPTIONS:
+        return True
+    if not is_header_assumed and "://" not in line:
+        return False
+    sql = f"SELECT COLUMNS(*)::VARCHAR FROM {file.format_text_call(dialect)} LIMIT {_SAMPLE_ROW_COUNT}"
+    rows = file.connection.execute(sql).fetchall()
+    names = header[: len(dialect.column_types)] if has_stated_names else list(dialect.column_types)
+    if any("://" in name and "://" in (row[index] or "") for index, name in enumerate(names) for row in rows):
+        return True
+    if not is_header_assumed or _has_header_evidence(names, rows):
+        return False
+    return has_stated_names or not all(map(_FIELD_PATH.fullmatch, filter(_LIST_ENTRY.fullmatch, names)))
+
+
+def _has_stated_name(header: Sequence[str], names: Sequence[str]) -> bool:
+    """Ignores case and punctuation. The first name may be part of its field, as host is of Hostname."""
+    fields, names = ([re.sub(r"[\W_]", "", text.lower()) for text in texts] for texts in (header, names))
+    first_field = header[0][:_MAX_ENTRY_LENGTH]
+    is_entry = _LIST_ENTRY.fullmatch(first_field) and not _FIELD_PATH.fullmatch(first_field)
+    return (names[0] in fields[0] and not is_entry) or any(map(operator.eq, fields, names))
+
+
+def _check_quote(file: CsvFile, dialect: Dialect, first_line: str) -> None:
+    if dialect.quote == "'" and (line := file.find_line(is_odd := f"{_format_count(dialect.quote)} % 2 = 1")):
+        # A quoted line break leaves a line that is no complete row, whereas an apostrophe in a word does not.
+        is_partial_row = f"{is_odd} AND {_format_count(dialect.delimiter)} < {len(dialect.column_types) - 1}"
+        if not re.fullmatch("'.*'", first_line) and not file.find_line(is_partial_row):
+            raise ValueError(f"DuckDB would guess that the apostrophe in {line[:80]!r} is a quote. Pass quote.")
+    has_quoted_field = f"""line[1] = '"' OR contains(line, {quote_string(dialect.delimiter + '"')})"""
+    if not dialect.quote and (line := file.find_line(has_quoted_field)):
+        quoted_hash, unquoted_hash = (
+            hash_rows(file.connection, file.format_text_call(item, ignore_errors="false"), "row(*COLUMNS(*))")
+            for item in (replace(dialect, quote='"', escape='"'), dialect)
+        )
+        if quoted_hash not in (None, unquoted_hash):
+            raise ValueError(
+                f"DuckDB would guess from earlier rows that the quotes in {line[:80]!r} are text. "
+                "Pass quote = '\"', or quote = '' if they are."
+            )
+
+
+def _has_header_evidence(names: Sequence[str], rows: Sequence[Sequence[str | None]]) -> bool:
     """Whether some name is evidently no value of its column. Blank values and comments are no evidence."""
     for index, name in enumerate(names):
         values = [value for row in rows if (value := (row[index] or "").strip()) and value[0] not in "#!;"]
         kinds = {bool(_LIST_ENTRY.fullmatch(value[:_MAX_ENTRY_LENGTH])) for value in values}
-        names_numbers = values and all(map(str.isdigit, values)) and not name.isdigit()
+        names_numbers = (
+            values and all(map(str.isdigit, values)) and not (name.isdigit() or _MISSING_VALUE.fullmatch(name))
+        )
         if names_numbers or kinds == {not _LIST_ENTRY.fullmatch(name)}:
             return True
-    return all(map(_FIELD_PATH.fullmatch, filter(_LIST_ENTRY.fullmatch, names)))
+    return False
 
 
 def _format_count(character: str) -> str:

@@ -54,11 +54,13 @@ class JsonLossFormatter:
                 return _NO_LOSS
             return f"list_any_value(list_transform(json_extract({json_sql}, '{pattern}'), lambda item: {loss}))"
         text = f"({json_sql} ->> '$')"
-        is_lost = (
-            f"{text} IS NOT NULL"
-            if planned.id == "null"
-            else format_text_change_condition(text, planned, self.parses_offsets)
-        )
+        match planned.id:
+            case "null":
+                is_lost = f"{text} IS NOT NULL"
+            case "boolean":  # The reader casts any other number to true.
+                is_lost = f"TRY_CAST({text} AS DOUBLE) NOT IN (0, 1)"
+            case _:
+                is_lost = format_text_change_condition(text, planned, self.parses_offsets)
         if planned.id in self.iso_type_ids:
             is_lost += f" OR {format_date_format_condition(text, planned)}"
         return f"CASE WHEN {is_lost} THEN [{quote_string('.'.join(path))}, {quote_string(str(planned))}, {text}] END"

@@ -77,7 +77,8 @@ def infer_codec(path: str, compression_option: str | None) -> str | None:
     """Returns "gzip" or "zstd" if DuckDB decompresses this CSV or JSON file."""
     name = (compression_option or "auto").lower()
     if name in ("auto", "auto_detect", "infer"):
-        return _CODECS_BY_EXTENSION.get(path.lower().rpartition(".")[2])
+        significant_path = path.lower().removesuffix(".tmp").partition("?")[0]  # As DuckDB trims it, also a local one.
+        return _CODECS_BY_EXTENSION.get(significant_path.rpartition(".")[2])
     return name if name in _CODECS_BY_EXTENSION.values() else None
 
 

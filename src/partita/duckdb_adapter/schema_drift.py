@@ -3,16 +3,18 @@
 The file's own schema is compared with the source's. Values are read only for the fields in which the two differ.
 """
 
-from collections.abc import Callable, Iterator, Mapping
+import re
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from functools import cached_property
 from itertools import combinations
-from typing import Any
 
 import duckdb
 from duckdb.sqltypes import DuckDBPyType
 
-from partita.duckdb_adapter.csv_guesses import check_csv_guesses, format_sniffer_call
+from partita.duckdb_adapter.csv_dialects import CONTENT_ERRORS, CsvFile, Dialect, find_applied_dialect, hash_rows
+from partita.duckdb_adapter.csv_guesses import check_csv_guesses
 from partita.duckdb_adapter.json_drift import JsonLossFormatter
 from partita.duckdb_adapter.reader_options import FILE_OPTIONS, evaluate_option
 from partita.duckdb_adapter.reader_sql import (
@@ -23,9 +25,14 @@ from partita.duckdb_adapter.reader_sql import (
     format_type_struct,
     get_reader_options,
 )
-from partita.duckdb_adapter.text_casts import NON_ISO_DATE_PATTERN, NONZERO_OFFSET_PATTERN, format_text_change_condition
-from partita.duckdb_adapter.type_members import get_children
-from partita.ir.quoting import quote_identifier, quote_string
+from partita.duckdb_adapter.text_casts import (
+    EXCESS_PRECISION_PATTERNS,
+    NON_ISO_DATE_PATTERN,
+    NONZERO_OFFSET_PATTERN,
+    format_text_change_condition,
+)
+from partita.duckdb_adapter.type_members import contains_type, get_children
+from partita.ir.quoting import quote_identifier
 from partita.model.plan import Column, Source
 
 _Fields = Mapping[str, DuckDBPyType]
@@ -35,7 +42,14 @@ _EXACT_CASTS = frozenset(
 )
 _LOSSLESS_OPTIONS = {"parquet": {}, "csv": {"all_varchar": "true"}, "json": {"sample_size": "-1"}}
 _JSON_FRAMING_OPTIONS = ("compression", "format", "hive_partitioning", "ignore_errors", "maximum_object_size")
-_DELIMITER_OPTIONS = frozenset({"delim", "delimiter", "sep", "separator"})
+_SHORT_YEAR_PATTERN = r"^\s*\d\d?[-/. ]\d\d?[-/. ]\d\d?(\D|$)"
+_CODE_COLUMN_NAME = re.compile(r"(?i)(.*[_. ])?(lang(uage)?|locale|country|cc|tld)([_. ]?(code|id))?")
+"""In such a column, `no` stands for Norwegian or Norway."""
+_CASE_VARIANT_REMEDY = "Two names differ only in case, so DuckDB matches them by order. Give all files the same order."
+_STATED_TYPE_REMEDY = "State VARCHAR or another type that holds it with {} = {{...}}."
+_BINARY_REMEDY = (
+    "The file stores the text without the UTF8 annotation. Read it by read_parquet with binary_as_string = true."
+)
 _UNNAMED_FIELD_REMEDY = "SQL has no type for a field with an empty name, so select the other fields by name."
 _DATE_FORMAT_REMEDY = "Its dates have several formats, so state VARCHAR with columns = {...} and call strptime."
 _REMEDIES = {
@@ -52,6 +66,10 @@ class _Difference:
     planned_type: DuckDBPyType | None
     lost_value_sql: str
     """The text of a row's value if it would not survive, and otherwise NULL."""
+    remedy: str = ""
+    """Replaces that of the file format."""
+    confirmation_sql: str = ""
+    """An aggregate over the job's own reader that is false if the value survives after all."""
 
 
 class DriftFinder:
@@ -70,13 +88,17 @@ class DriftFinder:
         ignores_case = evaluate_option(connection, source.options, "case_insensitive_keys", "BOOLEAN")
         is_case_sensitive = source.format == "json" and not ignores_case
         self._normalize_name: Callable[[str], str] = str if is_case_sensitive else str.lower
-        iso_type_ids = frozenset(
+        self._guesses_dialect = source.format == "csv" and bool(
+            evaluate_option(connection, source.options, "auto_detect", "BOOLEAN") is not False
+            or evaluate_option(connection, source.options, "union_by_name", "BOOLEAN")
+        )
+        self._iso_type_ids = frozenset(
             type_id
             for type_id in ("date", "timestamp")
             if "columns" in source.options and not source.options.keys() & {f"{type_id}format", f"{type_id}_format"}
         )
         self._parses_offsets = any(
-            "%z" in (evaluate_option(connection, source.options, name, "VARCHAR") or "")
+            re.search("%[zZp]", evaluate_option(connection, source.options, name, "VARCHAR") or "")
             for name in ("timestampformat", "timestamp_format")
         )
         self._json_formatter = JsonLossFormatter(
@@ -85,20 +107,36 @@ class DriftFinder:
             self._generated_names,
             bool(ignores_case),
             "columns" not in source.options,
-            iso_type_ids,
+            self._iso_type_ids,
             self._parses_offsets,
         )
 
     def check_file(self, path: str, decompressed_path: str | None = None) -> bool:
         """Returns whether the file's schema alone shows that no value is lost. Raises ValueError if one is lost."""
-        readable_path = decompressed_path or path
+        source, readable_path = self._source, decompressed_path or path
         overrides = {"compression": "'uncompressed'"} if decompressed_path else {}
-        try:
-            return self._check_with_options(readable_path, overrides)
-        except (ValueError, duckdb.InvalidInputException, duckdb.BinderException):
-            if not (dialect := self._find_inherited_dialect(path)):
-                raise
-        return self._check_with_options(readable_path, overrides | dialect)
+        if self._guesses_dialect:
+            file = CsvFile(self._connection, readable_path, self._reader_options | overrides)
+            dialect = self._find_dialect(file, path)
+            check_csv_guesses(file, dialect)
+            overrides |= file.format_dialect_options(dialect)
+        if not source.has_detected_types and not source.table_path:
+            return True
+        call = format_function_call(source.format, format_path_list([readable_path]), self._options | overrides)
+        if source.format == "json":
+            with suppress(duckdb.Error):  # Detection is the faster check, but it can fail on an unused field.
+                if not self._list_differences(call) and not self._may_have_changed_texts(readable_path, overrides):
+                    return True
+            self._check_json_records(readable_path, self._options | overrides)
+            return False
+        if not (differences := self._list_differences(call)):
+            return True
+        select_list = ", ".join(f"any_value({item.lost_value_sql})[:{_EXAMPLE_LENGTH}]" for item in differences)
+        (values,) = self._connection.execute(f"SELECT {select_list} FROM {call} AS file").fetchall()
+        for item, value in zip(differences, values, strict=True):
+            if value is not None and self._is_confirmed(item, path):
+                raise ValueError(self._format_loss(".".join(item.path), item.planned_type, value, item.remedy))
+        return False
 
     def is_readable_csv_file(self, path: str) -> bool:
         """Whether DuckDB reads all fields of the file under the script's options."""
@@ -108,55 +146,33 @@ class DriftFinder:
             call = format_function_call("csv", format_path_list([path]), self._options | {"union_by_name": "true"})
         else:
             call = format_reader_call(self._source, [path])
-        return self._hash_rows(call, "COLUMNS(*)") is not None
+        return hash_rows(self._connection, call, "row(*COLUMNS(*))") is not None
 
-    def _find_inherited_dialect(self, path: str) -> dict[str, str]:
-        """Returns the delimiter of the first schema file if the job's reader applies it to path, as DuckDB tries to."""
+    def _find_dialect(self, file: CsvFile, path: str) -> Dialect:
+        """file reads path, or a decompressed copy of it."""
         source = self._source
-        if source.format != "csv" or not source.schema_paths or source.options.keys() & _DELIMITER_OPTIONS:
-            return {}
-        columns = [column for column in source.columns if column.name not in source.generated_column_names]
-        options = {name: value for name, value in self._reader_options.items() if name in FILE_OPTIONS["csv"]}
-        sql = f"SELECT Delimiter FROM {format_sniffer_call(source.schema_paths[0], options)}"
-        if not (delimiters := self._try_query(sql)):
-            return {}
-        dialect = {"delim": quote_string(delimiters[0][0])}
-        if "columns" not in options:
-            options = {name: value for name, value in options.items() if name not in CSV_TYPE_OPTIONS}
-            options["types"] = format_type_struct(columns)
-        call = format_function_call("csv", format_path_list([path]), options | dialect | {"hive_partitioning": "false"})
-        select_list = ", ".join(quote_identifier(column.name) for column in columns)
-        row_hash = self._hash_rows(call, f"row({select_list})")
-        is_applied = row_hash and row_hash == self._hash_rows(format_reader_call(source, [path]), f"row({select_list})")
-        return dialect if is_applied else {}
+        if self._first_dialect is None or path == source.schema_paths[0]:
+            return file.sniff_dialect()
+        # Unlike the values of other types, text does not depend on the detected date formats.
+        names = [c.name for c in source.columns if c.type == "VARCHAR" and c.name not in source.generated_column_names]
+        value_sql = f"row({', '.join(['0', *map(quote_identifier, names)])})"
+        return find_applied_dialect(file, *self._first_dialect, format_reader_call(source, [path]), value_sql)
 
-    def _hash_rows(self, call: str, value_sql: str) -> list[tuple[Any, ...]] | None:
-        return self._try_query(f"SELECT sum(hash({value_sql})) FROM {call}")
+    @cached_property
+    def _first_dialect(self) -> tuple[CsvFile, Dialect] | None:
+        """None if DuckDB sniffs each file alone, or if the first file has no dialect."""
+        for path in self._source.schema_paths[:1]:
+            with suppress(*CONTENT_ERRORS):
+                file = CsvFile(self._connection, path, self._reader_options)
+                return file, file.sniff_dialect()
+        return None
 
-    def _try_query(self, sql: str) -> list[tuple[Any, ...]] | None:
-        """Returns None if the content of a file does not fit the reader's options."""
-        try:
-            return self._connection.execute(sql).fetchall()
-        except (duckdb.InvalidInputException, duckdb.BinderException, duckdb.ConversionException):
-            return None
-
-    def _check_with_options(self, path: str, overrides: Mapping[str, str]) -> bool:
-        if self._source.format == "csv":
-            check_csv_guesses(self._connection, path, self._reader_options | dict(overrides))
-        call = format_function_call(self._source.format, format_path_list([path]), {**self._options, **overrides})
-        if self._source.format == "json":
-            with suppress(duckdb.Error):  # Detection is the faster check, but it can fail on an unused field.
-                if not self._list_differences(call) and not self._may_have_other_date_formats(path, overrides):
-                    return True
-            self._check_json_records(path, {**self._options, **overrides})
-            return False
-        if not (differences := self._list_differences(call)):
+    def _is_confirmed(self, difference: _Difference, path: str) -> bool:
+        if not difference.confirmation_sql:
             return True
-        select_list = ", ".join(f"any_value({item.lost_value_sql})[:{_EXAMPLE_LENGTH}]" for item in differences)
-        (values,) = self._connection.execute(f"SELECT {select_list} FROM {call} AS file").fetchall()
-        for difference, value in zip(differences, values, strict=True):
-            if value is not None:
-                raise ValueError(self._format_loss(".".join(difference.path), difference.planned_type, value))
+        with suppress(*CONTENT_ERRORS):  # The scan reports them.
+            sql = f"SELECT {difference.confirmation_sql} FROM {format_reader_call(self._source, [path])} AS file"
+            return bool(self._connection.execute(sql).fetchall()[0][0])
         return False
 
     def _list_differences(self, call: str) -> list[_Difference]:
@@ -164,20 +180,26 @@ class DriftFinder:
         fields = dict(zip(relation.columns, relation.types, strict=True))
         if self._source.format == "json" and list(fields) == ["json"]:  # The detection hides the keys.
             return [_Difference(("json",), None, "file.json")]
-        return list(self._compare_fields("file", (), fields, self._planned_fields))
+        differences = self._compare_fields("file", (), fields, self._planned_fields)
+        # A table's log decides its columns and their types, but DuckDB reads unannotated text as BLOB there too.
+        return [item for item in differences if not self._source.table_path or item.remedy == _BINARY_REMEDY]
 
-    def _may_have_other_date_formats(self, path: str, overrides: Mapping[str, str]) -> bool:
-        """Equal detected types do not imply equal formats."""
-        columns = [
-            Column(name, "JSON")
+    def _may_have_changed_texts(self, path: str, overrides: Mapping[str, str]) -> bool:
+        """Equal detected types do not imply equal formats, and detection itself may choose a type that rounds."""
+        date_pattern = f'"{NON_ISO_DATE_PATTERN}|{NONZERO_OFFSET_PATTERN}'
+        patterns = [*EXCESS_PRECISION_PATTERNS.items(), *((item, date_pattern) for item in self._iso_type_ids)]
+        conditions = [
+            (name, f"regexp_matches({quote_identifier(name)}, '{pattern}')")
             for name, sql_type in self._planned_fields.items()
-            if self._is_used((name,)) and _contains_type(sql_type, self._json_formatter.iso_type_ids)
+            for type_id, pattern in patterns
+            if self._is_used((name,)) and contains_type(sql_type, type_id)
         ]
-        if not columns:
+        if not conditions:
             return False
-        options = {**self._options, **overrides, "columns": format_type_struct(columns), "records": "'true'"}
+        columns = format_type_struct(Column(name, "JSON") for name in dict(conditions))
+        options = {**self._options, **overrides, "columns": columns, "records": "'true'"}
         call = format_function_call("json", format_path_list([path]), options)
-        condition = f"""regexp_matches(concat(*COLUMNS(*)), '"{NON_ISO_DATE_PATTERN}|{NONZERO_OFFSET_PATTERN}')"""
+        condition = " OR ".join(sql for _, sql in conditions)
         return bool(self._connection.execute(f"SELECT bool_or({condition}) FROM {call}").fetchall()[0][0])
 
     def _check_json_records(self, path: str, options: Mapping[str, str]) -> None:
@@ -188,12 +210,17 @@ class DriftFinder:
         if loss := self._connection.execute(sql).fetchall()[0][0]:
             raise ValueError(self._format_loss(*loss))
 
-    def _format_loss(self, field_path: str, planned_type: DuckDBPyType | str | None, value: str) -> str:
+    def _format_loss(
+        self, field_path: str, planned_type: DuckDBPyType | str | None, value: str, remedy: str = ""
+    ) -> str:
         effect = "lacks that column" if planned_type is None else f"reads it as {planned_type}"
         origin = "of the job" if self._source.format == "parquet" else "detected in the first rows"
-        remedy = _UNNAMED_FIELD_REMEDY if field_path.endswith(".") else _REMEDIES[self._source.format]
-        if str(planned_type).lower() in self._json_formatter.iso_type_ids:
+        pattern = EXCESS_PRECISION_PATTERNS.get(str(planned_type).lower())
+        if self._source.format != "parquet" and pattern and re.search(pattern, value):
+            remedy = _STATED_TYPE_REMEDY.format("types" if self._source.format == "csv" else "columns")
+        elif str(planned_type).lower() in self._iso_type_ids:
             remedy = _DATE_FORMAT_REMEDY
+        remedy = remedy or (_UNNAMED_FIELD_REMEDY if field_path.endswith(".") else _REMEDIES[self._source.format])
         example = value[:_EXAMPLE_LENGTH]
         return f'column "{field_path}" holds {example!r}, which would be lost: the schema {origin} {effect}. {remedy}'
 
@@ -207,10 +234,13 @@ class DriftFinder:
 
     def _compare_fields(self, sql: str, path: tuple[str, ...], own: _Fields, planned: _Fields) -> Iterator[_Difference]:
         planned_types = {self._normalize_name(name): sql_type for name, sql_type in planned.items()}
+        variants = _list_case_variants(own) | _list_case_variants(planned) if self._source.format != "json" else ()
         for number, (name, own_type) in enumerate(own.items(), start=1):
             planned_type = planned_types.get(self._normalize_name(name))
             if self._is_used((*path, name), planned_type is not None):
                 field_sql = f"struct_extract_at({sql}, {number})" if path else f"{sql}.{quote_identifier(name)}"
+                if planned_type is not None and name.lower() in variants and name not in planned:
+                    yield _Difference((*path, name), None, f"{field_sql}::VARCHAR", _CASE_VARIANT_REMEDY)
                 yield from self._compare_types(field_sql, (*path, name), own_type, planned_type)
 
     def _compare_types(
@@ -225,6 +255,9 @@ class DriftFinder:
         match own.id, planned.id:
             case _, "varchar" if self._source.format != "parquet":
                 pass
+            case "blob", "varchar":  # The cast escapes all but printable ASCII.
+                lost_value_sql = f"CASE WHEN encode({sql}::VARCHAR) != {sql} THEN {sql}::VARCHAR END"
+                yield _Difference(path, planned, lost_value_sql, _BINARY_REMEDY)
             case "struct", "struct":
                 yield from self._compare_fields(sql, path, own_children, planned_children)
             case "struct", "map":
@@ -241,13 +274,15 @@ class DriftFinder:
             case own_id, planned_id if (own_id, planned_id) not in _EXACT_CASTS:
                 condition = self._format_change_condition(sql, own, planned)
                 yield _Difference(path, planned, f"CASE WHEN {condition} THEN {sql}::VARCHAR END")
+                if self._source.format == "csv" and own_id == "varchar":
+                    yield from _list_csv_misreadings(sql, path, planned)
 
     def _compare_items(
         self, list_sql: str, path: tuple[str, ...], own: DuckDBPyType, planned: DuckDBPyType
     ) -> Iterator[_Difference]:
         for item in self._compare_types("item", path, own, planned):
             lost_values = f"list_transform({list_sql}, lambda item: {item.lost_value_sql})"
-            yield _Difference(item.path, item.planned_type, f"list_any_value({lost_values})")
+            yield replace(item, lost_value_sql=f"list_any_value({lost_values})")
 
     def _format_change_condition(self, sql: str, own: DuckDBPyType, planned: DuckDBPyType) -> str:
         if self._source.format == "csv" and own.id == "varchar" and not get_children(planned):
@@ -255,6 +290,16 @@ class DriftFinder:
                 sql = f"replace({sql}, {self._options['thousands']}, '')"
             return format_text_change_condition(sql, planned, self._parses_offsets)
         return f"TRY_CAST(TRY_CAST({sql} AS {planned}) AS {own}) IS DISTINCT FROM {sql}"
+
+
+def _list_csv_misreadings(sql: str, path: tuple[str, ...], planned: DuckDBPyType) -> Iterator[_Difference]:
+    """Yields the losses that the text of one value does not prove, because they depend on the other rows."""
+    remedy = _STATED_TYPE_REMEDY.format("types")
+    if planned.id.startswith(("date", "timestamp")):
+        lost_value_sql = f"CASE WHEN regexp_matches({sql}, '{_SHORT_YEAR_PATTERN}') THEN {sql} END"
+        yield _Difference(path, planned, lost_value_sql, remedy, f"bool_or(year({sql}) < 100)")
+    if planned.id == "boolean" and _CODE_COLUMN_NAME.fullmatch(path[-1]):
+        yield _Difference(path, planned, f"CASE WHEN lower({sql}) = 'no' THEN {sql} END", remedy, f"NOT bool_or({sql})")
 
 
 def _list_typed_names(connection: duckdb.DuckDBPyConnection, source: Source) -> list[str]:
@@ -265,5 +310,12 @@ def _list_typed_names(connection: duckdb.DuckDBPyConnection, source: Source) -> 
     return []
 
 
-def _contains_type(sql_type: DuckDBPyType, type_ids: frozenset[str]) -> bool:
-    return sql_type.id in type_ids or any(_contains_type(child, type_ids) for child in get_children(sql_type).values())
+def _list_case_variants(names: Collection[str]) -> set[str]:
+    """Returns the lower-case names of which DuckDB has renamed some, as it presents ETag beside etag as ETag_1."""
+    variants: set[str] = set()
+    spellings = {name.lower(): name for name in names}
+    for name in names:
+        base_name, _, suffix = name.rpartition("_")
+        if suffix.isdigit() and spellings.get(base_name.lower(), base_name) != base_name:
+            variants |= {name.lower(), base_name.lower()}
+    return variants

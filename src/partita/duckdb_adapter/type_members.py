@@ -12,6 +12,10 @@ def get_children(sql_type: DuckDBPyType) -> dict[str, Any]:
     return dict(sql_type.children) if sql_type.id in ("struct", "map", "list", "array") else {}
 
 
+def contains_type(sql_type: DuckDBPyType, type_id: str) -> bool:
+    return sql_type.id == type_id or any(contains_type(child, type_id) for child in get_children(sql_type).values())
+
+
 def format_without_unnamed_fields(sql_type: DuckDBPyType) -> str:
     """A file can hold a struct field with an empty name, but SQL cannot spell its type."""
     if '"" ' not in str(sql_type):

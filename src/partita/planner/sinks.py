@@ -27,6 +27,13 @@ def check_output_settings(script: Script, settings: JobSettings) -> None:
         raise UnsupportedQueryError(
             f"{option} with several COPY statements", "it describes one output", "write that output in a job of its own"
         )
+    for output in script.outputs if not settings.table else ():
+        for name in (name for name in output.options.partition_by if name.startswith(("_", "."))):
+            raise UnsupportedQueryError(
+                f"PARTITION_BY the column {name}",
+                f"PyArrow silently skips directories whose names start with '{name[0]}'",
+                "give the column another name with AS",
+            )
     if settings.shard_count and (script.options.partition_by or script.options.file_size_bytes):
         raise UnsupportedQueryError(
             "--shards with PARTITION_BY or FILE_SIZE_BYTES", "both decide where a file ends", "remove one of them"

@@ -3,15 +3,17 @@
 import os
 import re
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
 
 import duckdb
 from duckdb.sqltypes import DuckDBPyType
 
+from partita.duckdb_adapter.csv_dialects import CONTENT_ERRORS
 from partita.duckdb_adapter.databases import use_threads
 from partita.duckdb_adapter.error_texts import is_storage_fault
-from partita.duckdb_adapter.reader_options import FILE_OPTIONS, evaluate_option
+from partita.duckdb_adapter.reader_options import FILE_OPTIONS, evaluate_option, infer_codec
 from partita.duckdb_adapter.reader_sql import (
     format_function_call,
     format_path_list,
@@ -65,7 +67,7 @@ def resolve_schema(
             raise
     indexes = [index for index, path in enumerate(paths) if path not in bad_paths]
     schema = _bind_schema(connection, file_format, [paths[index] for index in indexes], options)
-    return replace(schema, resampled_file_indexes=indexes[: len(schema.resampled_file_indexes)])
+    return replace(schema, resampled_file_indexes=[indexes[index] for index in schema.resampled_file_indexes])
 
 
 def _find_unreadable_paths(
@@ -127,7 +129,7 @@ def _bind_schema(
     if filename_column:
         pinned_options["filename"] = quote_string(filename_column)
     file_columns = [column for column in columns if column.name not in generated_names]
-    resampled_file_count = 0
+    resampled_indexes: Sequence[int] = ()
     # With stated columns, DuckDB still detects one CSV dialect for all files, such as the absence of quotes.
     # If it samples only one JSON file, that file decides for all whether their values are records.
     detects_dialect = (file_format == "json" and schema_file_count == 1) or (
@@ -146,14 +148,39 @@ def _bind_schema(
         pinned_options["bound_schema"] = format_type_struct(columns)
     elif len(paths) > 1:
         _check_resampled_file_count(file_format, schema_file_count)
-        pinned_options[_SAMPLE_OPTIONS[file_format][0]] = str(resampled_file_count := schema_file_count)
+        resampled_indexes = range(schema_file_count)
+        if file_format == "csv":
+            resampled_indexes = _select_csv_schema_indexes(connection, schema_paths, options)
+        pinned_options[_SAMPLE_OPTIONS[file_format][0]] = str(len(resampled_indexes))
     return ResolvedSchema(
         columns,
         pinned_options,
         tuple(generated_names),
         _build_filename_expressions(filename_column, paths),
-        range(resampled_file_count),
+        resampled_indexes,
     )
+
+
+def _select_csv_schema_indexes(
+    connection: duckdb.DuckDBPyConnection, paths: Sequence[str], options: Mapping[str, str]
+) -> Sequence[int]:
+    """Omits the compressed files that do not change the columns, because DuckDB keeps 32 MB for each that it samples.
+
+    The first file decides the dialect, and so always stays.
+    """
+    compression = evaluate_option(connection, options, "compression", "VARCHAR")
+    file_options = {name: value for name, value in options.items() if name in FILE_OPTIONS["csv"]}
+    file_options["hive_partitioning"] = "false"
+    indexes = list(range(len(paths)))
+    if candidates := [index for index in indexes[1:] if infer_codec(paths[index], compression)]:
+        columns = _bind_columns(connection, "csv", paths, file_options)
+        for omitted_indexes in [candidates, *([index] for index in reversed(candidates))]:
+            other_indexes = [index for index in indexes if index not in omitted_indexes]
+            other_paths = [paths[index] for index in other_indexes]
+            with suppress(*CONTENT_ERRORS):
+                if other_indexes != indexes and _bind_columns(connection, "csv", other_paths, file_options) == columns:
+                    indexes = other_indexes
+    return indexes
 
 
 def _count_schema_files(

@@ -34,7 +34,7 @@ class ContentChecker:
     ) -> None:
         self._stack = stack
         self._finder = DriftFinder(connection, source)
-        self._has_detected_types = source.has_detected_types
+        self._reads_values = source.has_detected_types or source.format == "csv"
         self._compression_option = evaluate_option(connection, source.options, "compression", "VARCHAR")
         self._context = context
         self._connection = connection
@@ -58,7 +58,7 @@ class ContentChecker:
             raise ValueError(f"it is empty, which no {codec} stream is. Restore the file.")
         # DuckDB reads a decompressed copy several times faster than it decompresses gzip.
         spare_bytes = shutil.disk_usage(self._context.spill_directory).free * _MAX_COPY_DISK_SHARE
-        max_copy_bytes = min(spare_bytes, _MAX_COPY_BYTES) if self._has_detected_types and codec == "gzip" else 0
+        max_copy_bytes = min(spare_bytes, _MAX_COPY_BYTES) if self._reads_values and codec == "gzip" else 0
         is_copied = self._decompress_file(path, codec, max_copy_bytes)
         if not is_copied or _has_content(self._copy.name, os.path.getsize(self._copy.name)):
             self._check_values(path, self._copy.name if is_copied else path)
@@ -86,7 +86,7 @@ class ContentChecker:
     def _check_values(self, path: str, readable_path: str) -> bool:
         """Returns whether the file's schema alone shows that no value is lost."""
         try:
-            return not self._has_detected_types or self._check_file(path, readable_path)
+            return self._check_file(path, readable_path)
         except duckdb.OutOfMemoryException:
             raise
         except (duckdb.InternalException, duckdb.FatalException) as error:

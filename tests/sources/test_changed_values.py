@@ -1,0 +1,133 @@
+"""A value that the job's type would change fails the job, also if DuckDB detected that type from the value."""
+
+import datetime
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deltalake import write_deltalake
+
+from partita.model.errors import UnsupportedQueryError
+from tests.support.inline import run_script
+from tests.support.text_input import SAMPLED_ROW_COUNT, check_bad_file, run_query, write_files
+
+
+@pytest.fixture(autouse=True)
+def change_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def write_values(extension, values):
+    header, template = ("id,v\n", "1,{}\n") if extension == "csv" else ("", '{{"id": 1, "v": {}}}\n')
+    write_files(extension, header + "".join(map(template.format, values)))
+
+
+@pytest.mark.parametrize(
+    ("extension", "values"),
+    [
+        ("json", [2**70 + 1]),
+        ("json", [10**45 + 1]),
+        ("json", [2**60 + 1, "0.5"]),
+        ("json", [f'[{{"a": {2**70 + 1}}}]']),
+        ("json", ["1e400"]),
+        ("json", ['"2026-01-02T03:04:05.123456789Z"']),
+        ("csv", ["0.5", 10**45 + 1]),
+        ("csv", ["2026-01-02T03:04:05.123456789Z"]),
+        ("csv", ["2026-01-02 03:04:05.1234567"]),
+        ("csv", ["03:04:05.1234567"]),
+    ],
+)
+def test_detected_type_rounds_a_sampled_value(extension, values):
+    write_values(extension, values)
+    check_bad_file(f"FROM '0.{extension}'", r'column "v(\.a)?" holds.*State VARCHAR')
+    assert run_query(f"SELECT id FROM '0.{extension}'") == [(1,)] * len(values)
+
+
+@pytest.mark.parametrize(
+    ("extension", "early_value", "late_value"),
+    [
+        ("json", "true", "5"),
+        ("json", "true", "0.5"),
+        ("json", '"00000000-0000-4000-8000-00000000000a"', f'"{"ab" * 16}"'),
+        ("json", '"2026-01-02 03:04:05"', '"2026-01-02 03:04:05.1234567"'),
+        ("csv", "0.5", "31e415"),
+        ("csv", "0.5", "31e-415"),
+        ("csv", "1", "+01"),
+        ("csv", "1", " 01"),
+        ("csv", "1", "12_34"),
+        ("csv", "2026-01-02", "26-01-02"),
+        ("csv", "2026-01-02 03:04:05", "26-01-02 03:04:05"),
+        ("csv", "2026-01-02 03:04:05", "2026-01-02 03:04:05 CET"),
+        ("csv", "2026-01-02 03:04:05", "2026-01-02 03:04:05 PM"),
+    ],
+)
+def test_detected_type_changes_a_late_value(extension, early_value, late_value):
+    write_values(extension, [early_value] * SAMPLED_ROW_COUNT + [late_value])
+    check_bad_file(f"FROM '0.{extension}'", 'column "v" holds')
+
+
+@pytest.mark.parametrize(
+    ("extension", "values", "expected"),
+    [
+        ("json", ["0.12345678901234568", 2**70], [0.12345678901234568, 2.0**70]),
+        ("json", ["1e-300", "0.0", "0e5"], [1e-300, 0, 0]),
+        ("csv", ["0.5", "inf", "-0.0"], [0.5, float("inf"), 0]),
+        ("csv", ["26-01-02"], [datetime.date(2026, 1, 2)]),
+        ("csv", ["0001-01-01"], [datetime.date(1, 1, 1)]),
+        ("csv", ["2026-01-02 03:04:05.123456000"], [datetime.datetime(2026, 1, 2, 3, 4, 5, 123456)]),
+        ("csv", ["2026-01-02 03:04:05 UTC"], [datetime.datetime(2026, 1, 2, 3, 4, 5)]),
+        ("csv", ["no", "no"], [False, False]),
+    ],
+)
+def test_value_that_survives(extension, values, expected):
+    write_values(extension, values)
+    assert run_query(f"SELECT v FROM '0.{extension}'") == [(value,) for value in expected]
+
+
+def test_language_code_is_no_boolean():
+    write_files("csv", "id,lang\n1,no\n", "id,multi_language\n1,no\n2,yes\n")
+    check_bad_file("FROM '0.csv'", "column \"lang\" holds 'no'")
+    assert run_query("FROM read_csv('0.csv', types = {lang: 'VARCHAR'})") == [(1, "no")]
+    assert run_query("FROM '1.csv'") == [(1, False), (2, True)]
+
+
+@pytest.mark.parametrize("wrap_value", [lambda value: value, lambda value: [{"text": value}]])
+def test_parquet_text_without_annotation(wrap_value):
+    for index, value in enumerate(["a", b"plain", "Größe\n".encode()]):
+        pq.write_table(pa.table({"v": [wrap_value(value)]}), f"{index}.parquet")
+    check_bad_file("FROM '*.parquet'", r"2\.parquet.*binary_as_string")
+    rows = run_query("FROM read_parquet('*.parquet', binary_as_string = true)")
+    assert rows == [(wrap_value(text),) for text in ("a", "plain", "Größe\n")]
+
+
+def test_table_text_without_annotation():
+    write_deltalake("pages", pa.table({"text": ["a"]}))
+    (data_path,), (log_path,) = Path("pages").glob("*.parquet"), Path("pages/_delta_log").glob("*.json")
+    old_size = data_path.stat().st_size
+    pq.write_table(pa.table({"text": ["Größe".encode()]}), data_path)
+    log_path.write_text(log_path.read_text().replace(f'"size":{old_size}', f'"size":{data_path.stat().st_size}'))
+    check_bad_file("FROM delta_scan('pages')", "UTF8 annotation")
+
+
+@pytest.mark.parametrize("later_names", [("KEY", "key"), ("KEY",)])
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_names_that_differ_only_in_case(later_names, is_nested):
+    for index, names in enumerate([("key", "KEY"), ("key", "KEY"), later_names]):
+        row = {name: name for name in names}
+        pq.write_table(pa.Table.from_pylist([{"v": row} if is_nested else row]), f"{index}.parquet")
+    query = f"SELECT {'v.' * is_nested}key FROM read_parquet('{{}}.parquet', union_by_name = true)"
+    check_bad_file(query.format("*"), r"2\.parquet.*differ only in case")
+    assert run_query(query.format("[01]")) == [("key",)] * 2
+
+
+def test_numbered_names_may_change_their_case():
+    for index, names in enumerate([("key", "key_1"), ("KEY_1", "KEY")]):
+        pq.write_table(pa.table({name: [name.lower()] for name in names}), f"{index}.parquet")
+    assert run_query("FROM '*.parquet'") == [("key", "key_1")] * 2
+
+
+@pytest.mark.parametrize("name", ["_source", ".source"])
+def test_partition_column_that_pyarrow_would_skip(name):
+    with pytest.raises(UnsupportedQueryError, match=f"column {name}.*PyArrow"):
+        run_script(f"""COPY (SELECT 1 AS id, 'a' AS "{name}") TO 'output' (FORMAT parquet, PARTITION_BY ("{name}"))""")

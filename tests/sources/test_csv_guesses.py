@@ -1,0 +1,120 @@
+"""A CSV file is checked under the dialect that the job applies to it."""
+
+import gzip
+from pathlib import Path
+
+import duckdb
+import pytest
+import zstandard
+
+from partita.duckdb_adapter.reader_sql import format_reader_call
+from partita.sources.resolve import resolve_source
+from tests.support.text_input import SAMPLED_ROW_COUNT, check_bad_file, run_query, write_files
+
+ROWS = "".join(f"word{index},{index}\n" for index in range(40))
+URL_ROWS = "".join(f"https://h{index}.test/,{index}\n" for index in range(40))
+
+
+@pytest.fixture(autouse=True)
+def change_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "options", "pattern"),
+    [
+        ("Report\nw,n\n" + ROWS, "w,n\n" + ROWS, "", "skip its first 1 lines"),
+        (f"w,n\n{ROWS}# note\n{ROWS}", f"w,n\n{ROWS}#tag,1\n", "", "text after each #"),
+        ("w,n\n" + ROWS, ROWS, ", names = ['w', 'n']", "first row as a header"),
+        ("w,n\n" + ROWS, ROWS, ", columns = {w: 'VARCHAR', n: 'INT'}", "first row as a header"),
+        ("w\nx\n", 'w\n"y\nz"\nlast\n', "", "quotes for text"),
+        ("w,n\n" + ROWS, 'w,n\n"5"" disk",1\n', "", "quotes for text"),
+        ("w,n\n'a, b',1\n", 'w,n\n"c",1\n\'d\',2\n"e",3\n', "", "Pass quote"),
+    ],
+)
+def test_guess_from_first_file_that_changes_a_later_file(first, second, options, pattern):
+    write_files("csv", first, second)
+    check_bad_file(f"FROM read_csv('*.csv'{options})", rf"1\.csv is unusable.*0\.csv.*{pattern}")
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "options", "expected"),
+    [
+        ("w,n\na,1\n", 'w,n\n"b, c",2\n', "", [("a", 1), ("b, c", 2)]),
+        ("w,n\na,1\n", 'w,n\n"5"" disk",2\n', ", quote = '\"'", [("a", 1), ('5" disk', 2)]),
+        ('w,n\n"a, b",1\n', "w,n\nc,2\n", "", [("a, b", 1), ("c", 2)]),
+        ("w,n\na,1\n", "w,n\n'tis,2\nb,3\nc',4\n", "", [("a", 1), ("'tis", 2), ("b", 3), ("c'", 4)]),
+        ("Report\nw,n\na,1\n", "Report\nw,n\nb,2\n", "", [("a", 1), ("b", 2)]),
+        ("w,n\na,1\n", "w;n\nb;2\n", "", [("a", 1), ("b", 2)]),
+        ("w,n\na,1\n", "w,n\r\nb,2\r\n", "", [("a", 1), ("b", 2)]),
+        ("w,n\na,1\n", "w,n\n", "", [("a", 1)]),
+        ("w,n\n", "w,n\nb,2\n", "", [("b", 2)]),
+        ("w,n\na,1\n", "w,n\n", ", columns = {x: 'VARCHAR', y: 'INT'}", [("a", 1)]),
+        ("a.test,1\n", "b.test,\n", "", [("a.test", 1), ("b.test", None)]),
+    ],
+)
+def test_files_that_differ_harmlessly(first, second, options, expected):
+    write_files("csv", first, second)
+    assert run_query(f"FROM read_csv('*.csv'{options})") == expected
+
+
+@pytest.mark.parametrize(
+    ("content", "options", "pattern"),
+    [
+        ("w,n\na,1\nw,n,kind\n" + ROWS.replace("\n", ",x\n"), "", "first 2 lines are a title"),
+        (f"a,b\n{ROWS}w,n,kind\n" + ROWS.replace("\n", ",x\n") * 2, "", "first 41 lines are a title"),
+        (f"a,b\n{ROWS}\nw,n,kind\n" + ROWS.replace("\n", ",x\n") * 2, "", "lines are a title"),
+        ("https://a.test/,NA\n" + URL_ROWS, "", "is a header"),
+        ("https://a.test/,pending\n" + URL_ROWS, "", "is a header"),
+        ("a.test,n/a\nb.test,1\nc.test,2\n", "", "is a header"),
+        ("a.test\nb.test\n", ", columns = {host: 'VARCHAR'}", "is a header"),
+        ("localhost.test\nb.test\n", ", columns = {host: 'VARCHAR'}", "is a header"),
+        ("spam\nscam\n", ", columns = {word: 'VARCHAR'}", "is a header"),
+        ("n,w\n1,a\n2,'80s\n3,b\n4,boys'\n", ", columns = {n: 'INT', w: 'VARCHAR'}", "is a quote"),
+        ("w,n\n" + "a,1\n" * SAMPLED_ROW_COUNT + '"5"" disk",2\n', "", "quotes in .* are text"),
+        ("w,n\n" + "a,1\n" * SAMPLED_ROW_COUNT + '"a, b",2\n', ", ignore_errors = true", "quotes in .* are text"),
+    ],
+    ids=lambda value: value[:30],
+)
+def test_guess_that_loses_rows_of_one_file(content, options, pattern):
+    write_files("csv", content)
+    check_bad_file(f"FROM read_csv('0.csv'{options})", pattern)
+
+
+@pytest.mark.parametrize(
+    ("content", "options", "row_count"),
+    [
+        ("".join(f"Setting {index}\n" for index in range(12)) + "w,n\n" + ROWS, "", 40),
+        ("# licence\n" * 50 + "w,n\n" + ROWS, "", 40),
+        ("url,NA\n" + URL_ROWS, "", 40),
+        ("day,a.test,b.test\n2026-01-02,1,2\n", "", 1),
+        ("page.url\nhttps://a.test/\n", ", names = ['url']", 1),
+        ("Domain\na.test\nb.test\n", ", columns = {host: 'VARCHAR'}", 2),
+        ("Word,Kind\nspam,x\n", ", columns = {term: 'VARCHAR', kind: 'VARCHAR'}", 1),
+        ("Page Title\nHome\n", ", columns = {page_title: 'VARCHAR'}", 1),
+        ("a.test\nb.test\n", ", columns = {host: 'VARCHAR'}, header = false", 2),
+        ("a.test\nb.test\n", ", columns = {host: 'VARCHAR'}, auto_detect = false", 2),
+        ("w\tn\n" + "a\t1\n" * SAMPLED_ROW_COUNT + '"Hi" she said\t2\n', "", SAMPLED_ROW_COUNT + 1),
+    ],
+    ids=lambda value: str(value)[:30],
+)
+def test_ordinary_file_is_accepted(content, options, row_count):
+    write_files("csv", content)
+    assert len(run_query(f"FROM read_csv('0.csv'{options})")) == row_count
+
+
+@pytest.mark.parametrize("suffix", [".zst.tmp", ".ZST.TMP", ".zst?version=1"])
+def test_stream_is_verified_under_each_name_that_duckdb_decompresses(suffix):
+    content = zstandard.compress(b"n\n" + b"".join(b"%d\n" % (index * 7919) for index in range(200_000)))
+    Path(f"0.csv{suffix}").write_bytes(content[: len(content) // 2])
+    check_bad_file(f"FROM read_csv('0.csv{suffix}')", "zstd stream is damaged")
+
+
+@pytest.mark.parametrize("options", [{}, {"columns": "{n: 'DOUBLE'}"}])
+def test_scan_of_small_compressed_files_needs_little_memory(options):
+    write_files("csv.gz", *(gzip.compress(b"n\n0.5\n" if index == 7 else b"n\n1\n") for index in range(10)))
+    connection = duckdb.connect()
+    source, files = resolve_source(connection, "read_csv", ["*.csv.gz"], options)
+    connection.execute("SET threads = 1; SET memory_limit = '150MB'")
+    call = format_reader_call(source, [file.path for file in files])
+    assert connection.execute(f"SELECT sum(n) FROM {call}").fetchall() == [(9.5,)]
