@@ -15,6 +15,7 @@ from partita.model.errors import (
     IntegrityError,
     JobNotFoundError,
     MigrationError,
+    PermanentTaskError,
     PlanningError,
     StorageUnavailableError,
 )
@@ -23,7 +24,7 @@ from partita.model.plan import InputFile, Plan
 from partita.model.status import JobStatus
 from partita.scheduler import commands, events
 from partita.scheduler.graph.layout import FALLBACK_RECORD_NAME, decode_layout, encode_decision
-from partita.sources.defects import is_defect_current
+from partita.sources.defects import check_defect_unrefuted, is_defect_current
 from partita.storage.cleanup import clean_up_job, remove_intermediate_files
 from partita.storage.commit_directory import create_staging_directory
 from partita.storage.committer import fail_job, link_output_files, publish_output, stage_output, write_table_checkpoint
@@ -60,7 +61,14 @@ def run_storage_command(
         return _run_command(JobStore(storage, command.job_id, command.submission_id), command, publish)
     except StorageUnavailableError as error:
         return events.StorageCommandFailed(command, str(error), "unavailable")
-    except (CorruptRecordError, FormatVersionError, IntegrityError, MigrationError, PlanningError) as error:
+    except (
+        CorruptRecordError,
+        FormatVersionError,
+        IntegrityError,
+        MigrationError,
+        PermanentTaskError,
+        PlanningError,
+    ) as error:
         return events.StorageCommandFailed(command, str(error), "corrupt")
     except JobNotFoundError as error:
         return events.StorageCommandFailed(command, str(error), "unknown_job")
@@ -91,6 +99,9 @@ def _run_command(store: JobStore, command: commands.StorageCommand, publish: _Pu
             try_publish_run(store, command)
         case commands.TrimState():
             try_trim_state(store, command)
+        case commands.ConfirmDefects():
+            for path, defect in command.defects.items():
+                check_defect_unrefuted(path, defect)
         case commands.CommitSplit():
             outcome = store.commit_task(command.record)
             if outcome.winner is None:

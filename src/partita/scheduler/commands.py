@@ -124,6 +124,12 @@ class TrimState(StorageCommand, frozen=True):
     has_job_ended: bool = True
 
 
+class ConfirmDefects(StorageCommand, frozen=True):
+    """Fail the job if the driver's view of the input contradicts a defect, by path, that workers have reported."""
+
+    defects: dict[str, str]
+
+
 class CommitSplit(StorageCommand, frozen=True):
     record: TaskSplit
 

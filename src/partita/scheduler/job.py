@@ -102,6 +102,9 @@ class Job:
         run, history = self.run, self._history
         if run is None or history is None or history.state != "running":
             return
+        if run.is_dispatching and run.graph.has_outdated_compaction:
+            self._reload_job()
+            return
         if run.is_dispatching:
             run.advance()
         if run.is_dispatching and run.graph.is_complete and not self._requests.is_pending(commands.PublishRun):

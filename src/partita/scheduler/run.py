@@ -58,7 +58,7 @@ class JobRun:
         self.blocked_tasks = BlockedTaskTracker()
         self.attempt_stalls = AttemptStallTracker()
         self.loss_detector = LossDetector(self.spec.job_id, self.graph, requests, context)
-        self._bad_files = BadFileCollector(graph)
+        self._bad_files = BadFileCollector(spec.job_id, graph, requests)
         self.staging = EarlyStaging(spec, graph.plan.sink, requests, context)
         self.requests = requests
         self._context = context
@@ -277,7 +277,7 @@ class JobRun:
         if graph.integrity_error is not None:
             self.fail(JobError(str(graph.integrity_error)))
             return
-        if (message := self._bad_files.advance()) is not None:
+        if (message := self._bad_files.advance(self._context.now)) is not None:
             self.fail(JobError(message))
             return
         if self.retention.replace_selections() or self._request_fallback():

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from contextlib import ExitStack, suppress
 from pathlib import PurePath
 
+from partita.model.errors import PermanentTaskError
 from partita.model.plan import FileVersion, InputFile
 from partita.storage.revalidation import confirm_absence, revalidate_entry
 
@@ -23,6 +24,20 @@ def is_defect_current(path: str, defect: str, listed_files: Iterable[InputFile])
     if defect == MISSING_DEFECT:
         return _is_file_removed(path, listed_files)
     return not _CHANGE_TIME.search(defect) or defect.endswith(_format_change_time(path))
+
+
+def check_defect_unrefuted(path: str, defect: str) -> None:
+    """Raises PermanentTaskError if this machine sees another file at path than the one in which defect was found.
+
+    Nodes that share a stale mount agree with each other, so one contradiction outweighs any number of attempts.
+    """
+    with suppress(OSError):  # A machine that cannot see the file proves nothing.
+        change_time = _format_change_time(path)
+        if defect == MISSING_DEFECT or (_CHANGE_TIME.search(defect) and not defect.endswith(change_time)):
+            raise PermanentTaskError(
+                f"input file {path} was reported as unusable ({defect}), but has been restored, or the nodes see "
+                "different files at this path. Check the mounts of the input on all nodes, and resume the job."
+            )
 
 
 def _is_file_removed(path: str, listed_files: Iterable[InputFile]) -> bool:

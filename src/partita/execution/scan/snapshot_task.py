@@ -24,7 +24,7 @@ from partita.model import thresholds
 from partita.model.errors import BadFileError, InputFileError
 from partita.model.plan import FileStatus, FileVersion, InputFile, Plan
 from partita.model.task import CatalogBlock, FileSnapshot, RowGroups, SnapshotTask
-from partita.sources.defects import is_defect_current
+from partita.sources.defects import check_defect_unrefuted, is_defect_current
 from partita.sources.read_access import ReadAccess
 from partita.sources.versions import find_changes, read_file_statuses
 from partita.storage.file_systems import is_on_same_mount
@@ -175,6 +175,7 @@ def _confirm_defects(task: SnapshotTask, found_defects: dict[str, str], context:
             if is_defect_current(path, defect, task.adjacent_files + task.files):
                 continue
         if path not in found_defects:
+            check_defect_unrefuted(path, defect)
             raise InputFileError(f"input file {path} was unusable, but has been restored. Resume the job.")
         raise InputFileError(
             f"input file {path} is missing, and no other input file shows that its file system is mounted. "

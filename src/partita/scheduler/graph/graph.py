@@ -81,6 +81,9 @@ class JobGraph:
         self.completed_sets: deque[TaskSet] = deque()
         """Their results were verified since the caller last emptied this."""
         self.integrity_error: IntegrityError | None = None
+        self.has_outdated_compaction = False
+        """A recomputation has changed the list of files that the compaction tasks index, so the graph is outdated."""
+        self._sink_layout_digest = ""
         self.recovered_task_count = 0
         self.recomputed_task_count = 0
         self.split_task_count = 0
@@ -337,18 +340,26 @@ class JobGraph:
         task_set.unchecked_tasks.clear()
         skipped_files = self.skipped_files
 
-        def resolve() -> tuple[ResolvedSet, list[TaskManifest]]:
+        def resolve() -> tuple[ResolvedSet, list[TaskManifest], str]:
             resolved = transitions.resolve_set(
                 task_set.name, task_set.kind, task_set.plan_index, inputs, sinks, self.plan
             )
             if task_set.kind == "snapshot":
                 resolved = replace(resolved, listing=self.listings[task_set.plan_index], skipped_files=skipped_files)
             items = manifests.items()
-            return resolved, [item for task, item in items if item.lineage_digest != resolved.get_lineage(task.spec)]
+            outdated = [item for task, item in items if item.lineage_digest != resolved.get_lineage(task.spec)]
+            return resolved, outdated, resolved.digest_sink_layout()
 
         self._compute(task_set, resolve, lambda outcome: self._apply_inputs(task_set, *outcome))
 
-    def _apply_inputs(self, task_set: TaskSet, resolved: ResolvedSet, outdated_manifests: list[TaskManifest]) -> None:
+    def _apply_inputs(
+        self, task_set: TaskSet, resolved: ResolvedSet, outdated_manifests: list[TaskManifest], sink_layout_digest: str
+    ) -> None:
+        if task_set.kind == "compaction":
+            if (task_set.tasks or task_set.is_being_planned) and sink_layout_digest != self._sink_layout_digest:
+                self.has_outdated_compaction = True
+                return
+            self._sink_layout_digest = sink_layout_digest
         task_set.resolved, task_set.has_current_inputs = resolved, True
         self._outdated_manifests += outdated_manifests
         for task in task_set.unchecked_tasks:

@@ -101,6 +101,13 @@ class ResolvedSet:
         ]
         return self.lineage + "".join(f"-{digest:x}" for digest in digests)
 
+    def digest_sink_layout(self) -> str:
+        """Covers the properties of sink_files that decide which of them may or must be concatenated."""
+        return compute_digest(
+            (file.partition_directory, file.member_index, file.key_range, file.has_outdated_footer)
+            for file in self.sink_files
+        )
+
     def build_snapshot_task(self, key_range: KeyRange) -> SnapshotTask:
         files = tuple(self.listing[key_range.start : key_range.end])
         defects = {file.path: self.skipped_files[file.path] for file in files if file.path in self.skipped_files}

@@ -3,8 +3,10 @@
 import itertools
 from collections.abc import Mapping
 
+from partita.scheduler.commands import ConfirmDefects
 from partita.scheduler.graph.graph import JobGraph
 from partita.scheduler.graph.task_set import TaskSet, TaskState
+from partita.scheduler.recovery.storage_requests import StorageRequests
 
 _MAX_LISTED_FILE_COUNT = 100
 
@@ -12,8 +14,11 @@ _MAX_LISTED_FILE_COUNT = 100
 class BadFileCollector:
     """Lets the other tasks of a set finish first, so that one recomputation or one error covers all its bad files."""
 
-    def __init__(self, graph: JobGraph) -> None:
+    def __init__(self, job_id: str, graph: JobGraph, requests: StorageRequests) -> None:
+        self._job_id = job_id
         self._graph = graph
+        self._requests = requests
+        self._unconfirmed_defects: dict[str, str] = {}
         self._defects = dict(graph.skipped_files)
         self._lacks_source = False
         """All files of one source are bad, so the query has no result without them."""
@@ -21,15 +26,19 @@ class BadFileCollector:
 
     def add_task(self, task: TaskState, defects: Mapping[str, str]) -> None:
         task.wait_reason = "bad_file"
+        self._unconfirmed_defects |= {path: defect for path, defect in defects.items() if path not in self._defects}
         self._defects = {**defects, **self._defects}
         self._lacks_source = any(
             files and all(file.path in self._defects for file in files) for files in self._graph.listings
         )
         self._waiting_tasks.setdefault(task.task_set, []).append(task)
 
-    def advance(self) -> str | None:
+    def advance(self, now: float) -> str | None:
         """Return the message with which the run must fail."""
-        if not self._waiting_tasks:
+        if self._unconfirmed_defects and self._graph.max_bad_files:
+            self._requests.issue(ConfirmDefects(self._job_id, self._unconfirmed_defects), now)
+            self._unconfirmed_defects = {}
+        if not self._waiting_tasks or self._requests.is_pending(ConfirmDefects):
             return None
         excess_count = len(self._defects) - self._graph.max_bad_files
         if excess_count <= 0 and not self._lacks_source:

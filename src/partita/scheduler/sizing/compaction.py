@@ -1,7 +1,8 @@
 """Decides which small output files are concatenated before the job commits.
 
 The keys of a compaction task are indexes in the sink files, and the task replaces exactly those files. It is therefore
-correct for any content of the sink stages, and needs no decision record. Files outside all tasks stay as they are.
+valid for any content of those files, and needs no decision record. Files outside all tasks stay as they are. If a
+recomputation changes which files the indexes refer to, the job is loaded again.
 """
 
 import itertools

@@ -1,0 +1,19 @@
+# Workers with a stale mount made a job skip an intact file
+
+**Found by** a tester who checked recorded histories (a model). Three workers saw yesterday's copy of the input, which
+lacked tonight's file. Under `--max-bad-files 1` the job committed without that file, although the driver and a fourth
+worker saw it.
+
+**Cause.** Any three attempts decided. The healthy worker contradicted them in the repeated snapshot task, but that was an
+ordinary input failure, so the task was retried on a stale worker.
+
+**Fix.** Before a file is skipped, the driver looks it up. If it, or a worker that runs the repeated snapshot task, sees a
+file that was reported missing, or another change time than that of a damaged one, the job fails and can be resumed.
+A node that cannot see the file contradicts nothing.
+
+**Cost.** One lookup for each bad file. A job now fails, where a retry could succeed before, if a file is really bad and
+one of those nodes has a stale copy of it.
+
+**Limit.** If the driver and all workers that take these tasks share the stale copy, nothing contradicts them.
+
+**Test.** `tests/state/test_stale_input_mounts.py`.
