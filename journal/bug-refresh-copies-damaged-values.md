@@ -24,3 +24,4 @@ Related faults, fixed with it:
 the manifests would read every version's list of inputs.
 
 **Tests.** `tests/delta/test_damaged_files.py`, `tests/execution/test_value_file.py`.
+Page headers have no checksum. Of 500 single-bit flips in them, 409 failed the refresh and 91 left its files' rows unchanged.

@@ -127,3 +127,12 @@ def test_restored_files_with_the_hash_of_another_key_are_replaced(crawl):
     crawl.run_job(query.format("alias"))
     for _ in range(2):
         assert crawl.run_job(query.format("url")).reused_row_count == 2000
+
+
+def test_error_of_duckdb_for_a_damaged_page_header_names_the_file(crawl):
+    crawl.query = f"SELECT id, text, count(*) OVER (PARTITION BY url) AS size FROM {crawl.source}"
+    crawl.run_job()
+    (path,) = crawl.table_path.glob("_data/*/part-*")
+    flip_bit(path, locate_chunk(path, "id").start)  # The Thrift type of the first field.
+    crawl.write_pages("a", "range(10500, 10501)")
+    assert_refusal_and_recovery(crawl, path)

@@ -16,6 +16,7 @@ from pyroaring import BitMap64
 
 from partita.duckdb_adapter.scan_sql import ROW_INDEX_BITS
 from partita.execution.arrow.fingerprint import attach_digests, digest_rows, hash_summaries
+from partita.execution.failures import classify_error
 from partita.execution.parquet.footer import MAGIC, ParquetFooter, read_footer
 from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.scan.snapshot import map_concurrently
@@ -175,7 +176,10 @@ class TableFileReader:
             yield
         except IntegrityError as error:
             raise type(error)(f"{error.args[0]}\n{remedy}") from error
-        except (OSError, ValueError, InputFileError) as error:
+        except Exception as error:
+            classified = classify_error(error, self._pipeline.context)  # DuckDB's decoder names no file.
+            if not isinstance(error, OSError | ValueError) and not isinstance(classified, InputFileError):
+                raise
             message = f"the file {file.log_path} of the table {self._storage.directory} is unreadable: {error}"
             if getattr(error, "errno", None) and not isinstance(error, FileNotFoundError | PermissionError):
                 raise StorageUnavailableError(message) from error
