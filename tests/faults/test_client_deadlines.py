@@ -1,6 +1,7 @@
-"""A client stops waiting for a job that no driver ends, and writes nothing to a cluster of another version."""
+"""Commands end, with the right error, when a driver, a write, a mount or a child process does not respond."""
 
 import itertools
+import subprocess
 import threading
 import time
 from types import SimpleNamespace
@@ -10,15 +11,20 @@ import pytest
 
 from partita.client import job as job_module
 from partita.client import local_cluster
+from partita.client.discovery import open_storage
 from partita.client.errors import OutcomeUnknownError
 from partita.client.job import JobClient
 from partita.control import client as control_client
-from partita.model.errors import UsageError
-from partita.model.job import Failure, JobHistory
+from partita.driver import migration
+from partita.model.errors import MigrationError, StorageUnavailableError, UsageError
+from partita.model.job import Cancellation, Failure, JobHistory
 from partita.model.status import JobStatus
 from partita.storage.cluster import write_activity
+from partita.storage.mount import initialize_storage
+from partita.storage.reserve import write_reserved_decisions
 from tests.support.cluster import TIMEOUT_SECONDS, Cluster
 from tests.support.fault_job import SETTINGS, FaultJob
+from tests.support.intercepted_storage import intercept_once
 
 STALL_TIMEOUT_SECONDS = 100
 WAIT_TIMEOUT_SECONDS = 1000
@@ -70,6 +76,42 @@ def test_client_of_another_version_writes_no_decision(cluster, job, monkeypatch,
     with pytest.raises(UsageError, match=r"not 99\.0"):
         method(JobClient.open(cluster.storage, store.job_id))
     assert store.read_history() == history
+
+
+def test_cancel_links_the_reserved_decision_if_its_write_blocks(cluster, job, monkeypatch):
+    write_reserved_decisions(cluster.storage)
+    store, is_released = cluster.submit_script(job.script, SETTINGS), threading.Event()
+    storage = intercept_once(
+        cluster.storage, "write_file", "decision-0", lambda call: is_released.wait(TIMEOUT_SECONDS)
+    )
+    monkeypatch.setattr(job_module, "_CANCEL_WRITE_SECONDS", 0.01)
+    try:
+        assert JobClient.open(storage, store.job_id).cancel() == "cancelled"
+    finally:
+        is_released.set()
+    assert store.read_history().decisions == (Cancellation(),)
+
+
+def test_storage_directory_below_a_lost_mount_is_an_outage(small_mount):
+    directory = initialize_storage(small_mount / "storage").directory
+    open_storage(directory)
+    with pytest.raises(UsageError, match="no cluster uses"):
+        open_storage(f"{directory}-misspelled")
+    subprocess.run(["umount", small_mount], check=True)
+    try:
+        with pytest.raises(StorageUnavailableError, match="is not mounted"):
+            open_storage(directory)
+    finally:
+        subprocess.run(["mount", "-t", "tmpfs", "tmpfs", small_mount], check=True)
+
+
+def test_migration_that_does_not_end_fails_the_job(cluster, job, monkeypatch):
+    store = cluster.submit_script(job.script, SETTINGS, stall_timeout_seconds=0.1)
+    monkeypatch.setattr(store, "read_plan", Mock(side_effect=MigrationError("not migrated")))
+    monkeypatch.setattr(migration, "build_module_command", lambda *arguments: ["sleep", f"{TIMEOUT_SECONDS}"])
+    monkeypatch.setattr(migration, "_MIN_TIMEOUT_SECONDS", 0)
+    with pytest.raises(MigrationError, match=r"has not ended in 0\.1 s"):
+        migration.read_or_migrate_plan(store)
 
 
 def test_local_cluster_stops_although_a_node_outlives_sigkill(monkeypatch):

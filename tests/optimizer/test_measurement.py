@@ -93,14 +93,22 @@ def test_row_that_a_join_removes_raises_no_error(view_sql, value):
     assert plan_query(view_sql, f"FROM ({rows} {NEWEST}) WHERE {value} >= 0").stages
 
 
-def test_sample_evaluates_no_side_effect(view_sql, monkeypatch):
+@pytest.mark.parametrize(
+    ("name", "condition"),
+    [
+        ("sleep_ms", "sleep_ms(id % 2) IS NULL"),
+        ("levenshtein", "levenshtein(text, url) > 9"),
+        ("list_filter", "len(list_filter(string_split(text, ' '), lambda word: contains(text, word || word))) = 0"),
+    ],
+)
+def test_sample_evaluates_no_side_effect_or_quadratic_call(view_sql, monkeypatch, name, condition):
     statements = []
     format_rows = measure_plan._format_rows
     monkeypatch.setattr(
         measure_plan, "_format_rows", lambda *args: statements.append(format_rows(*args)) or statements[-1]
     )
-    plan_query(view_sql, f"FROM pages WHERE id > 5 AND sleep_ms(id % 2) IS NULL {NEWEST}")
-    assert statements and not any("sleep_ms" in sql for sql in statements)
+    plan_query(view_sql, f"FROM pages WHERE id > 5 AND {condition} {NEWEST}")
+    assert statements and not any(name in sql for sql in statements)
 
 
 def test_timeout_interrupts_the_sample_and_leaves_the_database_usable(view_sql, monkeypatch):

@@ -9,9 +9,9 @@ import pytest
 from partita.driver.effects import run_storage_command
 from partita.model.errors import PlanningError
 from partita.model.functions import FunctionFile, PythonFunction
-from partita.model.job import Cancellation
+from partita.model.job import Cancellation, Resumption
 from partita.scheduler import commands, events
-from partita.storage.lost_files import restore_job_directory
+from partita.storage.lost_job_directories import fail_jobs_without_directory, restore_job_directory
 from tests.scheduler import plans
 from tests.scheduler.fake_cluster import JOB_ID
 
@@ -50,6 +50,21 @@ def test_job_without_its_directory_is_recomputed(cluster):
     executor = cluster.submit_job(plans.build_shuffle_plan())
     cluster.run_to_set("stage1")
     shutil.rmtree(executor.job_directory)
+    cluster.running.clear()
+    cluster.restart_driver()
+    cluster.run_to_commit()
+
+
+def test_job_without_its_directory_fails_unless_the_driver_knows_it(cluster):
+    job_ids = [JOB_ID, "known", "intact", "cancelled"]
+    executors = {job_id: cluster.submit_job(plans.build_scan_plan(), job_id) for job_id in job_ids}
+    cluster.get_store("cancelled").commit_latest_decision(Cancellation())
+    for job_id in (JOB_ID, "known", "cancelled"):
+        shutil.rmtree(executors[job_id].job_directory)
+    fail_jobs_without_directory(cluster.storage, ["known"])
+    states = [cluster.get_store(job_id).read_history().state for job_id in job_ids]
+    assert states == ["failed", "running", "running", "cancelled"]
+    cluster.get_store().commit_latest_decision(Resumption())
     cluster.running.clear()
     cluster.restart_driver()
     cluster.run_to_commit()

@@ -6,10 +6,11 @@ from contextlib import suppress
 
 from partita.control.client import DriverClient
 from partita.control.errors import DriverUnavailableError, VersionMismatchError
-from partita.model.errors import UsageError
+from partita.model.errors import StorageUnavailableError, UsageError
 from partita.storage import layout
 from partita.storage.cluster import read_latest_epoch
 from partita.storage.interface import is_present, translate_storage_errors
+from partita.storage.mount_points import check_mounted, record_mount_point
 from partita.storage.posix import PosixStorage
 
 _FIRST_DRIVER_TIMEOUT_SECONDS = 5.0
@@ -20,6 +21,7 @@ def open_storage(directory: str) -> PosixStorage:
     storage = PosixStorage(directory)
     try:
         if is_present(storage, layout.JOBS_DIRECTORY):
+            record_mount_point(storage.directory)
             return storage
     except NotADirectoryError:
         pass
@@ -27,6 +29,7 @@ def open_storage(directory: str) -> PosixStorage:
         raise UsageError(
             f"cannot read the storage directory {storage.directory}: permission denied. Ask to join its group."
         ) from error
+    check_mounted(storage.directory)
     raise _build_no_cluster_error(storage)
 
 
@@ -39,7 +42,7 @@ def wait_for_cluster(directory: str) -> PosixStorage:
             if read_latest_epoch(storage) is None:
                 raise _build_no_cluster_error(storage)
             break
-        except UsageError:
+        except (UsageError, StorageUnavailableError):
             if time.monotonic() >= deadline:
                 raise
         time.sleep(0.05)

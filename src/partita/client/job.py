@@ -5,6 +5,7 @@ import shlex
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import wait
 from contextlib import contextmanager, suppress
 from functools import partial
 from typing import BinaryIO, Self
@@ -43,6 +44,8 @@ _MIN_RETRY_SECONDS = 0.002
 _MAX_RETRY_SECONDS = 1.0
 _MAX_DRIVER_DELAY_SECONDS = 30.0
 """Driver requests time out sooner, so a call that takes longer is blocked on storage."""
+_CANCEL_WRITE_SECONDS = 20.0
+"""A full MooseFS blocks a write for two minutes before it fails."""
 _STALL_GRACE_SECONDS = 45.0
 """Added to the stall timeout, so that a driver that works can fail the job, or find a lost file, first."""
 
@@ -166,8 +169,11 @@ class JobClient:
         """Returns the job's state afterwards, which is not "cancelled" if the commit was decided first."""
         self._check_owner("cancel", force)
         self._check_driver_version()
+        cancellation = Cancellation(get_user_name(), time.time())
+        commit = start_daemon_call(self.store.commit_latest_decision, cancellation)
         with self._report_unknown_outcome():
-            history = self.store.commit_latest_decision(Cancellation(get_user_name(), time.time()))
+            is_blocked = wait([commit], _CANCEL_WRITE_SECONDS).not_done
+            history = self.store.link_reserved_decision(cancellation) if is_blocked else commit.result()
         self.notify_driver()
         return history.job_state
 

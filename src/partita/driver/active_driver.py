@@ -17,7 +17,7 @@ import msgspec
 
 from partita.control.channel import Channel
 from partita.control.messages import ClearCacheOrder, Order, PrefetchOrder, StartOrder, StopOrder, WorkerHello
-from partita.control.process import run_in_thread, run_until_first_exits
+from partita.control.process import retry_storage_call, run_in_thread, run_until_first_exits
 from partita.control.storage_health import WriteProbe
 from partita.control.threads import start_daemon_call
 from partita.driver.activity import ActivityPublisher
@@ -55,6 +55,7 @@ from partita.scheduler.scheduler import Scheduler
 from partita.storage.cleanup import empty_trash
 from partita.storage.job_store import JobStore
 from partita.storage.layout import validate_job_id
+from partita.storage.lost_job_directories import fail_jobs_without_directory
 from partita.storage.posix import PosixStorage
 from partita.storage.replaced_outputs import remove_queued_outputs
 from partita.storage.reports import write_log
@@ -64,6 +65,7 @@ from partita.storage.submission import list_open_job_ids
 _TIMER_SECONDS = 0.2
 _DISCOVERY_SECONDS = 3.0
 _TRASH_POLL_SECONDS = 30.0
+_UNDISCOVERABLE_JOB_SECONDS = 30.0
 _MAX_LOGS_PER_JOB = 200
 _MAX_UNSENT_BYTES = 128 << 20
 _SEND_WAIT_SECONDS = 0.005
@@ -116,6 +118,7 @@ class ActiveDriver:
             self._discover_jobs(),
             self._publish_activity(),
             self._poll_trash(),
+            self._fail_undiscoverable_jobs(),
             self.write_probe.watch_writes(self._check_storage_suspect),
         )
 
@@ -285,6 +288,13 @@ class ActiveDriver:
             with contextlib.suppress(StorageUnavailableError):
                 await run_in_thread(remove_queued_outputs, self.storage, time.time())
                 await run_in_thread(empty_trash, self.storage)
+
+    async def _fail_undiscoverable_jobs(self) -> None:
+        """Runs once, after the clients that wait for such a job have had time to name it to this driver."""
+        await asyncio.sleep(_UNDISCOVERABLE_JOB_SECONDS)
+        known_job_ids = [status.job_id for status in self.scheduler.list_job_statuses()]
+        await retry_storage_call(fail_jobs_without_directory, self.storage, known_job_ids)
+        await self._outcome
 
     async def _discover_jobs(self) -> None:
         """Finds the submissions, cancellations and resumptions of clients that reached storage but no driver."""

@@ -32,7 +32,8 @@ from partita.storage.delta.log import DATA_DIRECTORY
 from partita.storage.interface import Storage
 from partita.storage.job_store import JobStore, SavedWork
 from partita.storage.layout import LOCAL_STORAGE_PREFIX
-from partita.storage.lost_files import find_lost_files, probe_job_directory, restore_job_directory
+from partita.storage.lost_files import find_lost_files, probe_job_directory
+from partita.storage.lost_job_directories import restore_job_directory
 from partita.storage.output_path import check_parent_writable
 from partita.storage.reports import write_status
 from partita.storage.staged_files import LostOutputFilesError

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from partita.model.errors import CorruptRecordError, JobNotFoundError, MigrationError
+from partita.model.errors import CorruptRecordError, JobNotFoundError, MigrationError, StorageUnavailableError
 from partita.model.job import (
     CorruptTaskRecord,
     JobHistory,
@@ -36,7 +36,7 @@ from partita.storage.records import (
     read_recomputable_record,
     unframe_payload,
 )
-from partita.storage.reserve import find_reserved_decision
+from partita.storage.reserve import find_reserved_decision, get_reserved_path
 
 _MIGRATED_JOB_NAME = f"{layout.LISTINGS_NAME}-and-plan-{RESULT_VERSION}"
 """gc removes it with the listings."""
@@ -231,6 +231,21 @@ class JobStore:
         return self.append_decision(
             history, decision, (CrashPoint.DECISION_BEFORE_LINK, CrashPoint.DECISION_AFTER_LINK)
         )
+
+    @translate_storage_errors()
+    def link_reserved_decision(self, decision: RunDecision) -> JobHistory:
+        """Like commit_latest_decision, with the reserved record of the decision's type, which needs no write."""
+        history = self.read_history()
+        while history.allows(decision):
+            with self.open_record_directory() as directory:
+                with suppress(FileExistsError):
+                    directory.link(
+                        self.storage.resolve_path(get_reserved_path(decision)), _format_decision_name(history)
+                    )
+                previous_history, history = history, self._read_decisions(directory, history)
+            if history == previous_history:
+                raise StorageUnavailableError(f"the decision of job {self.job_id} is absent after its link")
+        return history
 
     def commit_latest_decision(self, decision: RunDecision) -> JobHistory:
         """For cancel and resume: compete until the decision wins or the job's state no longer allows it."""

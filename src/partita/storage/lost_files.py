@@ -3,10 +3,7 @@
 from collections.abc import Sequence
 
 from partita.model.assignment import ByteRange
-from partita.model.errors import PlanningError
-from partita.model.plan import Plan
-from partita.storage.cleanup import clean_up_job
-from partita.storage.interface import Storage, is_present, translate_storage_errors
+from partita.storage.interface import Storage, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.records import probe_write, read_unless_lost
 
@@ -38,26 +35,6 @@ def find_lost_files(
 def probe_job_directory(store: JobStore) -> None:
     with store.storage.open_directory(store.job_directory) as directory:
         probe_write(directory)
-
-
-@translate_storage_errors()
-def restore_job_directory(store: JobStore, plan: Plan) -> None:
-    """Create the lost directory of a running job, so that all its tasks run again.
-
-    Raises PlanningError if the directory held files of Python functions, which cannot be computed again.
-    """
-    with store.storage.open_directory("") as root:
-        root.get_info(store.record_directory)  # Raises if the file system is not mounted.
-        if is_present(root, store.job_directory) or store.read_history().state != "running":
-            return
-        if any(function.files for function in plan.functions):
-            raise PlanningError(
-                f"{store.storage.resolve_path(store.job_directory)} is missing, and it held the files of the job's "
-                "Python functions. Cancel the job, and submit it again."
-            )
-        root.create_directory(store.job_directory)
-        root.sync_directory("")
-    clean_up_job(store, store.read_history())  # The job may have ended since its history was read.
 
 
 def _is_intact(directory: Storage, path: str, size_bytes: int, byte_range: ByteRange | None) -> bool:

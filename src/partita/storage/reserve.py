@@ -33,7 +33,7 @@ def write_reserved_decisions(storage: Storage) -> None:
     names = storage.list_directory(RESERVE_DIRECTORY)
     for decision in _RESERVED_DECISIONS:
         if _get_name(decision) not in names:
-            create_exclusively(storage, f"{RESERVE_DIRECTORY}/{_get_name(decision)}", encode_record(decision))
+            create_exclusively(storage, get_reserved_path(decision), encode_record(decision))
     for name, size_bytes in {_SPACE_NAME: _SPACE_BYTES, **dict.fromkeys(_BLOCK_NAMES, 1)}.items():
         if name not in names:
             with ignore_full_storage(), storage.open_directory(RESERVE_DIRECTORY) as directory:
@@ -78,8 +78,12 @@ def find_reserved_decision(decision: RunDecision, error: OSError) -> str | None:
     is_reserved = any(type(decision) is type(reserved) for reserved in _RESERVED_DECISIONS)
     names_backup = isinstance(decision, Failure) and BACKUP_NOTICE in decision.message
     if is_reserved and not names_backup and error.errno in NO_SPACE_ERRNOS:
-        return f"{RESERVE_DIRECTORY}/{_get_name(decision)}"
+        return get_reserved_path(decision)
     return None
+
+
+def get_reserved_path(decision: RunDecision) -> str:
+    return f"{RESERVE_DIRECTORY}/{_get_name(decision)}"
 
 
 @contextmanager

@@ -26,6 +26,7 @@ from partita.optimizer.late_materialization.row_flow import list_row_inputs
 
 _MAX_SELECTIVE_SHARE = 0.3
 """If narrow predicates keep fewer rows, their texts may be far from the mean width."""
+_EDIT_DISTANCES = ("damerau_levenshtein", "editdist3", "jaro_similarity", "jaro_winkler_similarity", "levenshtein")
 
 
 @dataclass(eq=False)
@@ -152,8 +153,17 @@ class _Collector:
             is_row_function
             and has_narrow_input
             and not has_effects
-            and not any(map(_is_unbounded, walk_expression(value)))
+            and not any(_is_unbounded(call) or _is_quadratic(call) for call in walk_expression(value))
         )
+
+
+def _is_quadratic(call: Expression) -> bool:
+    """Whether the time of one call may grow with the product of the lengths of two values in the row."""
+    if not isinstance(call, Call):
+        return False
+    if call.name == "LAMBDA":
+        return any(not get_fixed_width(attribute.type) for attribute in call.attributes)
+    return call.name in _EDIT_DISTANCES and sum(bool(find_attributes(argument)) for argument in call.arguments) > 1
 
 
 def _is_unbounded(call: Expression) -> bool:
