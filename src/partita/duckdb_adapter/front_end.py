@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import nullcontext
 from dataclasses import dataclass
 
 import duckdb
@@ -21,6 +22,7 @@ from partita.duckdb_adapter.script import Script, SetupStatement
 from partita.duckdb_adapter.session_settings import capture_settings, is_semantic_setting
 from partita.duckdb_adapter.tokens import TABLE_KEYWORDS, tokenize
 from partita.duckdb_adapter.utc_offsets import check_time_columns
+from partita.duckdb_adapter.variable_inputs import check_variable_input, ignore_float_bounds
 from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, refuse_virtual_column
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError, UnsupportedQueryError
@@ -86,7 +88,7 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
                     "write the value as a subquery of the main query",
                 )
             # DuckDB reads these files itself, but resolve must check them and record a read of the job's output.
-            replacer.replace_readers(f"SELECT {statement.body}")
+            tables.check_variable_inputs(replacer.replace_readers(f"SELECT {statement.body}"), script)
         if statement.kind == "variable":
             tables.set_variable(statement)
         elif statement.kind != "setting" or statement.name not in ignored_settings:
@@ -159,11 +161,20 @@ class _SourceTables:
             self._binder.run_statement(f"CREATE TABLE {self._table_names[call]} ({columns})")
         return self._table_names[call]
 
+    def check_variable_inputs(self, query: str, script: Script) -> None:
+        """query is that of a variable, over the empty tables."""
+        names = _list_names(query)
+        sources = add_field_usage(self.sources, SOURCE_TABLE_PREFIX, [query], script, self._binder)
+        for index, source in enumerate(sources):
+            if f"{SOURCE_TABLE_PREFIX}{index}" in names:
+                check_variable_input(self._binder.connection, source, self.listings[index])
+
     def set_variable(self, statement: SetupStatement) -> None:
         """Runs statement without the empty tables, so that it fails instead of reading one."""
         self._binder.run_statement("BEGIN" + "".join(f"; DROP TABLE {name}" for name in self._table_names.values()))
         try:
-            self._binder.run_statement(statement.sql)
+            with ignore_float_bounds(self._binder.connection) if _is_file_variable(statement) else nullcontext():
+                self._binder.run_statement(statement.sql)
         except PlanningError as error:
             if SOURCE_TABLE_PREFIX in str(error):
                 raise _refuse_reading_variable() from error

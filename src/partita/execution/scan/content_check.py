@@ -1,13 +1,11 @@
 """Checks, before any scan, what DuckDB would accept silently: a damaged compressed stream, or a drifted schema."""
 
-import codecs
 import os
 import shutil
 import tempfile
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterable
 from contextlib import ExitStack
 from functools import cached_property
-from pathlib import Path
 from typing import IO
 
 import duckdb
@@ -16,12 +14,12 @@ import pyarrow as pa
 from partita.duckdb_adapter.error_texts import is_storage_fault, shorten_message
 from partita.duckdb_adapter.reader_options import evaluate_option, infer_codec
 from partita.duckdb_adapter.schema_drift import DriftFinder
+from partita.duckdb_adapter.text_streams import decompress_chunks, has_content
 from partita.execution.context import TaskContext
 from partita.execution.scan.table_timestamps import check_table_timestamps
 from partita.model.errors import LocalDiskError, PermanentTaskError, StorageUnavailableError
 from partita.model.plan import Source
 
-_CHUNK_BYTES = 1 << 20
 _MAX_COPY_BYTES = 2 << 30
 _MAX_COPY_DISK_SHARE = 1 / 64
 
@@ -48,19 +46,16 @@ class ContentChecker:
             self._lossless_schemas.add(schema)
 
     def check_text_file(self, path: str, size_bytes: int) -> None:
-        """Empty content has no value to lose, and DuckDB's sniffer rejects it if header or names are stated."""
         codec = infer_codec(path, self._compression_option)
         if codec is None:
-            if _has_content(path, size_bytes):
+            if has_content(path, size_bytes):
                 self._check_values(path, path)
             return
-        if not size_bytes:
-            raise ValueError(f"it is empty, which no {codec} stream is. Restore the file.")
         # DuckDB reads a decompressed copy several times faster than it decompresses gzip.
         spare_bytes = shutil.disk_usage(self._context.spill_directory).free * _MAX_COPY_DISK_SHARE
         max_copy_bytes = min(spare_bytes, _MAX_COPY_BYTES) if self._reads_values and codec == "gzip" else 0
-        is_copied = self._decompress_file(path, codec, max_copy_bytes)
-        if not is_copied or _has_content(self._copy.name, os.path.getsize(self._copy.name)):
+        is_copied = self._copy_chunks(decompress_chunks(path, codec, size_bytes), max_copy_bytes)
+        if not is_copied or has_content(self._copy.name, os.path.getsize(self._copy.name)):
             self._check_values(path, self._copy.name if is_copied else path)
 
     @cached_property
@@ -68,18 +63,17 @@ class ContentChecker:
         """One file serves all copies, because overwriting its pages is faster than allocating them."""
         return self._stack.enter_context(tempfile.NamedTemporaryFile(dir=self._context.spill_directory))
 
-    def _decompress_file(self, path: str, codec: str, max_copy_bytes: float) -> bool:
-        """Reads the whole stream, which verifies its checksums and its end. Returns whether the copy is complete."""
+    def _copy_chunks(self, chunks: Iterable[pa.Buffer], max_copy_bytes: float) -> bool:
+        """Consumes all chunks, and returns whether the copy is complete."""
         total_bytes = copied_bytes = 0
-        with pa.input_stream(path, codec, _CHUNK_BYTES) as stream:
-            while chunk := _read_chunk(stream, codec):
-                total_bytes += len(chunk)
-                self._context.counters.progress_bytes += len(chunk)
-                try:
-                    if total_bytes <= max_copy_bytes:
-                        copied_bytes += os.pwrite(self._copy.fileno(), chunk, copied_bytes)
-                except OSError as error:
-                    raise LocalDiskError(f"cannot write to {self._context.spill_directory}: {error}") from error
+        for chunk in chunks:
+            total_bytes += len(chunk)
+            self._context.counters.progress_bytes += len(chunk)
+            try:
+                if total_bytes <= max_copy_bytes:
+                    copied_bytes += os.pwrite(self._copy.fileno(), chunk, copied_bytes)
+            except OSError as error:
+                raise LocalDiskError(f"cannot write to {self._context.spill_directory}: {error}") from error
         self._copy.truncate(copied_bytes)
         return copied_bytes == total_bytes
 
@@ -106,17 +100,3 @@ class ContentChecker:
                 f"input file {path} is intact, but does not fit the reader's options when a task reads it alone: "
                 f"{shorten_message(error).replace(readable_path, path)}. Read it with a separate call."
             ) from error
-
-
-def _has_content(path: str, size_bytes: int) -> bool:
-    """A byte order mark is none."""
-    return Path(path).read_bytes() != codecs.BOM_UTF8 if size_bytes == len(codecs.BOM_UTF8) else size_bytes > 0
-
-
-def _read_chunk(stream: pa.NativeFile, codec: str) -> pa.Buffer:
-    try:
-        return stream.read_buffer(_CHUNK_BYTES)
-    except OSError as error:
-        if error.errno:
-            raise
-        raise ValueError(f"its {codec} stream is damaged or incomplete ({error}). Restore the file.") from error

@@ -1,0 +1,76 @@
+"""Checks the content of the files that SET VARIABLE reads. DuckDB reads them in the client, so no task checks them."""
+
+import os
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+
+import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from partita.duckdb_adapter.error_texts import PATH_ERRNOS, is_storage_fault, shorten_message
+from partita.duckdb_adapter.reader_options import evaluate_option, infer_codec
+from partita.duckdb_adapter.schema_drift import DriftFinder
+from partita.duckdb_adapter.text_streams import decompress_chunks, has_content
+from partita.model.errors import PlanningError, StorageUnavailableError
+from partita.model.plan import InputFile, Source
+
+_BATCH_ROW_COUNT = 1024
+
+
+def check_variable_input(connection: duckdb.DuckDBPyConnection, source: Source, files: Sequence[InputFile]) -> None:
+    """source.field_usage must describe the variable's query."""
+    used_paths = source.field_usage.paths
+    used_names = (
+        {column.name.lower() for column in source.columns} if used_paths is None else {p[0] for p in used_paths}
+    )
+    used_names -= set(map(str.lower, source.generated_column_names))
+    if source.format == "parquet" and not used_names:
+        return
+    finder = DriftFinder(connection, source)
+    compression = evaluate_option(connection, source.options, "compression", "VARCHAR")
+    for path in (file.path for file in files):
+        try:
+            if source.format == "parquet":
+                _verify_page_checksums(path, used_names)
+            if source.format == "parquet" or _verify_text_file(path, infer_codec(path, compression)):
+                finder.check_file(path)
+        except (ValueError, OSError, duckdb.Error) as error:
+            is_outage = isinstance(error, OSError) and error.errno and error.errno not in PATH_ERRNOS
+            if is_outage or (isinstance(error, duckdb.Error) and is_storage_fault(error)):
+                raise StorageUnavailableError(f"cannot read {path}: {error}") from error
+            message = shorten_message(error) if isinstance(error, duckdb.Error) else str(error)
+            raise PlanningError(f"input file {path} of SET VARIABLE is unusable: {message}") from error
+
+
+@contextmanager
+def ignore_float_bounds(connection: duckdb.DuckDBPyConnection) -> Iterator[None]:
+    """Applies the two settings by which tasks find the NaN rows that a file's statistics omit."""
+    with connection.cursor() as cursor:  # The settings are global, and an error aborts the transaction of connection.
+        cursor.execute("SET GLOBAL parquet_can_have_nan = true; SET disabled_optimizers = 'statistics_propagation'")
+        try:
+            yield
+        finally:
+            cursor.execute("RESET GLOBAL parquet_can_have_nan; RESET disabled_optimizers")
+
+
+def _verify_text_file(path: str, codec: str | None) -> bool:
+    """Returns whether the file has content."""
+    size_bytes = os.path.getsize(path)
+    if codec is None:
+        return has_content(path, size_bytes)
+    return sum(map(len, decompress_chunks(path, codec, size_bytes))) > 0
+
+
+def _verify_page_checksums(path: str, column_names: set[str]) -> None:
+    """column_names are in lower case. Any other error of PyArrow proves no damage, since DuckDB reads more files."""
+    try:
+        with pq.ParquetFile(path, page_checksum_verification=True, buffer_size=1 << 20, pre_buffer=False) as file:
+            names = [name for name in file.schema_arrow.names if name.lower() in column_names]
+            for _ in file.iter_batches(_BATCH_ROW_COUNT, columns=names):
+                pass
+    except (OSError, pa.ArrowException) as error:
+        if "CRC" in str(error) or "GZip" in str(error):
+            raise ValueError(f"a page fails its checksum ({error}). Restore the file.") from error
+        if isinstance(error, OSError) and error.errno:
+            raise
