@@ -29,11 +29,13 @@ class SpillFile:
             self._file = tempfile.NamedTemporaryFile(dir=spill_directory)  # noqa: SIM115
         self._messages: list[tuple[pa.Schema, int, int]] = []
         """The schema, size and checksum of each batch."""
+        self.row_count = 0
         # An error of the iterator is not one of the local disk.
         for batch in batches:
             with _translate_errors(spill_directory):
                 self._file.write(message := batch.serialize())
                 self._file.flush()
+            self.row_count += len(batch)
             self._messages.append((batch.schema, len(message), xxhash.xxh3_64_intdigest(message)))
 
     def read_batches(self) -> Iterator[pa.RecordBatch]:
@@ -57,23 +59,34 @@ class ValueFile:
         """Replaces the column by references of the same type, and keeps NULLs. All calls must pass the same rows."""
         offset = 0
         for batch in batches:
-            references: list[bytes | None] = []
-            with _translate_errors(self._directory):
-                for value in batch[column_name].view(pa.large_binary()).to_pylist():
-                    checksum = xxhash.xxh3_64_intdigest(value or b"")
-                    references.append(None if value is None else b"%d %d %d" % (offset, len(value), checksum))
-                    if value and offset == self._size_bytes:  # Otherwise an earlier scan has written it.
-                        self._size_bytes += self._file.write(value)
-                    offset += len(value or b"")
-                self._file.flush()
+            references, offset = self._write_values(batch[column_name].view(pa.large_binary()).to_pylist(), offset)
             batch = _replace_column(batch, batch.schema.get_field_index(column_name), references)
             yield batch.take(pa.arange(0, batch.num_rows))  # The other columns share a buffer with the values.
 
     def load_values(self, batch: pa.RecordBatch, column_index: int) -> pa.RecordBatch:
         """Replaces the references in one column by their values."""
+        return _replace_column(batch, column_index, self.read_values(batch.column(column_index).to_pylist()))
+
+    def append_values(self, values: Iterable[bytes | None]) -> list[bytes | None]:
+        """Returns their references."""
+        return self._write_values(values, self._size_bytes)[0]
+
+    def read_values(self, references: Iterable[str | bytes | None]) -> list[bytes | None]:
         with _translate_errors(self._directory):
-            values = [reference and self._read_value(reference) for reference in batch.column(column_index).to_pylist()]
-        return _replace_column(batch, column_index, values)
+            return [None if reference is None else self._read_value(reference) for reference in references]
+
+    def _write_values(self, values: Iterable[bytes | None], offset: int) -> tuple[list[bytes | None], int]:
+        """Returns the references, and the offset after the last value."""
+        references: list[bytes | None] = []
+        with _translate_errors(self._directory):
+            for value in values:
+                checksum = xxhash.xxh3_64_intdigest(value or b"")
+                references.append(None if value is None else b"%d %d %d" % (offset, len(value), checksum))
+                if value and offset == self._size_bytes:  # Otherwise an earlier scan has written it.
+                    self._size_bytes += self._file.write(value)
+                offset += len(value or b"")
+            self._file.flush()
+        return references, offset
 
     def _read_value(self, reference: str | bytes) -> bytes:
         offset, length, checksum = map(int, reference.split())
@@ -83,6 +96,10 @@ class ValueFile:
         if xxhash.xxh3_64_intdigest(value) != checksum:
             raise OSError(f"the spilled value at offset {offset} does not match its checksum")
         return value
+
+
+def parse_reference_length(reference: bytes | None) -> int:
+    return 0 if reference is None else int(reference.split()[1])
 
 
 def load_values(

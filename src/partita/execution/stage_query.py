@@ -7,6 +7,7 @@ import time
 from collections import deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -33,6 +34,7 @@ from partita.execution.pipeline import Pipeline
 from partita.execution.scan.source_input import SourceRelation
 from partita.execution.spill import ValueFile, load_values
 from partita.execution.value_check import check_sample, hash_batches, hash_query
+from partita.execution.wide_sorts import run_wide_sort
 from partita.model import thresholds
 from partita.model.ledger import Tally
 from partita.model.plan import (
@@ -84,8 +86,7 @@ class StageQuery:
                 if isinstance(item, ScanInput):
                     self._ledger.split_fingerprints[item.relation] = sum(split.fingerprint for split in splits)
         self._estimate_progress()
-        row_bytes = self._estimate_row_bytes(item for item in self._readers if item.can_widen_output)
-        self._batch_row_count = min(max(int(self._budget.batch_bytes / row_bytes), 1), thresholds.MAX_BATCH_ROW_COUNT)
+        self._batch_row_count = self._compute_batch_row_count(item for item in self._readers if item.can_widen_output)
         self._cursor.set_vector_filling(self._budget.can_hold_vector(self._estimate_row_bytes(self._readers)))
 
     def omit_positions(self, positions: np.ndarray) -> None:
@@ -188,14 +189,22 @@ class StageQuery:
         report(tally)
 
     def _run_query(self, sql: str, *leading_columns: Column) -> Iterator[pa.RecordBatch]:
-        transport = self._cursor.get_transport((*leading_columns, *self._output_columns))
+        names = [*(column.name for column in leading_columns), *self._names]
+        for batch in self._read_rows(
+            sql, (*leading_columns, *self._output_columns), self._batch_row_count, self._routing_key
+        ):
+            yield self._add_result(batch.rename_columns(names))
+
+    def _read_rows(
+        self, sql: str, columns: tuple[Column, ...], batch_row_count: int, routing_key: str | None = None
+    ) -> Iterator[pa.RecordBatch]:
         self._cursor.connection.execute("CREATE OR REPLACE TEMP SEQUENCE result_rows")
-        query = transport.build_encode_query(sql, ", ".join(filter(None, [_ROW_NUMBER, self._routing_key])))
-        names, start = ["", *(column.name for column in leading_columns), *self._names], 1
-        for batch in self._cursor.read_batches(query, self._batch_row_count):
+        leading_projection, start = ", ".join(filter(None, [_ROW_NUMBER, routing_key])), 1
+        query = self._cursor.get_transport(columns).build_encode_query(sql, leading_projection)
+        for batch in self._cursor.read_batches(query, batch_row_count):
             is_misnumbered = batch.column(0).to_numpy() != np.arange(start, start := start + len(batch))
             check_equal("the rows that left DuckDB out of sequence are", np.count_nonzero(is_misnumbered), 0)
-            yield self._add_result(batch.rename_columns(names).remove_column(0))
+            yield batch.remove_column(0)
         self._ledger.add_profile(self._cursor)
 
     def _add_result(self, batch: pa.RecordBatch) -> pa.RecordBatch:
@@ -210,12 +219,26 @@ class StageQuery:
             yield from batches if self._plan.functions else self._read_ahead(batches)
         elif self._budget.can_hold_sort_partition(self._estimate_row_bytes(self._readers)):
             yield from batches
-        elif not isinstance(self._stage.strategy, ExternalSort):
+        elif divided := self._stage.divided_sql:
+            read_rows = partial(self._read_rows, batch_row_count=self._compute_batch_row_count(self._readers))
+            for sort in divided.sorts:
+                run_wide_sort(sort, self._cursor, self._pipeline, read_rows)
+            yield from self._sort_wide_rows(self._run_query(divided.sql), divided.unsorted_sql)
+            for sort in divided.sorts:
+                self._cursor.release_stream(sort.relation)
+        else:
+            strategy = self._stage.strategy
+            yield from self._sort_wide_rows(
+                batches, strategy.unsorted_sql if isinstance(strategy, ExternalSort) else None
+            )
+
+    def _sort_wide_rows(self, batches: Iterator[pa.RecordBatch], unsorted_sql: str | None) -> Iterator[pa.RecordBatch]:
+        """With unsorted_sql, the executor sorts its rows, and batches is never started."""
+        if unsorted_sql is None:
             with self._cursor.reduce_sort_memory():
                 yield from batches
         else:
-            rows = self._run_query(self._stage.strategy.unsorted_sql, _SORT_KEY)
-            for batch in sort_batches(rows, self._context):
+            for batch in sort_batches(self._run_query(unsorted_sql, _SORT_KEY), self._context):
                 self._context.counters.progress_bytes += batch.nbytes
                 yield batch.remove_column(0)
 
@@ -276,6 +299,10 @@ class StageQuery:
             self._ledger.are_exhausted[item.relation] = (
                 self._ledger.are_exhausted.get(item.relation, True) and is_exhausted
             )
+
+    def _compute_batch_row_count(self, exchange_inputs: Iterable[ExchangeInput]) -> int:
+        row_bytes = self._estimate_row_bytes(exchange_inputs)
+        return min(max(int(self._budget.batch_bytes / row_bytes), 1), thresholds.MAX_BATCH_ROW_COUNT)
 
     def _estimate_row_bytes(self, exchange_inputs: Iterable[ExchangeInput]) -> float:
         row_bytes = sum(source.max_row_bytes for source in self._sources)

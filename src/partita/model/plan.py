@@ -99,6 +99,8 @@ class FieldUsage(Record, frozen=True):
     """Each is the lower-case name of a column, then those of struct fields within it. None stands for everything."""
     includes_unknown_columns: bool = True
     """A star would also select a column that the schema lacks."""
+    double_column_names: tuple[str, ...] = ()
+    """The CSV or JSON columns whose HUGEINT values reach an output, which stores them as DOUBLE."""
 
 
 class RowGroupSample(Record, frozen=True):
@@ -173,6 +175,8 @@ class Source(Record, frozen=True):
     table_path: str = ""
     """The Delta table that the files belong to."""
     table_version: int = 0
+    has_explicit_version: bool = False
+    """The call states table_version, so a later version of the table does not concern it."""
     row_groups_per_file: float = 1.0
     """An estimate."""
     row_group_sample: RowGroupSample | None = None
@@ -363,6 +367,40 @@ class FanOut(Record, frozen=True, tag="fan_out"):
 StageOutput = ExchangeOutput | SinkOutput | FanOut
 
 
+class WideSort(Record, frozen=True):
+    """A window or a top k per key, which sorts BLOB references in place of the wide values that it only copies."""
+
+    relation: str
+    """The result, with its values, for the queries that follow."""
+    input_relation: str
+    input_sql: str
+    """Reads the stage's inputs and the results of earlier sorts."""
+    input_columns: tuple[Column, ...]
+    input_reference_names: tuple[str, ...]
+    sql: str
+    """Reads input_relation, which has sorted_input_columns, and returns sorted_columns."""
+    columns: tuple[Column, ...]
+    reference_names: tuple[str, ...]
+
+    @property
+    def sorted_input_columns(self) -> tuple[Column, ...]:
+        return tuple(Column(c.name, "BLOB") if c.name in self.input_reference_names else c for c in self.input_columns)
+
+    @property
+    def sorted_columns(self) -> tuple[Column, ...]:
+        return tuple(Column(c.name, "BLOB") if c.name in self.reference_names else c for c in self.columns)
+
+
+class DividedSql(Record, frozen=True):
+    """A stage's SQL as a sequence of queries, for a key range of wide rows that DuckDB cannot sort in memory."""
+
+    sorts: tuple[WideSort, ...]
+    sql: str
+    """Replaces Stage.sql after the sorts."""
+    unsorted_sql: str | None
+    """Replaces ExternalSort.unsorted_sql."""
+
+
 class Stage(Record, frozen=True):
     """One SELECT over named input relations, run by one or more tasks whose key ranges cover ALL_KEYS.
 
@@ -382,6 +420,7 @@ class Stage(Record, frozen=True):
     steps: tuple[Step, ...] = ()
     """What the ledger counts. The last ones are parallel to destinations."""
     retention: Retention | None = None
+    divided_sql: DividedSql | None = None
 
     @property
     def destinations(self) -> list[ExchangeOutput | SinkOutput]:

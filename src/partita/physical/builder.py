@@ -40,6 +40,7 @@ from partita.model.ledger import Step
 from partita.model.plan import (
     BucketedInput,
     Column,
+    DividedSql,
     Exchange,
     ExchangeInput,
     ExchangeOutput,
@@ -70,11 +71,12 @@ from partita.physical.narrow_queries import (
     list_window_results,
 )
 from partita.physical.null_tests import find_null_tested_columns
-from partita.physical.opaque_columns import find_opaque_columns
+from partita.physical.opaque_columns import find_opaque_attributes, find_opaque_columns
 from partita.physical.retention import describe_retention, find_retained_derivation
 from partita.physical.scan_limits import drop_limits_of_shared_sources, plan_scan_limit
 from partita.physical.steps import StepPlanner, add_write_steps, name_operator
 from partita.physical.streamed_scans import should_stream_text, stream_scan
+from partita.physical.wide_sorts import find_carried_attributes, find_selected_attributes, plan_wide_sorts, walk_stage
 
 _BUCKET_COUNTS = (256, 8192)
 _ROW_GROUP_MARGIN = 4
@@ -254,9 +256,10 @@ class StageBuilder:
     ) -> Stage:
         root, row_limit = plan_scan_limit(root)
         inputs: dict[Operator, tuple[StageInput, Select]] = {}
-        for operator, is_divisible in _find_inputs(root, is_divisible=not orders):
-            inputs[operator] = self._build_input(operator, f"input_{len(inputs)}", is_divisible)
         output_keys = {*routing_keys, *(key.attribute for key in orders)}
+        is_divided = _needs_divided_sql(root, output_keys)
+        for operator, is_divisible in _find_inputs(root, not orders, is_divided):
+            inputs[operator] = self._build_input(operator, f"input_{len(inputs)}", is_divisible)
         planner = StepPlanner({operator: item for operator, (item, _) in inputs.items()})
         probed_root = planner.add_probes(root)
         for operator, (item, select) in inputs.items():
@@ -264,10 +267,11 @@ class StageBuilder:
                 query = NarrowQuery(format_top_query(operator, item.relation, planner.indexes[operator]))
                 item = msgspec.structs.replace(item, narrow_query=query)
             if isinstance(item, ExchangeInput):
+                outputs = [] if is_divided else [attribute for attribute, _ in columns]
                 item = msgspec.structs.replace(
                     item,
                     can_widen_output=_can_widen_output(root, operator),
-                    opaque_columns=find_opaque_columns(root, operator, [a for a, _ in columns], output_keys),
+                    opaque_columns=find_opaque_columns(root, operator, outputs, output_keys),
                 )
             elif isinstance(item, ScanInput) and isinstance(operator, Scan):
                 names = find_null_tested_columns(root, operator, {*output_keys, *(a for a, _ in columns)})
@@ -280,19 +284,17 @@ class StageBuilder:
         selects = {operator: select for operator, (_, select) in inputs.items()}
         select = build_select(probed_root, selects.get)
         unsorted_sql = _format_unsorted_query(select, columns, orders)
-        if orders:
-            # A qualified name cannot mean one of the output's aliases.
-            keys = f" ORDER BY {', '.join(f'sorted.{key.sql}' for key in orders)}"
-            select = Select(
-                {a: f"sorted.{a.sql}" for a in root.attributes}, f"{select.format_source()} AS sorted", clauses=keys
-            )
         stage = Stage(
             _describe_stage(root, bool(orders)),
             tuple(item for item, _ in inputs.values()),
-            select.format_query(columns),
+            _format_sorted_query(select, columns, orders),
             SinkOutput(),
             steps=tuple(planner.steps),
         )
+        if is_divided:
+            sorts, select = plan_wide_sorts(probed_root, selects, self.context)
+            queries = _format_sorted_query(select, columns, orders), _format_unsorted_query(select, columns, orders)
+            stage = msgspec.structs.replace(stage, divided_sql=DividedSql(sorts, *queries))
         if row_limit is not None:
             return msgspec.structs.replace(stage, strategy=LimitedScan(row_limit))
         if unsorted_sql:
@@ -357,13 +359,32 @@ def _is_input(operator: Operator) -> bool:
     return isinstance(operator, Scan | SharedScan | Shuffle | Fetch)
 
 
-def _find_inputs(operator: Operator, is_divisible: bool) -> Iterator[tuple[Operator, bool]]:
-    """Yields the stage's inputs, and whether every operator above each one treats its rows independently."""
-    if _is_input(operator) or is_top_of_exchange(operator) or find_wide_window_input(operator) is not None:
+def _needs_divided_sql(root: Operator, output_keys: set[Attribute]) -> bool:
+    """Whether a stage over exchanges sorts wide values that ExchangeInput.opaque_columns cannot replace."""
+    operators = list(walk_stage(root, _is_input))
+    leaves = [child for operator in operators for child in operator.children if _is_input(child)]
+    if not leaves or any(isinstance(leaf, Scan | Fetch) for leaf in leaves):
+        return False
+    inputs = {operator for operator, _ in _find_inputs(root, is_divisible=False, is_divided=False)}
+    sorted_attributes = set[Attribute]().union(
+        *map(find_selected_attributes, operators), *map(find_carried_attributes, walk_stage(root, inputs.__contains__))
+    )
+    return bool(sorted_attributes.difference(*(find_opaque_attributes(root, leaf, output_keys) for leaf in leaves)))
+
+
+def _find_inputs(operator: Operator, is_divisible: bool, is_divided: bool) -> Iterator[tuple[Operator, bool]]:
+    """Yields the stage's inputs, and whether every operator above each one treats its rows independently.
+
+    With is_divided, a window that returns wide values is no narrow query, because it becomes a WideSort.
+    """
+    is_narrow_window = find_wide_window_input(operator) is not None and not (
+        is_divided and any(map(find_selected_attributes, walk_stage(operator, _is_input)))
+    )
+    if _is_input(operator) or is_top_of_exchange(operator) or is_narrow_window:
         yield operator, is_divisible
         return
     for index, child in enumerate(operator.children):
-        yield from _find_inputs(child, is_divisible and _distributes_over_union(operator, index))
+        yield from _find_inputs(child, is_divisible and _distributes_over_union(operator, index), is_divided)
 
 
 def _can_widen_output(root: Operator, leaf: Operator) -> bool:
@@ -383,6 +404,16 @@ def _distributes_over_union(operator: Operator, child_index: int) -> bool:
     if isinstance(operator, Aggregate | TopK):
         return operator.is_partial
     return isinstance(operator, Filter | Project | Unnest)
+
+
+def _format_sorted_query(select: Select, columns: NamedColumns, orders: Sequence[SortKey]) -> str:
+    if orders:
+        # A qualified name cannot mean one of the output's aliases.
+        keys = f" ORDER BY {', '.join(f'sorted.{key.sql}' for key in orders)}"
+        select = Select(
+            {a: f"sorted.{a.sql}" for a in select.values}, f"{select.format_source()} AS sorted", clauses=keys
+        )
+    return select.format_query(columns)
 
 
 def _format_unsorted_query(select: Select, columns: NamedColumns, orders: Sequence[SortKey]) -> str | None:

@@ -28,6 +28,13 @@ def find_opaque_columns(
     return tuple(pairs)
 
 
+def find_opaque_attributes(root: Operator, exchange: Operator, output_keys: set[Attribute]) -> set[Attribute]:
+    """Returns the attributes that can hold references from exchange up to the stage's result."""
+    columns = _list_wide_columns(exchange).values() if isinstance(exchange, Shuffle | SharedScan) else ()
+    traces = (_trace_copies(attributes, find_path(root, exchange)[1:]) for attributes in columns)
+    return {a for copies in traces if copies.intersection(root.attributes) and not copies & output_keys for a in copies}
+
+
 def _list_wide_columns(exchange: Shuffle | SharedScan) -> dict[str, set[Attribute]]:
     """Returns the attributes by the name of their column. A SharedScan may read one column several times."""
     if isinstance(exchange, Shuffle) and exchange.kind == "broadcast":
@@ -65,9 +72,14 @@ def _list_uses(step: Operator) -> tuple[dict[Attribute, Attribute], set[Attribut
     return {}, find_attributes(*step.operands)
 
 
+def is_value_selection(call: WindowCall) -> bool:
+    """Whether the call returns its first argument from some row, or else NULL or its default."""
+    return get_properties(call.function).window == "value" or call.function.name in ("lag", "lead")
+
+
 def _get_selected_attribute(call: WindowCall) -> Attribute | None:
     """Returns the first argument, if the call returns it from some row and tests at most whether it is NULL."""
-    if get_properties(call.function).window != "value" and call.function.name not in ("lag", "lead"):
+    if not is_value_selection(call):
         return None
     value, defaults = call.function.arguments[0], call.function.arguments[2:]
     has_null_default = all(default in (NULL, build_cast(NULL, call.type)) for default in defaults)

@@ -62,12 +62,18 @@ def _list_stage_queries(plan: Plan, stage: Stage) -> Iterator[_Query]:
     inputs = {item.relation: _list_input_columns(plan, item) for item in stage.inputs}
     outputs = plan.get_output_columns(stage.output)
     yield stage.sql, inputs, outputs
+    unsorted_outputs = [Column("", "BLOB"), *(Column("", column.type) for column in outputs)]
     if isinstance(stage.strategy, ExternalSort):
-        yield (
-            stage.strategy.unsorted_sql,
-            inputs,
-            [Column("", "BLOB"), *(Column("", column.type) for column in outputs)],
-        )
+        yield stage.strategy.unsorted_sql, inputs, unsorted_outputs
+    if divided := stage.divided_sql:
+        relations = dict(inputs)
+        for sort in divided.sorts:
+            yield sort.input_sql, relations, sort.input_columns
+            yield sort.sql, {sort.input_relation: sort.sorted_input_columns}, sort.sorted_columns
+            relations = relations | {sort.relation: list(sort.columns)}
+        yield divided.sql, relations, outputs
+        if divided.unsorted_sql:
+            yield divided.unsorted_sql, relations, unsorted_outputs
     if isinstance(stage.strategy, ColumnBypass):
         relation, columns = next(iter(inputs.items()))
         computed = [column for index, column in enumerate(outputs) if index not in stage.strategy.passthrough_columns]

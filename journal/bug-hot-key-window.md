@@ -1,0 +1,23 @@
+# A window over a hot key of wide rows exhausted the task's memory
+
+**Found by** the memory benchmark, and left open in [wide-rows](wide-rows.md). One URL had 800 MB of captures, and
+`QUALIFY text IS DISTINCT FROM lag(text) OVER (PARTITION BY url ORDER BY id)` failed under `--task-memory 512MB`.
+
+**Cause.** DuckDB's external sort holds a fixed number of rows of any width. References replaced a wide column only if it was
+text and the whole stage never inspected it. A comparison after the window, a default for `lag`, a list or a struct, or a
+result that is aggregated, all made DuckDB sort the values.
+
+**Fix.** Such a stage also gets `divided_sql`: one query for each window's input, one for the window, and one for the rest.
+A task uses it only for a key range that exceeds its budget and has wide rows. The input and the result wait on local disk,
+the window sorts references, and the next query reads the values in batches that are bounded in bytes. The ledger's probes
+are the same. The job above now commits DuckDB's rows under 512 MB.
+
+**Rejected.** An exchange after the window would make every job pay for a hot key. A function that loads a reference inside
+the query would load 2,048 values at once.
+
+**Cost.** A window with a compared `lag(text)` is no longer a narrow query, so within memory DuckDB also sorts the other wide
+columns. That was not timed. `examples/clean.sql` has no such stage.
+
+**Still open.** A window that orders by a wide value or aggregates it, and a window directly over a bucketed input.
+
+**Tests.** `tests/execution/test_wide_sorts.py`.

@@ -1,0 +1,65 @@
+"""A window over a hot key of wide rows gives DuckDB's rows within the memory limit, whatever inspects its values."""
+
+from unittest import mock
+
+import pyarrow.parquet as pq
+import pytest
+
+from partita.execution import stage_query
+from partita.execution.wide_sorts import run_wide_sort
+from partita.model.settings import JobSettings
+from tests.execution.test_wide_rows import BY_ID, COUNTS, PAGES_SQL, check_query
+from tests.fuzz.scaling import shrink_buffers
+from tests.support.inline import run_script
+from tests.support.oracle import run_in_duckdb
+
+IS_CHANGED = f"text[:32] > lag(text) {BY_ID}"
+RANK = "row_number() OVER (PARTITION BY url ORDER BY day * row_count, id)"
+NESTED_COLUMNS = """
+  reverse(text) AS html,
+  CASE WHEN id % 7 > 0 THEN list_transform(range(200), lambda i: if(i = id % 300, NULL, i * id)) END AS tokens,
+  CASE WHEN id % 9 > 0 THEN {'body': text, 'age': age, 'flags': [id % 2 = 0, NULL], 'meta': MAP {'id': id}} END AS page
+"""
+
+
+@pytest.fixture(scope="module")
+def pages_path(tmp_path_factory):
+    path = tmp_path_factory.mktemp("wide") / "pages.parquet"
+    run_in_duckdb(f"COPY (SELECT *, {NESTED_COLUMNS} FROM ({PAGES_SQL})) TO '{path}' (ROW_GROUP_SIZE 2048)")
+    return path
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"SELECT id FROM pages QUALIFY {IS_CHANGED}",
+        f"SELECT id, html FROM pages QUALIFY {IS_CHANGED}",
+        f"SELECT id, lag(text, 1, '0 9') {BY_ID}, lead(text, 2, html IGNORE NULLS) {BY_ID} FROM pages",
+        f"SELECT id, lag(text, 1, '') {BY_ID} = '', lag(text, day, url) {BY_ID} FROM pages",
+        f"SELECT id, text, sum(is_new::INT) {BY_ID}::INT FROM (SELECT *, {IS_CHANGED} AS is_new FROM pages)",
+        f"SELECT id, text, row_count FROM pages JOIN {COUNTS} USING (url) QUALIFY {IS_CHANGED}",
+        f"SELECT id, text, row_count FROM (FROM pages QUALIFY {IS_CHANGED}) JOIN {COUNTS} USING (url)",
+        f"SELECT id, tokens FROM pages JOIN {COUNTS} USING (url) QUALIFY {RANK} <= 900",
+        f"SELECT tokens, lag(tokens) {BY_ID}, lead(page IGNORE NULLS) {BY_ID}, nth_value(page, 3) {BY_ID} FROM pages",
+        f"SELECT id, (lag(tokens, 1, [1]) {BY_ID})[1] FROM pages",
+        f"SELECT url, count(DISTINCT value) FROM (SELECT url, lag(text) {BY_ID} AS value FROM pages) GROUP BY url",
+        f"SELECT id, html FROM (FROM pages QUALIFY {IS_CHANGED}) ORDER BY html, id LIMIT 20",
+        f"SELECT id, html, lag(text) {BY_ID}, max(text) {BY_ID} FROM pages",
+    ],
+)
+def test_divided_sql_matches_duckdb(query, pages_path, tmp_path):
+    with shrink_buffers(16), mock.patch.object(stage_query, "run_wide_sort", wraps=run_wide_sort) as sort:
+        check_query(query, pages_path, tmp_path, broadcast_limit_bytes=0)
+    assert sort.called
+
+
+@pytest.mark.parametrize(
+    "value", ["repeat(md5((id // 2)::VARCHAR), 250)", "list_transform(range(1000), lambda i: i + id // 2)"]
+)
+def test_comparison_with_previous_value_of_hot_key_spills(value, tmp_path):
+    rows = f"SELECT range AS id, 'hot' AS url, {value} AS value FROM range(30000)"
+    run_in_duckdb(f"COPY ({rows}) TO '{tmp_path}/pages.parquet' (ROW_GROUP_SIZE 2048, COMPRESSION zstd)")
+    query = f"SELECT id FROM '{tmp_path}/pages.parquet' QUALIFY value IS DISTINCT FROM lag(value) {BY_ID}"
+    script = f"COPY ({query}) TO '{{output}}' (FORMAT parquet)"
+    run_script(script, JobSettings(), {"output": str(tmp_path / "output")}, memory_limit_bytes=400 << 20)
+    assert sorted(pq.read_table(tmp_path / "output")["id"].to_pylist()) == list(range(0, 30000, 2))
