@@ -8,7 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
 
-from partita.model.errors import UnsupportedQueryError
+from partita.model.errors import BadFileError, PermanentTaskError, UnsupportedQueryError
 from tests.support.inline import run_script
 from tests.support.text_input import SAMPLED_ROW_COUNT, check_bad_file, run_query, write_files
 
@@ -83,6 +83,29 @@ def test_detected_type_changes_a_late_value(extension, early_value, late_value):
 def test_value_that_survives(extension, values, expected):
     write_values(extension, values)
     assert run_query(f"SELECT v FROM '0.{extension}'") == [(value,) for value in expected]
+
+
+@pytest.mark.parametrize("extension", ["csv", "json"])
+@pytest.mark.parametrize("item", ["*", "[{'key': v}] AS keys", "max(v) AS v"])
+def test_integer_that_the_output_would_round(extension, item):
+    write_values(extension, [1, 2**63 + 1])
+    view = f"CREATE VIEW pages AS FROM '0.{extension}';"
+    with pytest.raises(PermanentTaskError, match=rf"0\.{extension} holds {2**63 + 1}.*UBIGINT") as error:
+        run_query(f"SELECT {item} FROM pages", view)
+    assert not isinstance(error.value, BadFileError)
+    assert run_query("SELECT sum(id), max(v)::UBIGINT FROM pages WHERE v > 1", view) == [(1, 2**63 + 1)]
+
+
+def test_integer_field_that_the_output_would_round():
+    write_values("json", ['{"a": [-1]}', f'{{"a": [{2**60 + 1}]}}'])
+    with pytest.raises(PermanentTaskError, match="output would round"):
+        run_query("FROM '0.json'")
+
+
+def test_small_integers_of_both_signs_are_written():
+    """JSON detection gives them the type HUGEINT."""
+    write_values("json", [-1, 1])
+    assert run_query("SELECT v FROM '0.json'") == [(-1,), (1,)]
 
 
 def test_language_code_is_no_boolean():

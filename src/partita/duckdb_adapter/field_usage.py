@@ -9,8 +9,10 @@ from msgspec.structs import replace
 from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.script import Script
 from partita.duckdb_adapter.tokens import tokenize
+from partita.duckdb_adapter.type_members import HUGEINT_NAME
+from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError
-from partita.model.plan import FieldUsage, Source
+from partita.model.plan import Column, FieldUsage, Source
 
 _PROBE_PREFIX = "__partita_probe_"
 _DISABLED_OPTIMIZERS_SQL = (
@@ -26,12 +28,42 @@ def add_field_usage(
     has_structs = any("STRUCT(" in column.type for source in sources for column in source.columns)
     # The schema of even a single Parquet file lacks the struct fields that have no name.
     can_drift = has_structs or any(source.file_count > 1 or source.format != "parquet" for source in sources)
-    if not can_drift or _has_column_pattern([*queries, *(statement.body for statement in script.setup_statements)]):
-        return tuple(sources)
-    row_hashes = (f"SELECT hash(__partita_row) FROM ({query}\n) AS __partita_row" for query in queries)
-    query = " UNION ALL ".join(row_hashes) if len(queries) > 1 else queries[0]
-    usages = _find_field_usage(binder, query, [f"{table_prefix}{index}" for index in range(len(sources))])
-    return tuple(replace(source, field_usage=usage) for source, usage in zip(sources, usages, strict=True))
+    table_names = [f"{table_prefix}{index}" for index in range(len(sources))]
+    usages = [source.field_usage for source in sources]
+    if can_drift and not _has_column_pattern([*queries, *(statement.body for statement in script.setup_statements)]):
+        row_hashes = (f"SELECT hash(__partita_row) FROM ({query}\n) AS __partita_row" for query in queries)
+        query = " UNION ALL ".join(row_hashes) if len(queries) > 1 else queries[0]
+        usages = _find_field_usage(binder, query, table_names)
+    return tuple(
+        replace(
+            source, field_usage=replace(usage, double_column_names=_find_double_columns(binder, queries, source, name))
+        )
+        for source, usage, name in zip(sources, usages, table_names, strict=True)
+    )
+
+
+def _find_double_columns(binder: Binder, queries: Sequence[str], source: Source, table_name: str) -> tuple[str, ...]:
+    """Returns the columns of a text source on which a HUGEINT of the result depends, found by changing their types."""
+
+    def count_result_types() -> int:
+        return sum(
+            len(HUGEINT_NAME.findall(sql_type)) for query in queries for _, sql_type in binder.describe_query(query)
+        )
+
+    def reaches_result(column: Column) -> bool:
+        binder.run_statement("BEGIN")
+        try:
+            type_count = count_result_types()
+            new_type = HUGEINT_NAME.sub("BIGINT", column.type)
+            binder.run_statement(f"ALTER TABLE {table_name} ALTER {quote_identifier(column.name)} TYPE {new_type}")
+            return count_result_types() < type_count
+        except PlanningError:  # The caller reports an invalid query.
+            return False
+        finally:
+            binder.run_statement("ROLLBACK")
+
+    columns = [column for column in source.columns if source.format != "parquet" and HUGEINT_NAME.search(column.type)]
+    return tuple(column.name for column in columns if reaches_result(column))
 
 
 def _find_field_usage(binder: Binder, query: str, table_names: Sequence[str]) -> list[FieldUsage]:

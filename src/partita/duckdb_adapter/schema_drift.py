@@ -31,7 +31,7 @@ from partita.duckdb_adapter.text_casts import (
     NONZERO_OFFSET_PATTERN,
     format_text_change_condition,
 )
-from partita.duckdb_adapter.type_members import contains_type, get_children
+from partita.duckdb_adapter.type_members import HUGEINT_NAME, contains_type, get_children
 from partita.ir.quoting import quote_identifier
 from partita.model.plan import Column, Source
 
@@ -137,6 +137,18 @@ class DriftFinder:
             if value is not None and self._is_confirmed(item, path):
                 raise ValueError(self._format_loss(".".join(item.path), item.planned_type, value, item.remedy))
         return False
+
+    def find_rounded_integer(self, path: str) -> tuple[str, str] | None:
+        """Returns the column and the text of a HUGEINT value that an output would round."""
+        source = self._source
+        for column in (item for item in source.columns if item.name in source.field_usage.double_column_names):
+            name, stored_type = quote_identifier(column.name), HUGEINT_NAME.sub("DOUBLE", column.type)
+            is_rounded = f"TRY_CAST({name}::{stored_type} AS {column.type}) IS DISTINCT FROM {name}"
+            sql = f"SELECT any_value({name}) FILTER ({is_rounded})::VARCHAR FROM {format_reader_call(source, [path])}"
+            with suppress(*CONTENT_ERRORS):  # The scan reports them.
+                if value := self._connection.execute(sql).fetchall()[0][0]:
+                    return column.name, value[:_EXAMPLE_LENGTH]
+        return None
 
     def is_readable_csv_file(self, path: str) -> bool:
         """Whether DuckDB reads all fields of the file under the script's options."""

@@ -1,10 +1,14 @@
 """Reads and edits the members of the types that DuckDB's Python client returns."""
 
+import re
 from typing import Any
 
 from duckdb.sqltypes import DuckDBPyType
 
 from partita.ir.quoting import quote_identifier
+
+HUGEINT_NAME = re.compile(r"\bHUGEINT\b(?=[,)\[]|$)")
+"""Matches that type within the name of a nested type, and no field name."""
 
 
 def get_children(sql_type: DuckDBPyType) -> dict[str, Any]:
