@@ -147,3 +147,19 @@ def test_resume_after_a_change_of_permissions_reads_each_row_once(cluster):
     write_ids("pages/3.parquet", [3, 4, 5])
     job.resume()
     assert read_result(cluster, job) == list(range(6))
+
+
+def test_resume_with_a_replaced_file_ignores_later_versions_than_the_stated_one(cluster):
+    for value in (3, 4):
+        write_deltalake("archive", pa.table({"id": [value]}), mode="append")
+    job = fail_union_by_replacement(cluster, "delta_scan('archive', version = 0)")
+    job.resume()
+    assert read_result(cluster, job) == [1, 3]
+
+
+def test_resume_with_a_replaced_file_below_a_key_value_working_directory(cluster, monkeypatch):
+    os.makedirs("runs/run=1")
+    monkeypatch.chdir("runs/run=1")
+    job = fail_union_by_replacement(cluster, "range(3, 4)")
+    job.resume()
+    assert read_result(cluster, job) == [1, 3]

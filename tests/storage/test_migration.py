@@ -7,7 +7,9 @@ import sys
 from pathlib import Path
 
 import duckdb
+import pyarrow as pa
 import pytest
+from deltalake import write_deltalake
 from msgspec.structs import replace
 
 from partita.duckdb_adapter.script import parse_script
@@ -180,3 +182,20 @@ def test_migrated_job_resumes_with_a_restored_file(cluster):
     shutil.copyfile("backup", "in/b.parquet")
     run_job_command(cluster, "resume")
     assert sorted(duckdb.read_parquet("output/*.parquet").fetchall()) == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("table_options", ["", ", version = 0"])
+def test_resumed_job_with_a_replaced_file_needs_the_latest_table_version(cluster, table_options):
+    write_deltalake("archive", pa.table({"id": [1]}))
+    write_file("in/a.parquet", "FROM range(2, 4) t(id)")
+    submit_earlier_job(cluster, f"FROM delta_scan('archive'{table_options}) UNION ALL FROM 'in/*.parquet'")
+    write_deltalake("archive", pa.table({"id": [3]}), mode="append")
+    write_file("in/a.parquet", "FROM range(2, 3) t(id)")
+    cluster.start_driver()
+    run_job_command(cluster, "wait", exit_code=1)
+    cluster.start_worker()
+    result = run_job_command(cluster, "resume", exit_code=0 if table_options else 1)
+    if table_options:
+        assert sorted(duckdb.read_parquet("output/*.parquet").fetchall()) == [(1,), (2,)]
+    else:
+        assert "archive at version 0 has another latest version" in result.stderr

@@ -21,7 +21,7 @@ from partita.model.plan import Column, InputFile, Source
 from partita.model.plan_summary import ListedFile, PlanSummary, SinkSummary, SourceSummary
 from partita.model.table import HIDDEN_COLUMN_PREFIX
 from partita.planner.planner import plan_job
-from partita.sources.changes import find_changed_paths
+from partita.sources.changes import ChangedInputError, find_changed_paths, has_later_version
 from partita.sources.listing import match_glob
 from partita.sources.resolve import resolve_source
 from partita.sources.versions import read_file_statuses
@@ -51,9 +51,12 @@ def migrate_job(store: JobStore) -> None:
     def resolve_submitted_source(
         connection: duckdb.DuckDBPyConnection, function_name: str, paths: Sequence[str], options: Mapping[str, str]
     ) -> tuple[Source, tuple[InputFile, ...]]:
-        if function_name == "delta_scan":
+        reads_latest_version = function_name == "delta_scan" and "version" not in map(str.lower, options)
+        if reads_latest_version:
             options = {**_find_table_version(summary.sources, paths[0]), **options}
         source, listing = resolve_source(connection, function_name, paths, options)
+        if reads_latest_version:
+            source = replace(source, has_explicit_version=False)
         current_paths.update(file.path for file in listing)
         later_paths = _select_later_paths([file.path for file in listing if file.path not in submitted_files], spec)
         _check_schema(source, summary.sources, has_later_files=bool(later_paths))
@@ -78,6 +81,8 @@ def migrate_job(store: JobStore) -> None:
     is_resumed = any(isinstance(decision, Resumption) for decision in store.read_history().decisions)
     if paths and not (is_resumed and current_paths == submitted_files.keys()):
         raise _ChangedMeaningError(f"input file {min(paths)} has changed since, or was not in the job's listing")
+    for source in filter(has_later_version, job.plan.sources if paths else ()):
+        raise ChangedInputError(min(paths), f"the table {source.description} has another latest version")
     plan = replace(job.plan, sink=replace(job.plan.sink, umask=summary.sink.umask), submitter=summary.submitter)
     store.commit_migrated_job(replace(job, plan=plan))
 

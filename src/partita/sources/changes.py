@@ -50,6 +50,14 @@ def find_changed_paths(job: PlannedJob, submitted_files: Mapping[str, ListedFile
     }
 
 
+def has_later_version(source: Source) -> bool:
+    """Whether source is a Delta table of which a new job would read another version."""
+    if not source.table_path or source.has_explicit_version:
+        return False
+    storage = PosixStorage(source.table_path)
+    return max(list_versions(storage, storage.directory), default=-1) != source.table_version
+
+
 def _read_changed_versions(source: Source, listing: Sequence[InputFile]) -> dict[str, FileVersion]:
     if source.call is None:  # The files of a Delta table never change.
         return {}
@@ -63,12 +71,14 @@ def _check_source_unchanged(source: Source, changed_paths: Set[str], reported_pa
     for path in source.schema_versions.keys() & changed_paths:
         raise ChangedInputError(path, "the schema was detected in it")
     if source.call is None:
-        storage = PosixStorage(source.table_path)
-        if source.table_path and max(list_versions(storage, storage.directory), default=-1) != source.table_version:
+        if has_later_version(source):
             raise ChangedInputError(reported_path, f"the table {source.description} has another latest version")
         return
+    options = source.call.options
+    if source.options["hive_partitioning"] == "false":  # The absolute patterns may add key=value directories.
+        options = options | {"hive_partitioning": "false"}
     with borrow_database() as connection:
-        current, _ = resolve_source(connection, source.call.function_name, source.call.patterns, source.call.options)
+        current, _ = resolve_source(connection, source.call.function_name, source.call.patterns, options)
     assert current.call is not None
     if current.call.path_digest != source.call.path_digest:
         raise ChangedInputError(reported_path, f"{source.description} now matches other files")

@@ -39,6 +39,7 @@ def resolve_delta_scan(
         raise PlanningError("delta_scan takes the path of one table, and optionally version = N")
     storage = PosixStorage(os.path.expanduser(paths[0].removeprefix("file://")))
     version = evaluate_option(connection, options, "version", "BIGINT")
+    has_explicit_version = version is not None
     try:
         if not (versions := list_versions(storage, storage.directory)):
             raise PlanningError(f"{paths[0]} is not a Delta table on a mounted file system: it has no {LOG_DIRECTORY}")
@@ -76,6 +77,7 @@ def resolve_delta_scan(
         row_groups_per_file=estimate.row_groups_per_file,
         table_path=snapshot.path,
         table_version=snapshot.version,
+        has_explicit_version=has_explicit_version,
         max_directory_entry_count=len(listing),
     )
     return source, listing
