@@ -8,7 +8,7 @@ them too, but the reference lists those extensions.
 **Cause.** A directory was expanded to `**/*.FORMAT`.
 
 **Fix.** It stands for every file whose name selects the same reader in `FROM 'path'`. A directory with both `a.csv` and
-`a.csv.gz` is refused, because they may hold the same rows.
+`a.csv.gz` is refused, because they may hold the same rows (`bug-directory-reads-copies.md`).
 
 **Cost.** None measured.
 

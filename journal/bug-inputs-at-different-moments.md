@@ -10,10 +10,8 @@ file that was renamed from the second reader's directory into the first's betwee
 **Fix.** Calls share the version of a table by its real path, and the listing of equal patterns. After planning, a job
 with several inputs lists them all again until none changes, and is planned again if one did.
 
-**Attempts.** Two limits remain. The files that only the last of five listings has are unconfirmed: a split of the
-newest file after every listing cannot be told from a crawler, which must fail no job. Rows that existed at the
-submission are lost only if five splits in a row each fall between a listing and its `stat` calls
-(`tests/known_issues/test_input_listings.py`). And Lustre reports a partly read striped directory only from the first
+**Attempts.** Two limits remain. One concerns the last of five listings (`bug-unconfirmed-listing.md`).
+And Lustre reports a partly read striped directory only from the first
 `close` (`ll_dir_flush`), which Python makes itself and whose error it discards. No Lustre was available to reproduce
 that or to test a listing through the C library.
 

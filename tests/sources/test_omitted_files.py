@@ -12,6 +12,7 @@ import zstandard
 from partita.client.request import JobRequest
 from partita.model.errors import PermanentTaskError, PlanningError
 from partita.model.settings import JobSettings
+from partita.model.table import TableOptions
 from tests.support.in_process_cluster import InProcessCluster
 
 
@@ -131,3 +132,63 @@ def test_glob_over_one_partition_of_several_outputs_checks_their_manifests(clust
     damage_file(next(Path("clean/1/part=7").iterdir()))
     with pytest.raises(PlanningError, match=pattern):
         read_rows(cluster, "FROM 'clean/*/part=7/*.parquet'")
+
+
+@pytest.mark.parametrize(
+    ("file_format", "names"),
+    [
+        ("csv", ("a.csv", "a.tsv")),
+        ("csv", ("a.CSV", "a.csv")),
+        ("csv", ("a.1.csv.gz", "a.1.csv.zst")),
+        ("json", ("a.json", "a.jsonl.gz")),
+    ],
+)
+def test_directory_with_names_that_differ_only_in_their_extensions_is_refused(cluster, file_format, names):
+    for name in names:
+        Path("clean", name).touch()
+    with pytest.raises(PlanningError, match=f"both clean/{names[0]} and clean/{names[1]},"):
+        read_rows(cluster, f"FROM read_{file_format}('clean')")
+
+
+def test_directory_omits_a_compressed_parquet_file(cluster):
+    duckdb.execute("COPY (SELECT 1 AS id) TO 'clean/a.parquet'")
+    Path("clean/old.parquet.gz").write_bytes(gzip.compress(Path("clean/a.parquet").read_bytes()))
+    assert read_rows(cluster, "FROM read_parquet('clean')") == [(1,)]
+
+
+def test_glob_that_matches_an_output_and_one_of_its_files_reads_each_row_once(cluster):
+    script = f"COPY (FROM range(40)) TO '{os.path.abspath('clean/00001-a.parquet')}'"
+    cluster.run_request(JobRequest(script, JobSettings(shard_count=4)))
+    assert len(list(Path("clean").glob("*/*00001-*.parquet"))) == 1
+    assert read_rows(cluster, "FROM 'clean/**/*00001-*.parquet' ORDER BY ALL") == [(index,) for index in range(40)]
+
+
+def test_glob_that_matches_a_partitioned_output_and_one_of_its_partitions_is_refused(cluster):
+    write_output(cluster, "SELECT 1 AS id, range AS part FROM range(2)", "clean/a.parquet", ", PARTITION_BY (part)")
+    with pytest.raises(PlanningError, match="has subdirectories"):
+        read_rows(cluster, "FROM read_parquet(['clean/*.parquet', 'clean/*/part=0/*.parquet'])")
+
+
+def test_glob_that_matches_a_table_by_name_is_refused(cluster):
+    duckdb.execute("COPY (SELECT 1 AS id) TO 'clean/a.parquet'")
+    script = f"COPY (SELECT 2 AS id) TO '{os.path.abspath('clean/table.parquet')}'"
+    cluster.run_request(JobRequest(script, JobSettings(table=TableOptions())))
+    with pytest.raises(PlanningError, match=r"the Delta table clean/table\.parquet"):
+        read_rows(cluster, "FROM 'clean/*.parquet'")
+    assert read_rows(cluster, "FROM 'clean/a*.parquet'") == [(1,)]
+
+
+def test_glob_reads_an_output_that_was_updated_in_place(cluster):
+    write_files_and_output(cluster)
+    path = os.path.abspath("clean/night-2.parquet")
+    script = f"COPY (SELECT night + 2 AS night FROM '{path}/*.parquet') TO '{path}'"
+    cluster.run_request(JobRequest(script, JobSettings(), overwrite=True))
+    assert read_rows(cluster, "FROM 'clean/*.parquet'") == [(1,), (4,), (3,)]
+
+
+@pytest.mark.parametrize("options", ["", ", filename = true", ", hive_types = {part: VARCHAR}"])
+def test_union_has_the_columns_and_types_of_an_empty_partitioned_output(cluster, options):
+    write_output(cluster, "SELECT 0.5 AS id, 7 AS part, 5 AS score WHERE false", "clean/0", ", PARTITION_BY (part)")
+    write_output(cluster, "SELECT 1 AS id, 7 AS part", "clean/1", ", PARTITION_BY (part)")
+    reader = f"read_parquet('clean/**/*.parquet', union_by_name = true{options})"
+    assert read_rows(cluster, f"SELECT id::VARCHAR, part::VARCHAR, score FROM {reader}") == [("1.0", "7", None)]

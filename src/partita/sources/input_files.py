@@ -1,6 +1,7 @@
 """Lists the files of one reader call, with the versions by which tasks notice that one has changed since."""
 
 import itertools
+import math
 import os
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -17,7 +18,7 @@ from partita.sources.errors import ReplacedInputError, UnstableListingError, tra
 from partita.sources.listing import expand_path
 from partita.sources.manifests import CommittedFile, find_committed_files
 from partita.sources.matched_outputs import expand_matched_outputs
-from partita.sources.versions import read_file_statuses
+from partita.sources.versions import get_directory_prefix, read_file_statuses
 from partita.sources.work_files import refuse_work_files
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
 
@@ -37,6 +38,8 @@ class Listing:
     statuses: Mapping[str, FileStatus]
     """By absolute path."""
     has_globs: bool
+    schema_paths: list[str]
+    """spelled_paths, and the omitted files of empty partitioned outputs."""
 
 
 @dataclass
@@ -89,14 +92,15 @@ def _match_patterns(file_format: str, patterns: Sequence[str], allows_empty_patt
     expansions = [expand_path(pattern, file_format, OUTPUT_MANIFEST_NAME) for pattern in patterns]
     for expansion in expansions:
         refuse_work_files(expansion)
+        matches.committed_by_path |= find_committed_files(expansion) if file_format == "parquet" else {}
     outputs = expand_matched_outputs(expansions)
-    for expansion in (*expansions, *outputs.values()) if file_format == "parquet" else ():
-        matches.committed_by_path |= find_committed_files(expansion)
+    for output in outputs.values():
+        matches.committed_by_path |= output
     for pattern, expansion in zip(patterns, expansions, strict=True):
         if not expansion.paths and not allows_empty_pattern:
             raise _build_no_match_error(pattern)
         for path in expansion.paths:
-            matches.spelled_paths += outputs[path].paths if path in expansion.output_directories else [path]
+            matches.spelled_paths += outputs[path] if path in expansion.output_directories else [path]
         matches.has_globs |= expansion.glob is not None
         matches.has_only_globs &= expansion.glob is not None
         matches.max_entry_count = max(matches.max_entry_count, expansion.max_entry_count)
@@ -114,6 +118,7 @@ def _build_listing(match_patterns: Callable[[], _Matches], previous: Listing | N
     statuses |= matches.read_statuses([path for path in matches.paths if path not in statuses])
     if matches.has_globs and not previous:
         matches = _relist_until_stable(match_patterns, matches, statuses)
+    schema_paths = matches.spelled_paths
     _remove_placeholders(matches, statuses)
     committed_files = list(map(matches.committed_by_path.get, matches.spelled_paths))
     files = [InputFile(path, planned_version=statuses[path].version) for path in matches.paths]
@@ -122,24 +127,56 @@ def _build_listing(match_patterns: Callable[[], _Matches], previous: Listing | N
     if len(set(matches.paths)) < len(files):
         files = list(_add_occurrences(files))
     return Listing(
-        matches.spelled_paths, tuple(files), committed_files, matches.max_entry_count, statuses, matches.has_globs
+        matches.spelled_paths,
+        tuple(files),
+        committed_files,
+        matches.max_entry_count,
+        statuses,
+        matches.has_globs,
+        schema_paths,
     )
 
 
 def _relist_until_stable(
     match_patterns: Callable[[], _Matches], matches: _Matches, statuses: dict[str, FileStatus]
 ) -> _Matches:
-    """Repeats the listing until it finds no new file, and adds each new file to statuses.
+    """Repeats the listing until two in a row are equal, and adds each new file to statuses.
 
-    A rewrite between the listing of a file and its stat call may have moved rows to such a file. The number of
-    repetitions is limited, because a crawler may add files continually.
+    A file that is renamed during a listing may be absent from it, and a rewrite between the listing of a file and its
+    stat call may have moved rows to a new file. The last repetition is accepted only if files were merely added, as a
+    crawler does continually.
     """
+    error = None
+    new_paths: list[str] = []
     for _ in range(MAX_RELISTING_COUNT):
+        unconfirmed_statuses = {path: statuses[path] for path in new_paths}
         earlier_paths, matches = set(matches.paths), match_patterns()
-        if not (new_paths := [path for path in matches.paths if path not in earlier_paths]):
-            break
+        new_paths = [path for path in matches.paths if path not in earlier_paths]
+        removed_paths = earlier_paths.difference(matches.paths)
+        if not new_paths and not removed_paths:
+            return matches
+        if removed_paths:
+            error = UnstableListingError(min(removed_paths), "disappeared")
+        elif rewritten_path := _find_rewritten_path(new_paths, unconfirmed_statuses):
+            error = UnstableListingError(rewritten_path, "was rewritten")
         statuses.update(matches.read_statuses(new_paths))
+    if error:
+        raise error
     return matches
+
+
+def _find_rewritten_path(new_paths: Sequence[str], statuses: Mapping[str, FileStatus]) -> str | None:
+    """Returns a path of statuses that was written after one of new_paths had been created in its directory.
+
+    The change time of a directory is an upper bound for the creation of its entries, on the clock of its files.
+    """
+    directories = sorted(set(map(get_directory_prefix, new_paths)))
+    directory_statuses = read_file_statuses([f"{directory}." for directory in directories], trusts_directories=True)
+    changed_ns = {path: item.changed_ns for path, item in zip(directories, directory_statuses, strict=True) if item}
+    for path, status in statuses.items():
+        if min(status.modified_ns, status.changed_ns) > changed_ns.get(get_directory_prefix(path), math.inf):
+            return path
+    return None
 
 
 def _remove_placeholders(matches: _Matches, statuses: Mapping[str, FileStatus]) -> None:

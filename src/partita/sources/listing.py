@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
 
-from partita.duckdb_adapter.reader_options import READER_FORMATS, infer_codec, infer_reader_name
+from partita.duckdb_adapter.reader_options import READER_FORMATS, infer_reader_name
 from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.sources.errors import ReplacedInputError, UnstableListingError, translate_os_error
 from partita.sources.versions import revalidate_entries
@@ -28,6 +28,7 @@ from partita.storage.revalidation import revalidate_entry
 
 _FILE_URL_PREFIX = re.compile(r"\Afile:(//(localhost)?)?(?=/[^/])")
 _FILE_EXTENSION = re.compile(r"\.[A-Za-z]\w*\Z")
+_FORMAT_SUFFIX = re.compile(r"\.[a-z]+(\.zst)?(\.gz)?\Z", re.IGNORECASE)
 GLOB_CHARACTER = re.compile(r"[*?\[]")
 _INTERNAL_NAME = re.compile(f"{re.escape(HIDDEN_SUFFIX)}|{re.escape(REPLACEMENT_GUARD_INFIX)}")
 _LISTING_THREAD_COUNT = 32
@@ -118,15 +119,17 @@ def align_glob(glob: str, path: str) -> list[str]:
 
 def _expand_directory(directory: str, file_format: str, marker_name: str) -> Expansion:
     def filter_names(names: Iterable[str]) -> list[str]:
+        if file_format == "parquet":  # DuckDB decompresses only text files.
+            return list(filter(has_parquet_name, names))
         return [name for name in names if READER_FORMATS.get(infer_reader_name(name) or "") == file_format]
 
     pattern = os.path.join(directory, _RECURSIVE_COMPONENT, f"*.{file_format}")
     expansion = _expand_glob(pattern, marker_name, filter_names)
-    paths = set(expansion.paths)
+    paths_by_stem: dict[str, str] = {}
     for path in expansion.paths:
-        if (plain_path := path.rpartition(".")[0]) in paths and infer_codec(path, None):
+        if (other_path := paths_by_stem.setdefault(_FORMAT_SUFFIX.sub("", path), path)) != path:
             raise PlanningError(
-                f"the input directory has both {plain_path} and {path}, which may hold the same rows: "
+                f"the input directory has both {other_path} and {path}, which may hold the same rows: "
                 "remove one, or select the files with a glob"
             )
     return expansion
@@ -187,7 +190,7 @@ def _refuse_absent_outputs(glob: str, directory: str, entries: _DirectoryEntries
         # Once the new output is published, the marker may be partly removed.
         if not outputs or revalidate_entry(output_path := directory + outputs[0].name):
             raise UnstableListingError(f"an output beside {directory}{marker}", "was replaced")
-        if _has_parquet_name(output_path) and match_glob(glob, output_path):
+        if has_parquet_name(output_path) and match_glob(glob, output_path):
             raise ReplacedInputError(output_path, directory + marker)
         for member_name in ("", *(member.name for member in members)):
             if match_glob(glob, os.path.join(output_path, member_name, TYPICAL_OUTPUT_NAME)):
@@ -200,7 +203,7 @@ def _is_partita_table(directory: str) -> bool:
     return os.path.isdir(directory + log.LOG_DIRECTORY) and any(map(os.path.exists, own_paths))
 
 
-def _has_parquet_name(path: str) -> bool:
+def has_parquet_name(path: str) -> bool:
     return path.lower().endswith(".parquet")
 
 
@@ -251,7 +254,7 @@ class _Walker:
         candidates = [
             (parent, name)
             for parent in parents
-            for name in filter(_has_parquet_name, self._filter_names(self.entries[parent].directory_names))
+            for name in filter(has_parquet_name, self._filter_names(self.entries[parent].directory_names))
         ]
         directories = self._revalidate_directories([f"{parent}{name}/" for parent, name in candidates])
         names: dict[str, list[str]] = {}

@@ -2,43 +2,50 @@
 
 import os
 from collections.abc import Sequence, Set
-from pathlib import PurePath
 
 from partita.model.errors import PlanningError
+from partita.sources.errors import UnstableListingError
 from partita.sources.listing import Expansion, escape_glob, expand_path
+from partita.sources.manifests import CommittedFile, find_committed_files
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
 from partita.storage.output_manifest import read_output_manifest
 from partita.storage.posix import PosixStorage
 
-_NO_FILES = Expansion([], {})
 
-
-def expand_matched_outputs(expansions: Sequence[Expansion]) -> dict[str, Expansion]:
-    """Has an entry for each of the output_directories of one reader call. One that a pattern enters adds no files."""
+def expand_matched_outputs(expansions: Sequence[Expansion]) -> dict[str, dict[str, CommittedFile]]:
+    """Returns, for each of the output_directories of one reader call, the files that no pattern lists, by path."""
     directories = {path for expansion in expansions for path in expansion.output_directories}
     if not directories:
         return {}
-    parents = {PurePath(os.path.realpath(path)) for expansion in expansions for path in expansion.names_by_directory}
-    entered_directories = {str(directory) for parent in parents for directory in (parent, *parent.parents)}
+    listed_paths: set[str] = set()
+    for expansion in expansions:
+        for directory, names in expansion.names_by_directory.items():
+            real_directory = os.path.realpath(directory)
+            listed_paths.update(os.path.join(real_directory, name) for name in names)
     matched_paths = {os.path.abspath(path) for expansion in expansions for path in expansion.paths}
-    return {
-        path: _NO_FILES if os.path.realpath(path) in entered_directories else _expand_output(path, matched_paths)
-        for path in sorted(directories)
-    }
+    return {path: _expand_output(path, listed_paths, matched_paths) for path in sorted(directories)}
 
 
-def _expand_output(directory: str, matched_paths: Set[str]) -> Expansion:
-    """matched_paths are absolute."""
-    manifest = read_output_manifest(PosixStorage("."), os.path.abspath(directory))
-    if manifest is None:
-        return _NO_FILES
-    input_paths = (os.path.normpath(file.path) for source in manifest.inputs for file in source.files)
+def _expand_output(directory: str, listed_paths: Set[str], matched_paths: Set[str]) -> dict[str, CommittedFile]:
+    """Both sets have the matches as absolute paths. In listed_paths, their directories are real paths."""
+    absolute_directory, real_directory = os.path.abspath(directory), os.path.realpath(directory)
+    manifest = read_output_manifest(PosixStorage("."), absolute_directory)
+    if manifest is None or all(f"{real_directory}/{file.path}" in listed_paths for file in manifest.files):
+        return {}
+    input_paths = {os.path.normpath(file.path) for source in manifest.inputs for file in source.files}
+    input_paths |= set(map(os.path.dirname, input_paths))
+    input_paths.discard(absolute_directory)  # An update in place has replaced that input.
     if manifest.partition_by or manifest.members:
         reason = "has subdirectories"
-    elif any(path in matched_paths or os.path.dirname(path) in matched_paths for path in input_paths):
+    elif not input_paths.isdisjoint(matched_paths):
         reason = "was computed from other matches and may repeat their rows"
     else:
-        return expand_path(f"{escape_glob(directory)}/*.parquet", "parquet", OUTPUT_MANIFEST_NAME)
+        expansion = expand_path(f"{escape_glob(directory)}/*.parquet", "parquet", OUTPUT_MANIFEST_NAME)
+        files = find_committed_files(expansion)
+        if not files:  # The manifest has disappeared.
+            raise UnstableListingError(directory, "was replaced")
+        paths = (path for path in expansion.paths if f"{real_directory}/{os.path.basename(path)}" not in listed_paths)
+        return {path: files[path] for path in paths}
     raise PlanningError(
         f"a glob matches the output {directory}, which {reason}. To read it, add {directory}/**/*.parquet "
         "to the reader's list of paths. Otherwise, narrow the glob or move the output."

@@ -2,12 +2,14 @@
 
 import os
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 
 import duckdb
 import msgspec
 import xxhash
 
 from partita.duckdb_adapter.reader_options import READER_FORMATS, evaluate_option, normalize_options
+from partita.duckdb_adapter.reader_sql import format_schema_map
 from partita.model.errors import PlanningError
 from partita.model.plan import InputFile, Source, SourceCall, estimate_listing_bytes
 from partita.sources.delta_scan import resolve_delta_scan
@@ -17,7 +19,7 @@ from partita.sources.input_files import list_input_files
 from partita.sources.listing import make_absolute
 from partita.sources.manifests import find_common_bucketing
 from partita.sources.resolved_inputs import ResolvedInputs
-from partita.sources.schema import resolve_schema
+from partita.sources.schema import ResolvedSchema, resolve_schema
 
 
 def resolve_source(
@@ -40,6 +42,8 @@ def resolve_source(
         listing = resolved_inputs.listings.get(arguments) or list_input_files(*arguments)
         resolved_inputs.listings[arguments] = listing
         schema = resolve_schema(connection, file_format, listing.spelled_paths, options)
+        if len(listing.schema_paths) > len(listing.files):
+            schema = _add_placeholder_columns(connection, schema, listing.schema_paths, options)
         absolute_paths = [file.path for file in listing.files]
         sizes = {file.path: file.planned_version.size_bytes for file in listing.files if file.planned_version}
         estimate = estimate_source(
@@ -73,6 +77,20 @@ def resolve_source(
         max_directory_entry_count=listing.max_directory_entry_count,
     )
     return source, listing.files
+
+
+def _add_placeholder_columns(
+    connection: duckdb.DuckDBPyConnection, schema: ResolvedSchema, paths: Sequence[str], options: Mapping[str, str]
+) -> ResolvedSchema:
+    """A union also has the columns of empty partitioned outputs, whose files are in paths but have no hive keys."""
+    if not evaluate_option(connection, options, "union_by_name", "BOOLEAN"):
+        return schema
+    file_options = {name: value for name, value in options.items() if not name.startswith("hive_")}
+    union = resolve_schema(connection, "parquet", paths, file_options | {"hive_partitioning": "false"})
+    generated_columns = [column for column in schema.columns if column.name in schema.generated_column_names]
+    columns = tuple({column.name.lower(): column for column in (*union.columns, *generated_columns)}.values())
+    file_schema = format_schema_map(column for column in columns if column not in generated_columns)
+    return replace(schema, columns=columns, options=schema.options | {"schema": file_schema})
 
 
 def _hash_paths(paths: Sequence[str]) -> str:

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 
+from partita.sources.errors import UnstableListingError
 from partita.sources.input_files import MAX_RELISTING_COUNT, Listing, list_input_files
 from partita.storage.delta.log import list_versions
 from partita.storage.interface import translate_storage_errors
@@ -21,11 +22,16 @@ class ResolvedInputs:
 
         Rows that moved from a later input to an earlier one between their listings would be in neither.
         """
-        if len(self.listings) + len(self.table_versions) < 2 or not self._update_inputs():
+        if len(self.listings) + len(self.table_versions) < 2:
             return False
-        for _ in range(MAX_RELISTING_COUNT - 1):
+        for index in range(MAX_RELISTING_COUNT):
+            earlier_listings = dict(self.listings)
             if not self._update_inputs():
-                break
+                return index > 0
+        for arguments, listing in self.listings.items():
+            # The file may have been renamed into an input that this pass had already listed.
+            if removed_paths := set(earlier_listings[arguments].spelled_paths).difference(listing.spelled_paths):
+                raise UnstableListingError(min(removed_paths), "disappeared")
         return True
 
     def _update_inputs(self) -> bool:

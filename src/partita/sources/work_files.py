@@ -5,7 +5,7 @@ import re
 from collections.abc import Iterator
 
 from partita.model.errors import PlanningError
-from partita.sources.listing import Expansion, align_glob
+from partita.sources.listing import Expansion, align_glob, has_parquet_name, match_glob
 from partita.storage.layout import GLOB_GUARD_NAME, UNPUBLISHED_DIRECTORY_PATTERN
 
 _HIDDEN_PREFIXES = ("_", ".")
@@ -44,7 +44,8 @@ def _iterate_work_names(glob: str, path: str) -> Iterator[str]:
 def _refuse_table_files(expansion: Expansion) -> None:
     """Only the log tells which files and rows belong to a table."""
     for table in expansion.table_directories:
-        if any(directory.startswith(table) for directory in expansion.names_by_directory):
+        is_matched_by_name = has_parquet_name(table[:-1]) and match_glob(expansion.glob or "", table[:-1])
+        if is_matched_by_name or any(directory.startswith(table) for directory in expansion.names_by_directory):
             raise PlanningError(
                 f"{expansion.glob} matches files of the Delta table {table[:-1] or '.'}: "
                 "read it with delta_scan, or narrow the glob"

@@ -1,0 +1,23 @@
+# A listing that no later one confirmed lost rows
+
+**Found by** a tester of the input fixes (a model), for the rename; the splits were a documented exception.
+
+**Symptom.** A file was renamed from `inbox/` to `archive/` between their second listings, and the job committed 300 of
+400 rows. Rows were also lost if the newest file was split between each of five listings and its `stat` calls.
+
+**Cause.** The listing was repeated only for new paths, and the fifth was accepted whatever had changed.
+
+**Fix.** Only two equal listings in a row end the repetition early. Otherwise the fifth counts only if no path has
+disappeared, and no new file was written after an unlisted one had been created in its directory. A crawler that
+completes one file before the next does neither. After either, the listing starts again, and the fourth start is the last
+(exit 5). The joint listing of several inputs is refused if its last pass loses a path.
+
+**Still open.** A directory's change time shows only its latest entry, so splits stay unnoticed beside a crawler, into
+another directory, by rename, or within one tick of the clock. Rows of the submission are lost only if that happens in
+five listings in a row. No rule on names and times can refuse all of these and accept every crawler: a file that is
+rewritten during a listing looks like one that is created during it. That needs birth times, which `os.stat` lacks on Linux.
+A comparison with the client's clock was rejected unbuilt, because any skew would refuse a fast crawler.
+
+**Cost.** One `stat` call for each directory with new files, and more listings beside a program that removes files. Not timed.
+
+**Tests.** `tests/sources/test_concurrent_listings.py`; the open case is in `tests/known_issues/test_input_listings.py`.
