@@ -5,6 +5,7 @@ import ctypes
 import datetime
 import functools
 import gzip
+import json
 import math
 import sqlite3
 import time
@@ -39,6 +40,14 @@ def call_function(session, function, return_type="BIGINT", kind="scalar", **opti
         ({"label": "en"}, "JSON"),
         ("Grüße".encode(), "VARCHAR"),
         (datetime.datetime(2026, 1, 2, 3), "DATE"),
+        ("2026/1/2 12:00", "DATE"),
+        (0.6, "DECIMAL(10, 0)"),
+        (Decimal("0.125"), "DECIMAL(10, 2)"),
+        (2**60 + 1, "DOUBLE"),
+        (datetime.datetime.fromisoformat("2026-01-02 12:00+05:00"), "TIMESTAMP"),
+        ("2026-01-02T12:00:00-05:00", "TIMESTAMP"),
+        ("2026-01-02 12:00:00.123456789", "TIMESTAMP"),
+        ("2026-01-02 12:00:00", "TIME"),
         ([1.0, 0.5], "BIGINT[]"),
         (np.array([1.0, 0.5]), "TINYINT[2]"),
         ({"label": "en", "scor": 1}, LABEL_TYPE),
@@ -62,6 +71,10 @@ def test_lossy_result_fails_the_job(session, value, return_type, kind):
         ([np.True_], "BOOLEAN[]", [True]),
         (1, "BOOLEAN", True),
         ("2026-01-02", "DATE", datetime.date(2026, 1, 2)),
+        (datetime.datetime(2026, 1, 2), "DATE", datetime.date(2026, 1, 2)),
+        (0.1 + 0.2, "DECIMAL(10, 2)", Decimal("0.30")),
+        (Decimal("0.500"), "DECIMAL(10, 1)", Decimal("0.5")),
+        (datetime.datetime(2026, 1, 2, 3, tzinfo=datetime.UTC), "TIMESTAMP", datetime.datetime(2026, 1, 2, 3)),
         (np.array([1.0, 0.5]), "FLOAT[2]", [1.0, 0.5]),
         ([{"score": 1, "label": None}, None], f"{LABEL_TYPE}[]", [{"label": None, "score": 1}, None]),
     ],
@@ -84,6 +97,44 @@ def test_values_of_a_map_are_checked(session, kind):
     weight = 0.6
     with pytest.raises(partita.JobFailedError, match="its result is invalid"):
         maps.to_arrow()
+
+
+@pytest.mark.parametrize(
+    ("value", "return_type", "expected"),
+    [
+        ({("a", "b"): 1}, "MAP(VARCHAR[], INTEGER)", [(["a", "b"], 1)]),
+        ({}, "MAP(VARCHAR, INTEGER)", []),
+        ([{"a": {1: None}, "b": {}}], "MAP(VARCHAR, MAP(INT, DATE))[]", [[("a", [(1, None)]), ("b", [])]]),
+        ({"a": {"label": "en", "score": 1}}, f"MAP(VARCHAR, {LABEL_TYPE})", [("a", {"label": "en", "score": 1})]),
+    ],
+    ids=str,
+)
+def test_scalar_function_returns_a_map(session, value, return_type, expected):
+    assert call_function(session, lambda: value, return_type, on_error="null") == [expected] * 2
+
+
+@pytest.mark.parametrize(
+    ("values", "arrow_type", "sql_type", "expected"),
+    [
+        ([None, "x"], pa.string_view(), "VARCHAR", "[NULL, x]"),
+        ([b"x", None], pa.binary_view(), "BLOB", "[x, NULL]"),
+        ([None, 1000], pa.time64("ns"), "TIME", "[NULL, '00:00:00.000001']"),
+        ([None, 1000], pa.timestamp("ns"), "TIMESTAMP", "[NULL, '1970-01-01 00:00:00.000001']"),
+    ],
+    ids=str,
+)
+def test_arrow_result_may_have_another_layout(session, values, arrow_type, sql_type, expected):
+    def build_lists(ids):
+        return pa.array([values] * len(ids), pa.list_(arrow_type))
+
+    session.create_function("build_lists", build_lists, ["BIGINT"], f"{sql_type}[]", kind="arrow", on_error="null")
+    assert session.sql("SELECT build_lists(range)::VARCHAR FROM range(1)").to_arrow()[0].to_pylist() == [expected]
+
+
+def test_map_batches_may_return_string_views_with_null(session):
+    rows = session.sql("SELECT nullif(range::VARCHAR, '1') AS text FROM range(2)")
+    mapped = rows.map_batches(lambda batch: {"text": batch["text"].cast(pa.string_view())})
+    assert mapped.to_arrow()["text"].to_pylist() == ["0", None]
 
 
 def test_array_of_the_wrong_length_never_becomes_null(session):
@@ -124,10 +175,38 @@ def open_with_context(path):
         raise ValueError("the model is unavailable") from error
 
 
-@pytest.mark.parametrize("load_model", [pq.read_table, np.loadtxt, ctypes.CDLL, open_with_context])
+def open_without_cause(path):
+    try:
+        open(path).close()
+    except OSError:
+        raise ValueError(f"{path} is unavailable")  # noqa: B904
+
+
+@pytest.mark.parametrize("load_model", [pq.read_table, np.loadtxt, ctypes.CDLL, open_with_context, open_without_cause])
 def test_missing_file_never_becomes_null(session, tmp_path, load_model):
     with pytest.raises(partita.JobFailedError, match="absent"):
         call_function(session, lambda: load_model(str(tmp_path / "absent")), on_error="null")
+
+
+@pytest.mark.parametrize("parse_text", [int, json.loads])
+def test_error_of_a_fallback_becomes_null(session, tmp_path, parse_text):
+    def read_or_parse():
+        try:
+            return len((tmp_path / "absent").read_text())
+        except FileNotFoundError:
+            return parse_text("<html>")
+
+    assert call_function(session, read_or_parse, on_error="null") == [None, None]
+
+
+@pytest.mark.parametrize("kind", ["scalar", "arrow"])
+def test_error_that_quotes_the_row_becomes_null(session, kind):
+    def reject_page(text):
+        raise RuntimeError(f"cannot parse {text}")
+
+    session.create_function("parse", reject_page, ["VARCHAR"], "BIGINT", kind=kind, on_error="null")
+    rows = session.sql("SELECT parse(range || ': Permission denied') FROM range(2)")
+    assert rows.to_arrow()[0].to_pylist() == [None, None]
 
 
 def test_error_of_a_cached_loader_never_becomes_null(session, tmp_path):

@@ -1,5 +1,6 @@
 """Calls a user's function: records the call for the supervisor, and applies the function's on_error policy."""
 
+import dis
 import errno
 import functools
 import inspect
@@ -20,6 +21,7 @@ from partita.model.functions import PythonFunction
 CACHE_WRAPPER_TYPE: Any = type(functools.cache(len))
 
 _RESULT_ERROR_PREFIXES = ("Invalid Input Error: Python Conversion Failure", "Invalid Input Error: Failed to cast value")
+_RAISE_OPCODE = bytes([dis.opmap["RAISE_VARARGS"]])
 _ARGUMENT_FORMAT = reprlib.Repr()
 _ARGUMENT_FORMAT.maxstring = _ARGUMENT_FORMAT.maxother = 200
 
@@ -91,6 +93,14 @@ def get_file_path(name: str | os.PathLike[str]) -> str:
     return path
 
 
+def check_result(check: Callable[[Any], Any], result: Any) -> Any:
+    """Returns check(result). No error of check counts as an error of the row."""
+    try:
+        return check(result)
+    except (ArithmeticError, NotImplementedError, TypeError, ValueError) as error:
+        raise ResultTypeError(error) from error
+
+
 def interrupt_expired_call(*_: object) -> None:
     """The handler of TIMEOUT_SIGNAL. The call may have returned since the signal was sent."""
     if call_state.record.is_call_expired and (call := call_state.record.read_call()):
@@ -111,7 +121,7 @@ class FunctionCaller:
             return None
         try:
             result = self._call(values, position, position)
-            return self.convert_value(result) if self.convert_value else result
+            return check_result(self.convert_value, result) if self.convert_value else result
         except BaseException as cause:
             self._handle_failed_row(cause, position, values)
             return None
@@ -156,7 +166,7 @@ class FunctionCaller:
         return result
 
     def _handle_failed_row(self, cause: BaseException, position: int, values: Sequence[Any]) -> None:
-        if self.function.on_error == "raise" or not _can_depend_on_row(cause):
+        if self.function.on_error == "raise" or not _can_depend_on_row(cause) or _has_system_message(cause, values):
             raise self._build_error(cause, (position, position), ", ".join(map(_ARGUMENT_FORMAT.repr, values)))
         call_state.nulled_row_count += 1
 
@@ -176,20 +186,41 @@ def _is_adapter_frame(file_name: str) -> bool:
 
 def _can_depend_on_row(cause: BaseException) -> bool:
     """A fault of the worker or of the function's definition must not turn rows into NULL."""
-    errors = [cause]
-    while (origin := errors[-1].__cause__) is not None and origin not in errors:
-        errors.append(origin)
     return not any(
         isinstance(error, _ROW_INDEPENDENT_ERRORS) or _is_system_error(error) or _is_loader_error(error)
-        for error in errors
+        for error in _list_causes(cause)
     )
 
 
+def _list_causes(error: BaseException) -> list[BaseException]:
+    errors = [error]
+    while (origin := errors[-1].__cause__ or _get_replaced_error(errors[-1])) is not None and origin not in errors:
+        errors.append(origin)
+    return errors
+
+
+def _get_replaced_error(error: BaseException) -> BaseException | None:
+    """Returns the error whose handler raised error itself. A call in a handler is a fallback, with its own errors."""
+    context, entry = error.__context__, error.__traceback__
+    if context is None or context.__traceback__ is None or entry is None:
+        return None
+    while entry.tb_next:
+        entry = entry.tb_next
+    is_raise_statement = entry.tb_frame.f_code.co_code[entry.tb_lasti :].startswith(_RAISE_OPCODE)
+    return context if is_raise_statement and entry.tb_frame is context.__traceback__.tb_frame else None
+
+
 def _is_system_error(error: BaseException) -> bool:
-    """Libraries often omit errno, but decoders also raise OSError, for an invalid value."""
-    if isinstance(error, OSError) and (error.errno is not None or isinstance(error, _SYSTEM_ERROR_TYPES)):
-        return True
-    return isinstance(error, OSError | RuntimeError) and any(text in str(error) for text in _SYSTEM_ERROR_TEXTS)
+    """Decoders also raise OSError, for an invalid value."""
+    return isinstance(error, OSError) and (error.errno is not None or isinstance(error, _SYSTEM_ERROR_TYPES))
+
+
+def _has_system_message(cause: BaseException, values: Sequence[Any]) -> bool:
+    """Native libraries report errno only as text, in the format of perror. A message may also quote the row."""
+    messages = [f": {error}" for error in _list_causes(cause) if isinstance(error, OSError | RuntimeError)]
+    return any(
+        f": {text}" in message and text not in repr(values) for message in messages for text in _SYSTEM_ERROR_TEXTS
+    )
 
 
 def _is_loader_error(error: BaseException) -> bool:

@@ -2,9 +2,12 @@
 
 import datetime
 import numbers
+import re
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from decimal import Decimal
+from fractions import Fraction
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -20,6 +23,18 @@ _INTEGER_TYPE_IDS = frozenset(
 _NUMBER_TYPES = (numbers.Real, Decimal, np.bool_)
 _NUMPY_NUMBER_TYPES = (np.integer, np.floating, np.bool_)
 _SEQUENCE_TYPES = (list, tuple, np.ndarray)
+_TEMPORAL_TYPES = {
+    "date": pa.date32(),
+    "time": pa.time64("us"),
+    "timestamp_s": pa.timestamp("s"),
+    "timestamp_ms": pa.timestamp("ms"),
+    "timestamp": pa.timestamp("us"),
+    "timestamp with time zone": pa.timestamp("us", "UTC"),
+    "timestamp_ns": pa.timestamp("ns"),
+}
+_FRACTION_DIGIT_COUNTS = {"s": 0, "ms": 3, "us": 6, "ns": 9}
+_TEMPORAL_TEXT = re.compile(r"(?P<date>.*?)(?P<time>\d+:[\d:]+)\.?(?P<fraction>\d*)(?P<offset>.*)")
+_NONZERO_DIGIT = re.compile("[1-9]")
 
 
 class ResultChecker:
@@ -32,6 +47,7 @@ class ResultChecker:
             name.lower(): ResultChecker(child) for name, child in children if isinstance(child, DuckDBPyType)
         }
         self._is_floating = data_type.id in ("float", "double")
+        self._scale = _get_scale(data_type)
         self._exact_classes, self._is_convertible = _get_rule(data_type)
 
     def convert_value(self, value: Any) -> Any:
@@ -67,10 +83,15 @@ class ResultChecker:
                 checker.check_array(member)
         elif self._type_id in ("list", "array") and hasattr(array.type, "value_field"):
             self._children["child"].check_array(pc.list_flatten(array))
-        elif object not in self._exact_classes and not (self._type_id == "date" and pa.types.is_date(array.type)):
-            values = array.drop_null()
-            if len(values) and not isinstance(values[0].as_py(), self._exact_classes):
-                self._convert_values(values.to_pylist())
+        elif self._type_id in _TEMPORAL_TYPES and pa.types.is_temporal(array.type):
+            if not _holds_temporal_type(_TEMPORAL_TYPES[self._type_id], array.type):
+                self._convert_values(array.cast(pa.string()).to_pylist())  # Python's types lack nanoseconds.
+        elif pa.types.is_decimal(array.type) and self._scale is not None and array.type.scale <= self._scale:
+            return
+        elif object not in self._exact_classes:
+            first_value = next((value.as_py() for value in array if value.is_valid), None)
+            if not isinstance(first_value, self._exact_classes):
+                self._convert_values(array.to_pylist())
 
     def check_columns(self, columns: Iterable[Any]) -> None:
         """For the type of a batch function, a list of rows."""
@@ -86,11 +107,11 @@ class ResultChecker:
         return list(map(self.convert_value, values))
 
     def _convert_map(self, value: Mapping[Any, Any]) -> dict[str, Any]:
-        """DuckDB also takes a map as {"key": [...], "value": [...]}."""
+        """DuckDB also takes a map as {"key": [...], "value": [...]}, whose keys need not be hashable."""
         is_columnar = value.keys() == {"key", "value"} and all(isinstance(item, list) for item in value.values())
         members = (value["key"], value["value"]) if is_columnar else (value.keys(), value.values())
         keys, items = map(ResultChecker._convert_values, self._children.values(), members)
-        return {"key": keys, "value": items} if is_columnar else dict(zip(keys, items, strict=True))
+        return {"key": keys, "value": items}
 
     def _match_fields(self, names: Iterable[object]) -> list[str]:
         keys = [str(name).lower() for name in names]
@@ -103,7 +124,11 @@ def _get_rule(data_type: DuckDBPyType) -> tuple[tuple[type, ...], Callable[[Any]
     """Returns the classes whose instances are all accepted, and the test of any other value."""
     match data_type.id:
         case type_id if type_id in _INTEGER_TYPE_IDS:
-            return (int, np.integer, np.bool_), _is_integral
+            return (int, np.integer, np.bool_), partial(_fits_scale, 0)
+        case "decimal":
+            return (int, np.integer), partial(_fits_scale, _get_scale(data_type))
+        case "float" | "double":
+            return (float, np.floating), lambda value: not isinstance(value, int) or float(value) == value
         case "boolean":
             return (bool, np.bool_, str), lambda value: isinstance(value, _NUMBER_TYPES) and value in (0, 1)
         case "varchar" if str(data_type) == "JSON":
@@ -112,10 +137,8 @@ def _get_rule(data_type: DuckDBPyType) -> tuple[tuple[type, ...], Callable[[Any]
             return (str,), _is_missing
         case "blob":
             return (bytes, bytearray, memoryview), lambda value: isinstance(value, str) and "\\" not in value
-        case "date":
-            return (), _is_date
-        case "time":
-            return (datetime.time, str), _is_missing
+        case type_id if type_id in _TEMPORAL_TYPES:
+            return (), partial(_fits_temporal_type, _TEMPORAL_TYPES[type_id])
         case "list" | "array" | "struct" | "map":
             return (str,), _is_missing
     return (object,), _is_missing
@@ -126,14 +149,34 @@ def _is_missing(value: Any) -> bool:
     return (isinstance(value, float) and np.isnan(value).item()) or type(value).__name__ in ("NAType", "NaTType")
 
 
-def _is_integral(value: Any) -> bool:
+def _get_scale(data_type: DuckDBPyType) -> Any:
+    return dict(data_type.children)["scale"] if data_type.id == "decimal" else None
+
+
+def _fits_scale(scale: Any, value: Any) -> bool:
+    """Whether value has at most scale decimal places. A float has 15 significant ones, so 0.1 + 0.2 has one."""
     with suppress(ArithmeticError, TypeError, ValueError):
-        number: Any = Decimal(value) if isinstance(value, str) else value
-        return _is_missing(value) or bool(number == int(number))
+        number = f"{value:.15g}" if scale and isinstance(value, float) else value
+        return _is_missing(value) or bool((Fraction(number) * 10**scale).denominator == 1)
     return False
 
 
-def _is_date(value: Any) -> bool:
-    if isinstance(value, datetime.datetime):
-        return value.time() == datetime.time()
-    return isinstance(value, datetime.date | str) or _is_missing(value)
+def _holds_temporal_type(target: Any, source: Any) -> bool:
+    """Whether the Arrow type target holds every value of the Arrow type source."""
+    if pa.types.is_timestamp(target) and pa.types.is_timestamp(source):
+        return bool(target.unit == source.unit and (target.tz or not source.tz))
+    return bool(target == source)
+
+
+def _fits_temporal_type(target: Any, value: Any) -> bool:
+    """Whether the parts of value that the Arrow type target lacks are zero or absent."""
+    if not isinstance(value, datetime.date | datetime.time | str):
+        return _is_missing(value)
+    if not (parts := _TEMPORAL_TEXT.match(str(value))):
+        return True
+    if pa.types.is_date(target):
+        return not _NONZERO_DIGIT.search(parts["time"] + parts["fraction"])
+    lost_text = parts["fraction"][_FRACTION_DIGIT_COUNTS[target.unit] :]
+    lost_text += parts["date"] if pa.types.is_time(target) else ""
+    lost_text += "" if getattr(target, "tz", None) else parts["offset"]
+    return not _NONZERO_DIGIT.search(lost_text)

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any
 import duckdb
 from duckdb.func import FunctionNullHandling, PythonUDFType
 
-from partita.duckdb_adapter.function_calls import FunctionCaller, ResultTypeError, file_hashes
+from partita.duckdb_adapter.function_calls import FunctionCaller, ResultTypeError, check_result, file_hashes
 from partita.model.call_record import NO_POSITION
 from partita.model.errors import PermanentTaskError
 from partita.model.functions import POSITIONED_PREFIX, SINGLE_ROW_SUFFIX, PythonFunction
@@ -151,7 +151,7 @@ def _adapt_arrow_function(
             raise ResultTypeError(f"it is not an array: {error}") from error
         if len(values) != len(arrays[0]):
             raise ResultTypeError(f"function {function.name} returned {len(values)} values for {len(arrays[0])} rows")
-        checker.check_array(values)
+        check_result(checker.check_array, values)
         # DuckDB casts strings to every other return type.
         return values.cast(pa.json_()) if function.return_type.upper() == "JSON" else values
 
