@@ -7,7 +7,7 @@ from typing import Literal
 
 import duckdb
 
-ErrorCause = Literal["memory", "system_call", "decoder", "query"]
+ErrorCause = Literal["memory", "spill_limit", "system_call", "decoder", "query"]
 REPEATED_MAP_KEY_MESSAGE = "Arrow map contains duplicate key"
 """A Parquet map may repeat a key. DuckDB's Parquet reader accepts that, but no import, cast or function does."""
 PATH_ERRNOS = {errno.ENOENT, errno.EACCES, errno.EPERM, errno.ENOTDIR, errno.EISDIR, errno.ELOOP, errno.ENAMETOOLONG}
@@ -33,7 +33,7 @@ def find_error_cause(error: Exception) -> ErrorCause | None:
     if not isinstance(error, duckdb.Error) and not is_streamed:
         return None
     if message.startswith("Out of Memory Error"):
-        return "memory"
+        return "spill_limit" if "'max_temp_directory_size'" in message else "memory"
     if message.startswith("IO Error: ") and any(text in message for text in _SYSTEM_MESSAGES):
         return "system_call"
     return "decoder" if message.startswith(_DECODER_ERROR_PREFIXES) else "query"

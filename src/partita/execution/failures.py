@@ -11,6 +11,7 @@ from partita.model.errors import (
     LocalDiskError,
     PartitaError,
     PermanentTaskError,
+    SpillLimitError,
     StorageUnavailableError,
     TaskMemoryError,
 )
@@ -37,6 +38,9 @@ def classify_error(error: Exception, context: TaskContext) -> PartitaError | Non
 def _classify_duckdb_error(cause: ErrorCause, message: str, context: TaskContext) -> PartitaError:
     if cause == "memory":
         return TaskMemoryError(message.splitlines()[0])
+    if cause == "spill_limit":
+        detail = message.splitlines()[0].partition(": ")[2]
+        return SpillLimitError(f"the disk of the spill directory {context.spill_directory} is full: {detail}")
     if cause == "system_call":
         return _build_file_system_error(message, context)
     return InputFileError(message) if cause == "decoder" else PermanentTaskError(shorten_message(message))

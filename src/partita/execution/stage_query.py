@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 
 from partita.execution.arrow.allocator import release_freed_memory
-from partita.execution.arrow.batches import group_batches
+from partita.execution.arrow.batches import group_batches, limit_buffer_sizes
 from partita.execution.arrow.fingerprint import (
     Digests,
     attach_digests,
@@ -51,6 +51,7 @@ from partita.model.plan import (
 
 _SORT_KEY = Column("__partita_sort_key", "BLOB")
 _ROW_NUMBER = "system.main.nextval('result_rows')"  # Above a join or a union, a window would buffer all rows.
+_RETRY_BATCH_DIVISOR = 16
 _Slices = dict[ExchangeInput, ExchangeSlice]
 
 
@@ -103,7 +104,8 @@ class StageQuery:
         schema = None  # The first key range decides whether text is in string views.
         for key_range in key_ranges:
             slices = {item: self._open_slice(item, key_range, 0) for item in self._readers if not item.is_broadcast}
-            for batch in self._run_range(key_range, slices, broadcast_slices):
+            batches = self._run_range(key_range, slices, broadcast_slices)
+            for batch in limit_buffer_sizes(batches, self._budget.batch_bytes):
                 self.seconds += time.monotonic() - resumed_at
                 schema = schema or batch.schema
                 yield batch if batch.schema == schema else cast_text(batch, schema)
@@ -301,8 +303,9 @@ class StageQuery:
             )
 
     def _compute_batch_row_count(self, exchange_inputs: Iterable[ExchangeInput]) -> int:
-        row_bytes = self._estimate_row_bytes(exchange_inputs)
-        return min(max(int(self._budget.batch_bytes / row_bytes), 1), thresholds.MAX_BATCH_ROW_COUNT)
+        """The result may be far wider than the inputs, which only running out of memory reveals."""
+        max_row_count = thresholds.MAX_BATCH_ROW_COUNT / _RETRY_BATCH_DIVISOR**self._context.memory_failure_count
+        return max(int(min(self._budget.batch_bytes / self._estimate_row_bytes(exchange_inputs), max_row_count)), 1)
 
     def _estimate_row_bytes(self, exchange_inputs: Iterable[ExchangeInput]) -> float:
         row_bytes = sum(source.max_row_bytes for source in self._sources)

@@ -103,3 +103,5 @@ class AttemptFailure(Record, frozen=True, omit_defaults=True):
     """The part of path that was being read."""
     defects: dict[str, str] = {}
     """Of a BadFileError."""
+    is_spill_limit: bool = False
+    """Of a SpillLimitError."""

@@ -90,6 +90,10 @@ class LocalDiskError(PartitaError):
     """The worker's spill directory is full or faulty, so the task should run on another worker."""
 
 
+class SpillLimitError(LocalDiskError):
+    """DuckDB's temporary files have reached the free space of the spill directory's disk."""
+
+
 class CorruptRecordError(PartitaError):
     """A stored record or an output manifest is damaged. Reading it again will not help."""
 

@@ -315,9 +315,11 @@ class JobRun:
         self.detach_attempt(running, "failed", failure.message)
         if not self.is_dispatching or task.wait_reason in ("split", "bad_file"):
             return
+        pool, plan = self._context.pool, self.graph.plan
         if failure.kind == "memory":
-            max_slot_count = self._context.pool.get_max_slot_count()
-            action = retry_policy.handle_memory_failure(task, running, failure.message, max_slot_count, self.graph.plan)
+            action = retry_policy.handle_memory_failure(task, running, failure.message, pool, plan)
+        elif failure.is_spill_limit:
+            action = retry_policy.handle_spill_limit(task, running, failure, pool, plan, self._context.config)
         elif failure.defects and self.graph.max_bad_files and (children := isolate_files(task, failure.defects)):
             action = retry_policy.Split(children)  # The other files need not wait until this one is skipped.
         else:

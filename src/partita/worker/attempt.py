@@ -30,7 +30,7 @@ from partita.storage.mount import apply_shared_umask
 from partita.storage.posix import PosixStorage
 from partita.worker.function_failures import describe_call
 from partita.worker.pipe import FailureRaised, RecordCommitted, RunAttempt
-from partita.worker.spill import get_cache_directory
+from partita.worker.spill import create_spill_directory, get_cache_directory
 from partita.worker.value_search import describe_value_origin
 
 _MAX_DEFECT_LENGTH = 600
@@ -117,7 +117,7 @@ class AttemptRunner:
 
     def _execute_task(self, request: RunAttempt, plan: Plan, context: TaskContext) -> TaskResult:
         try:
-            self._spill_directory.mkdir(exist_ok=True)
+            create_spill_directory(self._spill_directory)
         except OSError as error:
             raise errors.LocalDiskError(f"cannot create the spill directory: {error}") from error
         _reset_peak_memory()
@@ -200,7 +200,8 @@ def _describe_failure(error: Exception, store: JobStore) -> AttemptFailure:
                 for path, defect in error.defects.items()
             }
     log = _make_encodable(traceback.format_exc())
-    return AttemptFailure(kind, _make_encodable(message), path, log, byte_range, defects)
+    is_spill_limit = isinstance(error, errors.SpillLimitError)
+    return AttemptFailure(kind, _make_encodable(message), path, log, byte_range, defects, is_spill_limit)
 
 
 def _is_storage_readable(store: JobStore) -> bool:

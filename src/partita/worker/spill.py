@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import os
 import shutil
+import stat
 import tempfile
 import time
 from collections.abc import Iterator
@@ -30,6 +31,16 @@ def create_spill_root(parent: Path) -> Iterator[Path]:
         _lock_directory(Path(name), wait=True),
     ):
         yield Path(name)
+
+
+def create_spill_directory(directory: Path) -> None:
+    """Also creates its parent, the spill root, which a cleaner of temporary files may have removed."""
+    with contextlib.suppress(FileExistsError):
+        directory.parent.mkdir(0o700)
+    status = directory.parent.lstat()
+    if not stat.S_ISDIR(status.st_mode) or status.st_uid != os.geteuid():
+        raise PermissionError(f"{directory.parent} is not a directory of the worker's user")
+    directory.mkdir(exist_ok=True)
 
 
 def get_cache_directory(spill_root: Path, generation: int) -> Path:

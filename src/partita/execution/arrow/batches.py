@@ -10,7 +10,15 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from partita.execution.arrow.string_views import apply_view_types, cast_text, get_view_lengths, is_view_type
+from partita.execution.arrow.row_sizes import compute_row_sizes, cut_by_size
+from partita.execution.arrow.string_views import (
+    MAX_VIEW_BUFFER_BYTES,
+    apply_view_types,
+    cast_text,
+    gather_rows,
+    get_view_lengths,
+    is_view_type,
+)
 
 _Part = TypeVar("_Part", bound=Sized)
 
@@ -19,6 +27,16 @@ def measure_batch(batch: pa.RecordBatch) -> int:
     """Returns the size of its buffers, or that of its text if string views repeat values."""
     view_indexes = [index for index, data_type in enumerate(batch.schema.types) if is_view_type(data_type)]
     return int(max(batch.get_total_buffer_size(), sum(get_view_lengths(batch[index]).sum() for index in view_indexes)))
+
+
+def limit_buffer_sizes(batches: Iterable[pa.RecordBatch], size_bytes: int) -> Iterator[pa.RecordBatch]:
+    """Copies a batch in pieces of size_bytes if string views, whose offsets have 32 bits, could not address it."""
+    for batch in batches:
+        if batch.get_total_buffer_size() <= MAX_VIEW_BUFFER_BYTES:
+            yield batch
+        else:
+            for rows in cut_by_size(compute_row_sizes(batch), size_bytes):
+                yield gather_rows(batch, np.arange(rows.start, rows.stop))
 
 
 def group_batches(batches: Iterable[pa.RecordBatch], group_bytes: int) -> Iterator[deque[pa.RecordBatch]]:

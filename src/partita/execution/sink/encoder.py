@@ -31,6 +31,8 @@ _PYARROW_CODECS = {"zstd": "zstd", "snappy": "snappy", "uncompressed": "none"}
 """PyArrow's name of each DuckDB codec that both write in the same format."""
 _DUCKDB_ZSTD_LEVEL = 3
 _DUCKDB_ROW_GROUP_SIZE = 122_880
+_MAX_ROW_GROUP_SIZE = 64 << 20
+"""PyArrow cuts a larger table into several row groups."""
 _SAMPLE_ROW_COUNT = 1024
 _MAX_STATISTICS_WIDTH = 256
 _RELATION = "__partita_output"
@@ -70,7 +72,8 @@ class Encoder:
         self._row_group_bytes = min(requested_bytes, max_bytes)
 
     def cut_row_groups(self, batches: Iterator[pa.RecordBatch]) -> Iterator[list[pa.RecordBatch]]:
-        return cut_batches(batches, self._row_group_bytes, self._options.row_group_size or _DUCKDB_ROW_GROUP_SIZE)
+        row_limit = min(self._options.row_group_size or _DUCKDB_ROW_GROUP_SIZE, _MAX_ROW_GROUP_SIZE)
+        return cut_batches(batches, self._row_group_bytes, row_limit)
 
     def write_schema(self, assembler: FileAssembler) -> None:
         assembler.set_schema(self._schema)

@@ -91,7 +91,7 @@ class Dispatcher:
             self._reserve_function_memory(run, task.task_set)
             slot_count = pool.get_task_slot_count(task)
             excluded_ids = [*reserved_ids, *self._list_avoided_ids(task, slot_count)]
-            if worker is None or worker.free_slot_count < slot_count:
+            if worker is None or worker.free_slot_count < slot_count or task.needs_largest_worker:
                 worker = pool.choose_worker(slot_count, excluded_ids, now)
             is_too_slow = worker is not None and worker.slow_until > now and self._is_faster_to_wait(run, task)
             if worker is not None and not is_too_slow:
@@ -141,7 +141,7 @@ class Dispatcher:
                 continue
             slot_count = pool.get_task_slot_count(task)
             excluded_ids = [*task.failed_worker_ids, *(running.worker_id for running in task.attempts)]
-            worker = pool.choose_worker(slot_count, excluded_ids, now)
+            worker = pool.choose_worker(slot_count, excluded_ids + pool.list_undersized_ids(task), now)
             if worker is not None and worker.free_slot_count >= slot_count and worker.slow_until <= now:
                 run.stragglers.remove(straggler)
                 task.task_set.statistics.duplicate_count += not straggler.is_certain
@@ -172,14 +172,16 @@ class Dispatcher:
             task_set.slot_count = max(task_set.slot_count, math.ceil(function_bytes / capacity.task_memory_bytes + 0.5))
 
     def _list_avoided_ids(self, task: TaskState, slot_count: int) -> Sequence[str]:
-        """The workers on which the task failed, as long as another could run it."""
+        """The workers with too little memory, and those on which the task failed as long as another could run it."""
+        undersized_ids = self._context.pool.list_undersized_ids(task)
         if not task.failed_worker_ids:
-            return ()
+            return undersized_ids
+        avoided_ids = [*task.failed_worker_ids, *undersized_ids]
         has_alternative = any(
-            worker.worker_id not in task.failed_worker_ids and worker.slot_count >= slot_count
+            worker.worker_id not in avoided_ids and worker.slot_count >= slot_count
             for worker in self._context.pool.active_workers.values()
         )
-        return task.failed_worker_ids if has_alternative else ()
+        return avoided_ids if has_alternative else undersized_ids
 
     def _start_attempt(
         self,

@@ -21,7 +21,7 @@ def preempt_attempts(runs: Sequence[JobRun], pool: WorkerPool) -> None:
         if not victims or run.busy_slot_count >= guaranteed_count or (task := run.graph.peek_ready_task()) is None:
             continue
         victims.sort(key=lambda other: -other.busy_slot_count / other.weight)
-        if pool.get_task_slot_count(task) > 1:
+        if pool.get_task_slot_count(task) > 1 or task.needs_largest_worker:
             if not run.busy_slot_count and _take_worker(run, task, victims, pool):
                 return
         elif not pool.has_free_slot and any(_take_slots(run, task, each, guaranteed_count, pool) for each in victims):
@@ -47,10 +47,11 @@ def _take_slots(run: JobRun, task: TaskState, victim: JobRun, guaranteed_count: 
 def _take_worker(run: JobRun, task: TaskState, victims: Sequence[JobRun], pool: WorkerPool) -> bool:
     """Return whether one worker's slots are being freed for task, which needs several."""
     slot_count, victims_by_id = pool.get_task_slot_count(task), {victim.spec.job_id: victim for victim in victims}
+    avoided_ids = {*task.failed_worker_ids, *pool.list_undersized_ids(task)}
     for worker in sorted(pool.active_workers.values(), key=_count_freed_slots, reverse=True):
         attempts = [each for each in worker.attempts.values() if each.task and each.attempt.job_id in victims_by_id]
         possible_count = _count_freed_slots(worker) + sum(running.attempt.slot_count for running in attempts)
-        if possible_count >= slot_count and worker.worker_id not in task.failed_worker_ids:
+        if possible_count >= slot_count and worker.worker_id not in avoided_ids:
             for running in sorted(attempts, key=_rank_attempt, reverse=True):
                 if _count_freed_slots(worker) < slot_count:
                     victims_by_id[running.attempt.job_id].preempt_attempt(running, run.spec.job_id)

@@ -60,6 +60,10 @@ class Worker:
     def free_slot_count(self) -> int:
         return self.slot_count - self.busy_slot_count
 
+    @property
+    def memory_bytes(self) -> int:
+        return self.slot_count * self.task_memory_bytes
+
     def record_slow_attempt(self, now: float) -> None:
         """One pause delays all running attempts, so the worker is avoided for long only if it is slow again later."""
         if self.is_unresponsive:
@@ -171,7 +175,20 @@ class WorkerPool:
     def get_max_slot_count(self) -> int:
         return max((worker.slot_count for worker in self.workers.values() if not worker.is_draining), default=1)
 
+    def has_more_memory(self, running: RunningAttempt) -> bool:
+        """Whether all slots of some active worker have more memory than the attempt had."""
+        worker, largest = self.workers.get(running.worker_id), self._find_largest_worker()
+        return bool(worker and largest and largest.memory_bytes > worker.task_memory_bytes * running.attempt.slot_count)
+
+    def list_undersized_ids(self, task: TaskState) -> list[str]:
+        """Returns the workers on which get_task_slot_count(task) slots have less memory than task needs."""
+        if not task.needs_largest_worker or (largest := self._find_largest_worker()) is None:
+            return []
+        return [key for key, worker in self.workers.items() if worker.task_memory_bytes < largest.task_memory_bytes]
+
     def get_task_slot_count(self, task: TaskState) -> int:
+        if task.needs_largest_worker and (largest := self._find_largest_worker()):
+            return largest.slot_count
         slot_count = max(task.slot_count, task.task_set.slot_count)
         return slot_count if slot_count == 1 else min(slot_count, self.get_max_slot_count())
 
@@ -235,6 +252,9 @@ class WorkerPool:
         """Those with the most free slots come first."""
         groups = self._workers_by_free_slots
         return chain.from_iterable(groups[count].values() for count in sorted(groups, reverse=True))
+
+    def _find_largest_worker(self) -> Worker | None:
+        return max(self.active_workers.values(), key=lambda worker: worker.memory_bytes, default=None)
 
     def _index_free_slots(self, worker: Worker, free_slot_count: int) -> None:
         if (previous_count := self._indexed_free_slots.pop(worker.worker_id, None)) is not None:

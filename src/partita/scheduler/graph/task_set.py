@@ -72,6 +72,8 @@ class TaskState:
     is_in_histogram: bool = False
     is_resizing_tried: bool = False
     slot_count: int = 1
+    needs_largest_worker: bool = False
+    """Its attempts get all slots of the active worker with the most memory, in place of slot_count."""
     attempt_count: int = 0
     failure_count: int = 0
     input_failure_count: int = 0
