@@ -50,6 +50,10 @@ def test_guess_from_first_file_that_changes_a_later_file(first, second, options,
         ("w,n\na,1\n", "w,n\n", "", [("a", 1)]),
         ("w,n\n", "w,n\nb,2\n", "", [("b", 2)]),
         ("w,n\na,1\n", "w,n\n", ", columns = {x: 'VARCHAR', y: 'INT'}", [("a", 1)]),
+        ("w,num\na,1\n", "w,num\n", ", names = ['x', 'y']", [("a", 1)]),
+        ("w,num\n", "w,num\nb,2\n", ", names = ['x', 'y']", [("b", 2)]),
+        ("", "w,num\nb,2\n", "", [("b", 2)]),
+        ("", "w,num\nb,2\n", ", header = true", [("b", 2)]),
         ("a.test,1\n", "b.test,\n", "", [("a.test", 1), ("b.test", None)]),
     ],
 )
@@ -110,7 +114,9 @@ def test_stream_is_verified_under_each_name_that_duckdb_decompresses(suffix):
     check_bad_file(f"FROM read_csv('0.csv{suffix}')", "zstd stream is damaged")
 
 
-@pytest.mark.parametrize("options", [{}, {"columns": "{n: 'DOUBLE'}"}])
+@pytest.mark.parametrize(
+    "options", [{}, {"columns": "{n: 'DOUBLE'}"}, {"columns": "{n: 'DOUBLE'}", "union_by_name": "true"}]
+)
 def test_scan_of_small_compressed_files_needs_little_memory(options):
     write_files("csv.gz", *(gzip.compress(b"n\n0.5\n" if index == 7 else b"n\n1\n") for index in range(10)))
     connection = duckdb.connect()

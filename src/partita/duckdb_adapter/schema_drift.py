@@ -88,10 +88,8 @@ class DriftFinder:
         ignores_case = evaluate_option(connection, source.options, "case_insensitive_keys", "BOOLEAN")
         is_case_sensitive = source.format == "json" and not ignores_case
         self._normalize_name: Callable[[str], str] = str if is_case_sensitive else str.lower
-        self._guesses_dialect = source.format == "csv" and bool(
-            evaluate_option(connection, source.options, "auto_detect", "BOOLEAN") is not False
-            or evaluate_option(connection, source.options, "union_by_name", "BOOLEAN")
-        )
+        auto_detect = evaluate_option(connection, source.options, "auto_detect", "BOOLEAN")
+        self._guesses_dialect = source.format == "csv" and auto_detect is not False
         self._iso_type_ids = frozenset(
             type_id
             for type_id in ("date", "timestamp")
@@ -118,7 +116,7 @@ class DriftFinder:
         if self._guesses_dialect:
             file = CsvFile(self._connection, readable_path, self._reader_options | overrides)
             dialect = self._find_dialect(file, path)
-            check_csv_guesses(file, dialect)
+            check_csv_guesses(file, self._add_planned_types(dialect))
             overrides |= file.format_dialect_options(dialect)
         if not source.has_detected_types and not source.table_path:
             return True
@@ -169,6 +167,14 @@ class DriftFinder:
         names = [c.name for c in source.columns if c.type == "VARCHAR" and c.name not in source.generated_column_names]
         value_sql = f"row({', '.join(['0', *map(quote_identifier, names)])})"
         return find_applied_dialect(file, *self._first_dialect, format_reader_call(source, [path]), value_sql)
+
+    def _add_planned_types(self, dialect: Dialect) -> Dialect:
+        """The sniffer gives VARCHAR to each column of a file that has only a header."""
+        column_types = {
+            name: str(self._planned_fields.get(name, sql_type)) if sql_type == "VARCHAR" else sql_type
+            for name, sql_type in dialect.column_types.items()
+        }
+        return replace(dialect, column_types=column_types)
 
     @cached_property
     def _first_dialect(self) -> tuple[CsvFile, Dialect] | None:

@@ -1,10 +1,13 @@
 """Reads the bytes of a CSV or JSON file, because DuckDB accepts a damaged compressed stream."""
 
 import codecs
+import os
 from collections.abc import Iterator
 from pathlib import Path
 
 import pyarrow as pa
+
+from partita.duckdb_adapter.reader_options import infer_codec
 
 _CHUNK_BYTES = 1 << 20
 
@@ -21,6 +24,12 @@ def decompress_chunks(path: str, codec: str, size_bytes: int) -> Iterator[pa.Buf
             if error.errno:
                 raise
             raise ValueError(f"its {codec} stream is damaged or incomplete ({error}). Restore the file.") from error
+
+
+def is_empty_file(path: str, compression_option: str | None) -> bool:
+    """Reads at most one chunk."""
+    size_bytes, codec = os.path.getsize(path), infer_codec(path, compression_option)
+    return not (any(decompress_chunks(path, codec, size_bytes)) if codec else has_content(path, size_bytes))
 
 
 def has_content(path: str, size_bytes: int) -> bool:

@@ -21,6 +21,7 @@ from partita.duckdb_adapter.reader_sql import (
     format_type_struct,
 )
 from partita.duckdb_adapter.text_casts import NON_ISO_DATE_PATTERN
+from partita.duckdb_adapter.text_streams import is_empty_file
 from partita.duckdb_adapter.type_members import format_without_unnamed_fields, get_children
 from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.errors import UnsupportedQueryError
@@ -57,17 +58,35 @@ def resolve_schema(
     Files that DuckDB cannot open are left to the tasks, which report all bad files or skip them.
     """
     options = {name: value for name, value in options.items() if name != "allow_empty"}
+    indexes = _move_empty_files_last(connection, paths, options) if file_format == "csv" else range(len(paths))
+
+    def bind_files(indexes: Sequence[int]) -> ResolvedSchema:
+        schema = _bind_schema(connection, file_format, [paths[index] for index in indexes], options)
+        return replace(schema, resampled_file_indexes=[indexes[index] for index in schema.resampled_file_indexes])
+
     try:
-        return _bind_schema(connection, file_format, paths, options)
+        return bind_files(indexes)
     except duckdb.Error as error:
         bad_paths = (
             set() if is_storage_fault(error) else _find_unreadable_paths(connection, file_format, paths, options)
         )
         if not bad_paths:
             raise
-    indexes = [index for index, path in enumerate(paths) if path not in bad_paths]
-    schema = _bind_schema(connection, file_format, [paths[index] for index in indexes], options)
-    return replace(schema, resampled_file_indexes=[indexes[index] for index in schema.resampled_file_indexes])
+    return bind_files([index for index in indexes if paths[index] not in bad_paths])
+
+
+def _move_empty_files_last(
+    connection: duckdb.DuckDBPyConnection, paths: Sequence[str], options: Mapping[str, str]
+) -> Sequence[int]:
+    """Returns the indexes of paths. DuckDB would apply the dialect of an empty first CSV file to all others."""
+    if evaluate_option(connection, options, "union_by_name", "BOOLEAN"):
+        return range(len(paths))
+    compression = evaluate_option(connection, options, "compression", "VARCHAR")
+    empty_count = 0
+    with suppress(OSError, ValueError):  # The tasks report a missing or damaged file.
+        while empty_count < len(paths) and is_empty_file(paths[empty_count], compression):
+            empty_count += 1
+    return [*range(empty_count, len(paths)), *range(empty_count)]
 
 
 def _find_unreadable_paths(
@@ -135,7 +154,8 @@ def _bind_schema(
     detects_dialect = (file_format == "json" and schema_file_count == 1) or (
         file_format == "csv" and evaluate_option(connection, options, "auto_detect", "BOOLEAN") is not False
     )
-    if "columns" in options and (is_union or not detects_dialect):
+    # A CSV union needs the schema option even then, because union_by_name keeps a buffer for each file of a task.
+    if "columns" in options and (file_format != "csv" if is_union else not detects_dialect):
         pass
     elif file_format == "json" and _can_state_json_types(connection, paths[:schema_file_count], options, file_columns):
         pinned_options |= {"columns": format_type_struct(file_columns), "union_by_name": "false"}
