@@ -1,4 +1,4 @@
-"""Reader options under which a job differs from DuckDB."""
+"""Reader options under which a job differs from DuckDB, or shares its misreading."""
 
 import duckdb
 import pytest
@@ -29,3 +29,11 @@ def test_ignore_errors_applies_to_a_column_that_does_not_affect_the_result():
     reader = "read_csv('0.csv', columns = {a: 'INTEGER', b: 'INTEGER'}, header = true, ignore_errors = true)"
     query = f"SELECT sum(b) FROM (FROM {reader} ORDER BY a)"
     assert run_query(query) == duckdb.sql(query).fetchall()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="as in DuckDB, a first file without quotes makes them text"
+)
+def test_later_file_quotes_values_that_need_no_quotes():
+    write_files("csv", "host,reason\na.test,spam\n", 'host,reason\n"b.test","spam"\n')
+    assert run_query("SELECT host FROM '*.csv'") == [("a.test",), ("b.test",)]

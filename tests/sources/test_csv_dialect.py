@@ -2,7 +2,6 @@
 
 import pytest
 
-from partita.model.errors import BadFileError
 from partita.model.settings import JobSettings
 from tests.support.inline import run_script
 from tests.support.oracle import assert_matches_duckdb
@@ -16,9 +15,5 @@ def test_dialect_with_stated_columns_matches_duckdb(tmp_path, options, quoted_in
         (tmp_path / f"{index:02}.csv").write_text(f"id,host\n{index},{value}\n")
     source = f"read_csv('{tmp_path}/*.csv', columns = {{'id': 'INTEGER', 'host': 'VARCHAR'}}, header = true{options})"
     text = f"COPY (FROM {source}) TO '{tmp_path}/output' (FORMAT parquet)"
-    if quoted_index and not options:  # DuckDB would keep the quotes, because the first file has none.
-        with pytest.raises(BadFileError, match=rf"{quoted_index:02}\.csv.*Pass quote"):
-            run_script(text, settings=JobSettings(task_size_bytes=1))
-        text = text.replace("header = true", "header = true, quote = '\"'")
     run_script(text, settings=JobSettings(task_size_bytes=1))
     assert assert_matches_duckdb(text, tmp_path / "output") == 12

@@ -17,7 +17,7 @@ def test_union_by_name_hides_no_missing_column_from_a_later_job(corpus):
 
 def test_order_of_the_sniffed_csv_files_prevents_reuse(corpus):
     paths = [str(corpus.directory / name) for name in ("plain.csv", "quoted.csv")]
-    for path, line in zip(paths, ("u{},spam\n", "'u1{}','spam'\n"), strict=True):
+    for path, line in zip(paths, ("u{},spam\n", '"u1{}","spam"\n'), strict=True):
         with open(path, "w") as file:
             file.writelines(["url,reason\n", *map(line.format, range(10))])
     query = "FROM {{pages}} ANTI JOIN read_csv({}, header = true) USING (url)"

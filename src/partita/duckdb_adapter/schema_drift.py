@@ -165,7 +165,9 @@ class DriftFinder:
             return file.sniff_dialect()
         # Unlike the values of other types, text does not depend on the detected date formats.
         names = [c.name for c in source.columns if c.type == "VARCHAR" and c.name not in source.generated_column_names]
-        value_sql = f"row({', '.join(['0', *map(quote_identifier, names)])})"
+        # Quotes around a value that needs none may be text, so there DuckDB's reading stands.
+        values = (rf"""regexp_replace({quote_identifier(name)}, '^"([^"]+)"$', '\1')""" for name in names)
+        value_sql = f"row({', '.join(['0', *values])})"
         return find_applied_dialect(file, *self._first_dialect, format_reader_call(source, [path]), value_sql)
 
     def _add_planned_types(self, dialect: Dialect) -> Dialect:
