@@ -97,8 +97,8 @@ def test_row_that_a_join_removes_raises_no_error(view_sql, value):
     ("name", "condition"),
     [
         ("sleep_ms", "sleep_ms(id % 2) IS NULL"),
-        ("levenshtein", "levenshtein(text, url) > 9"),
-        ("list_filter", "len(list_filter(string_split(text, ' '), lambda word: contains(text, word || word))) = 0"),
+        ("jaro", "jaro_similarity(text, url) < 0.9"),
+        ("jaro", "jaro_winkler_similarity(text, url) < 0.9"),
     ],
 )
 def test_sample_evaluates_no_side_effect_or_quadratic_call(view_sql, monkeypatch, name, condition):

@@ -115,6 +115,15 @@ def test_long_command_stalls_the_job_only_while_the_driver_cannot_write(cluster,
     assert get_failure_message(cluster) == "stalled for 30 seconds: the driver cannot use storage: a write is blocked"
 
 
+def test_load_that_does_not_return_fails_the_job(cluster):
+    cluster.held_command_types = (commands.LoadJob,)
+    cluster.submit_job(plans.build_scan_plan(), stall_timeout_seconds=STALL_TIMEOUT_SECONDS)
+    cluster.advance_time(3600 + STALL_TIMEOUT_SECONDS - 1)
+    assert get_failure_message(cluster) is None
+    cluster.advance_time(2)
+    assert "LoadJob has run for over 3600 s" in get_failure_message(cluster)
+
+
 def test_job_stays_stalled_while_its_failure_cannot_be_written(cluster):
     cluster.held_command_types = (commands.FailJob,)
     cluster.submit_job(plans.build_scan_plan(), stall_timeout_seconds=STALL_TIMEOUT_SECONDS)

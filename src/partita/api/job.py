@@ -68,7 +68,7 @@ class Job:
             waiter = self._local_run or self._require_client()
             timeout_seconds = float("inf") if timeout is None else timeout
             status = waiter.wait(on_progress or self._log_stall, timeout_seconds=timeout_seconds)
-            self.close()
+            call_unless_blocked(self.close)
         if status.state == "failed":
             raise JobFailedError(status)
         if status.state == "cancelled":

@@ -52,7 +52,8 @@ def print_job_id(job_id: str, arguments: argparse.Namespace) -> ExitCode:
 def report_outcome(status: JobStatus, arguments: argparse.Namespace) -> ExitCode:
     if arguments.report is not None:
         try:
-            Path(arguments.report).write_text(format_json(status) + "\n", encoding="utf-8")
+            with exit_when_blocked():
+                Path(arguments.report).write_text(format_json(status) + "\n", encoding="utf-8")
         except OSError as error:
             print_message(f"warning: cannot write the report {arguments.report}: {error.strerror}")
     if arguments.json:

@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 from partita.client.errors import ChangedJobInputError, ClusterStartError, OutcomeUnknownError
 from partita.client.job import JobClient
@@ -10,6 +11,7 @@ from partita.client.local_cluster import LocalCluster
 from partita.client.local_storage import LocalStorage
 from partita.client.request import JobRequest
 from partita.client.submission import Submission, parse_request, submit_request
+from partita.client.watchdog import call_unless_blocked
 from partita.model.errors import JobNotFoundError
 from partita.model.job import Failure
 from partita.model.status import FINAL_JOB_STATES, JobStatus
@@ -119,8 +121,8 @@ class LocalRun:
         try:
             self._cluster.restart_exited_nodes()
         except ClusterStartError as error:
-            self._local_storage.finish_commits()
-            self._job.store.commit_latest_decision(Failure(str(error), time.time()))
+            call_unless_blocked(self._local_storage.finish_commits)
+            call_unless_blocked(partial(self._job.store.commit_latest_decision, Failure(str(error), time.time())))
 
 
 def _has_failed_without_saved_work(status: JobStatus) -> bool:

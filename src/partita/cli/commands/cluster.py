@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 
 from partita.cli import options
 from partita.cli.terminal import format_json, print_result
+from partita.cli.watchdog import exit_when_blocked
 from partita.client.background_cluster import BackgroundCluster
 from partita.client.discovery import open_storage
 from partita.storage.mount import initialize_storage
@@ -31,6 +32,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_cluster_size_options(parser)
 
 
+@exit_when_blocked()
 def run_command(arguments: argparse.Namespace) -> None:
     result: dict[str, object]
     if arguments.action == "stop":

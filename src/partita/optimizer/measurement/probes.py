@@ -26,7 +26,8 @@ from partita.optimizer.late_materialization.row_flow import list_row_inputs
 
 _MAX_SELECTIVE_SHARE = 0.3
 """If narrow predicates keep fewer rows, their texts may be far from the mean width."""
-_EDIT_DISTANCES = ("damerau_levenshtein", "editdist3", "jaro_similarity", "jaro_winkler_similarity", "levenshtein")
+_QUADRATIC_FUNCTIONS = ("jaro_similarity", "jaro_winkler_similarity")
+"""Unlike levenshtein and lambdas, these ignore an interrupt."""
 
 
 @dataclass(eq=False)
@@ -159,11 +160,9 @@ class _Collector:
 
 def _is_quadratic(call: Expression) -> bool:
     """Whether the time of one call may grow with the product of the lengths of two values in the row."""
-    if not isinstance(call, Call):
+    if not isinstance(call, Call) or call.name not in _QUADRATIC_FUNCTIONS:
         return False
-    if call.name == "LAMBDA":
-        return any(not get_fixed_width(attribute.type) for attribute in call.attributes)
-    return call.name in _EDIT_DISTANCES and sum(bool(find_attributes(argument)) for argument in call.arguments) > 1
+    return sum(bool(find_attributes(argument)) for argument in call.arguments) > 1
 
 
 def _is_unbounded(call: Expression) -> bool:

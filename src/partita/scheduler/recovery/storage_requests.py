@@ -6,12 +6,23 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from partita.scheduler.commands import Command, Compute, DeleteFiles, ReadHistory, StorageCommand
+from partita.scheduler.commands import (
+    Command,
+    CommitJob,
+    Compute,
+    DeleteFiles,
+    LoadJob,
+    PublishOutput,
+    ReadHistory,
+    StorageCommand,
+)
 from partita.scheduler.config import SchedulerConfig, compute_backoff_seconds
 from partita.scheduler.recovery.stall import Stall
 
 Result = TypeVar("Result")
 _HUNG_COMMAND_SECONDS = 10.0
+_MAX_COMMAND_SECONDS = 3600.0
+"""A load or a commit also reads paths outside the storage directory, which the write probe does not cover."""
 
 
 @dataclass
@@ -75,7 +86,7 @@ class StorageRequests:
         self._callbacks.clear()
 
     def find_stall(self, now: float, write_stall: Stall | None) -> Stall | None:
-        """Only a history read is known to be short. Another command counts as blocked if the driver cannot write."""
+        """Only a history read is known to be short. Another counts as blocked if writes are, or after an hour."""
         for request in self._requests.values():
             if request.error and not isinstance(request.command, DeleteFiles):
                 return Stall(request.issued_at, now, f"the driver cannot use storage: {request.error}")
@@ -86,4 +97,8 @@ class StorageRequests:
             if write_stall and not isinstance(request.command, DeleteFiles):
                 since = max(request.issued_at, write_stall.since)
                 return Stall(since, now, f"the driver cannot use storage: {write_stall.reason}")
+            is_overdue = now - request.issued_at > _MAX_COMMAND_SECONDS
+            if is_overdue and isinstance(request.command, LoadJob | CommitJob | PublishOutput):
+                reason = f"the driver's {type(request.command).__name__} has run for over {_MAX_COMMAND_SECONDS:g} s"
+                return Stall(request.issued_at + _MAX_COMMAND_SECONDS, now, reason)
         return None

@@ -1,0 +1,14 @@
+# No standby replaced a driver that only workers could not reach
+
+**Found by** reading: the deployment guide listed it as a limit. A worker whose connections to one port never complete reproduces it.
+
+**Cause.** A standby that gets answers from the driver had no evidence that workers get none.
+
+**Fix.** A worker without contact for 5 s updates the modification time of `epochs/unreachable` every 5 s. A standby takes over if
+those reports continue for 10 s while the driver records no activity. Each takeover restarts the jobs' stall timeouts, so if
+workers reach no driver, a standby waits four times as long each time, until it sees activity.
+
+**Rejected.** Taking over whenever the driver has no workers: a cluster whose workers are stopped would change drivers for ever.
+Rewriting a file for each report: a thousand workers would write 200 files a second.
+
+**Test.** `tests/faults/test_unusable_drivers.py`
