@@ -77,6 +77,16 @@ def test_namespace_package_is_stored(tmp_path):
     assert pickle.loads(code)() == 7
 
 
+def test_vendored_package_is_stored(tmp_path):
+    modules = {
+        "vendor/weights.py": "WEIGHT = 7",
+        "vendor/weights-1.0.dist-info/METADATA": "Name: weights\nVersion: 1.0\n",
+        "vendor/weights-1.0.dist-info/RECORD": "weights.py,,\n",
+    }
+    code = store_function(tmp_path, modules, "sys.path.append('vendor')\nimport weights", "lambda: weights.WEIGHT")
+    assert pickle.loads(code)() == 7
+
+
 def test_package_in_a_pip_target_directory_is_stored_by_name(tmp_path):
     modules = {
         "target/locked_model/__init__.py": "import threading\nLOCK = threading.Lock()\nWEIGHT = 7",

@@ -102,7 +102,7 @@ class CodeHasher:
             return value.__code__, *map(_omit_process_attributes, state)
         if isinstance(value, type) and state:
             attributes = _normalize_class_attributes(value, state[0])
-            return value.__qualname__, type(value), value.__bases__, _list_members(value), attributes
+            return value.__qualname__, type(value), value.__bases__, _list_members(value), attributes, state[1]
         if isinstance(value, types.ModuleType):
             return value.__name__, *map(_omit_process_attributes, [state] if state else arguments[1:])
         if isinstance(value, TypeVar):

@@ -3,15 +3,18 @@
 import functools
 import importlib.machinery
 import importlib.metadata
+import inspect
 import io
 import operator
 import os
 import sys
 import sysconfig
 import types
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from enum import Enum
 from pathlib import Path
 from typing import Any
 
@@ -19,8 +22,10 @@ import cloudpickle
 import xxhash
 
 from partita.api.code_digest import CodeHasher
+from partita.api.code_variables import check_imports, check_installed_module, list_code_names
 from partita.duckdb_adapter.function_calls import CACHE_WRAPPER_TYPE, restore_cache_wrapper
-from partita.duckdb_adapter.function_globals import guard_globals
+from partita.duckdb_adapter.function_classes import create_class_without_hooks, set_enum_state
+from partita.duckdb_adapter.function_globals import ModuleOverlay, guard_globals, link_installed_modules
 from partita.model.errors import UsageError
 
 _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep
@@ -29,18 +34,31 @@ _PACKAGE_DIRECTORY_NAMES = {"site-packages", "dist-packages"}
 
 def serialize_code(value: object) -> tuple[bytes, str]:
     """Returns the pickle and its digest."""
-    with _register_local_modules():
+    modules = [module for name, module in list(sys.modules.items()) if _is_local_module(name, module)]
+    with suppress(UsageError):
+        return _serialize_with_modules(value, modules)
+    # Workers may lack a directory of `pip install --target`, so its packages go by name only if they cannot be stored.
+    return _serialize_with_modules(value, [module for module in modules if not _is_in_distribution(module)])
+
+
+def _serialize_with_modules(value: object, modules: list[types.ModuleType]) -> tuple[bytes, str]:
+    with _register_modules(modules):
         try:
-            (pickler := _CodePickler(file := io.BytesIO())).dump(value)
-            digest = xxhash.xxh3_128_hexdigest(file.getbuffer())
+            pickler = _CodePickler(modules, stores_subclasses=False)
+            code = pickler.serialize_value(value)
+            if any("__subclasses__" in list_code_names(function.__code__) for function in pickler.functions):
+                pickler = _CodePickler(modules, stores_subclasses=True)
+                code = pickler.serialize_value(value)
+            digest = xxhash.xxh3_128_hexdigest(code)
             # Pickle reaches deeper. Its bytes may differ for equal code, never the reverse.
             with suppress(RecursionError):
                 digest = CodeHasher(pickler).compute_digest(value)
-            return file.getvalue(), digest
         except Exception as error:  # An object's __reduce__ may raise anything.
             raise UsageError(
                 f"the function cannot be sent to workers: {error}. Create connections, locks and models inside it."
             ) from error
+        pickler.check_variables()
+    return code, digest
 
 
 @dataclass(frozen=True)
@@ -56,22 +74,65 @@ class _DeferredCall:
 
 
 class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, file: io.BytesIO) -> None:
-        super().__init__(file)
+    def __init__(self, local_modules: list[types.ModuleType], *, stores_subclasses: bool) -> None:
+        self._file = io.BytesIO()
+        super().__init__(self._file)
+        self._local_modules, self._stores_subclasses = set(local_modules), stores_subclasses
         self._modules: dict[int, _DeferredCall] = {}
         """The module that holds the copy of each dictionary of global variables, by the dictionary's id."""
+        self._overlays: dict[types.ModuleType, _DeferredCall] = {}
+        """The global variables of each installed module's nested functions."""
+        self.functions: dict[types.FunctionType, None] = {}
+        """Those that are stored by value, as an ordered set."""
+
+    def serialize_value(self, value: object) -> bytes:
+        # Pickle reduces the view after value, when it has all overlays.
+        self.dump(_DeferredCall(link_installed_modules, (value, self._overlays.values())))
+        return self._file.getvalue()
+
+    def check_variables(self) -> None:
+        """Raises UsageError if the job would assign a variable in one copy of a module and read it in another."""
+        local_code, installed_functions = defaultdict(list), defaultdict(list)
+        for function in self.functions:
+            if (module := _get_module(function)) in self._overlays:
+                installed_functions[module].append(function)
+            elif module:
+                local_code[module].append(function.__code__)
+        for module, functions in installed_functions.items():
+            check_installed_module(module, functions)
+        for function in self.functions:
+            check_imports(function, local_code)
 
     def reducer_override(self, item: Any) -> Any:
         if isinstance(item, CACHE_WRAPPER_TYPE) and not _is_importable_by_workers(item):
             # cloudpickle stores a functools.cache wrapper by name. Each executor gets an empty cache instead.
             return functools.partial(restore_cache_wrapper, **item.cache_parameters()), (item.__wrapped__,)
-        if type(item) is types.ModuleType and _is_local_module(item.__name__, item):
+        if type(item) is types.ModuleType and item in self._local_modules:
             return self._reduce_module(item)
         if (reduction := super().reducer_override(item)) is NotImplemented:
             return reduction
         if isinstance(item, types.FunctionType):
             return self._share_globals(item, *reduction)
-        return _isolate_class(item, *reduction) if len(reduction) > 2 else reduction
+        return self._reduce_class(item, *reduction) if len(reduction) > 2 else reduction
+
+    def _reduce_class(self, cls: type, constructor: Any, arguments: Any, state: Any, *rest: Any) -> tuple[Any, ...]:
+        """Without cloudpickle's tracking id, loading creates a class instead of overwriting one that is in use."""
+        *definition, _tracking_id, extra = arguments
+        attributes, member_attributes = state  # Sorted by name.
+        attributes = {name: attributes[name] for name in vars(cls) if name in attributes} | attributes
+        if issubclass(cls, Enum):
+            member_attributes = {name: _get_member_attributes(member) for name, member in cls.__members__.items()}
+            rest = *rest[:-1], functools.partial(set_enum_state, rest[-1])
+        elif self._stores_subclasses and not issubclass(cls, type):
+            # Loading creates classes in another order, and some of them twice.
+            attributes.setdefault("__subclasses__", type.__subclasses__(cls).copy)
+        if hooks := [(owner, name) for owner, name in _list_hooks(cls) if self._is_stored_class(owner)]:
+            constructor, definition = create_class_without_hooks, [hooks, constructor, *definition]
+        return constructor, (*definition, None, extra), (attributes, member_attributes), *rest
+
+    def _is_stored_class(self, cls: type) -> bool:
+        reduction = super().reducer_override(cls)
+        return reduction is not NotImplemented and len(reduction) > 2
 
     def _reduce_module(self, module: types.ModuleType) -> tuple[Any, ...]:
         """The attributes are the state and not an argument, so that modules may import each other."""
@@ -84,11 +145,15 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _share_globals(self, function: types.FunctionType, constructor: Any, arguments: Any, *rest: Any) -> Any:
         """cloudpickle would give the functions of a module another dictionary than the module has."""
         code, initial_globals, *other_arguments = arguments
-        module = self._get_module_copy(function.__globals__, initial_globals)
-        variables, names = _DeferredCall(vars, (module,)), set(_list_code_names(code))
+        self.functions[function] = None
+        if (module := _get_module(function)) and not _is_stored_module(module.__name__):
+            variables = self._overlays.setdefault(module, _DeferredCall(ModuleOverlay, (initial_globals,)))
+        else:
+            variables = _DeferredCall(vars, (self._get_module_copy(function.__globals__, initial_globals),))
+        names = list_code_names(code)
         if "globals" in names and names.isdisjoint(("eval", "exec")):  # These need a dict, and raise NameError.
             submitted_names = frozenset(name for name in function.__globals__ if not name.startswith("__"))
-            variables = _DeferredCall(guard_globals, (module, submitted_names))
+            variables = _DeferredCall(guard_globals, (variables, submitted_names))
         return constructor, (code, variables, *other_arguments), *rest
 
     def _get_module_copy(self, variables: Mapping[str, Any], initial_globals: Mapping[str, Any]) -> _DeferredCall:
@@ -96,19 +161,22 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         return self._modules.setdefault(id(variables), empty_module)
 
 
-def _list_code_names(code: types.CodeType) -> Iterator[str]:
-    yield from code.co_names
-    for constant in code.co_consts:
-        if isinstance(constant, types.CodeType):
-            yield from _list_code_names(constant)
+def _get_module(function: types.FunctionType) -> types.ModuleType | None:
+    """Returns the module whose variables function uses. __module__ is that of the wrapped function in a decorator."""
+    module = sys.modules.get(function.__globals__.get("__name__", ""))
+    return module if getattr(module, "__dict__", None) is function.__globals__ else None
 
 
-def _isolate_class(cls: type, constructor: Any, arguments: Any, state: Any, *rest: Any) -> tuple[Any, ...]:
-    """Without cloudpickle's tracking id, loading creates a class instead of overwriting one that is in use."""
-    *definition, _tracking_id, extra = arguments
-    attributes, slots = state  # Sorted by name.
-    in_definition_order = {name: attributes[name] for name in vars(cls) if name in attributes}
-    return constructor, (*definition, None, extra), (in_definition_order | attributes, slots), *rest
+def _list_hooks(cls: type) -> list[tuple[type, str]]:
+    """Returns the methods that the creation of cls calls, each as its class and name."""
+    hooks = [(base, "__init_subclass__") for base in cls.__mro__[1:]]
+    hooks += [(base, name) for base in inspect.getmro(type(cls)) for name in ("__prepare__", "__new__", "__init__")]
+    return [(owner, name) for owner, name in hooks if name in vars(owner)]
+
+
+def _get_member_attributes(member: Enum) -> dict[str, object]:
+    """Enum reserves the names that start and end with an underscore."""
+    return {name: value for name, value in vars(member).items() if not name[0] == name[-1] == "_"}
 
 
 def _set_module_attributes(module: types.ModuleType, attributes: Mapping[str, object]) -> None:
@@ -119,13 +187,9 @@ def _set_module_attributes(module: types.ModuleType, attributes: Mapping[str, ob
 
 
 @contextmanager
-def _register_local_modules() -> Iterator[None]:
+def _register_modules(modules: list[types.ModuleType]) -> Iterator[None]:
     registered_names = cloudpickle.list_registry_pickle_by_value()
-    modules = [
-        module
-        for name, module in list(sys.modules.items())
-        if name not in registered_names and _is_local_module(name, module)
-    ]
+    modules = [module for module in modules if module.__name__ not in registered_names]
     for module in modules:
         cloudpickle.register_pickle_by_value(module)
     try:
@@ -135,9 +199,14 @@ def _register_local_modules() -> Iterator[None]:
             cloudpickle.unregister_pickle_by_value(module)
 
 
+def _is_stored_module(name: str) -> bool:
+    """cloudpickle's registration of a package includes its submodules."""
+    return any(f"{name}.".startswith(f"{item}.") for item in ("__main__", *cloudpickle.list_registry_pickle_by_value()))
+
+
 def _is_importable_by_workers(function: Any) -> bool:
     name, module = function.__module__, sys.modules.get(function.__module__)
-    if module is None or name == "__main__" or _is_local_module(name, module) or "<" in function.__qualname__:
+    if module is None or _is_stored_module(name) or "<" in function.__qualname__:
         return False
     return operator.attrgetter(function.__qualname__)(module) is function
 
@@ -148,20 +217,22 @@ def _is_local_module(name: str, module: object) -> bool:
         return False
     if _is_namespace_package(attributes):
         paths = list(attributes["__path__"])
-        return bool(paths) and not any(_is_installed(name, path) for path in paths)
+        return bool(paths) and not any(map(_is_installed, paths))
     path = attributes.get("__file__")
-    return isinstance(path, str) and path.endswith(".py") and not _is_installed(name, path)
+    return isinstance(path, str) and path.endswith(".py") and not _is_installed(path)
 
 
 def _is_namespace_package(attributes: Mapping[str, object]) -> bool:
     return isinstance(attributes.get("__loader__"), importlib.machinery.NamespaceLoader)
 
 
-def _is_installed(module_name: str, path: str) -> bool:
-    if path.startswith(_STANDARD_LIBRARY) or _PACKAGE_DIRECTORY_NAMES.intersection(path.split(os.sep)):
-        return True
-    parts = Path(path).parts
-    depth = module_name.count(".") + 1 + (parts[-1:] == ("__init__.py",))
+def _is_installed(path: str) -> bool:
+    return path.startswith(_STANDARD_LIBRARY) or not _PACKAGE_DIRECTORY_NAMES.isdisjoint(path.split(os.sep))
+
+
+def _is_in_distribution(module: types.ModuleType) -> bool:
+    parts = Path(module.__file__ or next(iter(module.__path__))).parts
+    depth = module.__name__.count(".") + 1 + (parts[-1:] == ("__init__.py",))
     return parts[-depth:] in _list_installed_paths(Path(*parts[:-depth]))
 
 

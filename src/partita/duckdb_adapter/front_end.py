@@ -4,6 +4,7 @@ import re
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import nullcontext
 from dataclasses import dataclass
+from itertools import pairwise
 
 import duckdb
 import msgspec
@@ -228,9 +229,10 @@ def _list_used_definitions(statement: SetupStatement, statements: Sequence[Setup
     used, unused = [statement], [other for other in statements if other.kind in ("view", "macro")]
     for current in used:
         names = _list_names(current.body)
-        if names & {"query", "query_table"}:
-            return used[1:] + unused
         if has_table := bool(names & TABLE_KEYWORDS):
+            pairs = pairwise(token for token in tokenize(current.body) if token.kind != "comment")
+            if any(name.name.lower() in ("query", "query_table") and bracket.text == "(" for name, bracket in pairs):
+                return used[1:] + unused
             names |= {token.text.strip("'").lower() for token in tokenize(current.body)}
         used += [other for other in unused if other.name.lower() in names and (has_table or other.kind == "macro")]
         unused = [other for other in unused if other not in used]

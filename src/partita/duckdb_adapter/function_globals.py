@@ -1,18 +1,55 @@
-"""Keeps a stored function from taking a global variable that was not stored with it for an undefined one."""
+"""The global variables of a stored function. Stored function code refers to this module by name."""
 
-from collections.abc import Iterator, MutableMapping
+import pickle
+import sys
+from collections.abc import Iterator, MutableMapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
-from types import ModuleType
+from types import NoneType
 from typing import Any
+
+import xxhash
 
 from partita.model.errors import UsageError
 
+_DATA_TYPES = (NoneType, int, float, str, bytes, tuple, frozenset, list, dict, set)
+"""An instance of another class may be a sentinel, which must stay the object that the stored code has elsewhere."""
+_initial_digests: dict[tuple[str, str], int | None] = {}
+"""Of installed modules' variables before any function ran in this process, by module name and variable name."""
 
-def guard_globals(module: ModuleType, submitted_names: frozenset[str]) -> dict[str, Any]:
-    """Returns the module's variables, with a checked globals(). Stored function code refers to this by name."""
-    checked = _CheckedGlobals(vars(module), submitted_names)
-    vars(module).setdefault("globals", lambda: checked)
-    return vars(module)
+
+class ModuleOverlay(dict[str, Any]):
+    """The variables of an installed module's nested functions. The others are read from the worker's module."""
+
+    def __missing__(self, name: str) -> Any:
+        return getattr(sys.modules.get(self.get("__name__", "")), "__dict__", {})[name]
+
+
+def link_installed_modules(value: object, overlays: Sequence[ModuleOverlay]) -> object:
+    """Removes each stored variable that the program has not changed since the import, and returns value."""
+    for overlay in overlays:
+        variables = getattr(sys.modules.get(module_name := overlay["__name__"]), "__dict__", {})
+        for name in overlay.keys() & variables.keys():
+            if name.startswith("__") or not isinstance(overlay[name], _DATA_TYPES):
+                continue
+            if (module_name, name) not in _initial_digests:
+                _initial_digests[module_name, name] = _compute_digest(variables[name])
+            if (digest := _initial_digests[module_name, name]) and digest == _compute_digest(overlay[name]):
+                del overlay[name]
+    return value
+
+
+def _compute_digest(value: object) -> int | None:
+    with suppress(Exception):  # An object's __reduce__ may raise anything.
+        return xxhash.xxh3_128_intdigest(pickle.dumps(value))
+    return None
+
+
+def guard_globals(variables: dict[str, Any], submitted_names: frozenset[str]) -> dict[str, Any]:
+    """Returns variables, with a globals() that does not take a variable that was not stored for an undefined one."""
+    checked = _CheckedGlobals(variables, submitted_names)
+    variables.setdefault("globals", lambda: checked)
+    return variables
 
 
 @dataclass(eq=False)

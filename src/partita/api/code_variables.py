@@ -1,0 +1,92 @@
+"""Finds the global variables that a job would assign in one copy of a module and read in another."""
+
+import dis
+import inspect
+import types
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from importlib.util import resolve_name
+from itertools import pairwise
+from typing import Any
+
+from partita.duckdb_adapter.function_calls import CACHE_WRAPPER_TYPE
+from partita.model.errors import UsageError
+
+
+def list_code_names(code: types.CodeType) -> set[str]:
+    return {name for nested in _walk_code(code) for name in nested.co_names}
+
+
+def check_installed_module(module: types.ModuleType, functions: Sequence[types.FunctionType]) -> None:
+    """functions are the module's stored functions. The worker's module does not see what they assign."""
+    stored = [function.__code__ for function in functions]
+    if assigned_names := _find_operand_names(stored, "STORE_GLOBAL"):
+        installed = _list_reached_code(vars(module), _find_operand_names(stored, "LOAD_GLOBAL"))
+        if names := assigned_names & _find_read_only_names(installed):
+            raise UsageError(
+                f"a nested function of the installed module {module.__name__} assigns the global variable "
+                f"{min(names)}, which the module's other code reads. Assign it in a top-level function of the module."
+            )
+
+
+def check_imports(
+    function: types.FunctionType, stored_code: Mapping[types.ModuleType, Sequence[types.CodeType]]
+) -> None:
+    """stored_code is that of each local module. An import in the body of function loads a second copy."""
+    imported_names = set(_list_imported_names(function))
+    for module, stored in stored_code.items():
+        if module.__name__ not in imported_names:
+            continue
+        used_names = _find_operand_names([function.__code__], "IMPORT_FROM", "LOAD_ATTR", "LOAD_METHOD")
+        imported = _list_reached_code(vars(module), used_names)
+        assigned_names = _find_operand_names(imported, "STORE_GLOBAL")
+        names = assigned_names & _find_read_only_names(stored)
+        names |= _find_operand_names(stored, "STORE_GLOBAL") & (
+            (used_names | _find_read_only_names(imported)) - assigned_names
+        )
+        if names:
+            raise UsageError(
+                f"{function.__qualname__} imports {module.__name__} in its body, but that module is also stored with "
+                f"the job, and the two would not share the global variable {min(names)}. Import it at top level."
+            )
+
+
+def _list_imported_names(function: types.FunctionType) -> Iterator[str]:
+    """Returns the absolute names of what the import statements in function may load."""
+    for code in _walk_code(function.__code__):
+        instructions = [item for item in dis.get_instructions(code) if item.opname != "EXTENDED_ARG"]
+        for level, (members, statement) in zip(instructions, pairwise(instructions[1:]), strict=False):
+            if statement.opname == "IMPORT_NAME" and (function.__globals__.get("__package__") or not level.argval):
+                name = resolve_name("." * level.argval + statement.argval, function.__globals__.get("__package__"))
+                yield from (name, *(f"{name}.{member}" for member in members.argval or ()))
+
+
+def _list_reached_code(variables: Mapping[str, Any], names: Iterable[str]) -> list[types.CodeType]:
+    """Returns the code of the module's functions and classes that have these names, or that those refer to."""
+    reached, pending_names = [], list(names)
+    for name in pending_names:
+        value = variables.get(name)
+        for member in vars(value).values() if isinstance(value, type) else [value]:
+            if isinstance(member, CACHE_WRAPPER_TYPE | types.FunctionType | classmethod | staticmethod):
+                function = inspect.unwrap(member)
+                if getattr(function, "__globals__", None) is variables:
+                    reached.append(function.__code__)
+                    pending_names += _find_operand_names([function.__code__], "LOAD_GLOBAL").difference(pending_names)
+    return reached
+
+
+def _find_read_only_names(code_objects: Sequence[types.CodeType]) -> set[str]:
+    return _find_operand_names(code_objects, "LOAD_GLOBAL") - _find_global_names(code_objects, "STORE_GLOBAL")
+
+
+def _find_operand_names(code_objects: Iterable[types.CodeType], *operation_names: str) -> set[str]:
+    instructions = (
+        item for code in code_objects for nested in _walk_code(code) for item in dis.get_instructions(nested)
+    )
+    return {item.argval for item in instructions if item.opname in operation_names}
+
+
+def _walk_code(code: types.CodeType) -> Iterator[types.CodeType]:
+    yield code
+    for constant in code.co_consts:
+        if isinstance(constant, types.CodeType):
+            yield from _walk_code(constant)

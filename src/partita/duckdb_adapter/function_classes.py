@@ -1,0 +1,26 @@
+"""Restores what cloudpickle changes or omits in a stored class. Stored function code refers to these by name."""
+
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import ExitStack
+from typing import Any
+
+
+def create_class_without_hooks(
+    hooks: Sequence[tuple[type, str]], constructor: Callable[..., type], *arguments: Any
+) -> type:
+    """hooks are the stored methods that class creation calls. Their effects, such as a registry, are stored too."""
+    with ExitStack() as stack:
+        for owner, name in hooks:
+            if name in vars(owner):
+                stack.callback(type.__setattr__, owner, name, vars(owner)[name])
+                type.__delattr__(owner, name)
+        return constructor(*arguments)
+
+
+def set_enum_state(
+    set_class_state: Callable[[Any, Any], object], cls: Any, state: tuple[Any, Mapping[str, Any]]
+) -> None:
+    """The second item of state has the attributes of each member, by the member's name."""
+    set_class_state(cls, state)
+    for name, attributes in state[1].items():
+        vars(cls[name]).update(attributes)

@@ -1,0 +1,86 @@
+"""Stored code and the modules that a worker imports agree on their global variables, or the function is refused."""
+
+import subprocess
+import sys
+
+import pytest
+
+from tests.api.test_local_modules import LAZY_WORDS, store_function
+
+INSTALLED_MODULE = """
+LIMIT, CACHE, MISSING = 1, {{}}, object()
+def set_limit():
+    global LIMIT
+    LIMIT = 5
+def fill_cache():
+    CACHE.setdefault("words", ["cached"])
+def build_function():
+    def call(default=MISSING):
+        {body}
+    return call
+"""
+WORKER = "import pickle, sys; code = sys.stdin.buffer.read(); print([pickle.loads(code)() for _ in range(2)])"
+
+
+def store_installed_function(directory, body):
+    modules = {"site-packages/words.py": LAZY_WORDS + INSTALLED_MODULE.format(body=body)}
+    definitions = "sys.path.append('site-packages')\nimport words\nwords.set_limit()"
+    return store_function(directory, modules, definitions, "words.build_function()")
+
+
+def call_twice(code, directory):
+    return subprocess.check_output([sys.executable, "-c", WORKER], input=code, cwd=directory).decode().strip()
+
+
+@pytest.mark.parametrize(
+    ("body", "expected"),
+    [
+        ("return load_words() or WORDS", ["spam"]),
+        ("return Loader().load_words() or WORDS", ["method"]),
+        ("return fill_cache() or CACHE.get('words')", ["cached"]),
+        ("CACHE['words'] = ['nested']; return fill_cache() or sys.modules['words'].CACHE", {"words": ["nested"]}),
+        ("return load_words() or [LIMIT, WORDS]", [5, ["spam"]]),
+        ("return load_words() or default is MISSING", True),
+        ("global WORDS; WORDS = WORDS or ['nested']; return fill_cache() or WORDS", ["nested"]),
+    ],
+)
+def test_nested_function_of_an_installed_module_sees_its_variables(tmp_path, body, expected):
+    code = store_installed_function(tmp_path, f"import sys; {body}")
+    assert call_twice(code, tmp_path / "site-packages") == str([expected] * 2)
+
+
+def test_nested_function_needs_no_module_if_it_calls_none_of_its_functions(tmp_path):
+    assert call_twice(store_installed_function(tmp_path, "return LIMIT, CACHE"), tmp_path) == str([(5, {})] * 2)
+
+
+def test_nested_function_cannot_assign_a_variable_for_installed_code(tmp_path, capfd):
+    with pytest.raises(subprocess.CalledProcessError):
+        store_installed_function(tmp_path, "global WORDS; WORDS = ['nested']; return get_words()")
+    assert "module words assigns the global variable WORDS" in capfd.readouterr().err
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "load_words(); from rules.words import WORDS; return WORDS",
+        "from . import words; return load_words() or words.get_words()",
+        "import rules.words; return rules.words.load_words() or get_words()",
+    ],
+)
+def test_module_cannot_be_stored_and_imported_if_the_copies_would_differ(tmp_path, capfd, body):
+    modules = {
+        "rules/__init__.py": f"from .words import get_words, load_words\ndef call(): {body}",
+        "rules/words.py": LAZY_WORDS,
+    }
+    with pytest.raises(subprocess.CalledProcessError):
+        store_function(tmp_path, modules, "from rules import call", "call")
+    assert "would not share the global variable WORDS" in capfd.readouterr().err
+
+
+def test_module_may_be_stored_and_imported_if_each_copy_loads_its_variables(tmp_path):
+    definitions = (
+        "from words import load_words, get_words\n"
+        "def call(): import words; return [load_words() or get_words(), words.load_words() or words.WORDS]"
+    )
+    code = store_function(tmp_path, {"words.py": LAZY_WORDS}, definitions, "call")
+    assert call_twice(code, tmp_path) == str([[["spam"]] * 2] * 2)
