@@ -53,3 +53,22 @@ def test_scan_lists_only_partitions_that_can_match(tmp_path: Path, query: str, f
     job = run_script(text, variables={"output": str(tmp_path / "output")})
     assert_matches_duckdb(text, tmp_path / "output")
     assert [len(listing) for listing in job.planned_job.listings] == file_counts
+
+
+def test_merged_readers_keep_the_files_of_a_scan_with_random_values(tmp_path: Path) -> None:
+    """The second output is merged with one of the two copies of the scan."""
+    duckdb.sql("SELECT range AS id, range % 3 AS day FROM range(900)").write_parquet(
+        str(tmp_path / "t"), partition_by=["day"]
+    )
+    duckdb.sql("SELECT range AS id FROM range(900)").write_parquet(str(tmp_path / "ids.parquet"))
+    run_script(f"""
+        CREATE VIEW t AS FROM '{tmp_path}/t/*/*.parquet';
+        COPY (
+            WITH r AS (SELECT *, random() < 0.5 AS is_chosen FROM t)
+            SELECT id FROM r WHERE day = 1 AND is_chosen
+            UNION ALL SELECT id FROM r JOIN '{tmp_path}/ids.parquet' USING (id) WHERE NOT is_chosen
+        ) TO '{tmp_path}/output/ids' (FORMAT parquet);
+        COPY (SELECT *, uuid() AS u FROM t WHERE day = 1) TO '{tmp_path}/output/keys' (FORMAT parquet)
+    """)
+    rows = duckdb.sql(f"FROM '{tmp_path}/output/ids/*.parquet' WHERE id % 3 = 1 ORDER BY id").fetchall()
+    assert rows == [(index,) for index in range(1, 900, 3)]

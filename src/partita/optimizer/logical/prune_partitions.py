@@ -14,11 +14,12 @@ from partita.sources.partitions import list_partition_columns, select_partitions
 _FilteredScan = tuple[Scan, Sequence[Expression]]
 
 
-def prune_partitions(root: Operator, context: PlanContext) -> Operator:
+def prune_partitions(root: Operator, context: PlanContext, *, is_whole_plan: bool = True) -> Operator:
     """The filter stays, but no longer shrinks the estimates. The scan gets a source of its own.
 
     Scans of one source that already have positions may rely on seeing the same ones, so they keep the same files. To
-    find them all, the call for the main plan also rewrites the shared subplans.
+    find them all, the call for the main plan also rewrites the shared subplans. Without is_whole_plan, they keep
+    all files.
     """
     if any(root is subplan for subplan in context.shared.values()):
         return root
@@ -30,7 +31,8 @@ def prune_partitions(root: Operator, context: PlanContext) -> Operator:
             if isinstance(scan, Scan):
                 has_positions = any(attribute.name == POSITION_COLUMN for attribute in scan.outputs)
                 predicates = parent.predicates if isinstance(parent, Filter) else ()
-                groups[scan.source_index if has_positions else scan].append((scan, predicates))
+                if is_whole_plan or not has_positions:
+                    groups[scan.source_index if has_positions else scan].append((scan, predicates))
     replacements = {old: new for group in groups.values() for old, new in _prune_scans(group, context).items()}
 
     def replace_scan(node: Operator) -> Operator:

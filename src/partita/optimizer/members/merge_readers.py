@@ -78,7 +78,7 @@ def _merge_into_subplan(
         root = replace_in_plan(root, reader.operator, op.filter_operator(scan, flags), context)
         guards.append(rows.guard)
     definition = push_filters(merged.filter_rows(context.shared[shared_id], guards), context)
-    context.shared[shared_id] = merged.extend_rows(prune_partitions(definition, context))
+    context.shared[shared_id] = merged.extend_rows(prune_partitions(definition, context, is_whole_plan=False))
     context.merged_ids.add(shared_id)
     return root
 
