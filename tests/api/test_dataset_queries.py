@@ -29,3 +29,10 @@ def test_session_buckets_a_single_repartitioned_output(session, pages, tmp_path)
     manifest = read_output_manifest(PosixStorage(str(tmp_path)), str(tmp_path / "bucketed"))
     assert manifest.bucketing is not None
     assert rows.count() == 700
+
+
+@pytest.mark.parametrize("query", ["SELECT id AS key FROM {0} ORDER BY id", "SELECT [id] AS key FROM {0}"])
+def test_session_writes_a_repartitioned_output_that_cannot_be_bucketed(session, pages, tmp_path, query):
+    job = session.write_parquet({tmp_path / "rows": session.sql(query, pages).repartition(3, hash_by="key")})
+    assert job.get_status().output_row_count == pages.count()
+    assert read_output_manifest(PosixStorage(str(tmp_path)), str(tmp_path / "rows")).bucketing is None

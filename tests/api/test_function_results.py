@@ -17,6 +17,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import partita
+from partita.duckdb_adapter.function_process import FunctionProcess
 
 LABEL_TYPE = "STRUCT(label VARCHAR, score BIGINT)"
 
@@ -72,6 +73,9 @@ def test_lossy_result_fails_the_job(session, value, return_type, kind):
         (1, "BOOLEAN", True),
         ("2026-01-02", "DATE", datetime.date(2026, 1, 2)),
         (datetime.datetime(2026, 1, 2), "DATE", datetime.date(2026, 1, 2)),
+        (np.datetime64("2026-01-02", "s"), "DATE", datetime.date(2026, 1, 2)),
+        (np.datetime64("2026-01-02T03", "ns"), "TIMESTAMP", datetime.datetime(2026, 1, 2, 3)),
+        ({"Ä": 1, "ä": "x"}, 'STRUCT("Ä" BIGINT, "ä" VARCHAR)', {"Ä": 1, "ä": "x"}),
         (0.1 + 0.2, "DECIMAL(10, 2)", Decimal("0.30")),
         (Decimal("0.500"), "DECIMAL(10, 1)", Decimal("0.5")),
         (datetime.datetime(2026, 1, 2, 3, tzinfo=datetime.UTC), "TIMESTAMP", datetime.datetime(2026, 1, 2, 3)),
@@ -233,6 +237,21 @@ def test_bare_except_does_not_swallow_the_timeout(session):
 
     with pytest.raises(partita.JobFailedError, match="exceeded its timeout"):
         call_function(session, wait_forever, timeout=0.5)
+
+
+def test_constant_call_that_ignores_the_interruption_ends():
+    process = FunctionProcess(functools.partial(dict, sleep=time.sleep), timeout_seconds=0.1)
+    with pytest.raises(partita.PlanningError, match="exceeded its timeout"):
+        process.call_function("sleep", 3600)
+
+
+def test_constant_call_has_a_timeout(session):
+    def get_pattern(text: str) -> str:
+        time.sleep(3600)
+
+    session.create_function("get_pattern", get_pattern, timeout=0.2)
+    with pytest.raises(partita.PartitaError, match="exceeded its timeout"):
+        session.sql("SELECT regexp_extract(range::VARCHAR, get_pattern('a')) FROM range(1)").to_arrow()
 
 
 @pytest.mark.parametrize("method_name", ["write_delta", "write_parquet"])

@@ -112,3 +112,15 @@ def test_globals_holds_new_variables_and_those_of_a_stored_module(tmp_path):
     modules = {"rules.py": "LIMIT = 5\ndef list_limits(): return [v for k, v in globals().items() if k.isupper()]"}
     function = "lambda: (globals().setdefault('model', 1), 'model' in globals(), rules.list_limits())"
     assert pickle.loads(store_function(tmp_path, modules, "import rules", function))() == (1, True, [5])
+
+
+@pytest.mark.parametrize("module", ["sys.modules[__name__]", "sys.modules.get(__name__)"])
+def test_lookup_of_the_own_module_is_refused(tmp_path, capfd, module):
+    with pytest.raises(subprocess.CalledProcessError):
+        store_function(tmp_path, {}, "LIMIT = 5", f"lambda: getattr({module}, 'LIMIT', 0)")
+    assert "which on a worker is not its module" in capfd.readouterr().err
+
+
+def test_cache_wrapper_keeps_its_attributes(tmp_path):
+    definitions = "import functools\n@functools.cache\ndef load(): return getattr(load, 'limit', 0)\nload.limit = 5"
+    assert pickle.loads(store_function(tmp_path, {}, definitions, "lambda: load()"))() == 5

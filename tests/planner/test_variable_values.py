@@ -12,6 +12,7 @@ from partita.duckdb_adapter.variables import substitute_variables
 from partita.model.errors import UnsupportedQueryError, UsageError
 from partita.model.settings import JobSettings
 from partita.planner.planner import plan_job
+from tests.support.inline import run_script
 
 
 @pytest.mark.parametrize("value", ["a\u3000b\u00a0'\ufeff", "docs\\new\\", "\\'\u2003"])
@@ -45,6 +46,7 @@ def test_unicode_space_is_refused_beside_a_name_with_a_dollar_sign():
         ("CREATE VIEW v AS UNPIVOT 'PATH' ON id", "(SELECT max(value) FROM v)"),
         ("CREATE VIEW v AS TABLE 'PATH'", "(TABLE v)"),
         ("CREATE VIEW v AS FROM 'PATH'", "(TABLE 'v')"),
+        ("CREATE VIEW v AS FROM 'PATH'", "(FROM query /* of a view */ ('FROM ' || 'v'))"),
         ("CREATE MACRO m() AS (TABLE 'PATH')", "m()"),
         (
             "CREATE MACRO a() AS 1; CREATE MACRO b() AS a(); CREATE OR REPLACE MACRO a() AS (FROM 'PATH')",
@@ -62,6 +64,16 @@ def test_variable_over_a_definition_that_reads_files_is_refused(tmp_path, defini
     text = f"{definitions}; SET VARIABLE n = {value}; COPY (SELECT getvariable('n')) TO '{tmp_path}/output.parquet'"
     with pytest.raises(UnsupportedQueryError, match="SET VARIABLE from a view or a macro"):
         plan_job(parse_script(text.replace("PATH", str(path))), JobSettings())
+
+
+@pytest.mark.parametrize("body", ["lower(query)", "(SELECT lower(query))"])
+def test_macro_parameter_named_query_reads_no_view(tmp_path, body):
+    pq.write_table(pa.table({"text": ["a", "b"]}), path := tmp_path / "input.parquet")
+    run_script(
+        f"CREATE MACRO clean(query) AS {body}; CREATE VIEW v AS FROM '{path}'; SET VARIABLE term = clean('A');"
+        f"COPY (FROM v WHERE text = getvariable('term')) TO '{tmp_path}/output' (FORMAT parquet)"
+    )
+    assert duckdb.sql(f"FROM '{tmp_path}/output/*.parquet'").fetchall() == [("a",)]
 
 
 def test_variable_that_reads_a_file_without_from_is_a_file_variable(tmp_path):

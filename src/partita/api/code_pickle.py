@@ -22,7 +22,7 @@ import cloudpickle
 import xxhash
 
 from partita.api.code_digest import CodeHasher
-from partita.api.code_variables import check_imports, check_installed_module, list_code_names
+from partita.api.code_variables import check_imports, check_installed_module, check_module_lookup, list_code_names
 from partita.duckdb_adapter.function_calls import CACHE_WRAPPER_TYPE, restore_cache_wrapper
 from partita.duckdb_adapter.function_classes import create_class_without_hooks, set_enum_state
 from partita.duckdb_adapter.function_globals import ModuleOverlay, guard_globals, link_installed_modules
@@ -82,6 +82,8 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         """The module that holds the copy of each dictionary of global variables, by the dictionary's id."""
         self._overlays: dict[types.ModuleType, _DeferredCall] = {}
         """The global variables of each installed module's nested functions."""
+        self._whole_modules: set[types.ModuleType] = set()
+        """Those whose functions are all stored, including the ones that the job never calls."""
         self.functions: dict[types.FunctionType, None] = {}
         """Those that are stored by value, as an ordered set."""
 
@@ -102,11 +104,15 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             check_installed_module(module, functions)
         for function in self.functions:
             check_imports(function, local_code)
+            if (module := _get_module(function)) not in self._overlays and module not in self._whole_modules:
+                check_module_lookup(function)
 
     def reducer_override(self, item: Any) -> Any:
         if isinstance(item, CACHE_WRAPPER_TYPE) and not _is_importable_by_workers(item):
             # cloudpickle stores a functools.cache wrapper by name. Each executor gets an empty cache instead.
-            return functools.partial(restore_cache_wrapper, **item.cache_parameters()), (item.__wrapped__,)
+            added_names = vars(item).keys() - vars(functools.cache(item.__wrapped__)).keys()
+            state = {name: getattr(item, name) for name in sorted(added_names)}
+            return functools.partial(restore_cache_wrapper, **item.cache_parameters()), (item.__wrapped__,), state
         if type(item) is types.ModuleType and item in self._local_modules:
             return self._reduce_module(item)
         if (reduction := super().reducer_override(item)) is NotImplemented:
@@ -136,6 +142,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _reduce_module(self, module: types.ModuleType) -> tuple[Any, ...]:
         """The attributes are the state and not an argument, so that modules may import each other."""
+        self._whole_modules.add(module)
         attributes = {name: value for name, value in vars(module).items() if name != "__builtins__"}
         if _is_namespace_package(attributes):  # These refer to the import system of this process.
             attributes |= {"__path__": list(module.__path__), "__spec__": None, "__loader__": None}

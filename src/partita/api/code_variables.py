@@ -2,6 +2,7 @@
 
 import dis
 import inspect
+import re
 import types
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from importlib.util import resolve_name
@@ -50,6 +51,17 @@ def check_imports(
             )
 
 
+def check_module_lookup(function: types.FunctionType) -> None:
+    """On a worker, sys.modules holds another module under the name of a stored one, or none."""
+    for code in _walk_code(function.__code__):
+        operands = " ".join(item.argval for item in dis.get_instructions(code) if item.opcode in dis.hasname)
+        if re.search(r"\bsys modules (get )?__name__\b", operands):
+            raise UsageError(
+                f"{function.__qualname__} looks up sys.modules[__name__], which on a worker is not its module. "
+                "Put the values in a dictionary, and name that."
+            )
+
+
 def _list_imported_names(function: types.FunctionType) -> Iterator[str]:
     """Returns the absolute names of what the import statements in function may load."""
     for code in _walk_code(function.__code__):
@@ -67,7 +79,7 @@ def _list_reached_code(variables: Mapping[str, Any], names: Iterable[str]) -> li
         value = variables.get(name)
         for member in vars(value).values() if isinstance(value, type) else [value]:
             if isinstance(member, CACHE_WRAPPER_TYPE | types.FunctionType | classmethod | staticmethod):
-                function = inspect.unwrap(member)
+                function = inspect.unwrap(member)  # type: ignore[arg-type]
                 if getattr(function, "__globals__", None) is variables:
                     reached.append(function.__code__)
                     pending_names += _find_operand_names([function.__code__], "LOAD_GLOBAL").difference(pending_names)
@@ -75,7 +87,7 @@ def _list_reached_code(variables: Mapping[str, Any], names: Iterable[str]) -> li
 
 
 def _find_read_only_names(code_objects: Sequence[types.CodeType]) -> set[str]:
-    return _find_operand_names(code_objects, "LOAD_GLOBAL") - _find_global_names(code_objects, "STORE_GLOBAL")
+    return _find_operand_names(code_objects, "LOAD_GLOBAL") - _find_operand_names(code_objects, "STORE_GLOBAL")
 
 
 def _find_operand_names(code_objects: Iterable[types.CodeType], *operation_names: str) -> set[str]:

@@ -17,7 +17,7 @@ from partita.api.python_functions import build_sql_function, parse_function_opti
 from partita.client.request import JobRequest
 from partita.client.watchdog import call_unless_blocked
 from partita.duckdb_adapter.variables import substitute_variables
-from partita.model.errors import UsageError
+from partita.model.errors import UnsupportedQueryError, UsageError
 from partita.model.settings import JobSettings
 from partita.model.table import build_table_options
 
@@ -170,7 +170,7 @@ class Session:
             raise UsageError("outputs must name at least one path, and each path once")
         self._check_ownership(datasets)
         fields = {"job_id": job_id, "overwrite": overwrite, "priority": priority, "resume": resume, "force": force}
-        bucket_columns = next(iter(datasets.values())).bucket_columns if len(datasets) == 1 else ()
+        bucket_columns = _choose_bucket_columns(*datasets.values()) if len(datasets) == 1 else ()
         request = self._context.build_request(datasets, options, bucket_output_by=bucket_columns)
         return self._context.submit_request(request, wait, fields | {"max_bad_files": max_bad_files})
 
@@ -216,3 +216,13 @@ class Session:
 
 def _substitute_values(text: str, variables: Mapping[str, object]) -> str:
     return substitute_variables(text, {name: str(value) for name, value in variables.items()})
+
+
+def _choose_bucket_columns(dataset: Dataset) -> tuple[str, ...]:
+    """Returns none if the planner refuses to bucket dataset, as for an ORDER BY or a nested key."""
+    try:
+        if dataset.bucket_columns:
+            dataset.explain()
+    except UnsupportedQueryError:
+        return ()
+    return dataset.bucket_columns

@@ -3,24 +3,28 @@
 In the submitting program, the stored code would share the caches of installed packages with earlier jobs.
 """
 
+import faulthandler
+import signal
 import subprocess
 import sys
 import threading
 import weakref
-from collections.abc import Callable, Mapping
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from multiprocessing.connection import Connection, Pipe
 from typing import Any
 
+from partita.duckdb_adapter.function_calls import call_state, interrupt_expired_call
+from partita.model.call_record import INTERRUPT_GRACE_SECONDS
 from partita.model.errors import PlanningError
 
 
 class FunctionProcess:
     """Starts on the first call, and ends when this object is released."""
 
-    def __init__(self, load_callables: Callable[[], Mapping[str, Callable[..., Any]]]) -> None:
+    def __init__(self, load_callables: Callable[[], Mapping[str, Callable[..., Any]]], timeout_seconds: float) -> None:
         """load_callables is pickled, and runs in the child. It returns the callables by name."""
-        self._load_callables = load_callables
+        self._load_callables, self._timeout_seconds = load_callables, timeout_seconds
         self._connection: Connection | None = None
         self._lock = threading.Lock()
 
@@ -32,7 +36,8 @@ class FunctionProcess:
                 connection.send((name, arguments))
                 result, error_message = connection.recv()
             except (EOFError, OSError) as error:
-                raise PlanningError(f"the process that called function {name} exited unexpectedly") from error
+                cause = " or exceeded its timeout" if self._timeout_seconds else ""
+                raise PlanningError(f"the process that called function {name} exited unexpectedly{cause}") from error
             self._connection = connection
         if error_message is not None:
             raise PlanningError(error_message)
@@ -46,7 +51,7 @@ class FunctionProcess:
             process = subprocess.Popen(command, stdin=subprocess.DEVNULL, pass_fds=[descriptor])
         weakref.finalize(connection, _stop_process, process)
         connection.send(sys.path)
-        connection.send(self._load_callables)
+        connection.send((self._load_callables, self._timeout_seconds))
         return connection
 
 
@@ -55,16 +60,38 @@ def _stop_process(process: "subprocess.Popen[bytes]") -> None:
     process.wait()
 
 
+def _expire_call(*_: object) -> None:
+    if call := call_state.record.read_call():
+        call_state.record.expire_call(call)
+        interrupt_expired_call()
+
+
+@contextmanager
+def _limit_duration(timeout_seconds: float) -> Iterator[None]:
+    """No supervisor watches this process. faulthandler's thread ends it even while native code holds the GIL."""
+    if timeout_seconds:
+        signal.setitimer(signal.ITIMER_REAL, timeout_seconds, timeout_seconds)
+        faulthandler.dump_traceback_later(timeout_seconds + INTERRUPT_GRACE_SECONDS, exit=True)
+    try:
+        yield
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        faulthandler.cancel_dump_traceback_later()
+
+
 def _serve_calls(connection: Connection) -> None:
     import cloudpickle
 
     sys.path[:] = connection.recv()
-    load_callables, callables = connection.recv(), None
+    (load_callables, timeout_seconds), callables = connection.recv(), None
+    signal.signal(signal.SIGALRM, _expire_call)
     while True:
         name, arguments = connection.recv()
         try:
             callables = callables or load_callables()
-            reply = cloudpickle.dumps((callables[name](*arguments), None))
+            with _limit_duration(timeout_seconds):
+                result = callables[name](*arguments)
+            reply = cloudpickle.dumps((result, None))
         except Exception as error:
             reply = cloudpickle.dumps((None, str(error)))
         connection.send_bytes(reply)

@@ -44,7 +44,7 @@ class ResultChecker:
         self._type_name, self._type_id = str(data_type), data_type.id
         children = data_type.children if data_type.id in ("list", "array", "struct", "map") else []
         self._children = {
-            name.lower(): ResultChecker(child) for name, child in children if isinstance(child, DuckDBPyType)
+            _fold_case(name): ResultChecker(child) for name, child in children if isinstance(child, DuckDBPyType)
         }
         self._is_floating = data_type.id in ("float", "double")
         self._scale = _get_scale(data_type)
@@ -54,6 +54,8 @@ class ResultChecker:
         """Checks the result of a scalar function, and returns it in a form that DuckDB reads unchanged."""
         if isinstance(value, _NUMPY_NUMBER_TYPES):  # DuckDB rejects most of them.
             value = value.item()
+        elif isinstance(value, np.datetime64):
+            value = None if np.isnat(value) else str(value)
         if value is None or isinstance(value, self._exact_classes):
             # DuckDB would read a float NaN as NULL.
             return "nan" if self._is_floating and isinstance(value, float) and value != value else value
@@ -99,7 +101,7 @@ class ResultChecker:
             checker.check_array(column)
 
     def _convert_values(self, values: Any) -> Any:
-        if isinstance(values, np.ndarray) and values.dtype != object:
+        if isinstance(values, np.ndarray) and values.dtype.kind not in "OM":
             is_exact = values.ndim == 1 and issubclass(values.dtype.type, self._exact_classes)
             if is_exact and not (values.dtype.kind == "f" and np.isnan(values).any()):
                 return values
@@ -114,10 +116,15 @@ class ResultChecker:
         return {"key": keys, "value": items}
 
     def _match_fields(self, names: Iterable[object]) -> list[str]:
-        keys = [str(name).lower() for name in names]
+        keys = [_fold_case(str(name)) for name in names]
         if not self._children.keys() >= set(keys):  # An absent field is NULL.
             raise ResultTypeError(f"it has the fields {keys}, expected {self._type_name}")
         return keys
+
+
+def _fold_case(name: str) -> str:
+    """DuckDB ignores the case of ASCII letters only."""
+    return name.encode().lower().decode()
 
 
 def _get_rule(data_type: DuckDBPyType) -> tuple[tuple[type, ...], Callable[[Any], bool]]:

@@ -13,6 +13,8 @@ NO_POSITION = (1 << 64) - 1
 STACK_SIGNAL = signal.SIGUSR1
 """Makes the executor append its Python stack to the file that holds the record."""
 TIMEOUT_SIGNAL = signal.SIGUSR2
+INTERRUPT_GRACE_SECONDS = 5.0
+"""How long an interrupted call may go on before its process is ended."""
 
 _IS_RUNNING, _CALL_NUMBER, _EXPIRED_CALL_NUMBER, _FIRST_POSITION, _LAST_POSITION = range(5)
 _FUNCTION_OFFSET = 64

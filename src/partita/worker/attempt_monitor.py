@@ -6,12 +6,11 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from partita.model.assignment import Assignment, AttemptFailure, AttemptStall
-from partita.model.call_record import TIMEOUT_SIGNAL
+from partita.model.call_record import INTERRUPT_GRACE_SECONDS, TIMEOUT_SIGNAL
 from partita.worker.executor_handle import ExecutorHandle
 from partita.worker.function_failures import describe_call
 
 _STALL_REPORT_SECONDS = 30.0
-_INTERRUPT_GRACE_SECONDS = 5.0
 _STACK_WAIT_SECONDS = 0.25
 _MAX_CHECK_INTERVAL_SECONDS = 0.5
 """A longer gap means that the worker was paused, which does not count towards a timeout."""
@@ -48,7 +47,7 @@ class AttemptMonitor:
                 self._is_interrupted = True
                 record.expire_call(call)
                 self._executor.send_signal(TIMEOUT_SIGNAL)
-            elif self._idle_seconds > call.timeout_seconds + _INTERRUPT_GRACE_SECONDS:
+            elif self._idle_seconds > call.timeout_seconds + INTERRUPT_GRACE_SECONDS:
                 message = f"a call exceeded its timeout of {call.timeout_seconds:g} s and cannot be interrupted"
                 self.set_failure(AttemptFailure("permanent", message))
         elif not (call and call.timeout_seconds):
