@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from partita.duckdb_adapter.aggregate_states import is_decomposable
 from partita.ir.context import PlanContext
-from partita.ir.expressions import TRUE, Attribute
+from partita.ir.expressions import TRUE, Attribute, Literal, build_call, build_case, build_formula
 from partita.ir.operators import (
     SMALL_RELATION_BYTES,
     Aggregate,
@@ -25,6 +25,7 @@ from partita.ir.operators import (
     walk_operators,
 )
 from partita.ir.sharing import list_shared_ids
+from partita.ir.types import BOOLEAN, UBIGINT, ScalarType, contains_type
 from partita.model import thresholds
 from partita.model.errors import UnsupportedQueryError
 from partita.optimizer.distribution.distribution import Distribution, derive_distribution
@@ -66,6 +67,8 @@ def insert_shared_exchanges(root: Operator, context: PlanContext) -> None:
 def insert_exchanges(root: Operator, context: PlanContext) -> Operator:
     operator = map_children(root, lambda child: insert_exchanges(child, context))
     match operator:
+        case Join(kind="full"):
+            return _place_full_join(operator, context)
         case Join():
             return _place_join(operator, context)
         case Fetch():
@@ -134,6 +137,27 @@ def _place_output(output: Output, context: PlanContext) -> Output:
         if output.orders and not provided.is_single
         else output
     )
+
+
+def _place_full_join(join: Join, context: PlanContext) -> Operator:
+    """Adds a key that spreads the rows with NULL keys. They match nothing, but DuckDB holds them in one partition."""
+    keys = [key for key in join.keys if not key.is_null_safe]
+    if not keys or join.asof_condition or all(derive_distribution(child, context).is_single for child in join.children):
+        return _place_join(join, context)
+    left, left_hash = _hash_rows_with_null_keys(join.left, [key.left for key in keys], context)
+    right, right_hash = _hash_rows_with_null_keys(join.right, [key.right for key in keys], context)
+    extended = replace(join, left=left, right=right, keys=(*join.keys, JoinKey(left_hash, right_hash, False)))
+    return Project(_place_join(extended, context), join.attributes, {})
+
+
+def _hash_rows_with_null_keys(
+    rows: Operator, keys: Sequence[Attribute], context: PlanContext
+) -> tuple[Operator, Attribute]:
+    """The new attribute is 0 for all other rows."""
+    values = dict.fromkeys([*keys, *(a for a in rows.attributes if not contains_type(a.type, ScalarType.VARIANT))])
+    row_hash = build_call("hash", list(values), UBIGINT)
+    branches = [(build_formula("{0} IS NULL", [key], BOOLEAN), row_hash) for key in keys]
+    return context.define_attribute(rows, "null_key_hash", build_case(branches, Literal("CAST(0 AS UBIGINT)", UBIGINT)))
 
 
 def _place_join(join: Join, context: PlanContext) -> Join:

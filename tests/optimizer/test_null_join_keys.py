@@ -1,0 +1,45 @@
+"""The rows of a full join whose keys are NULL are spread over its tasks."""
+
+import pyarrow.parquet as pq
+import pytest
+
+from partita.model.settings import JobSettings
+from tests.support.inline import run_script
+from tests.support.oracle import assert_matches_duckdb, run_in_duckdb
+
+
+def run_join(query, row_count, tmp_path):
+    keys = "if(id % 100 = 0, id, NULL) AS key, nullif(id % 3, 0) AS other_key"
+    rows = f"SELECT range AS id, {keys}, repeat(md5(id::VARCHAR), 32) AS text FROM range({row_count})"
+    run_in_duckdb(f"COPY ({rows}) TO '{tmp_path}/rows.parquet' (ROW_GROUP_SIZE 8192, COMPRESSION zstd)")
+    script = (
+        f"COPY (WITH t AS NOT MATERIALIZED (FROM '{tmp_path}/rows.parquet') {query}) TO '{{output}}' (FORMAT parquet)"
+    )
+    settings = JobSettings(bucket_count=4, late_materialization="off")
+    run_script(script, settings, {"output": str(tmp_path / "output")}, memory_limit_bytes=300 << 20)
+    return script
+
+
+@pytest.mark.parametrize(
+    "join",
+    [
+        "t AS a FULL JOIN t AS b ON a.key = b.key + 100",
+        "t AS a FULL JOIN t AS b ON a.key = b.key AND a.other_key = b.other_key",
+        "t AS a FULL JOIN t AS b ON a.key = b.key AND a.other_key IS NOT DISTINCT FROM b.other_key",
+        "t AS a FULL JOIN (SELECT key, min(id) AS id FROM t GROUP BY key) AS b ON a.key = b.key AND a.id > 200",
+    ],
+)
+def test_full_join_matches_duckdb(join, tmp_path):
+    script = run_join(f"SELECT a.id, b.id AS right_id FROM {join}", 2000, tmp_path)
+    assert assert_matches_duckdb(script, tmp_path / "output") > 2000
+
+
+def test_null_keys_on_both_sides_exceed_the_memory_limit(tmp_path):
+    texts = "greatest(a.text, b.text)[:4] AS prefix"
+    run_join(
+        f"SELECT a.id, b.id AS right_id, {texts} FROM t AS a FULL JOIN t AS b ON a.key = b.key + 100", 120_000, tmp_path
+    )
+    result = pq.read_table(tmp_path / "output")
+    assert len(result) == 240_000 - 1199
+    for name in ("id", "right_id"):
+        assert sorted(result[name].drop_null().to_pylist()) == list(range(120_000))
