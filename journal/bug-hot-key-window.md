@@ -12,12 +12,15 @@ A task uses it only for a key range that exceeds its budget and has wide rows. T
 the window sorts references, and the next query reads the values in batches that are bounded in bytes. The ledger's probes
 are the same. The job above now commits DuckDB's rows under 512 MB.
 
+A bucketed input has no index of its key sizes, so its tasks use the divided SQL only in the last-resort retries. My first test
+of that passed while the real job failed, because the scheduler gave those retries to no bucketed input.
+
 **Rejected.** An exchange after the window would make every job pay for a hot key. A function that loads a reference inside
 the query would load 2,048 values at once.
 
 **Cost.** A window with a compared `lag(text)` is no longer a narrow query, so within memory DuckDB also sorts the other wide
 columns. That was not timed. `examples/clean.sql` has no such stage.
 
-**Still open.** A window that orders by a wide value or aggregates it, and a window directly over a bucketed input.
+**Still open.** A window that orders by a wide value or aggregates it (`tests/known_issues/test_task_memory.py`).
 
 **Tests.** `tests/execution/test_wide_sorts.py`.

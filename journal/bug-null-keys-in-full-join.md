@@ -26,4 +26,4 @@ Rows that are equal in every column still share a task.
 | A string of 5,000 bytes as a column's minimum or maximum | The bound is omitted. DuckDB, PyArrow, deltalake and Partita find the row. |
 | Seven cross joins of 65,536 rows with one long list, with estimates scaled by 10^9 | Each took under 1 s. The original query was not recorded. |
 
-**Tests.** `tests/optimizer/test_null_join_keys.py`.
+**Tests.** `tests/optimizer/test_null_join_keys.py`. The two failures are in `tests/known_issues/test_task_memory.py`.

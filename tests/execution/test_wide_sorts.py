@@ -10,8 +10,10 @@ from partita.execution.wide_sorts import run_wide_sort
 from partita.model.settings import JobSettings
 from tests.execution.test_wide_rows import BY_ID, COUNTS, PAGES_SQL, check_query
 from tests.fuzz.scaling import shrink_buffers
+from tests.support.command import run_command
 from tests.support.inline import run_script
 from tests.support.oracle import run_in_duckdb
+from tests.support.outputs import write_output_with_manifest
 
 IS_CHANGED = f"text[:32] > lag(text) {BY_ID}"
 RANK = "row_number() OVER (PARTITION BY url ORDER BY day * row_count, id)"
@@ -63,3 +65,13 @@ def test_comparison_with_previous_value_of_hot_key_spills(value, tmp_path):
     script = f"COPY ({query}) TO '{{output}}' (FORMAT parquet)"
     run_script(script, JobSettings(), {"output": str(tmp_path / "output")}, memory_limit_bytes=400 << 20)
     assert sorted(pq.read_table(tmp_path / "output")["id"].to_pylist()) == list(range(0, 30000, 2))
+
+
+def test_retry_sorts_references_to_the_values_of_a_bucketed_input(tmp_path):
+    rows = "SELECT range AS id, 'hot' AS url, repeat(md5((id // 2)::VARCHAR), 250) AS text FROM range(20000)"
+    write_output_with_manifest(rows, tmp_path / "pages", JobSettings(2, bucket_output_by=("url",)), "")
+    query = f"SELECT id FROM '{tmp_path}/pages/*.parquet' QUALIFY text IS DISTINCT FROM lag(text) {BY_ID}"
+    (tmp_path / "job.sql").write_text(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
+    assert "without an exchange" in run_command("explain", tmp_path / "job.sql").stdout
+    run_command("run", tmp_path / "job.sql", "--slots=1", "--task-memory=450MB")
+    assert sorted(pq.read_table(tmp_path / "output")["id"].to_pylist()) == list(range(0, 20000, 2))

@@ -41,6 +41,7 @@ from partita.model.plan import (
     ALL_KEYS,
     Column,
     ColumnBypass,
+    DividedSql,
     ExchangeInput,
     ExchangeOutput,
     ExternalSort,
@@ -144,6 +145,8 @@ class StageQuery:
         else:
             for source in self._sources:
                 source.define_view(self._cursor, key_range)
+            if self._stage.divided_sql and self._context.memory_failure_count:  # No index tells a bucket's key sizes.
+                return self._run_divided_sql(self._stage.divided_sql)
             batches = self._run_query(self._stage.sql)
         if sum(rows.size_bytes for rows in (slices or broadcast_slices).values()) <= self._budget.max_range_bytes:
             return batches
@@ -221,18 +224,21 @@ class StageQuery:
             yield from batches if self._plan.functions else self._read_ahead(batches)
         elif self._budget.can_hold_sort_partition(self._estimate_row_bytes(self._readers)):
             yield from batches
-        elif divided := self._stage.divided_sql:
-            read_rows = partial(self._read_rows, batch_row_count=self._compute_batch_row_count(self._readers))
-            for sort in divided.sorts:
-                run_wide_sort(sort, self._cursor, self._pipeline, read_rows)
-            yield from self._sort_wide_rows(self._run_query(divided.sql), divided.unsorted_sql)
-            for sort in divided.sorts:
-                self._cursor.release_stream(sort.relation)
+        elif self._stage.divided_sql:
+            yield from self._run_divided_sql(self._stage.divided_sql)
         else:
             strategy = self._stage.strategy
             yield from self._sort_wide_rows(
                 batches, strategy.unsorted_sql if isinstance(strategy, ExternalSort) else None
             )
+
+    def _run_divided_sql(self, divided: DividedSql) -> Iterator[pa.RecordBatch]:
+        read_rows = partial(self._read_rows, batch_row_count=self._compute_batch_row_count(self._readers))
+        for sort in divided.sorts:
+            run_wide_sort(sort, self._cursor, self._pipeline, read_rows)
+        yield from self._sort_wide_rows(self._run_query(divided.sql), divided.unsorted_sql)
+        for sort in divided.sorts:
+            self._cursor.release_stream(sort.relation)
 
     def _sort_wide_rows(self, batches: Iterator[pa.RecordBatch], unsorted_sql: str | None) -> Iterator[pa.RecordBatch]:
         """With unsorted_sql, the executor sorts its rows, and batches is never started."""

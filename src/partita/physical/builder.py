@@ -360,10 +360,12 @@ def _is_input(operator: Operator) -> bool:
 
 
 def _needs_divided_sql(root: Operator, output_keys: set[Attribute]) -> bool:
-    """Whether a stage over exchanges sorts wide values that ExchangeInput.opaque_columns cannot replace."""
+    """Whether a stage over exchanges or buckets sorts wide values that ExchangeInput.opaque_columns cannot replace."""
     operators = list(walk_stage(root, _is_input))
     leaves = [child for operator in operators for child in operator.children if _is_input(child)]
-    if not leaves or any(isinstance(leaf, Scan | Fetch) for leaf in leaves):
+    if not leaves or any(
+        isinstance(leaf, Fetch) or (isinstance(leaf, Scan) and not leaf.bucket_keys) for leaf in leaves
+    ):
         return False
     inputs = {operator for operator, _ in _find_inputs(root, is_divisible=False, is_divided=False)}
     sorted_attributes = set[Attribute]().union(

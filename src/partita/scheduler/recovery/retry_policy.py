@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from partita.model.assignment import AttemptFailure
-from partita.model.plan import FetchInput, Plan, ScanInput
+from partita.model.plan import BucketedInput, FetchInput, Plan, ScanInput
 from partita.scheduler.config import SchedulerConfig, compute_backoff_seconds
 from partita.scheduler.dispatch.workers import WorkerPool
 from partita.scheduler.graph.layout import TaskSpec
@@ -132,7 +132,7 @@ def handle_memory_failure(
     if pool.has_more_memory(running):
         task.needs_largest_worker = True
         return Retry()
-    reads_source = any(isinstance(item.declaration, ScanInput | FetchInput) for item in task_set.inputs)
+    reads_source = any(isinstance(item.declaration, ScanInput | FetchInput | BucketedInput) for item in task_set.inputs)
     if reads_source and task_set.kind == "query" and task.memory_failure_count < _MAX_BATCH_REDUCTION_COUNT:
         task.memory_failure_count += 1
         return Retry()

@@ -1,0 +1,44 @@
+"""Inputs that exhaust a task's memory although splitting cannot help."""
+
+import duckdb
+import pyarrow.parquet as pq
+import pytest
+
+from partita.model.errors import TaskMemoryError
+from partita.model.settings import JobSettings
+from tests.support.command import run_command
+from tests.support.inline import run_script
+from tests.support.oracle import run_in_duckdb
+
+ROW_COUNT = 30_000
+ROWS = f"SELECT range AS id, 'hot' AS url, repeat(md5(id::VARCHAR), 250) AS text FROM range({ROW_COUNT})"
+
+
+def count_result_rows(query, tmp_path):
+    script = f"COPY ({query}) TO '{{output}}' (FORMAT parquet)"
+    run_script(script, JobSettings(), {"output": str(tmp_path / "output")}, memory_limit_bytes=400 << 20)
+    return len(pq.read_table(tmp_path / "output"))
+
+
+@pytest.mark.xfail(strict=True, raises=TaskMemoryError, reason="DuckDB sorts the wide values that a window inspects")
+def test_window_orders_a_hot_key_by_wide_text(tmp_path):
+    run_in_duckdb(f"COPY ({ROWS}) TO '{tmp_path}/pages.parquet' (ROW_GROUP_SIZE 2048, COMPRESSION zstd)")
+    query = f"SELECT id, rank() OVER (PARTITION BY url ORDER BY text) FROM '{tmp_path}/pages.parquet'"
+    assert count_result_rows(query, tmp_path) == ROW_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=TaskMemoryError, reason="DuckDB's CSV reader exceeds its memory limit")
+def test_compressed_csv_file_of_wide_rows(tmp_path):
+    run_in_duckdb(f"COPY ({ROWS}) TO '{tmp_path}/pages.csv.zst'")
+    assert count_result_rows(f"SELECT id, md5(text) FROM '{tmp_path}/pages.csv.zst'", tmp_path) == ROW_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both decoders hold a whole dictionary page")
+def test_dictionary_page_larger_than_the_memory_limit(tmp_path):
+    with duckdb.connect() as connection:
+        table = connection.sql(ROWS).to_arrow_table()
+    pq.write_table(table, tmp_path / "pages.parquet", dictionary_pagesize_limit=1 << 30, compression="zstd")
+    query = f"SELECT id, md5(text) FROM '{tmp_path}/pages.parquet'"
+    (tmp_path / "job.sql").write_text(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
+    run_command("run", tmp_path / "job.sql", "--slots=1", "--task-memory=300MB")
+    assert len(pq.read_table(tmp_path / "output")) == ROW_COUNT
