@@ -108,6 +108,11 @@ def test_small_integers_of_both_signs_are_written():
     assert run_query("SELECT v FROM '0.json'") == [(-1,), (1,)]
 
 
+def test_nanoseconds_in_a_later_json_file():
+    write_files("json", '{"id": 1, "v": "2026-01-02 03:04:05"}', '{"id": 1, "v": "2026-01-02 03:04:05.1234567"}')
+    check_bad_file("FROM read_json('*.json', maximum_sample_files = 1)", r'1\.json.*column "v".*State VARCHAR')
+
+
 def test_language_code_is_no_boolean():
     write_files("csv", "id,lang\n1,no\n", "id,multi_language\n1,no\n2,yes\n")
     check_bad_file("FROM '0.csv'", "column \"lang\" holds 'no'")

@@ -107,6 +107,12 @@ def test_ordinary_file_is_accepted(content, options, row_count):
     assert len(run_query(f"FROM read_csv('0.csv'{options})")) == row_count
 
 
+def test_invalid_value_in_an_unused_column_with_a_stated_type():
+    write_files("csv", "Domain,NA\na.test,1\nb.test,many\n")
+    query = "SELECT host FROM read_csv('0.csv', columns = {host: 'VARCHAR', hits: 'INTEGER'})"
+    assert run_query(query) == [("a.test",), ("b.test",)]
+
+
 @pytest.mark.parametrize("suffix", [".zst.tmp", ".ZST.TMP", ".zst?version=1"])
 def test_stream_is_verified_under_each_name_that_duckdb_decompresses(suffix):
     content = zstandard.compress(b"n\n" + b"".join(b"%d\n" % (index * 7919) for index in range(200_000)))

@@ -78,8 +78,8 @@ def _is_row(file: CsvFile, dialect: Dialect, line: str, header: Sequence[str], i
         return True
     if not is_header_assumed and "://" not in line:
         return False
-    sql = f"SELECT COLUMNS(*)::VARCHAR FROM {file.format_text_call(dialect)} LIMIT {_SAMPLE_ROW_COUNT}"
-    rows = file.connection.execute(sql).fetchall()
+    call = file.format_text_call(dialect, ignore_errors="true")  # The job may not read a column with a stated type.
+    rows = file.connection.execute(f"SELECT COLUMNS(*)::VARCHAR FROM {call} LIMIT {_SAMPLE_ROW_COUNT}").fetchall()
     names = header[: len(dialect.column_types)] if has_stated_names else list(dialect.column_types)
     if any("://" in name and "://" in (row[index] or "") for index, name in enumerate(names) for row in rows):
         return True
