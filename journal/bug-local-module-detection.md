@@ -8,9 +8,10 @@ package from `pip install --target` could not be pickled if that package held a 
 **Cause.** A module counted as local if it had a `__file__` outside the standard library, `site-packages` and
 `dist-packages`.
 
-**Fix.** A namespace package is local if all its directories are. A module is installed if the `RECORD` of a
-distribution beside it lists it, which an editable install does not.
+**Fix.** A namespace package is local if all its directories are. If a function cannot be pickled, it is pickled again
+with the modules that a distribution's `RECORD` lists stored by name. Workers then need those packages.
 
-**Cost.** Workers need the packages of a `--target` directory, like any other installed package.
+**Failed attempt.** Storing every such module by name broke vendored packages, which 0.5.0 had stored: no executor has
+the program's `sys.path`. A tester of the fix (a model) found it.
 
 **Test.** `tests/api/test_local_modules.py`.

@@ -15,8 +15,4 @@ now fails the job instead of looking undefined.
 **Rejected.** Sharing modules among the functions of a job: they are pickled separately, so one function's default
 argument would no longer be the other's sentinel. Each function has a whole copy instead.
 
-**Still open.** A nested function of an installed module still gets a copy of the variables that it names. The worker's
-module would silently lose what an installed program has assigned at run time, and assigning the copies to it would
-break sentinels.
-
-**Test.** `tests/api/test_local_modules.py`; `tests/known_issues/test_function_globals.py` for the open part.
+**Test.** `tests/api/test_local_modules.py`. For installed modules, see `bug-installed-module-globals.md`.

@@ -9,6 +9,9 @@
 **Fix.** The session passes them too for a single output. A job with several outputs cannot be bucketed, as on the
 command line, and its manifests claim no bucketing.
 
-**Cost.** None.
+**Failed attempt.** The first fix refused an ordered dataset or a list key, which 0.5.0 wrote. The session now omits the
+buckets if the planner refuses them.
+
+**Cost.** A single repartitioned output is planned twice.
 
 **Test.** `tests/api/test_dataset_queries.py`.

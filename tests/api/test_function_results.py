@@ -135,6 +135,14 @@ def test_arrow_result_may_have_another_layout(session, values, arrow_type, sql_t
     assert session.sql("SELECT build_lists(range)::VARCHAR FROM range(1)").to_arrow()[0].to_pylist() == [expected]
 
 
+def test_arrow_result_may_be_a_dictionary_of_string_views(session):
+    def build_labels(ids):
+        return pa.DictionaryArray.from_arrays(ids, pa.array(["en", None], pa.string_view()))
+
+    session.create_function("build_labels", build_labels, ["BIGINT"], "VARCHAR", kind="arrow")
+    assert session.sql("SELECT build_labels(range) FROM range(2)").to_arrow()[0].to_pylist() == ["en", None]
+
+
 def test_map_batches_may_return_string_views_with_null(session):
     rows = session.sql("SELECT nullif(range::VARCHAR, '1') AS text FROM range(2)")
     mapped = rows.map_batches(lambda batch: {"text": batch["text"].cast(pa.string_view())})

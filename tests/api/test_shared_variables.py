@@ -12,7 +12,11 @@ LIMIT, CACHE, MISSING = 1, {{}}, object()
 def set_limit():
     global LIMIT
     LIMIT = 5
+class State:
+    words = None
+STATE = State()
 def fill_cache():
+    STATE.words = ["attribute"]
     CACHE.setdefault("words", ["cached"])
 def build_function():
     def call(default=MISSING):
@@ -39,6 +43,7 @@ def call_twice(code, directory):
         ("return Loader().load_words() or WORDS", ["method"]),
         ("return fill_cache() or CACHE.get('words')", ["cached"]),
         ("CACHE['words'] = ['nested']; return fill_cache() or sys.modules['words'].CACHE", {"words": ["nested"]}),
+        ("return fill_cache() or STATE.words", ["attribute"]),
         ("return load_words() or [LIMIT, WORDS]", [5, ["spam"]]),
         ("return load_words() or default is MISSING", True),
         ("global WORDS; WORDS = WORDS or ['nested']; return fill_cache() or WORDS", ["nested"]),

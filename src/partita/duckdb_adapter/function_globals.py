@@ -5,15 +5,15 @@ import sys
 from collections.abc import Iterator, MutableMapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from types import NoneType
+from types import FunctionType, ModuleType, NoneType, SimpleNamespace
 from typing import Any
 
 import xxhash
 
 from partita.model.errors import UsageError
 
-_DATA_TYPES = (NoneType, int, float, str, bytes, tuple, frozenset, list, dict, set)
-"""An instance of another class may be a sentinel, which must stay the object that the stored code has elsewhere."""
+_DATA_TYPES = (NoneType, int, float, str, bytes, tuple, frozenset, list, dict, set, SimpleNamespace)
+"""An instance of another class may be a sentinel, so it keeps its identity and shares only its attributes."""
 _initial_digests: dict[tuple[str, str], int | None] = {}
 """Of installed modules' variables before any function ran in this process, by module name and variable name."""
 
@@ -26,16 +26,22 @@ class ModuleOverlay(dict[str, Any]):
 
 
 def link_installed_modules(value: object, overlays: Sequence[ModuleOverlay]) -> object:
-    """Removes each stored variable that the program has not changed since the import, and returns value."""
+    """Shares with the worker's module each variable that the program has not changed. Returns value."""
     for overlay in overlays:
         variables = getattr(sys.modules.get(module_name := overlay["__name__"]), "__dict__", {})
         for name in overlay.keys() & variables.keys():
-            if name.startswith("__") or not isinstance(overlay[name], _DATA_TYPES):
+            stored, imported = overlay[name], variables[name]
+            if name.startswith("__") or isinstance(stored, type | FunctionType | ModuleType):
                 continue
             if (module_name, name) not in _initial_digests:
-                _initial_digests[module_name, name] = _compute_digest(variables[name])
-            if (digest := _initial_digests[module_name, name]) and digest == _compute_digest(overlay[name]):
+                _initial_digests[module_name, name] = _compute_digest(imported)
+            if not (digest := _initial_digests[module_name, name]) or digest != _compute_digest(stored):
+                continue
+            if isinstance(stored, _DATA_TYPES):
                 del overlay[name]
+            elif type(stored) is type(imported):
+                with suppress(AttributeError):  # An object with __slots__, or of a native class.
+                    object.__setattr__(stored, "__dict__", imported.__dict__)
     return value
 
 

@@ -75,8 +75,9 @@ class ResultChecker:
     def check_array(self, array: Any) -> None:
         """array is a pyarrow.Array or ChunkedArray."""
         if pa.types.is_dictionary(array.type):
-            array = array.cast(array.type.value_type)
-        if self._type_id == "struct" and pa.types.is_struct(array.type):
+            for chunk in getattr(array, "chunks", [array]):
+                self.check_array(chunk.dictionary)
+        elif self._type_id == "struct" and pa.types.is_struct(array.type):
             for name, member in zip(self._match_fields(array.type.names), array.flatten(), strict=True):
                 self._children[name].check_array(member)
         elif self._type_id == "map" and pa.types.is_map(array.type):

@@ -1,0 +1,23 @@
+# Stored code and a worker's module had separate global variables
+
+**Found by** a review of the fix for local modules (a model).
+
+**Symptom.** A lambda of an installed module called the module's loader, and still read `WORDS` as `None`. The same
+happened between a stored local module and an `import` of it in a function's body.
+
+**Cause.** A nested function is stored with copies of the variables that it names, but a top-level function of an
+installed module is stored by name and uses the worker's module.
+
+**Fix.** The nested function keeps only the copies that differ from the worker's freshly imported module, which are
+those that the program assigned. It reads the other variables from that module. `api/code_variables.py` refuses what
+cannot be shared: a nested function that assigns a variable for installed code, an import in the body whose copy would
+not see an assignment, and `sys.modules[__name__]`.
+
+**Rejected.** Using only the worker's module loses what an installed program assigns at run time. Sharing every equal
+object breaks sentinels, so an instance keeps its identity and shares only its attributes.
+
+**Still open.** Objects without `__dict__`, and those that the program has already changed, stay copies.
+
+**Cost.** Loading pickles each such variable once more, to compare it.
+
+**Test.** `tests/api/test_shared_variables.py`; `tests/known_issues/test_function_arguments.py` for the open part.
