@@ -2,6 +2,7 @@
 
 import argparse
 import importlib
+import io
 import os
 import signal
 import sys
@@ -9,6 +10,7 @@ from collections.abc import Sequence
 from typing import NoReturn
 
 from partita.cli.exit_codes import ExitCode, get_error_exit_code
+from partita.cli.interrupts import install_interrupt_handlers, restore_interrupts
 from partita.cli.terminal import print_message, reopen_closed_streams
 from partita.model.errors import PartitaError
 from partita.model.version import __version__
@@ -41,7 +43,12 @@ class _ArgumentParser(argparse.ArgumentParser):
 def main() -> NoReturn:
     # NumPy would otherwise start one spinning BLAS thread for each core.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    _restart_in_utf8_mode()
     reopen_closed_streams()
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")  # PYTHONIOENCODING overrides the UTF-8 mode.
+    if sys.argv[1:2] not in (["driver"], ["worker"]):
+        install_interrupt_handlers()
     try:
         exit_code = run_command_line(sys.argv[1:])
         sys.stdout.flush()
@@ -57,13 +64,20 @@ def main() -> NoReturn:
 
 def run_command_line(command_line: Sequence[str]) -> int:
     try:
-        arguments = _build_parser(command_line[0] if command_line else None).parse_args(command_line)
-        return int(arguments.run_command(arguments) or 0)
+        with restore_interrupts(PartitaError):
+            arguments = _build_parser(command_line[0] if command_line else None).parse_args(command_line)
+            return int(arguments.run_command(arguments) or 0)
     except PartitaError as error:
         print_message(f"error: {error}")
         return get_error_exit_code(error)
     except KeyboardInterrupt:
         return ExitCode.INTERRUPTED
+
+
+def _restart_in_utf8_mode() -> None:
+    """DuckDB and the records hold paths as UTF-8, so Python must encode them alike, in child processes too."""
+    if sys.getfilesystemencoding() != "utf-8":
+        os.execve(sys.executable, [sys.executable, "-Xutf8", *sys.orig_argv[1:]], {**os.environ, "PYTHONUTF8": "1"})
 
 
 def _build_parser(command_name: str | None) -> argparse.ArgumentParser:

@@ -44,9 +44,13 @@ def print_outcome(text: str) -> None:
 
 
 def format_json(value: object) -> str:
+    """The result is printable ASCII, which escape_control_characters and every locale leave unchanged."""
+    import json
+
     import msgspec
 
-    return msgspec.json.format(msgspec.json.encode(value)).decode()
+    text = json.dumps(msgspec.to_builtins(value, str_keys=True))
+    return json.dumps(json.loads(text, parse_constant=lambda _: None), indent=2)  # JSON has no NaN or Infinity.
 
 
 def format_time(unix_time: float | None) -> str:

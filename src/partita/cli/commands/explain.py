@@ -3,6 +3,7 @@
 import argparse
 
 from partita.cli import options
+from partita.cli.interrupts import restore_interrupts
 from partita.cli.terminal import print_result
 from partita.cli.watchdog import exit_when_blocked
 from partita.client.submission import parse_request
@@ -14,6 +15,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_script_arguments(parser)
 
 
+@restore_interrupts()
 @exit_when_blocked()
 def run_command(arguments: argparse.Namespace) -> None:
     request = options.read_request(arguments)

@@ -1,11 +1,11 @@
 """`partita run`. Imports that take time come after the start of the local cluster, so that the two overlap."""
 
 import argparse
-import signal
 from typing import TYPE_CHECKING
 
 from partita.cli import options
 from partita.cli.exit_codes import ExitCode
+from partita.cli.interrupts import restore_interrupts
 from partita.cli.report_file import remove_earlier_report
 from partita.cli.terminal import print_message
 from partita.cli.watchdog import exit_when_blocked
@@ -58,7 +58,6 @@ def run_command(arguments: argparse.Namespace) -> ExitCode:
         return _run_on_shared_cluster(arguments)
     if arguments.detach:
         raise UsageError("--detach needs a cluster that keeps running. Use `partita cluster start` and --storage.")
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     with LocalCluster(options.get_cluster_size(arguments)) as cluster:
         return _run_on_local_cluster(cluster, arguments)
 
@@ -79,7 +78,7 @@ def _run_on_shared_cluster(arguments: argparse.Namespace) -> ExitCode:
 
     try:
         request = _read_request(arguments)
-        with exit_when_blocked(request.stall_timeout_seconds):
+        with restore_interrupts(), exit_when_blocked(request.stall_timeout_seconds):
             submission = submit_to_cluster(arguments.storage, request)
     except KeyboardInterrupt:
         print_message("interrupted during submission. `partita status` shows whether the job exists.")
@@ -104,7 +103,7 @@ def _run_on_local_cluster(cluster: LocalCluster, arguments: argparse.Namespace) 
     run = LocalRun(cluster)
     try:
         request = _read_request(arguments)
-        with exit_when_blocked(request.stall_timeout_seconds):
+        with restore_interrupts(), exit_when_blocked(request.stall_timeout_seconds):
             submission = run.submit(request)
         if submission is not None:
             _announce_submission(submission)
