@@ -110,7 +110,7 @@ class FaultyStorage:
         self._kernel.random.shuffle(names)
         return names
 
-    def create_directory(self, path: str) -> None:
+    def create_directory(self, path: str, umask: int = 0) -> None:
         self._call("mkdir", self._file_system.create_directory, path)
 
     def link(self, source: str, target: str) -> None:

@@ -15,7 +15,7 @@ from tests.support.jobs import commit_intent, commit_job, create_job, read_value
 class FullStorage(PosixStorage):
     """As on ext4, a directory needs a block, but a link does not."""
 
-    def create_directory(self, path):
+    def create_directory(self, path, umask=0):
         raise OSError(errno.ENOSPC, "No space left on device")
 
     def write_file(self, path, data, *, is_secret=False):

@@ -10,6 +10,7 @@ from partita.model.errors import CorruptRecordError, FormatVersionError
 from partita.model.job import JobSpec
 from partita.model.record import Record
 from partita.model.status import JobStatus, WorkerStatus
+from partita.storage.interface import skip_inaccessible_job
 from partita.storage.job_store import JobStore
 from partita.storage.posix import PosixStorage
 from partita.storage.submission import list_job_ids, list_open_job_ids
@@ -32,18 +33,20 @@ def read_overview(storage: PosixStorage, finished_job_limit: int | None) -> Clus
     except (DriverUnavailableError, VersionMismatchError) as error:
         cluster, driver_error = None, str(error)
     live_statuses = {status.job_id: status for status in cluster.jobs} if cluster else {}
-    job_errors = []
+    job_errors: list[str] = []
 
     def read_spec(job_id: str) -> JobSpec | None:
         try:
-            return JobStore(storage, job_id).read_spec()
+            with skip_inaccessible_job(job_id, job_errors):
+                return JobStore(storage, job_id).read_spec()
         except (CorruptRecordError, FormatVersionError) as error:
             job_errors.append(str(error))
-            return None
+        return None
 
-    def read_status(spec: JobSpec) -> JobStatus:
-        with closing(JobClient(storage, spec)) as job:
+    def read_status(spec: JobSpec) -> JobStatus | None:
+        with skip_inaccessible_job(spec.job_id, job_errors), closing(JobClient(storage, spec)) as job:
             return job.add_saved_task_count(job.read_recorded_status(live_statuses.get(spec.job_id)))
+        return None
 
     specs = sorted(filter(None, storage.run_parallel(read_spec, list_job_ids(storage))), key=lambda s: s.submitted_at)
     if finished_job_limit is not None:
@@ -56,6 +59,6 @@ def read_overview(storage: PosixStorage, finished_job_limit: int | None) -> Clus
         driver_error=driver_error,
         workers=cluster.workers if cluster else (),
         lost_workers=cluster.lost_workers if cluster else (),
-        jobs=tuple(storage.run_parallel(read_status, specs)),
+        jobs=tuple(filter(None, storage.run_parallel(read_status, specs))),
         job_errors=tuple(job_errors),
     )

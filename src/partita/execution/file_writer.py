@@ -22,12 +22,13 @@ class DurableFileWriter(ExitStack):
     again, and filling the cache costs six times the CPU of a direct write (journal/parquet-sink.md).
     """
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, umask: int = 0) -> None:
+        """The kernel ignores the process's umask below a default ACL."""
         super().__init__()
         self._verifier = WriteVerifier(path)
         self._opened_at = time.monotonic()
         # No O_EXCL: the name is unique to the attempt, and a resent create may report EEXIST.
-        self.descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_TRUNC, 0o666)
+        self.descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_TRUNC, 0o666 & ~umask)
         self.callback(os.close, self.descriptor)
         self.size_bytes = 0
         self._hash = xxhash.xxh3_64()

@@ -1,15 +1,13 @@
 """Decides from modes and POSIX ACLs whether another user may read a file."""
 
-import errno
 import functools
 import os
-import struct
 
 from partita.model.errors import InputFileError
 from partita.model.plan import Credentials
+from partita.storage.acl import ACL_GROUP, ACL_OWNING_GROUP, ACL_USER, AclEntry, read_acl
 
 _READ, _SEARCH = 4, 1
-_ACL_USER, _ACL_OWNING_GROUP, _ACL_GROUP = 2, 4, 8
 
 
 class ReadAccess:
@@ -35,22 +33,12 @@ class ReadAccess:
         user = self._user
         if status.st_uid == user.user_id:
             return bool(status.st_mode >> 6 & permission)
-        entries = _read_acl(path) or [(_ACL_OWNING_GROUP, permission, 0)]
-        matches = [bits for tag, bits, user_id in entries if (tag, user_id) == (_ACL_USER, user.user_id)] or [
+        entries = read_acl(path) or [AclEntry(ACL_OWNING_GROUP, permission)]
+        matches = [bits for tag, bits, user_id in entries if (tag, user_id) == (ACL_USER, user.user_id)] or [
             bits
             for tag, bits, group_id in entries
-            if {_ACL_OWNING_GROUP: status.st_gid, _ACL_GROUP: group_id}.get(tag) in user.group_ids
+            if {ACL_OWNING_GROUP: status.st_gid, ACL_GROUP: group_id}.get(tag) in user.group_ids
         ]
         if matches:
             return any(bits & status.st_mode >> 3 & permission for bits in matches)
         return bool(status.st_mode & permission)
-
-
-def _read_acl(path: str) -> list[tuple[int, int, int]]:
-    """Returns the tag, permission bits and id of each entry."""
-    try:
-        return list(struct.iter_unpack("<HHI", os.getxattr(path, "system.posix_acl_access")[4:]))
-    except OSError as error:
-        if error.errno not in (errno.ENODATA, errno.ENOTSUP):
-            raise
-        return []

@@ -9,7 +9,7 @@ from partita.model.errors import CorruptRecordError, FormatVersionError, JobNotF
 from partita.model.job import Expiration
 from partita.storage import layout
 from partita.storage.cleanup import clean_up_job, discard_directory, empty_trash
-from partita.storage.interface import Storage, list_if_present, translate_storage_errors
+from partita.storage.interface import Storage, list_if_present, skip_inaccessible_job, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.replaced_outputs import remove_replaced_output
 from partita.storage.state.store import StateStore
@@ -40,7 +40,8 @@ def collect_garbage(
     report = CollectionReport([], [], [])
     for job_id in list_job_ids(storage):
         try:
-            _collect_job(JobStore(storage, job_id), now, retention_seconds, force, report)
+            with skip_inaccessible_job(job_id, report.problems):
+                _collect_job(JobStore(storage, job_id), now, retention_seconds, force, report)
         except (CorruptRecordError, FormatVersionError, JobNotFoundError) as error:
             report.problems.append(f"job {job_id} was skipped: {error}")
         except PermissionError as error:

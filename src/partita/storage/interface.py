@@ -62,8 +62,8 @@ class Storage(Protocol):
 
     def list_directory(self, path: str) -> list[str]: ...
 
-    def create_directory(self, path: str) -> None:
-        """Create one directory if it is absent. Its parent must exist."""
+    def create_directory(self, path: str, umask: int = 0) -> None:
+        """Create one directory if it is absent, without the mode bits in umask. Its parent must exist."""
 
     def link(self, source: str, target: str) -> None:
         """Give a file a second name. Of several calls with one target, at most one takes effect."""
@@ -139,3 +139,14 @@ def is_present(storage: Storage, path: str) -> bool:
     except FileNotFoundError:
         return False
     return True
+
+
+@contextmanager
+def skip_inaccessible_job(job_id: str, messages: list[str]) -> Iterator[None]:
+    """Append a permission error to messages, so that one job's records do not end a loop over all jobs."""
+    try:
+        yield
+    except StorageUnavailableError as error:
+        if not isinstance(error.__cause__, PermissionError):
+            raise
+        messages.append(f"job {job_id} was skipped: {error.__cause__}")

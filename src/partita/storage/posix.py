@@ -13,6 +13,7 @@ from contextlib import contextmanager, suppress
 from functools import cached_property
 from typing import Any, Self
 
+from partita.storage.file_modes import StorageWriters
 from partita.storage.file_systems import is_on_network_mount
 from partita.storage.interface import FileInfo, Item, Result
 from partita.storage.revalidation import confirm_absence, revalidate_path
@@ -56,10 +57,13 @@ class PosixStorage:
             self.get_info(path)
         return False
 
-    @cached_property
+    @property
     def shared_group_id(self) -> int | None:
-        status = os.stat(self.directory)
-        return status.st_gid if status.st_mode & stat.S_IWGRP else None
+        return self._writers.shared_group_id
+
+    @cached_property
+    def _writers(self) -> StorageWriters:
+        return StorageWriters.read_from_directory(self.directory)
 
     @contextmanager
     def open_directory(self, path: str, *, follow_symlinks: bool = True) -> Iterator["PosixStorage"]:
@@ -71,8 +75,9 @@ class PosixStorage:
     def write_file(self, path: str, data: bytes, *, is_secret: bool = False) -> None:
         # No O_EXCL: the name is unique, and a resent create can report EEXIST for the caller's own file.
         with self._open(path, os.O_RDWR | os.O_CREAT, 0o600 if is_secret else 0o666) as descriptor:
-            if (group_id := self._root.shared_group_id) is not None:
-                _share_with_group(descriptor, group_id, stat.S_IRGRP | stat.S_IWGRP)
+            if is_secret:
+                self._root._writers.replace_secret_acl(descriptor)
+            self._share_entry(path, descriptor, stat.S_IRGRP | stat.S_IWGRP)
             remaining_data = memoryview(data)
             while remaining_data:
                 remaining_data = remaining_data[os.write(descriptor, remaining_data) :]
@@ -86,8 +91,7 @@ class PosixStorage:
 
     def create_empty_file(self, path: str) -> None:
         with suppress(FileExistsError), self._open(path, os.O_RDONLY | os.O_CREAT, 0o666) as descriptor:
-            if (group_id := self._root.shared_group_id) is not None:
-                _share_with_group(descriptor, group_id, stat.S_IRGRP | stat.S_IWGRP)
+            self._share_entry(path, descriptor, stat.S_IRGRP | stat.S_IWGRP)
 
     def read_file(self, path: str, offset: int = 0, max_bytes: int = sys.maxsize, *, use_cache: bool = True) -> bytes:
         # The built-in open() adds two fstat calls, each a round trip on a mount without an attribute cache.
@@ -111,12 +115,12 @@ class PosixStorage:
         with self._open(path, os.O_RDONLY | os.O_DIRECTORY) as descriptor:
             return os.listdir(descriptor)
 
-    def create_directory(self, path: str) -> None:
+    def create_directory(self, path: str, umask: int = 0) -> None:
         with suppress(FileExistsError):
-            self._call(os.mkdir, path)
-        if (group_id := self._root.shared_group_id) is not None:
+            self._call(os.mkdir, path, 0o777 & ~umask)
+        if self._root.shared_group_id is not None or self._root._writers.needs_owner_change:
             with self._open(path, os.O_RDONLY | os.O_DIRECTORY) as descriptor:
-                _share_with_group(descriptor, group_id, stat.S_IRWXG | stat.S_ISGID)
+                self._share_entry(path, descriptor, stat.S_IRWXG & ~umask | stat.S_ISGID)
 
     def link(self, source: str, target: str) -> None:
         self._call_with_target(os.link, source, target, self)
@@ -172,6 +176,14 @@ class PosixStorage:
             results = pool.map(lambda batch: [function(item) for item in batch], batches)
             return [result for batch_results in results for result in batch_results]
 
+    def _share_entry(self, path: str, descriptor: int, group_mode_bits: int) -> None:
+        writers = self._root._writers
+        writers.share_with_group(descriptor, group_mode_bits)
+        if writers.needs_owner_change:
+            parent_path, name = os.path.split(path.rstrip("/"))
+            with self._open(parent_path, os.O_PATH | os.O_DIRECTORY) as parent_descriptor:
+                writers.change_owner(descriptor, parent_descriptor, name or ".")
+
     def _call(self, function: Callable[..., Result], path: str, *arguments: int) -> Result:
         with self._locate(path) as (descriptor, relative_path):
             try:
@@ -208,12 +220,3 @@ class PosixStorage:
             yield descriptor
         finally:
             os.close(descriptor)
-
-
-def _share_with_group(descriptor: int, group_id: int, mode_bits: int) -> None:
-    status = os.fstat(descriptor)
-    with suppress(PermissionError):  # Another user created the directory first, or this user is not in the group.
-        if status.st_gid != group_id:
-            os.fchown(descriptor, -1, group_id)
-        if status.st_mode & mode_bits != mode_bits:
-            os.fchmod(descriptor, stat.S_IMODE(status.st_mode) | mode_bits)

@@ -80,7 +80,9 @@ class AttemptRunner:
         memory_bytes = max(
             request.memory_limit_bytes - assignment.function_memory_bytes, request.memory_limit_bytes // 16
         )
-        context = TaskContext(job_directory, attempt.attempt_id, memory_bytes, self._spill_directory)
+        context = TaskContext(
+            job_directory, attempt.attempt_id, memory_bytes, self._spill_directory, umask=plan.sink.umask
+        )
         if assignment.cache_mode != "bypass":
             context.cache_directory = get_cache_directory(self._spill_directory.parent, request.cache_generation)
             context.is_cache_writable = assignment.cache_mode == "read_write"

@@ -58,7 +58,7 @@ def write_sorted_rows(
         return TaskResult()
     histogram = HistogramBuilder(exchange.bucket_count, total_bytes, exchange.key_count)
     path = context.allocate_file_path(".exchange")
-    with DurableFileWriter(context.job_directory / path) as output:
+    with DurableFileWriter(context.job_directory / path, context.umask) as output:
         blocks = _BlockWriter(output, _choose_block_size(total_bytes, exchange), exchange.compression, context.counters)
         while rows is not None:
             blocks.add_rows(rows)

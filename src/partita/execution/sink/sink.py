@@ -58,7 +58,7 @@ def create_output_files(requests: Iterable[FileRequest], context: TaskContext) -
         for request in requests:
             path = context.allocate_file_path(".part")  # Not matched by a glob for Parquet files until it is published.
             with ExitStack() as stack:
-                file = stack.enter_context(DurableFileWriter(context.job_directory / path))
+                file = stack.enter_context(DurableFileWriter(context.job_directory / path, context.umask))
                 request.write_row_groups(assembler := FileAssembler(file))
                 unfinished.append(pool.submit(_finish_file, path, request, assembler, stack.pop_all()))
             written_rows.append((request.partition_directory, request.rows))

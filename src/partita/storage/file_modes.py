@@ -1,0 +1,70 @@
+"""Gives the writers of a storage directory, and nobody else, access to the entries that are created in it."""
+
+import os
+import stat
+from contextlib import suppress
+from typing import NamedTuple, Self
+
+from partita.storage import acl
+from partita.storage.acl import AclEntry
+
+_READ_WRITE = os.R_OK | os.W_OK
+
+
+class StorageWriters(NamedTuple):
+    owner: tuple[int, int]
+    """The user id and group id of the directory."""
+    shared_group_id: int | None
+    """The owning group, if it may write."""
+    named_entries: tuple[AclEntry, ...]
+    """The users and groups that the directory's ACL allows to write."""
+
+    @classmethod
+    def read_from_directory(cls, path: str) -> Self:
+        status = os.stat(path)
+        owner = (status.st_uid, status.st_gid)
+        if not status.st_mode & stat.S_IWGRP:
+            return cls(owner, None, ())
+        entries = acl.read_acl(path) or [AclEntry(acl.ACL_OWNING_GROUP, os.W_OK)]
+        writers = [entry for entry in entries if entry.permissions & os.W_OK]
+        is_shared = any(entry.tag == acl.ACL_OWNING_GROUP for entry in writers)
+        named_entries = tuple(entry for entry in writers if entry.tag in (acl.ACL_USER, acl.ACL_GROUP))
+        return cls(owner, status.st_gid if is_shared else None, named_entries)
+
+    @property
+    def needs_owner_change(self) -> bool:
+        """Root's entries would be inaccessible to the user of a private storage directory."""
+        return os.geteuid() == 0 and self.owner[0] != 0 and self.shared_group_id is None
+
+    def change_owner(self, descriptor: int, parent_descriptor: int, name: str) -> None:
+        """Changes only an entry of the owner's own directory, because a symbolic link can lead root anywhere."""
+        is_entry = os.path.samestat(os.fstat(descriptor), os.lstat(name, dir_fd=parent_descriptor))
+        if is_entry and os.fstat(parent_descriptor).st_uid == self.owner[0]:
+            with suppress(PermissionError):  # The file service maps root to another user.
+                os.fchown(descriptor, *self.owner)
+
+    def share_with_group(self, descriptor: int, mode_bits: int) -> None:
+        if self.shared_group_id is None:
+            return
+        status = os.fstat(descriptor)
+        with suppress(PermissionError):  # Another user created the directory first, or this user is not in the group.
+            if status.st_gid != self.shared_group_id:
+                os.fchown(descriptor, -1, self.shared_group_id)
+            if status.st_mode & mode_bits != mode_bits:
+                os.fchmod(descriptor, stat.S_IMODE(status.st_mode) | mode_bits)
+
+    def replace_secret_acl(self, descriptor: int) -> None:
+        """An ACL that the secret has inherited can name users who may only read the directory."""
+        if not (self.named_entries or acl.read_acl(descriptor)):
+            return
+        self.share_with_group(descriptor, 0)
+        is_shared = os.fstat(descriptor).st_gid == self.shared_group_id
+        entries = {
+            AclEntry(acl.ACL_OWNER, _READ_WRITE),
+            AclEntry(acl.ACL_OWNING_GROUP, _READ_WRITE if is_shared else 0),
+            AclEntry(acl.ACL_OTHER, 0),
+        }
+        if self.named_entries:
+            entries |= {AclEntry(acl.ACL_MASK, _READ_WRITE), AclEntry(acl.ACL_USER, _READ_WRITE, self.owner[0])}
+            entries |= {entry._replace(permissions=_READ_WRITE) for entry in self.named_entries}
+        acl.write_acl(descriptor, entries)

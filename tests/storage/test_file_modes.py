@@ -1,0 +1,102 @@
+import os
+import time
+
+import pytest
+
+from partita.client.overview import read_overview
+from partita.model.errors import UsageError
+from partita.model.job import Failure
+from partita.storage.cluster import load_secret
+from partita.storage.garbage_collection import collect_garbage
+from partita.storage.mount import initialize_storage
+from partita.storage.posix import PosixStorage
+from tests.support.jobs import create_job
+from tests.support.users import (
+    MEMBER_ID,
+    OTHER_USER_ID,
+    OWNER_ID,
+    create_owned_directory,
+    create_public_directory,
+    requires_root,
+    set_acl,
+    switch_user,
+    use_umask,
+)
+
+pytestmark = requires_root
+
+
+@pytest.fixture
+def directory():
+    with create_public_directory() as parent:
+        yield create_owned_directory(parent / "storage", 0o750)
+
+
+def can_read_secret(directory, *user):
+    with switch_user(*user):
+        try:
+            return bool(load_secret(PosixStorage(directory)))
+        except UsageError:
+            return False
+
+
+@pytest.mark.parametrize("kinds", [["access"], ["access", "default"]])
+@pytest.mark.parametrize(("group_permissions", "user_permissions"), [(5, 7), (7, 5), (7, 7)])
+def test_only_writers_of_a_directory_with_an_acl_can_read_its_secret(
+    directory, kinds, group_permissions, user_permissions
+):
+    for kind in kinds:
+        set_acl(directory, kind, group_permissions, {OTHER_USER_ID: user_permissions})
+    with switch_user(OWNER_ID), use_umask(0o022):
+        load_secret(initialize_storage(directory))
+    assert can_read_secret(directory, MEMBER_ID) == (group_permissions == 7)
+    assert can_read_secret(directory, OTHER_USER_ID, OTHER_USER_ID) == (user_permissions == 7)
+    with switch_user(MEMBER_ID):
+        assert os.access(directory / "jobs", os.W_OK, effective_ids=True) == (group_permissions == 7)
+
+
+def test_owner_can_read_a_secret_that_root_created(directory):
+    load_secret(initialize_storage(directory))
+    assert can_read_secret(directory, OWNER_ID)
+    assert not can_read_secret(directory, MEMBER_ID)
+
+
+def create_failed_jobs(directory, job_ids):
+    storage = initialize_storage(directory)
+    stores = [create_job(storage, job_id, directory.parent / job_id) for job_id in job_ids]
+    for store in stores:
+        store.commit_latest_decision(Failure("the cause"))
+    read_overview(storage, None)  # Imports the modules that it needs.
+    return storage, stores
+
+
+def test_owner_can_use_the_records_of_roots_gc(directory):
+    with use_umask(0o077):
+        storage, _ = create_failed_jobs(directory, ["failed"])
+        assert collect_garbage(storage, time.time() + 60, 0, force=True).expired_job_ids == ["failed"]
+    with switch_user(OWNER_ID):
+        overview = read_overview(storage, None)
+        assert collect_garbage(storage, time.time() + 60, 0, force=True).problems == []
+    assert ([job.job_id for job in overview.jobs], overview.job_errors) == (["failed"], ())
+
+
+def test_one_inaccessible_record_does_not_hide_other_jobs(directory):
+    storage, (store, _) = create_failed_jobs(directory, ["first", "second"])
+    (path,) = (directory / store.record_directory).glob("decision-*")
+    os.chown(path, 0, 0)
+    path.chmod(0o600)
+    with switch_user(OWNER_ID):
+        overview = read_overview(storage, None)
+        report = collect_garbage(storage, time.time() + 60, 0, force=True)
+    assert [job.job_id for job in overview.jobs] == report.expired_job_ids == ["second"]
+    for (message,) in (overview.job_errors, report.problems):
+        assert "job first was skipped" in message and path.name in message
+
+
+def test_root_keeps_entries_outside_the_owners_directories(directory):
+    (other_directory := directory.parent / "other").mkdir()
+    (directory / "link").symlink_to(other_directory)
+    storage = PosixStorage(directory)
+    storage.create_directory("link")
+    storage.write_file("link/file", b"")
+    assert [path.stat().st_uid for path in (other_directory, other_directory / "file")] == [0, 0]
