@@ -67,7 +67,7 @@ CONTENT = Content("a", DIGEST)
 COMMIT = TaskCommit("a", TASK_ID, 0, "first", "first", 5)
 COMMITTED: list[Event] = [JOB, RUN, ABSENT, COMPLETE, CONTENT, Execution("a", TASK_ID, 0, "first", 1), COMMIT]
 CANCELLED: list[Event] = [JOB, build_command("a", "cancel", 3, 4, 0), build_command("a", "run", 0, 5, 4), ABSENT]
-AMBIGUOUS = build_command("a", "run", -2, -1, 2, "job a is an identical write")
+AMBIGUOUS = build_command("a", "run", 11, 12, 2, "job a is an identical write")
 STALLED = build_command("a", "run", 0, 2, 1, "job a failed: stalled for 10 s")
 SECOND_OUTPUT: list[Event] = [
     build_command("b", "run", 15, 30, 0),
@@ -89,7 +89,7 @@ SKIPPED: list[Event] = [
 CORRECT_HISTORIES: dict[str, list[Event]] = {
     "refreshed": [*TABLE, *build_version("b", 1, "--overwrite", DIGEST)],
     "appended": [*TABLE, *APPEND],
-    "retry refused after a kill": [*COMMITTED, build_command("a", "run", -4, -3, -9), AMBIGUOUS],
+    "retry refused after a kill": [*COMMITTED, build_command("a", "run", 0, 9, -9), AMBIGUOUS],
     "appended without an id": [*TABLE, *build_version("b", 1, "--append", DOUBLED_DIGEST, "generated")],
     "file skipped": [*SKIPPED, Execution("a", TASK_ID, 1, "second", 6)],
     "cancel by another user refused": [*COMMITTED, build_command("a", "cancel_foreign", 1, 2, 2)],
@@ -191,6 +191,7 @@ VIOLATING_HISTORIES: dict[str, tuple[str, list[Event]]] = {
     "running after the commit": ("outcome", [*COMMITTED, build_command("a", "status", 11, 12, 0, state="running")]),
     "status contradicts exit code": ("outcome", [*CANCELLED, build_command("a", "status", 11, 12, 0, state="failed")]),
     "first command refused as a retry": ("P4", [*COMMITTED, AMBIGUOUS]),
+    "retry refused after an early kill": ("P4", [*COMMITTED, build_command("a", "run", 0, 7, -9), AMBIGUOUS]),
     "id reused": ("outcome", [*COMMITTED, build_command("a", "run_changed", 11, 12, 0)]),
     "committed task ran again": ("P3", [*COMMITTED, Execution("a", TASK_ID, 0, "second", 6)]),
     "task recomputed": ("P3", [*COMMITTED, Execution("a", TASK_ID, 1, "second", 6)]),

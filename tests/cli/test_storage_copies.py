@@ -3,19 +3,34 @@
 import json
 import shutil
 import subprocess
+from contextlib import contextmanager
 
 import duckdb
 import psutil
 import pytest
 
 from partita.client.background_cluster import is_running
-from tests.support.cluster import Cluster
+from tests.support.cluster import Cluster, wait_until
 from tests.support.command import run_command
 from tests.support.delta import read_with_deltalake
 
 
 def copy_directory(source, target):
     subprocess.run(["cp", "-a", source, target], check=True)
+
+
+@contextmanager
+def suspend_processes(process_ids):
+    """cp fails if a node removes a probe file that it has listed."""
+    processes = list(map(psutil.Process, process_ids))
+    try:
+        for process in processes:
+            process.suspend()
+        wait_until(lambda: all(process.status() == psutil.STATUS_STOPPED for process in processes), "the nodes stop")
+        yield
+    finally:
+        for process in processes:
+            process.resume()
 
 
 def write_script(path, query, output_path):
@@ -30,7 +45,8 @@ def test_cluster_commands_on_a_copy_leave_the_original_alone(tmp_path):
 
     try:
         original_ids = start_cluster("original")
-        copy_directory(tmp_path / "original", tmp_path / "copy")
+        with suspend_processes(original_ids):
+            copy_directory(tmp_path / "original", tmp_path / "copy")
         assert "stopped 0 processes" in run_command("cluster", "stop", "--storage", tmp_path / "copy").stdout
         assert len(start_cluster("copy") - original_ids) == 2
         for name in ("copy", "original"):

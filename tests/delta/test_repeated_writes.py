@@ -29,6 +29,7 @@ from partita.storage.garbage_collection import collect_garbage
 from partita.storage.interface import is_present
 from partita.storage.job_store import JobStore
 from partita.storage.posix import PosixStorage
+from partita.storage.submission import list_job_ids
 from tests.support.cluster import Cluster, wait_until
 from tests.support.command import run_command
 from tests.support.delta import SimulatedCrash, TableJob, read_with_deltalake
@@ -142,6 +143,20 @@ def test_append_is_refused_after_another_command_has_shown_its_commit(cluster, s
     run_command(command, job_id, f"--storage={cluster.storage.directory}")
     with expect_refusal(job_id):
         append_row(session, path)
+    assert read_ids(path) == [1]
+
+
+def test_status_call_that_outlives_an_interrupted_wait_reports_nothing(cluster, session, path):
+    def call_and_interrupt(function, deadline):
+        (job_id,) = set(list_job_ids(cluster.storage)) - earlier_job_ids
+        cluster.wait_for_job(JobStore(cluster.storage, job_id))
+        function()
+        raise KeyboardInterrupt
+
+    earlier_job_ids = set(list_job_ids(cluster.storage))
+    with mock.patch("partita.client.job._call_with_deadline", call_and_interrupt), pytest.raises(KeyboardInterrupt):
+        append_row(session, path)
+    append_row(session, path)
     assert read_ids(path) == [1]
 
 
@@ -332,9 +347,11 @@ def build_variable_update(path):
 
 def test_unreported_update_through_a_variable_is_not_applied_again(cluster, session, path):
     session.sql("SELECT 1 AS id").write_parquet(path)
-    job = session.submit(build_variable_update(path), overwrite=True)
+    with mock.patch.object(JobClient, "acknowledge_outcome"):
+        job = session.submit(build_variable_update(path), overwrite=True)
+    job.close()
     cluster.wait_for_job(JobStore(cluster.storage, job.job_id))
-    with pytest.raises(UsageError, match="is an identical write"):
+    with expect_refusal(job.job_id, "SET VARIABLE"):
         session.submit(build_variable_update(path), overwrite=True).wait()
     assert duckdb.sql(f"FROM '{path}/*.parquet'").fetchall() == [(11,)]
 
@@ -347,14 +364,15 @@ def test_unreported_append_of_other_input_is_another_write(cluster, session, pat
     assert read_ids(path) == [1, 22]
 
 
-@pytest.mark.parametrize("is_reported", [False, True])
-def test_unreported_append_is_not_repeated_after_another_file_has_arrived(cluster, session, path, is_reported):
+@pytest.mark.parametrize("reporter", [None, "monitor", "submitter"])
+def test_unreported_append_is_not_repeated_after_another_file_has_arrived(cluster, session, path, reporter):
     def append_files(value, **options):
         duckdb.execute(f"COPY (SELECT {value} AS id) TO '{path}-{value}.parquet'")
         session.sql(f"FROM '{path}-*.parquet'").write_delta(path, append=True, **options)
 
-    job_id = commit_unreported_write(cluster, append_files, 1)
-    if is_reported:
+    is_reported = reporter == "submitter"
+    job_id = append_files(1) if is_reported else commit_unreported_write(cluster, append_files, 1)
+    if reporter == "monitor":
         session.get_job(job_id).wait()
     with nullcontext() if is_reported else expect_refusal(job_id, "all of its input"):
         append_files(2)

@@ -205,6 +205,10 @@ def ignore_recorded_unnamed_write() -> Patch:
     return _wrap(applied_writes, "list_applied_writes", lambda *arguments: {})
 
 
+def refuse_every_retry() -> Patch:
+    return _wrap(applied_writes, "_explain_ambiguity", lambda *arguments: "a bug was planted")
+
+
 def omit_acknowledgement() -> Patch:
     return _wrap(JobClient, "acknowledge_outcome", lambda *arguments: None)
 
@@ -241,6 +245,7 @@ PLANTED_TABLE_BUGS: dict[str, Callable[[], Patch]] = {
         find_writes_only_in_manifests,
         ignore_recorded_unnamed_write,
         omit_acknowledgement,
+        refuse_every_retry,
         ignore_commit_during_planning,
         trust_name_of_expired_entry,
         fail_if_table_was_renamed,

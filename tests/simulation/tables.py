@@ -68,10 +68,11 @@ def run_table_writers(world: World) -> None:
             "generate_job_id": job_ids.__next__,
             "check_permissions": lambda *arguments: None,
         },
-        write_digests: {"hash_queries": lambda script: [script.text]},
+        write_digests: {"hash_queries": lambda script, *arguments: [script.text]},
         submission: {
             "check_output_path": lambda *arguments: None,
             "create_value_file": lambda *arguments: None,
+            "is_idempotent_update": lambda *arguments: False,
         },
         JobClient: {"notify_driver": lambda job: None, "find_replaced_files": lambda job: {}},
     }
@@ -121,8 +122,10 @@ class _User:
             result = submission.submit_request(storage, request, script)
         except AmbiguousWriteError as error:
             self._world.counters["ambiguous write"] += 1
+            self._checker.check_refusal(error.job_id)
             is_new_write = error.job_id in self._reported_job_ids
             self._job_id = f"{self._script.split()[1]}-second" if is_new_write else error.job_id
+            self._checker.ambiguous_job_ids.add(self._job_id)
             return None
         except UsageError as error:
             if "failed job whose input has changed" in str(error):
@@ -138,6 +141,7 @@ class _User:
             self._world.kernel.sleep(0.2)
         if history.state != "committed":
             return None
+        self._checker.ambiguous_job_ids.add(result.job.spec.job_id)
         result.job.acknowledge_outcome()
         return result.job.spec.job_id
 
@@ -220,6 +224,7 @@ class TableSchedule:
         spec, history = store.read_spec(), store.read_history()
         if history.state == "running":
             intent = stage_output(store, 1, spec, plan := store.read_plan(), *self._run_tasks(store, plan))
+            self._checker.staged_versions[job_id] = plan.sink.table.version
             self._checker.jobs[intent.commit_id] = spec.script, int(plan.notes[0]) if plan.notes[0] else None
             history = store.commit_decision(history, intent)
         for _ in range(3):
@@ -295,6 +300,7 @@ class TableSchedule:
         self._world.file_system.sync_all()
         for job_id, data in self._list_last_decisions().items():
             if b'"published"' in data and f"work-{job_id}" not in root.entries and not has_pending_submission:
+                self._checker.ambiguous_job_ids.add(job_id)
                 directory = root.entries["jobs"].entries.pop(job_id)
                 directory.entries, directory.is_removed = {}, True
 

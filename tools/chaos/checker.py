@@ -155,6 +155,23 @@ def _check_single_driver(history: History) -> Iterator[str]:
     yield from (f"{count} drivers took epoch {epoch}" for epoch, count in driver_counts.items() if count > 1)
 
 
+def _may_follow_unknown_success(history: History, command: Command) -> bool:
+    """Whether an earlier command of the job was killed or lost storage when the job may have committed already."""
+    match = re.search(r"job (\S+) is an identical write", command.message)
+    assert match is not None
+    observations = history.observations[history.jobs[command.job_id].output_path]
+    own_observations = [item for item in observations if item.job_id == match[1]]
+    first_seen_at = min((item.first_finished_at for item in own_observations), default=-math.inf)
+    earlier_polls = (item.last_started_at for item in observations if item.job_id != match[1])
+    uncommitted_until = max((time for time in earlier_polls if time < first_seen_at), default=-math.inf)
+    return any(
+        other.exit_code in (-signal.SIGKILL, 5)
+        and other.started_at < command.started_at
+        and other.finished_at >= uncommitted_until
+        for other in history.commands[command.job_id]
+    )
+
+
 def _check_clean_failure(history: History) -> Iterator[str]:
     """A fault may fail a job only through its stall timeout, and a resumed job then finishes."""
     for node_exit in history.select_events(NodeExit):
@@ -163,8 +180,7 @@ def _check_clean_failure(history: History) -> Iterator[str]:
     for command in history.select_events(Command):
         is_usage_error = command.exit_code == 2 and command.name not in ("run_changed", "cancel_foreign")
         if is_usage_error and "is an identical write" in command.message:
-            earlier_commands = (c for c in history.commands[command.job_id] if c.started_at < command.started_at)
-            is_usage_error = not any(c.exit_code in (-signal.SIGKILL, 5) for c in earlier_commands)
+            is_usage_error = not _may_follow_unknown_success(history, command)
         if "Traceback" in command.message or is_usage_error or command.exit_code > 5:
             yield f"partita {command.name} for {command.job_id} exited with {command.exit_code}: {command.message}"
     for job in history.jobs.values():

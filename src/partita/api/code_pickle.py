@@ -23,6 +23,7 @@ import xxhash
 
 from partita.api.code_digest import CodeHasher
 from partita.api.code_variables import check_imports, check_installed_module, check_module_lookup, list_code_names
+from partita.api.unordered_digest import UnorderedHasher
 from partita.duckdb_adapter.function_calls import CACHE_WRAPPER_TYPE, restore_cache_wrapper
 from partita.duckdb_adapter.function_classes import create_class_without_hooks, set_enum_state
 from partita.duckdb_adapter.function_globals import ModuleOverlay, guard_globals, link_installed_modules
@@ -32,8 +33,8 @@ _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep
 _PACKAGE_DIRECTORY_NAMES = {"site-packages", "dist-packages"}
 
 
-def serialize_code(value: object) -> tuple[bytes, str]:
-    """Returns the pickle and its digest."""
+def serialize_code(value: object) -> tuple[bytes, str, str]:
+    """Returns the pickle, its digest, and the digest that ignores the order of dictionaries."""
     modules = [module for name, module in list(sys.modules.items()) if _is_local_module(name, module)]
     with suppress(UsageError):
         return _serialize_with_modules(value, modules)
@@ -41,7 +42,7 @@ def serialize_code(value: object) -> tuple[bytes, str]:
     return _serialize_with_modules(value, [module for module in modules if not _is_in_distribution(module)])
 
 
-def _serialize_with_modules(value: object, modules: list[types.ModuleType]) -> tuple[bytes, str]:
+def _serialize_with_modules(value: object, modules: list[types.ModuleType]) -> tuple[bytes, str, str]:
     with _register_modules(modules):
         try:
             pickler = _CodePickler(modules, stores_subclasses=False)
@@ -49,16 +50,17 @@ def _serialize_with_modules(value: object, modules: list[types.ModuleType]) -> t
             if any("__subclasses__" in list_code_names(function.__code__) for function in pickler.functions):
                 pickler = _CodePickler(modules, stores_subclasses=True)
                 code = pickler.serialize_value(value)
-            digest = xxhash.xxh3_128_hexdigest(code)
+            digest = unordered_digest = xxhash.xxh3_128_hexdigest(code)
             # Pickle reaches deeper. Its bytes may differ for equal code, never the reverse.
             with suppress(RecursionError):
-                digest = CodeHasher(pickler).compute_digest(value)
+                digest = unordered_digest = CodeHasher(pickler).compute_digest(value)
+                unordered_digest = UnorderedHasher(pickler).compute_digest(value)
         except Exception as error:  # An object's __reduce__ may raise anything.
             raise UsageError(
                 f"the function cannot be sent to workers: {error}. Create connections, locks and models inside it."
             ) from error
         pickler.check_variables()
-    return code, digest
+    return code, digest, unordered_digest
 
 
 @dataclass(frozen=True)

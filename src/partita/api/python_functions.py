@@ -106,9 +106,18 @@ def _build_function(
 ) -> PythonFunction:
     from partita.api.code_pickle import serialize_code  # Imports cloudpickle, which a job without functions avoids.
 
-    (code, digest), files = serialize_code(value), tuple(map(describe_function_file, file_paths))
+    (code, digest, unordered_digest), files = serialize_code(value), tuple(map(describe_function_file, file_paths))
     return PythonFunction(
-        name, kind, parameter_types, return_type, code, PYTHON_VERSION, files, code_digest=digest, **options
+        name,
+        kind,
+        parameter_types,
+        return_type,
+        code,
+        PYTHON_VERSION,
+        files,
+        code_digest=digest,
+        unordered_digest=unordered_digest,
+        **options,
     )
 
 

@@ -1,7 +1,7 @@
 """Finds out whether a request has already been applied. Only the output's own record answers that."""
 
 import os
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -16,12 +16,16 @@ from partita.duckdb_adapter.front_end import has_clock_call, has_file_variable
 from partita.duckdb_adapter.script import Script
 from partita.model.errors import CorruptRecordError, FormatVersionError, JobNotFoundError, UsageError
 from partita.model.job import AppliedWrite, JobSpec, WriteIdentity
-from partita.model.plan import InputFile
+from partita.model.plan import TableSink
+from partita.model.plan_summary import ListedFile, ListedVersion
 from partita.model.status import JobStatus
-from partita.storage.acknowledgements import is_acknowledged
+from partita.storage.acknowledgements import is_acknowledged, is_claimed
 from partita.storage.committer import get_committer
+from partita.storage.delta.log import get_commit_directory
+from partita.storage.delta.snapshot import read_latest_snapshot
 from partita.storage.interface import is_present, translate_storage_errors
 from partita.storage.layout import LISTINGS_NAME
+from partita.storage.output_manifest import read_output_manifest
 from partita.storage.output_path import open_mount
 from partita.storage.posix import PosixStorage
 from partita.storage.submission import list_open_job_ids
@@ -89,21 +93,23 @@ def find_retried_job(
     call misses is harmless: its commit and that of request exclude each other by their preconditions.
     """
     spec = planned.spec
-    if job := _find_active_job(storage, spec):
+    job = _find_active_job(storage, spec)
+    writes = list_applied_writes(storage, request, spec.output_path)
+    if job:
         job_id = job.spec.job_id
     else:
-        writes = list_applied_writes(storage, request, spec.output_path)
         job_ids = [job_id for job_id, write in writes.items() if write.may_be_repeated_by(spec)]
         if not job_ids:
-            latest_job = find_unacknowledged_job(storage, request, writes) if request.may_accumulate else None
-            if latest_job and _is_input_included(latest_job, planned.other_inputs):
-                reason = "no command has reported its commit, while this request reads all of its input and more"
-                raise AmbiguousWriteError(latest_job.spec.job_id, reason)
+            if request.may_accumulate:
+                _check_similar_write(storage, request, script, planned, writes)
             return None
         job = JobClient.find(storage, job_id := job_ids[-1])
         if job and job.store.read_history().job_state in ("failed", "cancelled"):  # As after a restore of storage.
             job = None
-    if reason := _explain_ambiguity(job, request, script, spec):
+    reason = ""
+    if job and job_id in writes and request.may_accumulate and _is_superseded(job, planned, writes):
+        reason = "the output has changed since"
+    if reason := reason or _explain_ambiguity(job, request, script, spec):
         if request.may_accumulate:
             raise AmbiguousWriteError(job_id, reason)
         return None  # The existing output refuses a second write.
@@ -126,15 +132,71 @@ def check_retry(job: JobClient, request: JobRequest, script: Script, spec: JobSp
         raise AmbiguousWriteError(job.spec.job_id, reason)
 
 
-def _is_input_included(job: JobClient, other_inputs: Sequence[InputFile]) -> bool:
-    """Whether other_inputs has each file that job read outside its output, unchanged."""
-    if not has_listings(job):
+def _is_superseded(job: JobClient, planned: PlannedRequest, writes: Mapping[str, WriteIdentity]) -> bool:
+    """Whether a later commit has changed the input of the update job, or has removed the files of the append job."""
+    if not isinstance(sink := planned.job.plan.sink, TableSink):
+        return list(writes)[-1] != job.spec.job_id
+    intents = job.store.read_history().intents
+    if not intents or (table := intents[-1].table) is None:
+        return True
+    if table.change.version >= sink.table.version - 1:
         return False
-    files = [file for _, listing in job.store.read_submitted_inputs() for file in listing]
-    own_directories = select_output_directories({os.path.dirname(file.path) for file in files}, job.spec.output_path)
+    if planned.own_paths:
+        return True
+    with open_mount(job.storage, sink.path) as location:
+        snapshot = read_latest_snapshot(*location)
+    prefix = f"{get_commit_directory(table.change.version, intents[-1].commit_id)}/"
+    files = [file for file in snapshot.files if file.log_path.startswith(prefix)] if snapshot else []
+    return sum(file.live_row_count for file in files) != table.change.added_row_count
+
+
+def _check_similar_write(
+    storage: PosixStorage,
+    request: JobRequest,
+    script: Script,
+    planned: PlannedRequest,
+    writes: Mapping[str, WriteIdentity],
+) -> None:
+    """Raises AmbiguousWriteError if request may retry the last write of its queries with more input or other code."""
+    spec = planned.spec
+    job_id = next((key for key in reversed(list(writes)) if writes[key].query_digest == spec.query_digest), None)
+    if job_id is None or not writes[job_id].retry_digests:
+        return
+    job = JobClient.find(storage, job_id)
+    if job is None and writes[job_id].is_local and spec.is_local:  # A local run keeps the record until it has reported.
+        return
+    if job and is_claimed(job.store, job.store.read_history()):
+        return
+    if (files := _read_input_files(storage, request, job, job_id, spec.output_path)) is None:
+        return
+    own_directories = select_output_directories({os.path.dirname(file.path) for file in files}, spec.output_path)
     files = [file for file in files if os.path.dirname(file.path) not in own_directories]
-    versions = {file.path: file.planned_version for file in other_inputs}
-    return bool(files) and all(file.is_unchanged(versions.get(file.path), job.spec.submitted_at) for file in files)
+    versions = {file.path: file.planned_version for file in planned.other_inputs}
+    if all(file.is_unchanged(versions.get(file.path), (job.spec if job else spec).submitted_at) for file in files):
+        difference = "Python function or SET VARIABLE may have other values"
+        if len({file.path for file in files}) < len(versions):
+            difference = "query reads all of its input and more"
+        elif not (request.functions or (job and has_file_variable(script))):
+            return
+        raise AmbiguousWriteError(job_id, f"its submitter may have failed, while this request's {difference}")
+
+
+def _read_input_files(
+    storage: PosixStorage, request: JobRequest, job: JobClient | None, job_id: str, output_path: str
+) -> list[ListedFile] | None:
+    """Returns the files that job_id read, or None if neither its records nor its manifest remain."""
+    if job and has_listings(job):
+        return [file for _, listing in job.store.read_submitted_inputs() for file in listing]
+    with open_mount(storage, output_path) as location:
+        if request.settings.table is None:
+            manifest = read_output_manifest(*location)
+        else:
+            write = get_committer(request.settings).find_write(*location, job_id)
+            manifest = write.manifest if write else None
+    if manifest is None or manifest.job_id != job_id:
+        return None
+    files = (file for item in manifest.inputs for file in item.files)
+    return [ListedFile(file.path, ListedVersion(file.size_bytes, file.modified_ns)) for file in files]
 
 
 @translate_storage_errors()
@@ -174,7 +236,10 @@ def _explain_ambiguity(job: JobClient | None, request: JobRequest, script: Scrip
 
 
 def _is_same_write(write: AppliedWrite, request: JobRequest) -> bool:
-    if write.identity.request_digest or (manifest := write.manifest) is None:
+    manifest = write.manifest
+    if request.functions and write.identity.request_digest and manifest and manifest.partita_version == "0.5.0":
+        return manifest.script == request.script  # That release's digest of Python code cannot be computed again.
+    if write.identity.request_digest or manifest is None:
         return write.identity.request_digest in ("", request.compute_digest())
     is_sample = request.settings.sampled_file_share is not None
     is_code_known = request.settings.table is not None or not request.functions

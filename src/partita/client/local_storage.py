@@ -9,6 +9,8 @@ import zlib
 from contextlib import ExitStack, suppress
 from pathlib import PurePath
 
+from msgspec.structs import replace
+
 from partita.model.errors import PlanningError, StorageUnavailableError
 from partita.model.job import Cancellation, JobHistory
 from partita.storage import layout
@@ -19,6 +21,7 @@ from partita.storage.committer import publish_output, write_table_checkpoint
 from partita.storage.interface import OUTAGE_ERRNOS, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.mount import create_directories, initialize_storage
+from partita.storage.publish import is_publication_undone
 from partita.storage.submission import get_user_name, list_job_ids, list_open_job_ids
 
 _HOST_LOCK_PREFIX = "lock-"
@@ -148,10 +151,13 @@ class LocalStorage:
     def _finish_commit(self, job_id: str, excluded_script: str | None) -> JobHistory:
         store = JobStore(self.storage, job_id)
         spec = store.read_spec()
+        history = store.read_history()
         # An in-place update and the next version of a table are planned from the new output.
-        if spec.script == excluded_script and spec.preconditions.commit_id is None and spec.settings.table is None:
-            return store.read_history()
-        return publish_output(store, spec, JobHistory())
+        is_plain_write = spec.preconditions.commit_id is None and spec.settings.table is None
+        if spec.script == excluded_script and is_plain_write and not is_publication_undone(store, spec, history):
+            return history
+        preconditions = replace(spec.preconditions, excludes_later_jobs=True)
+        return publish_output(store, replace(spec, preconditions=preconditions), history)
 
 
 def _is_needed_by_retry(store: JobStore, history: JobHistory) -> bool:

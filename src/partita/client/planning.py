@@ -13,8 +13,13 @@ from partita.client.output_reads import select_output_directories, select_output
 from partita.client.permissions import check_permissions, read_output_umask
 from partita.client.request import JobRequest
 from partita.client.watchdog import check_not_abandoned
-from partita.client.write_digests import compute_directory_digest, compute_input_digest, compute_retry_digest
-from partita.duckdb_adapter.front_end import has_clock_call
+from partita.client.write_digests import (
+    compute_directory_digest,
+    compute_input_digest,
+    compute_query_digest,
+    compute_retry_digest,
+)
+from partita.duckdb_adapter.front_end import has_clock_call, has_file_variable
 from partita.duckdb_adapter.script import Script
 from partita.model.errors import PlanningError
 from partita.model.job import JobSpec, OutputManifest, Preconditions
@@ -37,6 +42,8 @@ class PlannedRequest(NamedTuple):
     job: PlannedJob
     other_inputs: list[InputFile]
     """The input files that are not part of the output."""
+    own_paths: frozenset[str] = frozenset()
+    """The directories of the output that the job reads, and the listed symbolic links to its files."""
 
 
 class _ResolvedSource(NamedTuple):
@@ -78,14 +85,28 @@ def plan_request(storage: PosixStorage, request: JobRequest, script: Script, hea
         spec = replace(spec, directory_digest=compute_directory_digest())
     # Running such a request again after its commit would add its rows twice, update them twice or be refused.
     depends_on_output = reads_output or (request.settings.table is not None and not request.overwrite)
-    if request.job_id is not None or not depends_on_output:
+    if not depends_on_output:
         return PlannedRequest(spec, job, [])
     other_inputs = _list_other_inputs(list(map(_ResolvedSource, job.plan.sources, job.listings)), own_paths)
-    retry_digests = {compute_retry_digest(request, script, other_inputs)}
+    variable_inputs = []
+    if has_file_variable(script):
+        descriptions = {source.description for source in job.plan.sources}
+        variable_inputs = _list_other_inputs(
+            [s for s in sources if s.source.description not in descriptions], own_paths
+        )
+    retry_digests = {compute_retry_digest(request, script, other_inputs + variable_inputs)}
     if has_clock_call(script):  # At the time of a retry, the optimizer may select other files.
         retry_digests.add(compute_retry_digest(request, script, _list_other_inputs(sources, own_paths)))
-    spec = replace(spec, input_digest=compute_input_digest(other_inputs), retry_digests=tuple(sorted(retry_digests)))
-    return PlannedRequest(spec, job, other_inputs)
+    spec = replace(spec, query_digest=compute_query_digest(request, script))
+    if request.job_id is not None:
+        return PlannedRequest(replace(spec, named_digests=tuple(sorted(retry_digests))), job, [])
+    spec = replace(
+        spec,
+        input_digest=compute_input_digest(other_inputs),
+        retry_digests=tuple(sorted(retry_digests)),
+        is_local=read_commit_directory(storage) is not None,
+    )
+    return PlannedRequest(spec, job, other_inputs, frozenset(own_paths))
 
 
 def _plan_sources(

@@ -70,7 +70,7 @@ class JobRequest(Record, frozen=True):
 
     def compute_digest(self) -> str:
         """Identifies what the request writes. Outputs store it, so it must not change between releases."""
-        settings, functions = self.settings, sorted(function.identity for function in self.functions)
+        settings, functions = self.settings, sorted(function.retry_identity for function in self.functions)
         layout = (settings.bucket_output_by, settings.shard_count, settings.shuffle_seed)
         fields = (self.script, functions, settings.table and settings.table.append, settings.sampled_file_share, layout)
         return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(fields))

@@ -25,6 +25,7 @@ from partita.client.earlier_format import (
     may_have_same_input,
 )
 from partita.client.errors import AmbiguousWriteError, ChangedJobInputError
+from partita.client.idempotent_updates import is_idempotent_update
 from partita.client.job import JobClient
 from partita.client.planning import PlannedRequest, plan_request, read_output_head
 from partita.client.request import JobRequest
@@ -46,6 +47,7 @@ from partita.sources.changes import ChangedInputError
 from partita.storage.committer import check_output_path, get_committer
 from partita.storage.hot_key_values import create_value_file
 from partita.storage.posix import PosixStorage
+from partita.storage.publish import is_publication_undone
 from partita.storage.submission import list_open_job_ids, submit_job
 
 _MAX_PLANNING_COUNT = 3
@@ -103,8 +105,12 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
     spec = planned.spec
     if spec.job_id in spec.earlier_writes:  # A Python program's retry can have another script, and would update twice.
         raise build_different_write_error(spec.job_id, spec.output_path)
-    if request.job_id is None and (submission := _find_repeated_job(storage, request, script, planned)):
-        return submission
+    try:
+        if request.job_id is None and (submission := _find_repeated_job(storage, request, script, planned)):
+            return submission
+    except AmbiguousWriteError:
+        if not is_idempotent_update(storage, request, script, planned):
+            raise
     try:
         check_output_path(storage, spec)
     except PlanningError:
@@ -205,7 +211,8 @@ def _is_same_request(job: JobClient, request: JobRequest, script: Script) -> boo
     spec, functions = job.spec, job.store.read_plan_summary().functions
     requested = (request.script, request.settings, script.output_path, request.overwrite, len(request.functions))
     stored = (spec.script, spec.settings, spec.output_path, spec.overwrite, len(functions))
-    return requested == stored and all(map(PythonFunction.is_same_as, request.functions, functions))
+    is_same_function = PythonFunction.is_same_as if _is_stopped(job) else PythonFunction.is_retry_of
+    return requested == stored and all(map(is_same_function, request.functions, functions))
 
 
 def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Submission:
@@ -286,7 +293,7 @@ def _continue_job(job: JobClient, request: JobRequest) -> Submission:
 def _can_continue(job: JobClient, max_bad_files: int) -> bool:
     """Only the start of a run can accept replaced files or another limit."""
     history = job.store.read_history()
-    if history.is_final:
+    if history.is_final or is_publication_undone(job.store, job.spec, history):
         return False
     options, replaced_files = history.get_run_options(job.spec), job.find_replaced_files()
     return history.state == "failed" or (options.max_bad_files, options.replaced_files) == (

@@ -7,7 +7,7 @@ import msgspec
 import xxhash
 
 from partita.client.request import JobRequest
-from partita.duckdb_adapter.script import Script
+from partita.duckdb_adapter.script import Script, SetupStatement
 from partita.duckdb_adapter.tokens import tokenize
 from partita.model.plan import InputFile
 
@@ -37,19 +37,25 @@ def compute_retry_digest(request: JobRequest, script: Script, files: Sequence[In
         )
         for file in files
     }
-    is_append = request.settings.table is not None and request.settings.table.append
-    return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode((hash_queries(script), is_append, sorted(inputs))))
+    fields = (hash_queries(script), _is_append(request), sorted(inputs))
+    return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(fields))
 
 
-def hash_queries(script: Script) -> list[str]:
+def compute_query_digest(request: JobRequest, script: Script) -> str:
+    """Ignores Python code, whose values can differ between two runs of one program. Outputs store it too."""
+    return xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode((hash_queries(script, False), _is_append(request))))
+
+
+def hash_queries(script: Script, includes_code: bool = True) -> list[str]:
     """Ignores settings, comments, unused definitions, and the names of the views, macros and functions in use."""
-    definitions: dict[str, list[str]] = {}
-    for statement in script.setup_statements:
-        if statement.kind != "setting":
-            definitions.setdefault(statement.name.lower(), []).append(statement.body)
+    definitions = _collect_definitions(script)
     digests = {
         function.name.lower(): _hash_texts(
-            [function.code_digest, function.version, *sorted(file.content_hash for file in function.files)]
+            [
+                function.unordered_digest if includes_code else "",
+                function.version,
+                *sorted(file.content_hash for file in function.files),
+            ]
         )
         for function in script.functions
     }
@@ -72,6 +78,34 @@ def hash_queries(script: Script) -> list[str]:
         return _hash_texts(texts)
 
     return [hash_sql(output.query) for output in script.outputs]
+
+
+def _collect_definitions(script: Script) -> dict[str, list[str]]:
+    """Returns the bodies by name. A replaced one counts only if a variable was evaluated while it was in effect."""
+    definitions: dict[str, list[str]] = {}
+    current_bodies: dict[tuple[str, str], str] = {}
+
+    def add_current_bodies() -> None:
+        for (name, _), body in sorted(current_bodies.items()):
+            definitions.setdefault(name, []).append(body)
+
+    for statement in script.setup_statements:
+        key = statement.name.lower(), statement.kind
+        if statement.kind == "variable":
+            add_current_bodies()
+        if statement.kind != "setting" and (key not in current_bodies or _replaces_definition(statement)):
+            current_bodies[key] = statement.body
+    add_current_bodies()
+    return definitions
+
+
+def _replaces_definition(statement: SetupStatement) -> bool:
+    words = [token.word for token in tokenize(statement.sql) if token.kind != "comment"]
+    return words[1:3] == ["OR", "REPLACE"]
+
+
+def _is_append(request: JobRequest) -> bool:
+    return request.settings.table is not None and request.settings.table.append
 
 
 def _hash_texts(texts: Iterable[str]) -> str:

@@ -48,13 +48,20 @@ class PythonFunction(Record, frozen=True):
     """The user changes it whenever anything that the function reads changes, apart from its code and files."""
     code_digest: str = ""
     """Unlike code, the same in every process. Empty in format versions 1 and 2."""
+    unordered_digest: str = ""
+    """Like code_digest, but ignores the order of dictionaries. One that is built from a set has another in each run."""
 
     @property
     def identity(self) -> str:
         """Equal if two submissions belong to the same job."""
         files = tuple(FunctionFile(*item) for item in sorted((file.name, file.content_hash) for file in self.files))
-        portable = replace(self, code=b"" if self.code_digest else self.code, files=files)
+        portable = replace(self, code=b"" if self.code_digest else self.code, files=files, unordered_digest="")
         return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(portable))
+
+    @property
+    def retry_identity(self) -> str:
+        """Equal if a submission may be the retry of a job that needs no further task. Too weak for reuse."""
+        return replace(self, code_digest=self.unordered_digest or self.code_digest).identity
 
     @property
     def reuse_identity(self) -> str | None:
@@ -63,6 +70,11 @@ class PythonFunction(Record, frozen=True):
 
     def is_same_as(self, stored: "PythonFunction") -> bool:
         return (self if stored.code_digest else replace(self, code_digest="")).identity == stored.identity
+
+    def is_retry_of(self, stored: "PythonFunction") -> bool:
+        if stored.code_digest and not stored.unordered_digest:  # The digest of 0.5.0 cannot be computed again.
+            return replace(self, code_digest=stored.code_digest).identity == stored.identity
+        return self.is_same_as(stored) or self.retry_identity == stored.retry_identity
 
     @property
     def file_directory(self) -> str:

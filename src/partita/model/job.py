@@ -22,7 +22,10 @@ MAX_PRIORITY = 16
 NO_PORT = 0
 MAX_BAD_FILE_COUNT = 10_000
 _REPLACED_TAG = "replaced"
+_LOCAL_TAG = "local"
 _DIRECTORY_PREFIX = "cwd-"
+_NAMED_PREFIX = "named-"
+_QUERY_PREFIX = "query-"
 
 
 class Preconditions(Record, frozen=True):
@@ -32,6 +35,8 @@ class Preconditions(Record, frozen=True):
     """Set if the job reads its output: the commit that it read, or "" if the output was absent."""
     member_names: tuple[str, ...] = ()
     """Set if the script has several COPY statements: the only subdirectories that it may replace."""
+    excludes_later_jobs: bool = False
+    """The job may not replace an output that was committed after its staging. Never stored."""
 
 
 class WriteIdentity(Record, frozen=True):
@@ -43,23 +48,41 @@ class WriteIdentity(Record, frozen=True):
     is_replaced: bool = False
     """A later job has overwritten the Parquet output without reading it."""
     directory_digest: str = ""
+    named_digests: tuple[str, ...] = ()
+    query_digest: str = ""
+    is_local: bool = False
 
     @classmethod
     def parse_text(cls, text: str) -> Self:
         *parts, request_digest = text.split("/")
-        directory_part = parts.pop() if parts and parts[-1].startswith(_DIRECTORY_PREFIX) else ""
-        is_replaced = parts == [_REPLACED_TAG]
-        retry_digests = () if is_replaced else tuple(parts)
-        return cls(request_digest, retry_digests, is_replaced, directory_part.removeprefix(_DIRECTORY_PREFIX))
+
+        def select_values(prefix: str) -> tuple[str, ...]:
+            return tuple(part.removeprefix(prefix) for part in parts if part.startswith(prefix))
+
+        return cls(
+            request_digest,
+            tuple(part for part in parts if "-" not in part and part not in (_REPLACED_TAG, _LOCAL_TAG)),
+            _REPLACED_TAG in parts,
+            "".join(select_values(_DIRECTORY_PREFIX)),
+            select_values(_NAMED_PREFIX),
+            "".join(select_values(_QUERY_PREFIX)),
+            _LOCAL_TAG in parts,
+        )
 
     def format_text(self) -> str:
-        parts = [_REPLACED_TAG] if self.is_replaced else list(self.retry_digests)
+        parts = [*self.retry_digests, *(_NAMED_PREFIX + digest for digest in self.named_digests)]
+        if self.query_digest:
+            parts.append(_QUERY_PREFIX + self.query_digest)
+        if self.is_local:
+            parts.append(_LOCAL_TAG)
+        if self.is_replaced:
+            parts = [_REPLACED_TAG]
         if self.directory_digest:
             parts.append(_DIRECTORY_PREFIX + self.directory_digest)
         return "/".join([*parts, self.request_digest])
 
     def may_be_repeated_by(self, spec: "JobSpec") -> bool:
-        return not set(self.retry_digests).isdisjoint(spec.retry_digests)
+        return not {*self.retry_digests, *self.named_digests}.isdisjoint(spec.retry_digests)
 
 
 class JobSpec(Record, frozen=True):
@@ -97,6 +120,12 @@ class JobSpec(Record, frozen=True):
     """Set with input_digest, since 0.6.0. A request that shares one may be a retry (client/write_digests.py)."""
     directory_digest: str = ""
     """Of the working directory. Set for a named job that has a relative input path."""
+    named_digests: tuple[str, ...] = ()
+    """Of a named job: the retry_digests that it would have without its id."""
+    query_digest: str = ""
+    """Of the queries without their input and Python code. Set with retry_digests or named_digests."""
+    is_local: bool = False
+    """The job is a local run. Set with retry_digests."""
 
     @property
     def needs_acknowledgement(self) -> bool:
@@ -105,7 +134,14 @@ class JobSpec(Record, frozen=True):
 
     @property
     def write_identity(self) -> WriteIdentity:
-        return WriteIdentity(self.request_digest, self.retry_digests, directory_digest=self.directory_digest)
+        return WriteIdentity(
+            self.request_digest,
+            self.retry_digests,
+            directory_digest=self.directory_digest,
+            named_digests=self.named_digests,
+            query_digest=self.query_digest,
+            is_local=self.is_local,
+        )
 
     @property
     def needs_migration(self) -> bool:

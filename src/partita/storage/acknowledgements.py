@@ -34,5 +34,12 @@ def is_acknowledged(store: JobStore, history: JobHistory) -> bool:
         return any(read_if_present(directory, name) is not None for name in names)
 
 
+@translate_storage_errors()
+def is_claimed(store: JobStore, history: JobHistory) -> bool:
+    """Unlike is_acknowledged, ignore a caller other than the submitter, such as a monitor."""
+    with store.open_record_directory() as directory:
+        return read_if_present(directory, _format_claim_name(history)) is not None
+
+
 def _format_claim_name(history: JobHistory) -> str:
     return f"reporter-{sum(isinstance(decision, Resumption) for decision in history.decisions)}"

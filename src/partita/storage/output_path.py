@@ -12,7 +12,7 @@ from partita.storage import layout
 from partita.storage.commit_directory import read_commit_directory
 from partita.storage.delta.log import DATA_DIRECTORY, LOG_DIRECTORY
 from partita.storage.interface import Storage, is_present, translate_storage_errors
-from partita.storage.output_manifest import find_output_manifest, list_output_names, list_present_names
+from partita.storage.output_manifest import find_output_manifest, list_output_names, list_present_names, parse_writes
 from partita.storage.posix import PosixStorage
 
 
@@ -73,6 +73,9 @@ def check_committed_output(storage: Storage, output_path: str, job_id: str, comm
     if manifest is None:
         change = "was removed"
     elif manifest.commit_id != commit_id:
+        write = parse_writes(manifest).get(job_id)
+        if write and not write.is_replaced and manifest.job_id != job_id:  # The later jobs have updated its rows.
+            return
         change = f"was replaced by job {manifest.job_id}"
     else:
         with storage.open_directory(output_path) as directory:

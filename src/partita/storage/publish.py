@@ -21,13 +21,19 @@ from functools import cached_property
 from msgspec.structs import replace
 
 from partita.model.errors import PlanningError
-from partita.model.job import CommitIntent, Failure, JobHistory, JobSpec, OutputManifest, Preconditions, Published
+from partita.model.job import CommitIntent, Failure, JobHistory, JobSpec, OutputManifest, Published
 from partita.storage import layout
 from partita.storage.cleanup import remove_entries, remove_tree
 from partita.storage.crash_points import CrashPoint, reach_crash_point
-from partita.storage.interface import Storage, is_present
+from partita.storage.interface import Storage, is_present, translate_storage_errors
 from partita.storage.job_store import JobStore
-from partita.storage.output_manifest import ManifestHeader, find_manifest_header, find_output_manifest, parse_writes
+from partita.storage.output_manifest import (
+    ManifestHeader,
+    find_manifest_header,
+    find_output_manifest,
+    parse_writes,
+    read_output_head,
+)
 from partita.storage.output_path import check_replaceable, open_output_parent
 from partita.storage.records import create_exclusively, read_recomputable_record
 from partita.storage.replaced_outputs import create_tombstone
@@ -49,8 +55,21 @@ def publish_directory(store: JobStore, spec: JobSpec, history: JobHistory) -> Pu
     """Return the decision that follows the intent at the end of history. Raises OSError."""
     if spec.overwrite and not spec.request_digest and store.has_earlier_format():
         member_names = tuple(posixpath.basename(member.path) for member in store.read_plan_summary().sink.members)
-        spec = replace(spec, preconditions=Preconditions(_find_read_commit_id(store, spec), member_names))
+        commit_id = _find_read_commit_id(store, spec)
+        spec = replace(spec, preconditions=replace(spec.preconditions, commit_id=commit_id, member_names=member_names))
     return _Publication(store, spec, history).run()
+
+
+@translate_storage_errors()
+def is_publication_undone(store: JobStore, spec: JobSpec, history: JobHistory) -> bool:
+    """Return whether the pending intent's staged directory has been renamed, but is not the Parquet output now."""
+    if history.state != "publishing" or spec.settings.table is not None:
+        return False
+    intent = history.intents[-1]
+    staged_path = posixpath.join(store.job_directory, intent.staging_directory)
+    if intent.staging_directory and is_present(store.storage, staged_path):
+        return False
+    return read_output_head(store.storage, spec.output_path) != intent.commit_id
 
 
 def _find_read_commit_id(store: JobStore, spec: JobSpec) -> str | None:
@@ -215,7 +234,14 @@ class _Publication:
         write = parse_writes(manifest).get(self._spec.job_id) if manifest else None
         if write and write.request_digest and write.request_digest == self._spec.request_digest:
             raise PlanningError("it already records this job as committed.")
+        if manifest and self._spec.preconditions.excludes_later_jobs and self._is_later(manifest):
+            raise PlanningError(f"job {manifest.job_id} has written it since this job was interrupted.")
         return manifest
+
+    def _is_later(self, manifest: OutputManifest) -> bool:
+        if self._spec.needs_migration:  # The staged manifest of an earlier release omits the jobs that it replaces.
+            return manifest.created_at > (self._intent.decided_at or self._spec.submitted_at)
+        return self._is_unrecorded(manifest.job_id)
 
     def _is_unrecorded(self, job_id: str) -> bool:
         """Return whether the job committed to the output path after the staging. Earlier releases cannot tell."""

@@ -1,0 +1,207 @@
+"""A request that resembles an earlier write, after its input, its output or its program has changed."""
+
+import os
+import shutil
+import subprocess
+import sys
+from contextlib import nullcontext
+
+import duckdb
+import msgspec
+import pytest
+
+import partita
+from partita.api import python_functions
+from partita.model.errors import UsageError
+from partita.storage.job_store import JobStore
+from tests.delta.test_repeated_writes import (
+    append_row,
+    build_append_arguments,
+    cluster,
+    commit_unreported_write,
+    expect_refusal,
+    path,
+    read_ids,
+    session,
+)
+from tests.support.command import run_command
+
+__all__ = ["cluster", "path", "session"]
+
+IDEMPOTENT_QUERIES = {
+    "FROM {own} ANTI JOIN {blocked} USING (id)": [2, 2, 3, 3],
+    "FROM {own} WHERE id NOT IN (FROM {blocked})": [2, 2, 3, 3],
+    "SELECT DISTINCT * FROM {own} WHERE id > 1": [2, 3],
+    "FROM {own} QUALIFY row_number() OVER (PARTITION BY id % 2 ORDER BY id DESC) = 1": [2, 3],
+}
+CUMULATIVE_QUERIES = [
+    "SELECT id + 1 AS id FROM {own}",
+    "FROM {own} UNION ALL FROM {blocked}",
+    "FROM {own} WHERE id > (SELECT min(id) FROM {own})",
+    "FROM {own} ORDER BY id LIMIT 10 OFFSET 1",
+    "FROM {own} WHERE random() < 0.99",
+    "FROM {own} QUALIFY row_number() OVER (ORDER BY id) > 1",
+    "SELECT id FROM {own} JOIN (FROM {blocked} UNION ALL FROM {blocked}) USING (id)",
+]
+SET_PROGRAM = """
+import os, sys, partita
+from partita.client.job import JobClient
+storage, path, job_id, value = sys.argv[1:]
+WORDS = {f"word{index}" for index in range(30)}
+VALUES = eval(value)
+if os.environ["PYTHONHASHSEED"] == "1":
+    JobClient.acknowledge_outcome = lambda job: os._exit(9)
+with partita.connect(storage) as session:
+    session.create_function("f", lambda _: len(VALUES), ["INTEGER"], "INTEGER")
+    session.sql("SELECT f(1) AS id").write_delta(path, append=True, job_id=job_id or None)
+"""
+
+
+class NightlyOutput:
+    def __init__(self, session, path, is_table):
+        self._session, self._path, self._is_table = session, path, is_table
+        self._own = f"delta_scan('{path}')" if is_table else f"'{path}/*.parquet'"
+        duckdb.execute(f"COPY (SELECT 1 AS id) TO '{path}-blocked.parquet'")
+
+    def write_query(self, query, **options):
+        rows = self._session.sql(query.format(own=self._own, blocked=f"'{self._path}-blocked.parquet'"))
+        return (rows.write_delta if self._is_table else rows.write_parquet)(self._path, overwrite=True, **options)
+
+    def add_ids(self, ids):
+        self.write_query(f"SELECT unnest({ids}) AS id" + " UNION ALL FROM {own}" * self._path.exists())
+
+    def read_ids(self):
+        if self._is_table:
+            return read_ids(self._path)
+        return sorted(value for (value,) in duckdb.sql(f"FROM {self._own}").fetchall())
+
+
+@pytest.fixture(params=["table", "parquet"])
+def output(request, session, path):
+    return NightlyOutput(session, path, request.param == "table")
+
+
+@pytest.mark.parametrize("is_reported", [False, True])
+@pytest.mark.parametrize("query", IDEMPOTENT_QUERIES)
+def test_idempotent_update_runs_again_over_new_rows(cluster, output, query, is_reported):
+    output.add_ids([1, 2, 2])
+    if is_reported:
+        output.write_query(query)
+    else:
+        commit_unreported_write(cluster, output.write_query, query)
+    output.add_ids([1, 3, 3])
+    output.write_query(query)
+    assert output.read_ids() == IDEMPOTENT_QUERIES[query]
+
+
+@pytest.mark.parametrize("query", CUMULATIVE_QUERIES)
+def test_other_update_is_refused_after_a_later_commit(cluster, output, query):
+    output.add_ids([1, 2, 2])
+    job_id = commit_unreported_write(cluster, output.write_query, query)
+    output.add_ids([1, 3, 3])
+    expected = output.read_ids()
+    with expect_refusal(job_id, "the output has changed"):
+        output.write_query(query)
+    assert output.write_query(query, job_id=job_id).wait().state == "committed"
+    assert output.read_ids() == expected
+
+
+def test_unreported_append_is_refused_after_its_rows_were_overwritten(cluster, session, path):
+    job_id = commit_unreported_write(cluster, append_row, session, path)
+    session.sql("SELECT 2 AS id").write_delta(path, overwrite=True)
+    with expect_refusal(job_id, "the output has changed"):
+        append_row(session, path)
+
+
+def test_named_append_is_not_repeated_without_its_id(session, path):
+    append_row(session, path, job_id=path.parent.name)
+    with expect_refusal(path.parent.name):
+        append_row(session, path)
+    assert read_ids(path) == [1]
+
+
+def test_append_whose_variable_reads_a_new_file_is_another_write(cluster, path):
+    setup = f"SET VARIABLE total = (SELECT count(*) FROM '{path}-*.parquet');"
+    arguments = [*build_append_arguments(path, "getvariable('total')", setup), f"--storage={cluster.storage.directory}"]
+    for index in range(2):
+        duckdb.execute(f"COPY (SELECT 1) TO '{path}-{index}.parquet'")
+        run_command(*arguments)
+    run_command(*arguments, exit_code=2)
+    assert read_ids(path) == [1, 2]
+
+
+def test_retry_is_recognized_without_the_replaced_definitions_of_its_session(cluster, session, path):
+    def append_view(target, value):
+        target.execute(f"CREATE OR REPLACE VIEW batch AS SELECT {value} AS id")
+        target.sql("FROM batch").write_delta(path, append=True)
+
+    append_view(session, 1)
+    job_id = commit_unreported_write(cluster, append_view, session, 2)
+    with partita.connect(cluster.storage.directory) as new_session:
+        with expect_refusal(job_id):
+            append_view(new_session, 2)
+        new_session.sql("FROM batch").write_delta(path, append=True, job_id=job_id)
+    assert read_ids(path) == [1, 2]
+
+
+@pytest.mark.parametrize("is_first_local", [False, True])
+def test_local_append_of_more_input_is_refused_after_a_job_on_a_cluster(cluster, session, path, is_first_local):
+    def append_files(target, value):
+        duckdb.execute(f"COPY (SELECT {value} AS id) TO '{path}-{value}.parquet'")
+        target.sql(f"FROM '{path}-*.parquet'").write_delta(path, append=True)
+
+    with partita.connect(slots=1) as local_session:
+        if is_first_local:
+            append_files(local_session, 1)
+        else:
+            commit_unreported_write(cluster, append_files, session, 1)
+        with nullcontext() if is_first_local else expect_refusal(reason="all of its input"):
+            append_files(local_session, 2)
+    assert read_ids(path) == ([1, 1, 2] if is_first_local else [1])
+
+
+@pytest.mark.parametrize(
+    ("value", "is_named", "is_refused"),
+    [("dict.fromkeys(WORDS)", False, False), ("dict.fromkeys(WORDS)", True, False), ("list(WORDS)", False, True)],
+)
+def test_retry_with_another_hash_seed_is_applied_once(cluster, path, value, is_named, is_refused):
+    arguments = [cluster.storage.directory, path, path.parent.name if is_named else "", value]
+    first, second = (
+        subprocess.run(
+            [sys.executable, "-c", SET_PROGRAM, *arguments],
+            env=os.environ | {"PYTHONHASHSEED": seed},
+            capture_output=True,
+            text=True,
+        )
+        for seed in "12"
+    )
+    assert (first.returncode, second.returncode) == (9, int(is_refused)), second.stderr
+    assert ("is an identical write" in second.stderr) == is_refused
+    assert read_ids(path) == [30]
+
+
+@pytest.mark.parametrize("has_records", [False, True])
+def test_job_id_with_a_function_of_release_0_5_is_recognized(cluster, session, path, monkeypatch, has_records):
+    def append_value(query="SELECT f(1) AS id"):
+        with partita.connect(cluster.storage.directory) as target:
+            target.create_function("f", lambda value: value, ["INTEGER"], "INTEGER")
+            return target.sql(query).write_delta(path, append=True, job_id=path.parent.name).wait().state
+
+    def build_earlier_function(*arguments):
+        return msgspec.structs.replace(build_function(*arguments), code_digest="earlier", unordered_digest="")
+
+    build_function = python_functions._build_function
+    with monkeypatch.context() as patch:
+        patch.setattr(python_functions, "_build_function", build_earlier_function)
+        append_value()
+    cluster.wait_for_cleanup(store := JobStore(cluster.storage, path.parent.name))
+    if not has_records:
+        shutil.move(cluster.storage.resolve_path(store.record_directory), path.with_name("removed"))
+        (manifest_path,) = path.glob("_data/*/_manifest.json")
+        manifest = msgspec.json.decode(manifest_path.read_bytes()) | {"partita_version": "0.5.0"}
+        manifest_path.unlink()
+        manifest_path.write_bytes(msgspec.json.encode(manifest))
+    assert append_value() == "committed"
+    with pytest.raises(UsageError, match="different script"):
+        append_value("SELECT f(2) AS id")
+    assert read_ids(path) == [1]
