@@ -40,7 +40,7 @@ def link_installed_modules(value: object, overlays: Sequence[ModuleOverlay]) -> 
             if isinstance(stored, _DATA_TYPES):
                 del overlay[name]
             elif type(stored) is type(imported):
-                with suppress(AttributeError):  # An object with __slots__, or of a native class.
+                with suppress(AttributeError, TypeError):  # An object with __slots__, or of a native class.
                     object.__setattr__(stored, "__dict__", imported.__dict__)
     return value
 
