@@ -46,7 +46,7 @@ def arrange_version(result: JobResult, commit_id: str) -> StagedContent:
             raise CorruptRecordError(f"the refresh of {spec.output_path}", f"{reason}. Use --full-refresh.")
     change = version.summarize_change()
     if spec.settings.table and (limit := spec.settings.table.max_deleted_percent) is not None:
-        _check_deleted_rows(spec.output_path, table, change, removed_files, limit)
+        _check_deleted_rows(spec.output_path, table, change, limit)
     entry = version.format_entry(spec)
     directory = log.get_commit_directory(table.version, commit_id)
     check_entry(entry, directory, named_files, compared_files, removed_files)
@@ -64,13 +64,10 @@ def name_table_file(file: OutputFile, commit_id: str) -> str:
     return f"{kind}-{format_file_stem(file)}{format_file_suffix(file)}"
 
 
-def _check_deleted_rows(
-    table_path: str, table: TableOutput, change: TableChange, removed_files: Sequence[TableFile], max_percent: float
-) -> None:
-    """The rows of removed_files were not compared, so they count only as far as they outnumber the added rows."""
+def _check_deleted_rows(table_path: str, table: TableOutput, change: TableChange, max_percent: float) -> None:
+    """A rewrite compares no rows, so only the decrease of the row count is known."""
     previous_count = table.previous_row_count
-    replaced_count = min(sum(file.live_row_count for file in removed_files), change.added_row_count)
-    deleted_count = change.deleted_row_count - replaced_count
+    deleted_count = previous_count - change.row_count if table.operation == "rewrite" else change.deleted_row_count
     if deleted_count * 100 > max_percent * previous_count:
         raise PlanningError(
             f"the {table.operation} would delete {deleted_count:,} of the {previous_count:,} rows of {table_path} "
