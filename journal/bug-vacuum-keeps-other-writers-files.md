@@ -7,12 +7,12 @@ began with an underscore or its log had been cleaned up.
 
 **Cause.** Vacuum took names with an underscore for its own, and found such files only through the remaining entries.
 
-**Fix.** It compares with Partita's three names, and reads the first checkpoint's tombstones. Those expire too, so after a
-log cleanup it also removes unreferenced files that have the generated names of Spark or deltalake, and are older than the
-whole log and 7 days.
+**Fix.** It compares with Partita's three names, and reads the first checkpoint's tombstones.
 
 **Rejected.** Removing every unreferenced file would delete those of a running writer, and users' own.
 
-**Cost.** One listing of each partition directory of such a table.
+**Undone.** Tombstones expire too, so the first fix also removed old unreferenced files with the generated names of Spark or
+deltalake. A tester (a model) showed that this deleted the live files of another table in a `key=value` subdirectory. A name
+and an age prove nothing, so such files now stay (`tests/known_issues/test_storage_readers.py`).
 
 **Test.** `tests/delta/test_log_damage.py`.

@@ -106,16 +106,13 @@ def test_vacuum_keeps_other_files_and_follows_no_symbolic_link(path, tmp_path):
         vacuum_table(path, 0)
 
 
-@pytest.mark.parametrize("expired", ["nothing", "entries", "tombstones"])
+@pytest.mark.parametrize("expired", ["nothing", "entries"])
 @pytest.mark.parametrize("column", ["source", "_source"])
 def test_vacuum_removes_the_deleted_files_of_another_writer(path, column, expired):
-    configuration = {"delta.deletedFileRetentionDuration": "interval 0 seconds"} if expired == "tombstones" else {}
     for mode in ("error", "overwrite", "append"):
-        write_deltalake(
-            path, pa.table({"id": [1], column: ["a"]}), partition_by=column, mode=mode, configuration=configuration
-        )
+        write_deltalake(path, pa.table({"id": [1], column: ["a"]}), partition_by=column, mode=mode)
     if expired != "nothing":
-        for file_path in path.rglob("*" if expired == "tombstones" else "*.json"):
+        for file_path in path.rglob("*.json"):
             os.utime(file_path, MONTH_AGO)
         os.utime(path / f"_delta_log/{2:020}.json")
         DeltaTable(path).create_checkpoint()
@@ -129,6 +126,17 @@ def test_vacuum_removes_the_deleted_files_of_another_writer(path, column, expire
     ).commit()
     vacuum_table(path, 0, force=True)
     assert {item for item in path.rglob("*.parquet") if "_delta_log" not in item.parts} == kept_paths
+
+
+def test_vacuum_keeps_the_files_of_a_nested_table(path):
+    for table_path in (path, path, nested_path := path / "_archive=2025"):
+        write_deltalake(table_path, pa.table({"id": [1]}), mode="append")
+    DeltaTable(path).create_checkpoint()
+    (path / f"_delta_log/{0:020}.json").unlink()
+    for file_path in path.rglob("*.parquet"):
+        os.utime(file_path, MONTH_AGO)
+    assert vacuum_table(path, 0).removed_file_count == 0
+    assert_table_equals(nested_path, "SELECT 1 AS id")
 
 
 def test_refresh_and_verify_count_rows_that_a_checkpoint_omits(crawl):

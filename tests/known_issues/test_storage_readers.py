@@ -1,6 +1,7 @@
 """Readers and moves that the commit protocol cannot serve, and a file service that it cannot trust."""
 
 import errno
+import re
 import shutil
 from contextlib import suppress
 
@@ -8,10 +9,11 @@ import duckdb
 import pyarrow as pa
 import pyarrow.dataset
 import pytest
-from deltalake import DeltaTable
+from deltalake import DeltaTable, write_deltalake
 
 from partita.model.errors import StorageUnavailableError, UsageError
 from partita.storage.committer import publish_output
+from partita.storage.delta.vacuum import vacuum_table
 from partita.storage.job_store import JobStore
 from partita.storage.mount import initialize_storage, probe_mount
 from tests.support.delta import TableJob
@@ -65,6 +67,20 @@ def test_pyarrow_raises_an_error_for_a_table_after_a_full_vacuum(tmp_path):
     DeltaTable(path).vacuum(0, dry_run=False, enforce_retention_duration=False, full=True)
     with suppress(pa.ArrowInvalid):
         assert pyarrow.dataset.dataset(path).count_rows() == 1
+
+
+@expect_failure("once its tombstone has expired, nothing proves that another writer's file belonged to the table")
+def test_vacuum_removes_a_file_whose_tombstone_has_expired(tmp_path):
+    configuration = {"delta.deletedFileRetentionDuration": "interval 0 seconds"}
+    for mode in ("error", "overwrite", "append"):
+        write_deltalake(tmp_path, pa.table({"id": [1]}), mode=mode, configuration=configuration)
+    entry_path = tmp_path / f"_delta_log/{1:020}.json"
+    entry_path.write_text(re.sub(r'"deletionTimestamp":\d+', '"deletionTimestamp":1', entry_path.read_text()))
+    DeltaTable(tmp_path).create_checkpoint()
+    for version in (0, 1):
+        (tmp_path / f"_delta_log/{version:020}.json").unlink()
+    vacuum_table(tmp_path, 0)
+    assert len(list(tmp_path.glob("*.parquet"))) == 2
 
 
 @expect_failure("nodes accept MooseFS with its default settings, which lose confirmed writes at a power loss")

@@ -31,8 +31,6 @@ _RETENTION_PROPERTY = "delta.deletedFileRetentionDuration"
 _OWN_FILE_PATTERN = re.compile(
     rf"(part|rejected)-.*{log.DATA_SUFFIX}|deletion_vector_.*\.bin|{OUTPUT_MANIFEST_NAME}|{log.STAGED_ENTRY_NAME}"
 )
-_OTHER_FILE_PATTERN = re.compile(r"part-\d+-[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}[-.].*parquet")
-"""The names that Spark and deltalake generate."""
 _UNIT_SECONDS = {"week": 604_800, "day": 86_400, "hour": 3600, "minute": 60, "second": 1, "millisecond": 1e-3}
 
 
@@ -107,7 +105,7 @@ def remove_unneeded_files(table: Storage, cutoff_time: float) -> VacuumReport:
         for name in filter(_OWN_FILE_PATTERN.fullmatch, _list_names(table, directory))
     }
     if index >= 0 and set(table.list_directory("")) - {log.DATA_DIRECTORY, log.LOG_DIRECTORY, log.GUARD_NAME}:
-        paths |= _find_files_of_other_writers(table, versions[0], entry_paths[: index + 1], cutoff_time)
+        paths |= _find_files_of_other_writers(table, versions[0], entry_paths[: index + 1])
     try:
         results = table.run_parallel(lambda path: _remove_file(table, path), sorted(paths - needed_paths))
     except PermissionError as error:
@@ -121,34 +119,17 @@ def _is_committed_after(table: Storage, version: int, entry_path: str, cutoff_ti
     return is_pending or table.get_info(entry_path).modified_at > cutoff_time
 
 
-def _find_files_of_other_writers(
-    table: Storage, first_version: int, entry_paths: list[str], cutoff_time: float
-) -> set[str]:
-    """Return the files in the table that these entries remove, and those whose entries have expired."""
+def _find_files_of_other_writers(table: Storage, first_version: int, entry_paths: list[str]) -> set[str]:
+    """Return the files in the table that these entries remove, or that the first checkpoint has tombstones for."""
     table_path = os.path.normpath(table.resolve_path(""))
     paths = _list_paths(table_path, _read_removed_files(table, entry_paths))
     if first_version:
         listing = log.list_log(table, "")
         checkpoint_version = log.find_checkpoint_version(table, listing, min(listing.checkpoints, default=-1))
         paths |= _list_paths(table_path, _read_removed_files(table, listing.checkpoints.get(checkpoint_version, ())))
-        max_time = min(
-            cutoff_time, table.get_info(entry_paths[0]).modified_at, time.time() - _DEFAULT_RETENTION_SECONDS
-        )
-        paths.update(_list_old_data_files(table, table_path, max_time))
     directories = {path.rpartition("/")[0] for path in paths if path.startswith(f"{table_path}/")}
     real_directories = {directory for directory in directories if table.get_real_path(directory) == directory}
     return {path for path in paths if path.rpartition("/")[0] in real_directories}
-
-
-def _list_old_data_files(table: Storage, directory: str, max_time: float) -> Iterator[str]:
-    """Tombstones expire too. A Delta writer's file that is older than the whole log belongs to no running write."""
-    names = _list_names(table, directory)
-    for name in () if OUTPUT_MANIFEST_NAME in names else names:
-        with suppress(FileNotFoundError):
-            if "=" in name:
-                yield from _list_old_data_files(table, f"{directory}/{name}", max_time)
-            elif _OTHER_FILE_PATTERN.fullmatch(name) and table.get_info(f"{directory}/{name}").modified_at < max_time:
-                yield f"{directory}/{name}"
 
 
 def _parse_interval(text: str) -> float:
