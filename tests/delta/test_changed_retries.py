@@ -113,11 +113,10 @@ def test_unreported_append_is_refused_after_its_rows_were_overwritten(cluster, s
         append_row(session, path)
 
 
-def test_named_append_is_not_repeated_without_its_id(session, path):
+def test_append_without_an_id_is_no_retry_of_a_committed_named_append(session, path):
     append_row(session, path, job_id=path.parent.name)
-    with expect_refusal(path.parent.name):
-        append_row(session, path)
-    assert read_ids(path) == [1]
+    append_row(session, path)
+    assert read_ids(path) == [1, 1]
 
 
 def test_append_whose_variable_reads_a_new_file_is_another_write(cluster, path):

@@ -85,7 +85,9 @@ def plan_request(storage: PosixStorage, request: JobRequest, script: Script, hea
         spec = replace(spec, directory_digest=compute_directory_digest())
     # Running such a request again after its commit would add its rows twice, update them twice or be refused.
     depends_on_output = reads_output or (request.settings.table is not None and not request.overwrite)
-    if not depends_on_output:
+    if depends_on_output:
+        spec = replace(spec, query_digest=compute_query_digest(request, script))
+    if request.job_id is not None or not depends_on_output:
         return PlannedRequest(spec, job, [])
     other_inputs = _list_other_inputs(list(map(_ResolvedSource, job.plan.sources, job.listings)), own_paths)
     variable_inputs = []
@@ -97,9 +99,6 @@ def plan_request(storage: PosixStorage, request: JobRequest, script: Script, hea
     retry_digests = {compute_retry_digest(request, script, other_inputs + variable_inputs)}
     if has_clock_call(script):  # At the time of a retry, the optimizer may select other files.
         retry_digests.add(compute_retry_digest(request, script, _list_other_inputs(sources, own_paths)))
-    spec = replace(spec, query_digest=compute_query_digest(request, script))
-    if request.job_id is not None:
-        return PlannedRequest(replace(spec, named_digests=tuple(sorted(retry_digests))), job, [])
     spec = replace(
         spec,
         input_digest=compute_input_digest(other_inputs),

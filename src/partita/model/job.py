@@ -24,7 +24,6 @@ MAX_BAD_FILE_COUNT = 10_000
 _REPLACED_TAG = "replaced"
 _LOCAL_TAG = "local"
 _DIRECTORY_PREFIX = "cwd-"
-_NAMED_PREFIX = "named-"
 _QUERY_PREFIX = "query-"
 
 
@@ -48,7 +47,6 @@ class WriteIdentity(Record, frozen=True):
     is_replaced: bool = False
     """A later job has overwritten the Parquet output without reading it."""
     directory_digest: str = ""
-    named_digests: tuple[str, ...] = ()
     query_digest: str = ""
     is_local: bool = False
 
@@ -56,21 +54,20 @@ class WriteIdentity(Record, frozen=True):
     def parse_text(cls, text: str) -> Self:
         *parts, request_digest = text.split("/")
 
-        def select_values(prefix: str) -> tuple[str, ...]:
-            return tuple(part.removeprefix(prefix) for part in parts if part.startswith(prefix))
+        def find_value(prefix: str) -> str:
+            return next((part.removeprefix(prefix) for part in parts if part.startswith(prefix)), "")
 
         return cls(
             request_digest,
             tuple(part for part in parts if "-" not in part and part not in (_REPLACED_TAG, _LOCAL_TAG)),
             _REPLACED_TAG in parts,
-            "".join(select_values(_DIRECTORY_PREFIX)),
-            select_values(_NAMED_PREFIX),
-            "".join(select_values(_QUERY_PREFIX)),
+            find_value(_DIRECTORY_PREFIX),
+            find_value(_QUERY_PREFIX),
             _LOCAL_TAG in parts,
         )
 
     def format_text(self) -> str:
-        parts = [*self.retry_digests, *(_NAMED_PREFIX + digest for digest in self.named_digests)]
+        parts = list(self.retry_digests)
         if self.query_digest:
             parts.append(_QUERY_PREFIX + self.query_digest)
         if self.is_local:
@@ -82,7 +79,7 @@ class WriteIdentity(Record, frozen=True):
         return "/".join([*parts, self.request_digest])
 
     def may_be_repeated_by(self, spec: "JobSpec") -> bool:
-        return not {*self.retry_digests, *self.named_digests}.isdisjoint(spec.retry_digests)
+        return not set(self.retry_digests).isdisjoint(spec.retry_digests)
 
 
 class JobSpec(Record, frozen=True):
@@ -120,10 +117,8 @@ class JobSpec(Record, frozen=True):
     """Set with input_digest, since 0.6.0. A request that shares one may be a retry (client/write_digests.py)."""
     directory_digest: str = ""
     """Of the working directory. Set for a named job that has a relative input path."""
-    named_digests: tuple[str, ...] = ()
-    """Of a named job: the retry_digests that it would have without its id."""
     query_digest: str = ""
-    """Of the queries without their input and Python code. Set with retry_digests or named_digests."""
+    """Of the queries without their input and Python code. Set for an append, table creation or in-place update."""
     is_local: bool = False
     """The job is a local run. Set with retry_digests."""
 
@@ -138,7 +133,6 @@ class JobSpec(Record, frozen=True):
             self.request_digest,
             self.retry_digests,
             directory_digest=self.directory_digest,
-            named_digests=self.named_digests,
             query_digest=self.query_digest,
             is_local=self.is_local,
         )
