@@ -128,6 +128,93 @@ def test_vacuum_removes_the_deleted_files_of_another_writer(path, column, expire
     assert {item for item in path.rglob("*.parquet") if "_delta_log" not in item.parts} == kept_paths
 
 
+def change_checkpoint(path, version, action_name, change):
+    """Applies change to the first such action, and returns the checkpoint's path."""
+    table = pq.read_table(checkpoint_path := path / f"_delta_log/{version:020}.checkpoint.parquet")
+    rows = table.to_pylist()
+    action = next(row[action_name] for row in rows if row[action_name])
+    action |= change(action)
+    pq.write_table(pa.Table.from_pylist(rows, table.schema), checkpoint_path)
+    return checkpoint_path
+
+
+def change_file_path(action):
+    return {"path": action["path"].replace("part-", "pars-")}
+
+
+@pytest.mark.parametrize(
+    ("action_name", "change"),
+    [
+        ("add", lambda _: {"partitionValues": [("part", "7")]}),
+        ("add", lambda _: {"stats": '{"numRecords":1}'}),
+        ("metaData", lambda action: {"schemaString": action["schemaString"].replace('"long"', '"short"')}),
+        ("txn", lambda action: {"appId": action["appId"] + "0"}),
+    ],
+    ids=["partition value", "row count", "column type", "transaction"],
+)
+def test_damaged_checkpoint_is_reported_and_fails_a_refresh(crawl, action_name, change):
+    for _ in range(2):
+        crawl.run_job(options=", PARTITION_BY part")
+    DeltaTable(crawl.table_path).create_checkpoint()
+    checkpoint_path = change_checkpoint(crawl.table_path, 1, action_name, change)
+    assert "checkpoint.parquet: does not match" in " ".join(verify_path(crawl.table_path, None).problems)
+    with pytest.raises(PlanningError, match=r"checkpoint\.parquet: does not match"):
+        crawl.plan_job(options=", PARTITION_BY part")
+    checkpoint_path.unlink()
+    checkpoint_path.with_name("_last_checkpoint").unlink()
+    assert crawl.run_job(options=", PARTITION_BY part").reused_row_count == 1800
+
+
+@pytest.mark.parametrize(
+    "value", ["NULL::INT", "'a b%é'", "DATE '2020-01-02'", "TIMESTAMP '2020-01-02 03:04:05.6'", "1.50", "true"]
+)
+def test_intact_checkpoint_matches_its_partition_values(path, value):
+    TableJob(f"SELECT 1 AS id, {value} AS part", path, options=", PARTITION_BY part").commit()
+    DeltaTable(path).create_checkpoint()
+    assert verify_path(path, None).problems == ()
+
+
+def test_damaged_earlier_checkpoint_does_not_fail_a_refresh(crawl):
+    for _ in range(2):
+        crawl.run_job()
+        DeltaTable(crawl.table_path).create_checkpoint()
+    change_checkpoint(crawl.table_path, 0, "add", change_file_path)
+    assert crawl.run_job().reused_row_count == 1800
+
+
+def test_full_refresh_supersedes_a_damaged_entry(crawl):
+    crawl.run_job(options=", PARTITION_BY part")
+    change_entry(crawl.table_path, 0, lambda entry: entry.replace(b'"part":"1"', b'"part":"7"'))
+    with pytest.raises(PlanningError, match=r"0\.json: does not match.*--full-refresh"):
+        crawl.plan_job(options=", PARTITION_BY part")
+    crawl.run_job(options=", PARTITION_BY part", full_refresh=True)
+    assert crawl.run_job(options=", PARTITION_BY part").reused_row_count == 1800
+    with pytest.raises(PlanningError, match="damaged"):
+        vacuum_table(crawl.table_path)
+    vacuum_table(crawl.table_path, 0)
+    assert not list(crawl.table_path.glob("_data/0-*/*"))
+    assert verify_path(crawl.table_path, None).problems == ()
+
+
+def test_no_checkpoint_inherits_damage(path, monkeypatch):
+    append_days(path)
+    DeltaTable(path).create_checkpoint()
+    change_checkpoint(path, 2, "add", lambda _: {"partitionValues": [("day", "dax")]})
+    monkeypatch.setattr("partita.storage.delta.checkpoint._MAX_ENTRY_COUNT", 1)
+    TableJob("SELECT 9::BIGINT AS id, 'day3' AS day", path, options=", PARTITION_BY day", append=True).commit()
+    assert len(list(path.glob("_delta_log/*.checkpoint.parquet"))) == 1
+
+
+def test_vacuum_keeps_a_file_whose_path_is_damaged_after_its_entry_has_expired(path):
+    append_days(path)
+    DeltaTable(path).create_checkpoint()
+    change_checkpoint(path, 2, "add", change_file_path)
+    (path / f"_delta_log/{0:020}.json").unlink()
+    with pytest.raises(PlanningError, match=r"missing file .*pars-"):
+        vacuum_table(path, 0)
+    assert len(list(path.glob("_data/*/*.data"))) == 3
+
+
 def test_vacuum_keeps_the_files_of_a_nested_table(path):
     for table_path in (path, path, nested_path := path / "_archive=2025"):
         write_deltalake(table_path, pa.table({"id": [1]}), mode="append")

@@ -8,9 +8,11 @@ from contextlib import suppress
 import duckdb
 import pyarrow as pa
 import pyarrow.dataset
+import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
+from partita.client.verification import verify_path
 from partita.model.errors import StorageUnavailableError, UsageError
 from partita.storage.committer import publish_output
 from partita.storage.delta.vacuum import vacuum_table
@@ -81,6 +83,18 @@ def test_vacuum_removes_a_file_whose_tombstone_has_expired(tmp_path):
         (tmp_path / f"_delta_log/{version:020}.json").unlink()
     vacuum_table(tmp_path, 0)
     assert len(list(tmp_path.glob("*.parquet"))) == 2
+
+
+@expect_failure("a checkpoint has no checksum, and its column statistics are not compared with the entries")
+def test_verify_reports_damaged_statistics_in_a_checkpoint(tmp_path):
+    TableJob("SELECT 1 AS id", path := tmp_path / "table").commit()
+    DeltaTable(path).create_checkpoint()
+    table = pq.read_table(checkpoint_path := path / f"_delta_log/{0:020}.checkpoint.parquet")
+    rows = table.to_pylist()
+    for action in filter(None, (row["add"] for row in rows)):
+        action["stats"] = '{"numRecords":1,"minValues":{"id":3},"maxValues":{"id":3}}'
+    pq.write_table(pa.Table.from_pylist(rows, table.schema), checkpoint_path)
+    assert verify_path(path, None).problems
 
 
 @expect_failure("nodes accept MooseFS with its default settings, which lose confirmed writes at a power loss")

@@ -33,8 +33,10 @@ from partita.planner.table.stored_rows import (
 )
 from partita.sources.delta_scan import build_reader_options
 from partita.storage.delta import features
+from partita.storage.delta.log_check import check_log
 from partita.storage.delta.schema import build_fields, check_partition_type
 from partita.storage.delta.snapshot import add_missing_row_counts, read_latest_snapshot
+from partita.storage.interface import translate_storage_errors
 from partita.storage.posix import PosixStorage
 
 _FILE_SIZES = (32 << 20, 1 << 30)
@@ -96,6 +98,9 @@ class TablePlanner:
         self._text_page_bytes = _COPIED_PAGE_BYTES if query.projection.expects_copies else None
         if not self._removed_files or not (files := self._choose_compared_files(state, query.layout)):
             return build_table_plan(query, None, context)
+        assert self._snapshot is not None
+        with translate_storage_errors():
+            check_log(self._storage, self._snapshot, self._snapshot.version, is_recent_only=True)
         self._operation, paths = "refresh", {file.log_path for file in files}
         self._removed_files = tuple(file for file in self._removed_files if file.log_path not in paths)
         source, listing = describe_table_files(

@@ -12,6 +12,8 @@ from pathlib import Path
 
 from partita.model import thresholds
 from partita.storage.delta import log
+from partita.storage.delta.log_check import check_log
+from partita.storage.delta.snapshot import read_snapshot
 from partita.storage.interface import Storage
 from partita.storage.layout import TEMPORARY_SUFFIX
 from partita.storage.posix import PosixStorage
@@ -46,6 +48,7 @@ def _write_checkpoint(table: Storage, version: int, umask: int) -> None:
 
     listing = log.list_log(table, "")
     previous_version = log.find_checkpoint_version(table, listing, version - 1)
+    check_log(table, read_snapshot(table, "", version), version, is_recent_only=True)  # It would inherit the damage.
     entry_paths = [log.get_entry_path("", item) for item in range(previous_version + 1, version + 1)]
     with tempfile.TemporaryDirectory() as table_copy:
         Path(table_copy, log.LOG_DIRECTORY).mkdir()

@@ -2,20 +2,54 @@
 
 from collections.abc import Iterator
 from contextlib import suppress
+from typing import NamedTuple
 
 from partita.model.table import HIDDEN_COLUMN_PREFIX
 from partita.storage.delta import log
-from partita.storage.delta.snapshot import TableSnapshot, identify_vector, read_snapshot
+from partita.storage.delta.snapshot import DamagedLogError, TableSnapshot, identify_vector, read_snapshot
 from partita.storage.interface import Storage, list_if_present, read_if_present
 from partita.storage.output_manifest import find_output_manifest
 
+_REWRITE_REMEDY = (
+    "Restore that file, or run the job with --full-refresh. Vacuum then works once it retains no earlier version."
+)
+_CHECKPOINT_REMEDY = "Restore that file, or remove it and _last_checkpoint."
+
+
+class _Damage(NamedTuple):
+    version: int
+    description: str
+    remedy: str = _REWRITE_REMEDY
+
 
 def find_log_damage(table: Storage, snapshot: TableSnapshot) -> list[str]:
-    """Return a description of each damaged file of the log. Raises OSError and DamagedLogError."""
-    return [*_check_entries(table, snapshot), *_check_columns(table, snapshot), *_check_checkpoint(table, snapshot)]
+    """Return a description of each damaged file of the log. Raises OSError."""
+    return [damage.description for damage in _list_damage(table, snapshot, 0)]
 
 
-def _check_entries(table: Storage, snapshot: TableSnapshot) -> Iterator[str]:
+def check_log(table: Storage, snapshot: TableSnapshot, first_needed_version: int, *, is_recent_only: bool) -> None:
+    """Raise DamagedLogError for damage that can affect first_needed_version or a later one. A rewrite supersedes it.
+
+    With is_recent_only, skip the entries that were checked before the last two checkpoints were written.
+    """
+    listing, first_version = log.list_log(table, ""), 0
+    if is_recent_only:
+        checkpoint_version = log.find_checkpoint_version(table, listing, snapshot.version)
+        first_version = log.find_checkpoint_version(table, listing, checkpoint_version - 1) + 1
+    if (damage := max(_list_damage(table, snapshot, first_version), default=None)) is None:
+        return
+    versions = (version for version in listing.versions if damage.version < version <= first_needed_version)
+    manifests = (log.read_version_manifest(table, "", version) for version in versions)
+    if not any(item and item.table and item.table.change.operation == "rewrite" for item in manifests):
+        raise DamagedLogError(f"the log of {snapshot.path} is damaged: {damage.description}. {damage.remedy}")
+
+
+def _list_damage(table: Storage, snapshot: TableSnapshot, first_version: int) -> list[_Damage]:
+    entries = _check_entries(table, snapshot, first_version)
+    return [*entries, *_check_columns(table, snapshot), *_check_checkpoint(table, snapshot)]
+
+
+def _check_entries(table: Storage, snapshot: TableSnapshot, first_version: int) -> Iterator[_Damage]:
     def is_damaged(directory: tuple[int, str]) -> bool:
         """The commit id is also in the paths of the entry's files, so damage to its marker does not hide it."""
         version, commit_id = directory
@@ -26,12 +60,13 @@ def _check_entries(table: Storage, snapshot: TableSnapshot) -> Iterator[str]:
         return bool(manifest and manifest.table and manifest.table.entry_hash != log.compute_entry_hash(entry))
 
     directories = log.parse_commit_directories(list_if_present(table, log.DATA_DIRECTORY), snapshot.version)
+    directories = [directory for directory in directories if directory[0] >= first_version]
     for (version, _), result in zip(directories, table.run_parallel(is_damaged, directories), strict=True):
         if result:
-            yield f"{log.get_entry_path('', version)}: does not match the manifest of its commit"
+            yield _Damage(version, f"{log.get_entry_path('', version)}: does not match the manifest of its commit")
 
 
-def _check_columns(table: Storage, snapshot: TableSnapshot) -> Iterator[str]:
+def _check_columns(table: Storage, snapshot: TableSnapshot) -> Iterator[_Damage]:
     """Vacuum may have removed the manifest of the version that defined the schema."""
     if manifest := log.read_version_manifest(table, "", snapshot.version):
         names = {column.name for column in manifest.columns if not column.name.startswith(HIDDEN_COLUMN_PREFIX)}
@@ -39,19 +74,46 @@ def _check_columns(table: Storage, snapshot: TableSnapshot) -> Iterator[str]:
         with suppress(ValueError, KeyError):
             absent_names = names - {field["name"] for field in snapshot.fields}
         if absent_names:
-            yield f"{log.LOG_DIRECTORY}: its schema lacks the column {min(absent_names)}"
+            yield _Damage(snapshot.version, f"{log.LOG_DIRECTORY}: its schema lacks the column {min(absent_names)}")
 
 
-def _check_checkpoint(table: Storage, snapshot: TableSnapshot) -> Iterator[str]:
-    """A checkpoint has no checksum, so it is compared with the entries that it summarizes, while they exist."""
-    listing = log.list_log(table, "")
-    version = log.find_checkpoint_version(table, listing, snapshot.version)
-    base_version = log.find_checkpoint_version(table, listing, version - 1)
-    if version >= 0 and set(range(base_version + 1, version + 1)) <= set(listing.versions):
-        with suppress(FileNotFoundError):  # Another program cleans the log up.
-            replayed = read_snapshot(table, "", snapshot.version, max_checkpoint_version=base_version)
-            if _describe_files(replayed) != _describe_files(snapshot):
-                yield f"{listing.checkpoints[version][0]}: does not match the entries that it summarizes"
+def _check_checkpoint(table: Storage, snapshot: TableSnapshot) -> Iterator[_Damage]:
+    """A checkpoint has no checksum, so it is compared with the entries that it summarizes, while they exist.
+
+    The replay starts at the previous checkpoint. That may be the damaged one, so a second replay starts before it.
+    """
+    listing, is_damaged = log.list_log(table, ""), False
+    base_version = version = log.find_checkpoint_version(table, listing, snapshot.version)
+    for _ in range(2):
+        if base_version < 0:
+            break
+        base_version = log.find_checkpoint_version(table, listing, base_version - 1)
+        if set(range(base_version + 1, version + 1)) <= set(listing.versions):
+            with suppress(FileNotFoundError, DamagedLogError):  # A log cleanup, or damage that snapshot does not use.
+                replayed = read_snapshot(table, "", snapshot.version, max_checkpoint_version=base_version)
+                if _matches_replay(snapshot, replayed):
+                    return
+                is_damaged = True
+    if is_damaged:
+        description = f"{listing.checkpoints[version][0]}: does not match the entries that it summarizes"
+        yield _Damage(version, description, _CHECKPOINT_REMEDY)
+
+
+def _matches_replay(snapshot: TableSnapshot, replayed: TableSnapshot) -> bool:
+    """A checkpoint may omit statistics and expired txn actions."""
+    row_counts = {file.log_path: file.row_count for file in replayed.files if file.row_count}
+    return (
+        _describe_files(snapshot) == _describe_files(replayed)
+        and all(file.row_count in (0, row_counts.get(file.log_path, file.row_count)) for file in snapshot.files)
+        and _describe_schema(snapshot) == _describe_schema(replayed)
+        and snapshot.transactions.items() <= replayed.transactions.items()
+    )
+
+
+def _describe_schema(snapshot: TableSnapshot) -> object:
+    with suppress(ValueError, KeyError):
+        return [(field["name"], field["type"]) for field in snapshot.fields], snapshot.metadata["partitionColumns"]
+    return None
 
 
 def _describe_files(snapshot: TableSnapshot) -> dict[str, object]:
@@ -59,6 +121,7 @@ def _describe_files(snapshot: TableSnapshot) -> dict[str, object]:
         log.decode_log_path(file.log_path): (
             file.size_bytes,
             file.deleted_row_count,
+            {name: value for name, value in file.partition_values.items() if value is not None},
             identify_vector(file.deletion_vector),
         )
         for file in snapshot.files

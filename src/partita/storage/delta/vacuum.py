@@ -20,8 +20,8 @@ from partita.storage.delta import log
 from partita.storage.delta.actions import FileAction, decode_removed_files
 from partita.storage.delta.deletion_vectors import get_vector_path
 from partita.storage.delta.features import check_writable
-from partita.storage.delta.log_check import find_log_damage
-from partita.storage.delta.snapshot import DamagedLogError, read_latest_snapshot, read_snapshot
+from partita.storage.delta.log_check import check_log
+from partita.storage.delta.snapshot import DamagedLogError, TableSnapshot, read_latest_snapshot, read_snapshot
 from partita.storage.interface import Storage, is_present, list_if_present, translate_storage_errors
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
 from partita.storage.posix import PosixStorage
@@ -70,8 +70,6 @@ def remove_unneeded_files(table: Storage, cutoff_time: float) -> VacuumReport:
     # An entry before a gap was linked again after it had expired.
     versions = [item for index, item in enumerate(versions) if versions[-1] - item == len(versions) - 1 - index]
     latest = read_snapshot(table, "", versions[-1])
-    if problems := find_log_damage(table, latest):
-        raise DamagedLogError(f"the log of {table_path} is damaged, so no file was removed: {problems[0]}")
     check_writable(latest, is_append=True)
     if directory_names and not table.get_info(log.DATA_DIRECTORY).is_directory:
         raise UsageError(f"{table_path}/{log.DATA_DIRECTORY} is a symbolic link, so another table may need its files")
@@ -82,6 +80,14 @@ def remove_unneeded_files(table: Storage, cutoff_time: float) -> VacuumReport:
         entry_paths[-1:] = checkpoints[latest.version]
     while index >= 0 and _is_committed_after(table, versions[index], entry_paths[index], cutoff_time):
         index -= 1
+    check_log(table, latest, versions[max(index, 0)], is_recent_only=False)
+    if missing_path := _find_missing_file(table, latest):
+        if log.list_versions(table, "")[-1] > latest.version:  # Another vacuum may have removed it.
+            return remove_unneeded_files(table, cutoff_time)
+        raise DamagedLogError(
+            f"version {latest.version} needs the missing file {missing_path}, so the log may be damaged. "
+            "Restore the file or the log, or refresh the table."
+        )
     recent_paths = entry_paths[index + 1 :]
     if index < 0 and versions[0]:  # The entry of cutoff_time has expired, and the first checkpoint has its tombstones.
         recent_paths += checkpoints.get(min(checkpoints, default=0), ())
@@ -114,6 +120,13 @@ def remove_unneeded_files(table: Storage, cutoff_time: float) -> VacuumReport:
     return VacuumReport(versions[max(index, 0)], latest.version, len(sizes), sum(sizes))
 
 
+def _find_missing_file(table: Storage, snapshot: TableSnapshot) -> str | None:
+    """If a path in the log is damaged, the file at the original path looks unneeded."""
+    paths = sorted(path for path in _list_paths(snapshot.path, snapshot.files) if path.startswith(f"{snapshot.path}/"))
+    results = table.run_parallel(lambda path: is_present(table, path), paths)
+    return next((path for path, is_found in zip(paths, results, strict=True) if not is_found), None)
+
+
 def _is_committed_after(table: Storage, version: int, entry_path: str, cutoff_time: float) -> bool:
     is_pending = cutoff_time < math.inf and is_present(table, log.get_pending_path(version))
     return is_pending or table.get_info(entry_path).modified_at > cutoff_time
@@ -122,7 +135,10 @@ def _is_committed_after(table: Storage, version: int, entry_path: str, cutoff_ti
 def _find_files_of_other_writers(table: Storage, first_version: int, entry_paths: list[str]) -> set[str]:
     """Return the files in the table that these entries remove, or that the first checkpoint has tombstones for."""
     table_path = os.path.normpath(table.resolve_path(""))
-    paths = _list_paths(table_path, _read_removed_files(table, entry_paths))
+    paths = set()
+    for entry_path in entry_paths:
+        with suppress(ValueError):  # No retained version needs a damaged entry here.
+            paths |= _list_paths(table_path, _read_removed_files(table, [entry_path]))
     if first_version:
         listing = log.list_log(table, "")
         checkpoint_version = log.find_checkpoint_version(table, listing, min(listing.checkpoints, default=-1))
