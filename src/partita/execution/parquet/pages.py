@@ -2,14 +2,14 @@
 
 import re
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import cramjam
 import numpy as np
 import pyarrow as pa
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
 
 from partita.duckdb_adapter.file_system import RangeReader
 from partita.execution.direct_io import PAGE_BYTES
@@ -27,7 +27,7 @@ CODECS = {
     "LZ4": "lz4_raw",
 }
 """The name in pa.decompress of each codec that PyArrow's metadata names."""
-_VALUE_COUNT, _ENCODING, DEFINITION_ENCODING = range(1, 4)
+_VALUE_COUNT, _ENCODING, DEFINITION_ENCODING, REPETITION_ENCODING = range(1, 5)
 V2_ROW_COUNT, _V2_ENCODING, V2_DEFINITION_BYTES, V2_REPETITION_BYTES, V2_IS_COMPRESSED = range(3, 8)
 LENGTH_BYTES = 4
 _TYPE, _UNCOMPRESSED_SIZE, _COMPRESSED_SIZE, _CRC = range(1, 5)
@@ -124,10 +124,20 @@ def add_page_checksums(chunk: pa.Buffer) -> Iterator[tuple[int, bytes, pa.Buffer
         offset = body.stop
 
 
-def verify_page(read_range: RangeReader, chunk: ColumnChunk, offset: int, data_end: int, checks_gzip: bool) -> int:
-    """Returns the offset of the next page to verify, or raises ValueError. All data pages have a CRC, or none."""
+def verify_page(
+    read_range: RangeReader,
+    chunk: ColumnChunk,
+    offset: int,
+    data_end: int,
+    checks_gzip: bool,
+    check_levels: Callable[[RangeReader, ColumnChunk, PageHeader], None] | None,
+) -> int:
+    """Returns the offset of the next page to verify, or raises ValueError. All data pages have a CRC, or none.
+
+    check_levels is called for each page without a CRC.
+    """
     is_gzip = checks_gzip and chunk.codec == "GZIP"
-    prefix = b"" if is_gzip else read_range(offset, min(offset + 32, chunk.end)).to_pybytes()
+    prefix = b"" if is_gzip or check_levels else read_range(offset, min(offset + 32, chunk.end)).to_pybytes()
     if _HEADER_WITHOUT_CRC.match(prefix):  # The patterns are much faster than read_page_header.
         return chunk.end
     if match := _DICTIONARY_HEADER_WITHOUT_CRC.match(prefix):
@@ -142,8 +152,11 @@ def verify_page(read_range: RangeReader, chunk: ColumnChunk, offset: int, data_e
             crc = zlib.crc32(read_range(start, min(start + _CRC_READ_BYTES, header.body.stop)), crc)
         if crc != header.crc:
             raise ValueError("the CRC of a page does not match")
-    elif is_gzip:
-        _verify_gzip_stream(read_range, header)
+    elif is_gzip or check_levels:
+        if is_gzip:
+            _verify_gzip_stream(read_range, header)
+        if check_levels:
+            check_levels(read_range, chunk, header)
     elif header.type != DICTIONARY_PAGE:
         return chunk.end
     return header.body.stop
@@ -169,23 +182,29 @@ def starts_with_row(read_range: RangeReader, chunk: ColumnChunk, header: PageHea
     return not first_byte % (1 << chunk.max_repetition_level.bit_length())
 
 
-def decode_runs(content: bytes, bit_width: int, count: int) -> NDArray[np.int64]:
+def decode_runs(content: bytes, bit_width: int, count: int, dtype: DTypeLike = np.int64) -> NDArray[Any]:
     """Decodes the hybrid of repeated and bit-packed runs."""
-    values = np.empty(count, np.int64)
+    values, lengths, packed_runs = [], [], []
     offset = index = 0
     while index < count:
         header, start = thrift.read_varint(content, offset)
         length, is_packed = divmod(header, 2)
         offset = start + (length * bit_width if is_packed else (bit_width + 7) // 8)
-        run = np.frombuffer(content, np.uint8, offset - start, start)
         if is_packed:
-            length *= 8
-            bits = np.unpackbits(run, bitorder="little").reshape(length, bit_width)[: count - index]
-            values[index : index + length] = bits @ (1 << np.arange(bit_width))
-        else:
-            values[index : index + length] = int.from_bytes(run[:4].tobytes(), "little")
-        index += length
-    return values
+            packed_runs.append(content[start:offset])
+        values.append(-1 if is_packed else int.from_bytes(content[start:offset][:4], "little"))
+        lengths.append(min(length * 8 if is_packed else length, count - index))
+        index += lengths[-1]
+    if offset > len(content):
+        raise ValueError("the last run of a page is truncated")
+    run_values = np.array(values, np.int64)
+    result, mask = run_values.astype(dtype).repeat(lengths), (run_values < 0).repeat(lengths)
+    packed_count = int(np.count_nonzero(mask))
+    bits = np.unpackbits(
+        np.frombuffer(b"".join(packed_runs), np.uint8), count=packed_count * bit_width, bitorder="little"
+    )
+    result[mask] = bits.reshape(packed_count, bit_width) @ (1 << np.arange(bit_width)).astype(dtype)
+    return result
 
 
 def _encode_crc(body: pa.Buffer) -> thrift.Field:

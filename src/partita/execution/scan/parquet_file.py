@@ -19,6 +19,7 @@ from partita.execution.ledger import check_equal
 from partita.execution.parquet import text_reader
 from partita.execution.parquet.assembly import WRITER_PREFIX, FooterEditor
 from partita.execution.parquet.footer import MAGIC, ParquetFooter
+from partita.execution.parquet.levels import check_levels
 from partita.execution.parquet.page_selection import PageSelection, can_skip_pages, select_pages
 from partita.execution.parquet.pages import CODECS, DICTIONARY_PAGE, ColumnChunk, read_page_header, verify_page
 from partita.execution.parquet.schema import BYTE_ARRAY, OPTIONAL, PHYSICAL_TYPE, REPETITION
@@ -65,7 +66,7 @@ class ParquetFile(ABC):
 
     def register_split(self, file_system: VirtualFileSystem) -> FileSplit:
         """Returns the split with a path that DuckDB can read."""
-        read_range = functools.partial(self.read_range, checks_gzip=True)
+        read_range = functools.partial(self.read_range, is_for_duckdb=True)
         path = file_system.add_file(get_hive_path(self.split.file), read_range, self.split.file.size_bytes)
         return replace(self.split, file=replace(self.split.file, path=path))
 
@@ -115,9 +116,9 @@ class ParquetFile(ABC):
         (node,) = (node for node in self.schema.root.children if node.name == column_name)
         return text_reader.decode_text_chunk(self.read_range, chunk, node.get_integer(REPETITION) == OPTIONAL, report)
 
-    def read_range(self, start: int, end: int, checks_gzip: bool = False) -> pa.Buffer:
-        """Verifies the CRC of each page that the range overlaps. Only DuckDB needs checks_gzip."""
-        offsets, self.is_read = self._verified_offsets[checks_gzip], True
+    def read_range(self, start: int, end: int, is_for_duckdb: bool = False) -> pa.Buffer:
+        """Verifies the CRC of each page that the range overlaps. For DuckDB, also gzip streams and list levels."""
+        offsets, self.is_read = self._verified_offsets[is_for_duckdb], True
         if start >= self._footer_offset:
             return pa.py_buffer(self.footer.content)[start - self._footer_offset : end - self._footer_offset]
         self._context.last_read_path = self.split.file.path
@@ -129,9 +130,11 @@ class ParquetFile(ABC):
 
         index = max(bisect.bisect_right(self._chunks, start, key=attrgetter("start")) - 1, 0)
         while index < len(self._chunks) and (chunk := self._chunks[index]).start < end:
+            checks_levels = is_for_duckdb and chunk.max_repetition_level and chunk.is_repeated
+            check = functools.partial(check_levels, self.schema) if checks_levels else None
             while start < chunk.end and (offset := offsets.get(chunk, chunk.start)) < min(end, chunk.end):
                 try:
-                    offsets[chunk] = verify_page(read_part, chunk, offset, self._footer_offset, checks_gzip)
+                    offsets[chunk] = verify_page(read_part, chunk, offset, self._footer_offset, is_for_duckdb, check)
                 except ValueError as error:
                     raise BadFileError({self.split.file.path: f'column "{chunk.column_name}": {error}'}) from error
             if self.counts_progress and (byte_count := min(end, chunk.end) - max(start, chunk.start)) > 0:
