@@ -14,6 +14,10 @@ both before the transport encoding is decoded.
 **Failed attempts.** Building such a map in SQL: every cast and constructor tried checks the keys. `remap_struct` does
 not, but cannot unwrap a key that was made unique by an index.
 
+For a map of intervals, `remap_struct` casts the values and thereby checks the keys, as do the casts from `JSON` and `VARIANT`.
+`json_transform` returns NULL, and aggregate states hold typed values, so none can be reinterpreted. Not built: a file with
+Parquet's own `INTERVAL`, which PyArrow cannot write and which has only milliseconds.
+
 **Limit.** A map whose own keys or values need a transport encoding, such as `INTERVAL`, still fails the job if it repeats a key.
 
 **Cost.** None for tasks without a repeated key.

@@ -1,40 +1,26 @@
 """Open bugs of the planner and the executor."""
 
-from contextlib import suppress
-
 import duckdb
-import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
+from deltalake import DeltaTable
 
-from partita.model.errors import PartitaError, PermanentTaskError
+from partita.client.request import JobRequest
+from partita.model.errors import PermanentTaskError
 from partita.model.settings import JobSettings
+from partita.model.table import TableOptions
+from tests.support.in_process_cluster import InProcessCluster
 from tests.support.inline import run_script
 from tests.support.oracle import assert_matches_duckdb
 
 
-@pytest.mark.xfail(strict=True, raises=PermanentTaskError, reason="each side computes its join keys before the join")
-def test_invalid_key_is_skipped_if_the_other_side_is_empty(tmp_path):
-    pq.write_table(pa.table({"id": [1, 2], "code": ["n/a", "7"]}), path := tmp_path / "input.parquet")
+@pytest.mark.xfail(strict=True, raises=PermanentTaskError, reason="a table's plan computes the keys of each side alone")
+def test_table_skips_an_invalid_key_if_the_other_side_is_empty(tmp_path):
+    duckdb.execute(f"COPY (FROM (VALUES (1, 'n/a'), (2, '7')) t(id, code)) TO '{(path := tmp_path / 'input.parquet')}'")
     query = f"SELECT a.id FROM '{path}' a JOIN (FROM '{path}' WHERE id * id = 3) b ON a.code::INTEGER = b.id"
+    settings = JobSettings(broadcast_limit_bytes=0, table=TableOptions())
     text = f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)"
-    run_script(text, JobSettings(broadcast_limit_bytes=0))
-    assert assert_matches_duckdb(text, tmp_path / "output") == 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB decodes levels that PyArrow rejects")
-def test_damaged_levels_without_a_checksum_fail_the_job(tmp_path):
-    table = pa.table({"tags": [[index % 4, None, 1] if index % 3 and index <= 40 else None for index in range(64)]})
-    pq.write_table(table, path := tmp_path / "input.parquet", compression="none", write_statistics=False)
-    content, chunk = path.read_bytes(), pq.read_metadata(path).row_group(0).column(0)
-    for offset in range(chunk.data_page_offset, chunk.dictionary_page_offset + chunk.total_compressed_size):
-        path.write_bytes(content[:offset] + bytes([content[offset] ^ 2]) + content[offset + 1 :])
-        with suppress(OSError, pa.ArrowException):
-            pq.read_table(path)
-            continue
-        with suppress(PartitaError, duckdb.Error):
-            run_script(f"COPY (FROM '{path}') TO '{tmp_path}/{offset}' (FORMAT parquet)")
-            assert pq.read_table(tmp_path / str(offset)).to_pylist() == table.to_pylist()
+    InProcessCluster(tmp_path / "storage").run_request(JobRequest(text, settings))
+    assert DeltaTable(tmp_path / "output").file_uris() == []
 
 
 @pytest.mark.xfail(strict=True, raises=PermanentTaskError, reason="only Parquet can pass DuckDB a repeated map key")

@@ -32,6 +32,7 @@ from partita.model.state import StatePolicy
 from partita.optimizer.distribution.bucket_output import bucket_output
 from partita.optimizer.distribution.exchanges import insert_all_exchanges
 from partita.optimizer.distribution.group_output_partitions import group_output_partitions
+from partita.optimizer.distribution.guard_join_keys import guard_join_keys
 from partita.optimizer.distribution.merge_exchanges import merge_exchanges
 from partita.optimizer.distribution.partition_global_windows import partition_global_windows
 from partita.optimizer.distribution.partition_ordered_output import (
@@ -141,6 +142,7 @@ PHYSICAL_RULES: tuple[Rule, ...] = (
     reduce_hot_keys,
     reduce_join_inputs,
     merge_exchanges,
+    guard_join_keys,
     exchange_sharded_output,
     pass_positions_to_functions,
 )

@@ -1,0 +1,24 @@
+# An invalid join key failed a job although the other side was empty
+
+**Found by** a tester (a model); it was a documented exception.
+
+**Symptom.** `pages JOIN hosts ON code::INTEGER = host_id` failed on `'n/a'` when a filter left no host. DuckDB returns
+no rows.
+
+**Cause.** DuckDB's hash join computes no key of its probe side once the build side is empty. Partita computes the keys
+before the join, often in another stage.
+
+**Fix.** `guard_join_keys.py` shares the exchange of the other side and broadcasts one row for each of its tasks. Without
+such a row, the key is computed under `TRY`, so that valid keys still spread the rows. That never happens if the result
+could show the key, as on the left of a left join.
+
+**Attempts.** A semi join with that row covered only joins that discard unmatched rows. A NULL key would have sent all
+rows to one task. A first version omitted broadcast joins, and so failed under the default settings. `TRY` alone drops rows where DuckDB raises an error.
+
+**Still open.** The rule covers one side of a join, if that computes the key directly before it, without Python, and the other
+side comes from an exchange. The plan of a Delta table omits it, since a scan's stage must not depend on another input.
+
+**Cost.** Such a join has one more stage, or two if it is a broadcast join, and its sides run one after the other. The
+exchange of the guarded side is not retained for later jobs. The rule changes neither example's plan. Not timed.
+
+**Tests.** `tests/optimizer/test_guard_join_keys.py`; the table is in `tests/known_issues/test_sql.py`.
