@@ -57,8 +57,10 @@ def test_crash_exposes_neither_staged_nor_replaced_files(workspace, lake, crash_
     if crash_point == CrashPoint.PUBLISH_AFTER_RENAME:  # The guard of the two renames is still there.
         with pytest.raises(duckdb.Error, match="is-being-replaced"):
             count_rows(lake)
-        (guard_path,) = lake.glob(f"*/{REPLACEMENT_GUARD_NAME}")
-        guard_path.unlink()
+        guard_paths = list(lake.glob(f"*/{REPLACEMENT_GUARD_NAME}"))
+        assert len(guard_paths) == 2  # With and without "day=".
+        for guard_path in guard_paths:
+            guard_path.unlink()
     assert count_rows(lake) == OTHER_ROW_COUNT + OUTPUT_ROW_COUNT
     assert count_rows(workspace.directory) == workspace_row_count
     commit_directory = find_commit_directory(workspace)

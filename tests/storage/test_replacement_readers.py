@@ -2,7 +2,9 @@
 
 import errno
 import glob
+import shutil
 import time
+from unittest import mock
 
 import duckdb
 import polars as pl
@@ -53,6 +55,39 @@ def test_glob_fails_while_one_of_its_outputs_is_absent(storage, tmp_path, reader
     publish_output(job, job.read_spec(), job.read_history())
     assert sorted(READERS[reader_name](pattern)["value"].to_pylist()) == [2, 3]
     assert sorted(paths[0].parent.iterdir()) == paths
+
+
+def test_reader_that_filters_on_the_absent_partition_fails(storage, tmp_path):
+    for day in "ab":
+        commit_job(create_job(storage, day, tmp_path / f"lake/day={day}"), [1])
+    interrupt_overwrite(storage, tmp_path / "lake/day=b", "../")
+    dataset = pyarrow.dataset.dataset(tmp_path / "lake", pa.schema({"day": pa.string()}), partitioning="hive")
+    with pytest.raises(pa.ArrowInvalid, match="is-being-replaced"):
+        dataset.count_rows(pyarrow.dataset.field("day") == "b")
+
+
+@pytest.mark.parametrize("name", ["output", "day=1"])
+@pytest.mark.parametrize("stopped_before", ["replaced-", "../", "removal"])
+def test_overwrite_removes_the_guard_of_a_job_whose_records_are_gone(storage, tmp_path, name, stopped_before):
+    commit_job(create_job(storage, "old", path := tmp_path / "lake" / name), [1])
+    if stopped_before == "removal":
+        with mock.patch("partita.storage.publish.remove_tree"):
+            commit_job(job := create_job(storage, "new", path, overwrite=True), [3])
+    else:
+        job = interrupt_overwrite(storage, path, stopped_before)
+    for directory in (job.job_directory, job.record_directory):
+        shutil.rmtree(storage.resolve_path(directory))
+    commit_job(create_job(storage, "later", path, overwrite=True), [4])
+    assert list(path.parent.iterdir()) == [path]
+
+
+@pytest.mark.parametrize("name", ["output", "day=1"])
+def test_overwrite_keeps_the_guard_of_an_unfinished_job(storage, tmp_path, name):
+    commit_job(create_job(storage, "old", path := tmp_path / "lake" / name), [1])
+    interrupt_overwrite(storage, path, "replaced-")
+    paths = set(path.parent.iterdir())
+    commit_job(create_job(storage, "later", path, overwrite=True), [4])
+    assert set(path.parent.iterdir()) == paths
 
 
 def test_job_reads_the_old_output_beside_a_guard(storage, store, output_path):

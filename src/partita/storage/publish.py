@@ -25,7 +25,7 @@ from partita.model.job import CommitIntent, Failure, JobHistory, JobSpec, Output
 from partita.storage import layout
 from partita.storage.cleanup import remove_entries, remove_tree
 from partita.storage.crash_points import CrashPoint, reach_crash_point
-from partita.storage.interface import Storage, is_present, translate_storage_errors
+from partita.storage.interface import Storage, is_present, list_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.output_manifest import (
     ManifestHeader,
@@ -46,6 +46,7 @@ _REFUSED_ERRNOS = (
     *(errno.ENAMETOOLONG, errno.ELOOP, errno.EBUSY, errno.ENOTDIR),
 )
 _FORMAT_2_OUTPUT_FILE = re.compile(r"(.*)/[^/]*[-_]([0-9a-f]{16})(_train)?\.parquet")
+_GUARD_COMMIT_ID = re.compile(rf"{re.escape(layout.REPLACEMENT_GUARD_INFIX)}([0-9a-f]{{16}})\.")
 _UNRECORDED_REASON = "it already exists, its parent is not writable, or the file system is full."
 
 _Refusal = OSError | PlanningError
@@ -80,11 +81,15 @@ def _find_read_commit_id(store: JobStore, spec: JobSpec) -> str | None:
     return next((commit_ids[path] for path in commit_ids if f"{posixpath.realpath(path)}/".startswith(prefix)), None)
 
 
-def _format_marker_names(output_path: str, commit_id: str) -> tuple[str, str]:
-    """Return the names of the marker, which Partita reads, and of the guard directory for other programs."""
+def _format_marker_names(output_path: str, commit_id: str) -> tuple[str, ...]:
+    """Return the names of the marker, which Partita reads, and of the guard directories for other programs.
+
+    A reader that filters on a partition key skips a guard directory that has that key in its name.
+    """
     name = posixpath.basename(output_path)
     marker_name = layout.REPLACEMENT_MARKER_PREFIX + commit_id + layout.format_marker_suffix(name)
-    return marker_name, layout.format_guard_directory_name(name, commit_id)
+    guarded_names = dict.fromkeys((name, name.replace("=", "-")))
+    return marker_name, *(layout.format_guard_directory_name(item, commit_id) for item in guarded_names)
 
 
 def _format_backup_name(index: int, intent: CommitIntent) -> str:
@@ -127,6 +132,8 @@ class _Publication:
             is_published = True
         if is_published:  # Even if the output has since been replaced or removed.
             self._remove_marker()
+            with suppress(OSError):  # The outcome does not depend on it.
+                self._remove_orphaned_markers()
             self._sync_output_parent()
             return Published(time.time())
         with self._storage.open_directory(self._staging_parent) as directory:
@@ -274,12 +281,12 @@ class _Publication:
 
         The guard files are links to the staged manifest, so that no driver can create one after the outcome.
         """
-        marker_name, guard_name = _format_marker_names(self._spec.output_path, self._intent.commit_id)
+        marker_name, *guard_names = _format_marker_names(self._spec.output_path, self._intent.commit_id)
         manifest_path = self._storage.resolve_path(f"{self._staged_path}/{layout.OUTPUT_MANIFEST_NAME}")
         try:
             for path in ("", f"/{name}", *(f"/{name}/{member_name}" for member_name in member_names)):
                 parent.create_directory(marker_name + path)
-            for path in (guard_name, *(f"{guard_name}/{member_name}" for member_name in member_names)):
+            for path in (*guard_names, *(f"{guard_names[0]}/{member_name}" for member_name in member_names)):
                 parent.create_directory(path)
                 with suppress(FileExistsError):
                     parent.link(manifest_path, f"{path}/{layout.REPLACEMENT_GUARD_NAME}")
@@ -304,6 +311,28 @@ class _Publication:
 
         if self._spec.overwrite:
             _capture_refusal(remove_marker)
+
+    def _remove_orphaned_markers(self) -> None:
+        """Remove those that an interrupted overwrite of this output left, if its records were deleted since."""
+        parent_path = posixpath.dirname(self._spec.output_path)
+        for name in self._storage.list_directory(parent_path):
+            if match := _GUARD_COMMIT_ID.search(name):
+                names = _format_marker_names(self._spec.output_path, match[1])
+                paths = [f"{parent_path}/{item}" for item in names]
+                if name == names[1] and self._is_orphaned(match[1], paths[1:]):
+                    for path in (paths[0], *reversed(paths[1:])):
+                        remove_tree(self._storage, path)
+
+    def _is_orphaned(self, commit_id: str, guard_paths: Sequence[str]) -> bool:
+        """Return whether this job replaced that commit's output, or only the guard files link to its manifest."""
+        for path in filter(self._holds_old_output, self._backup_paths):
+            if (manifest := find_manifest_header(self._storage, path)) and manifest.commit_id == commit_id:
+                return True
+        member_names = set(list_if_present(self._storage, guard_paths[0])) - {layout.REPLACEMENT_GUARD_NAME}
+        directories = (*guard_paths, *(f"{guard_paths[0]}/{name}" for name in member_names))
+        link_count = sum(is_present(self._storage, f"{path}/{layout.REPLACEMENT_GUARD_NAME}") for path in directories)
+        self._storage.revalidate(path := f"{guard_paths[0]}/{layout.REPLACEMENT_GUARD_NAME}")
+        return is_present(self._storage, path) and self._storage.get_info(path).link_count == link_count
 
     def _occupy_backup_path(self) -> None:
         """Readers find no output between the renames, so skip the tombstone's fsync if the old output is there."""
