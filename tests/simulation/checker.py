@@ -9,7 +9,6 @@ from partita.model.assignment import Assignment, Attempt
 from partita.model.job import CorruptTaskRecord, JobHistory, TaskCommit, TaskManifest, TaskRecord
 from partita.model.status import JobStatus
 from partita.scheduler.graph.task_builder import list_intermediate_files
-from tests.simulation.client_cache import ClientCache
 from tests.simulation.faulty_storage import STORAGE_DIRECTORY
 from tests.simulation.file_system import Directory, File
 from tests.simulation.kernel import Violation
@@ -80,14 +79,12 @@ class Checker:
             if file.path.startswith("../"):
                 self._world.counters["run compacted" if "-run" in attempt.task_id else "run read"] += 1
 
-    def check_execution(self, assignment: Assignment, cache: ClientCache | None) -> None:
+    def check_execution(self, assignment: Assignment) -> None:
         """A driver cannot know what a concurrent driver's attempts commit, but must find what was there before it."""
         path = self._get_record_path(assignment.attempt.job_id, assignment.attempt)
         driver_started_at, dispatched_at = self._dispatches[assignment.attempt.attempt_id]
         known_at = driver_started_at if self.allows_recomputation else dispatched_at
         is_reachable = not self._world.counters["unmounted"] and self._find(path) is not None
-        if is_reachable and cache and cache.hides_name(self._file_system.resolve(f"{STORAGE_DIRECTORY}/{path}")):
-            known_at = driver_started_at  # No call of this worker can show it the record.
         if self._confirmed_at.get(path, known_at) < known_at and is_reachable and path not in self.damaged_paths:
             raise Violation(f"P3: {assignment.attempt} runs although its task was committed")
 

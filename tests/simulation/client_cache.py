@@ -14,8 +14,8 @@ class ClientCache:
     def __init__(self, kernel: Kernel, count_stale_hit: Callable[[str], None]) -> None:
         generator: random.Random = kernel.random
         kinds = ("entry", "negative entry", "listing", "attributes")
-        self._timeouts = {kind: generator.choice([0.0, 1.0, 1.0, 5.0, 30.0]) for kind in kinds}
-        self._timeouts["listing"] = min(self._timeouts["listing"], 1.0)
+        self.timeouts = {kind: generator.choice([0.0, 1.0, 1.0, 5.0, 30.0]) for kind in kinds}
+        self.timeouts["listing"] = min(self.timeouts["listing"], 1.0)
         self.can_revalidate = generator.random() < 0.6
         """False for a cache in a FUSE daemon, which no system call bypasses."""
         self._kernel = kernel
@@ -32,15 +32,11 @@ class ClientCache:
     def read(self, kind: str, key: object, current_value: Value) -> Value:
         cached = self._values.get(key)
         if cached is None or cached[1] <= self._kernel.now:
-            self._values[key] = current_value, self._kernel.now + self._timeouts[kind], kind
+            self._values[key] = current_value, self._kernel.now + self.timeouts[kind], kind
             return current_value
         if cached[0] != current_value:
             self._count_stale_hit(f"stale {cached[2]}")
         return cached[0]
-
-    def hides_name(self, entry: Entry) -> bool:
-        _, expires_at, kind = self._values.get(entry, (None, 0.0, ""))
-        return kind == "negative entry" and expires_at > self._kernel.now and not self.can_revalidate
 
     def invalidate(self, entry: Entry) -> None:
         """For this mount's own successful change. One that returned an error leaves the cache as it was."""

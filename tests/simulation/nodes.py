@@ -264,7 +264,7 @@ class Worker:
                 self._checker.check_saved_files(attempt.job_id, record)
             return record
         if self._is_checked(attempt):
-            self._checker.check_execution(assignment, self.storage.mount.cache)
+            self._checker.check_execution(assignment)
         if (workload := self._workloads.get(key := (attempt.job_id, attempt.submission_id))) is None:
             workload = self._workloads[key] = world.find_workload(store.read_spec())
         is_slow = random.random() < rates.slow_attempt
