@@ -13,10 +13,8 @@ SITE_CUSTOMIZATION = "from partita.model import thresholds; thresholds.VALUE_CHE
 """Samples like a large job. Otherwise each job's value check reads the whole input again, bypassing the read cache."""
 
 
-@pytest.mark.parametrize("crawl_directory", [(96, 500)], indirect=True)
-def test_three_jobs_share_their_reads_while_a_fourth_fails(
-    cluster: MooseFsCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def run_concurrent_jobs(cluster: MooseFsCluster, tmp_path: Path) -> tuple[list[dict], float]:
+    """Checks the outputs of three jobs beside a failing one. Returns the reports, and the bytes read per input byte."""
     for name in NODE_NAMES[1:]:
         cluster.nodes[name].kill()
     data_directory, script = cluster.root / "data", workload.SCRIPTS["clean"]
@@ -28,8 +26,6 @@ def test_three_jobs_share_their_reads_while_a_fourth_fails(
         options = "--detach", f"--job-id={job_id}", "--late-materialization=on", f"--task-size={index + 1}MB"
         result = cluster.run_command("run", str(path), *variables, *options)
         assert result.returncode == 0, result.stderr
-    (tmp_path / "sitecustomize.py").write_text(SITE_CUSTOMIZATION)
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     for name in NODE_NAMES[1:]:
         cluster.start_node(name)
 
@@ -37,8 +33,29 @@ def test_three_jobs_share_their_reads_while_a_fourth_fails(
     assert [report["state"] for report in reports] == ["failed", "committed", "committed", "committed"]
     expected_digest = workload.read_expected_digests(data_directory)["clean"]
     assert [workload.compute_output_digest(cluster.root / job_id) for job_id in "abc"] == [expected_digest] * 3
+    input_bytes = sum(path.stat().st_size for path in data_directory.glob("pages/*.parquet"))
+    return reports, sum(report["input_bytes"] for report in reports) / input_bytes
+
+
+@pytest.mark.parametrize("crawl_directory", [(96, 500)], indirect=True)
+def test_three_jobs_share_their_reads_while_a_fourth_fails(
+    cluster: MooseFsCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "sitecustomize.py").write_text(SITE_CUSTOMIZATION)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    reports, read_ratio = run_concurrent_jobs(cluster, tmp_path)
     stages = [stage for report in reports for stage in report["stages"] if stage["name"] == "stage0"]
     assert sum(stage["input_row_count"] > 0 for stage in stages) == 1
-    input_bytes = sum(path.stat().st_size for path in data_directory.glob("pages/*.parquet"))
     # The ratio is about 1.35. It is 1.7 if tasks ignore which worker holds their input, and 3.1 without a cache.
-    assert input_bytes < sum(report["input_bytes"] for report in reports) < 1.6 * input_bytes
+    assert 1 < read_ratio < 1.6
+
+
+def test_three_jobs_read_a_small_input_less_than_twice_with_default_thresholds(
+    cluster: MooseFsCluster, tmp_path: Path, request: pytest.FixtureRequest
+) -> None:
+    _, read_ratio = run_concurrent_jobs(cluster, tmp_path)
+    assert read_ratio > 1
+    # The marker is applied here so that it cannot excuse a failed job or a wrong output.
+    reason = "up to VALUE_CHECK_BYTES, each job's value check reads the whole input, bypassing the read cache"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert read_ratio < 2
