@@ -32,8 +32,8 @@ in any order. Rows are compared with `EXCEPT ALL`, because either of `0.0` and `
 
 If a join key cannot be computed for some row (`CAST(text AS INTEGER)`) and the other side is empty, DuckDB never
 evaluates it and succeeds. A producer cannot know that the other side is empty, so the job fails with DuckDB's conversion
-error and commits nothing. The campaign counts these as `skipped_row_error`, and only for casts that the generator left
-unguarded. An error from a guarded cast is a failure.
+error and commits nothing. The campaigns below counted these as `skipped_row_error`, and only for casts that the generator left
+unguarded. They [now count as failures](restored-checks.md), as an error from a guarded cast always did.
 
 ## The campaign
 

@@ -51,7 +51,6 @@ Status = Literal[
     "refused",
     "refused_if_large",
     "data_error",
-    "skipped_row_error",
     "lossy_input",
     "order_dependent",
     "oracle_fault",
@@ -65,7 +64,6 @@ class Outcome:
     status: Status
     """refused_if_large: refused with the tables estimated at a billion times their size.
     data_error: an unguarded cast failed the job, as it does in DuckDB without its optimizer.
-    skipped_row_error: an unguarded cast failed on a row that DuckDB skips, as when the other side of a join is empty.
     lossy_input: the job failed on a value or a CSV row that DuckDB silently alters or drops.
     order_dependent: a NaN, an infinity or the sign of a zero differs, as in DuckDB with the input in another order.
     oracle_fault: DuckDB crashed, fails on an input file as the job did, or returns the output with a simpler plan."""
@@ -129,7 +127,7 @@ class DifferentialCheck:
             status: Status = "failed"
             if isinstance(error, PermanentTaskError) and _DATA_ERROR.search(str(error)) and UNGUARDED in script:
                 succeeds = run_alternative(query, WITHOUT_OPTIMIZER, self._alternative_path)
-                status = "skipped_row_error" if succeeds else "data_error"
+                status = "failed" if succeeds else "data_error"
             elif isinstance(error, PermanentTaskError) and _reports_loss(str(error), query):
                 status = "lossy_input"
             elif isinstance(error, PermanentTaskError) and is_internal_error_of_file(str(error)):

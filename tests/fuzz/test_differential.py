@@ -1,13 +1,16 @@
 import random
 from pathlib import Path
+from unittest import mock
 
 import duckdb
 import pytest
 
+from partita.model.errors import PermanentTaskError
 from tests.fuzz.case import Query
 from tests.fuzz.catalog import CatalogGenerator, load_functions
 from tests.fuzz.comparison import describe_difference
 from tests.fuzz.differential import DifferentialCheck
+from tests.fuzz.expressions import UNGUARDED
 from tests.fuzz.generators import GENERATOR_NAMES, SEEDS_PER_DATASET
 from tests.fuzz.scaling import find_definitions
 
@@ -74,3 +77,12 @@ def test_every_aggregate_and_window_function_gets_valid_arguments(tmp_path: Path
 def test_patching_a_missing_constant_is_an_error() -> None:
     with pytest.raises(LookupError, match="_ABSENT_BYTES"):
         find_definitions(("_ABSENT_BYTES",))
+
+
+@pytest.mark.parametrize(("value", "status"), [("1", "failed"), ("x", "data_error")])
+def test_cast_error_is_tolerated_only_if_duckdb_fails_without_its_optimizer(tmp_path, monkeypatch, value, status):
+    check = DifferentialCheck("joins", 0, tmp_path)
+    query = Query("", f"SELECT {UNGUARDED}('{value}'::INTEGER) AS number")
+    monkeypatch.setattr(check, "_generate_valid_query", lambda _: query)
+    monkeypatch.setattr(check, "_run_job", mock.Mock(side_effect=PermanentTaskError("Conversion Error")))
+    assert check.check_seed(1).status == status
