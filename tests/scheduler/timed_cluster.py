@@ -17,9 +17,7 @@ from tests.scheduler.fake_executor import ROWS_PER_ROW_GROUP
 
 ROW_GROUP_BYTES = ROWS_PER_ROW_GROUP * plans.ROW_BYTES
 ROW_GROUPS_PER_FILE = 4
-REMOTE_CONFIG = replace(
-    TEST_CONFIG, is_storage_remote=True, max_task_bytes=12 * ROW_GROUP_BYTES, checkpoint_record_count=10_000
-)
+REMOTE_CONFIG = replace(TEST_CONFIG, is_storage_remote=True, max_task_bytes=12 * ROW_GROUP_BYTES)
 
 
 @dataclass
