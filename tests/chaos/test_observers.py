@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import CommitProperties, write_deltalake
 
+from partita.storage.layout import REPLACEMENT_GUARD_NAME
 from tools.chaos.reader import ORDER_COLUMN, find_format_problems, find_mode_problems, list_stray_files, observe_output
 from tools.chaos.table_reader import observe_table, read_version
 from tools.chaos.workload import compute_output_digest
@@ -61,6 +62,12 @@ def test_reader_notices_a_parquet_file_beside_the_output(tmp_path: Path) -> None
     assert list_stray_files(write_output(tmp_path / ".staged").with_name("output")) == [
         tmp_path / ".staged/part.parquet"
     ]
+
+
+def test_reader_notices_a_guard_that_outlives_its_job(tmp_path: Path) -> None:
+    (guard_path := tmp_path / REPLACEMENT_GUARD_NAME).touch()
+    assert list_stray_files(write_output(tmp_path / "output"), allows_guard=True) == []
+    assert list_stray_files(tmp_path / "output") == [guard_path]
 
 
 def test_digest_includes_files_that_the_manifest_does_not_name(tmp_path: Path) -> None:

@@ -30,7 +30,8 @@ def poll_output(output_path: Path, history: HistoryWriter, observe: Callable[[Pa
         while True:
             is_last = stop_event.wait(POLL_INTERVAL_SECONDS)
             current = observe(output_path)
-            if stray_paths := list_stray_files(output_path):
+            allows_guard = not (is_last and current.result == "complete")
+            if stray_paths := list_stray_files(output_path, allows_guard):
                 current = replace(current, result="partial", message=f"a recursive glob finds {stray_paths[0]}")
             if (current.result, current.commit_id) == (previous.result, previous.commit_id):
                 previous = replace(
@@ -81,13 +82,16 @@ def observe_output(output_path: Path) -> Observation:
         return build_observation("error", message=repr(error))
 
 
-def list_stray_files(output_path: Path) -> list[Path]:
-    """The Parquet files outside the output that a ** glob from its parent would read. Such a glob ignores errors."""
+def list_stray_files(output_path: Path, allows_guard: bool = False) -> list[Path]:
+    """The Parquet files outside the output that a ** glob from its parent would read. Such a glob ignores errors.
+
+    The guard of an overwrite makes the reader fail, which is allowed only until the jobs have ended.
+    """
     paths = []
     for directory, directory_names, file_names in os.walk(output_path.parent):
         directory_names[:] = [name for name in directory_names if Path(directory, name) != output_path]
         paths += [Path(directory, name) for name in file_names if name.endswith(".parquet")]
-    return [path for path in paths if path.name != REPLACEMENT_GUARD_NAME]  # It makes the reader fail.
+    return [path for path in paths if not allows_guard or path.name != REPLACEMENT_GUARD_NAME]
 
 
 def find_format_problems(output_path: Path) -> Iterator[str]:
