@@ -31,8 +31,9 @@ from partita.model.status import FINAL_JOB_STATES, JobState, JobStatus, MemberSt
 from partita.storage import layout
 from partita.storage.acknowledgements import claim_outcome, mark_observed
 from partita.storage.cluster import find_latest_epoch_number, read_activity
+from partita.storage.committer import record_earlier_commit
 from partita.storage.hot_key_values import add_hot_key_values
-from partita.storage.interface import translate_storage_errors
+from partita.storage.interface import is_present, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.output_manifest import read_output_manifest
 from partita.storage.posix import PosixStorage
@@ -73,10 +74,12 @@ class JobClient:
 
     @classmethod
     def find(cls, storage: PosixStorage, job_id: str) -> Self | None:
-        try:
+        """Raises StorageUnavailableError while the mount is missing, which proves nothing about the job."""
+        with suppress(JobNotFoundError):
             return cls.open(storage, job_id)
-        except JobNotFoundError:
-            return None
+        with translate_storage_errors(), storage.open_directory(layout.JOBS_DIRECTORY) as directory:
+            has_spec = is_present(directory, f"{job_id}/{layout.SPEC_NAME}")
+        return cls.find(storage, job_id) if has_spec else None
 
     @property
     def is_local(self) -> bool:
@@ -169,6 +172,9 @@ class JobClient:
         """Returns the job's state afterwards, which is not "cancelled" if the commit was decided first."""
         self._check_owner("cancel", force)
         self._check_driver_version()
+        with suppress(PartitaError):  # An unreadable output must not block a cancellation.
+            deadline = time.monotonic() + _CANCEL_WRITE_SECONDS
+            _call_with_deadline(partial(record_earlier_commit, self.store, self.spec), deadline)
         cancellation = Cancellation(get_user_name(), time.time())
         commit = start_daemon_call(self.store.commit_latest_decision, cancellation)
         with self._report_unknown_outcome():

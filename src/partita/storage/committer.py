@@ -172,6 +172,15 @@ def fail_job(store: JobStore, history: JobHistory, failure: Failure) -> JobHisto
     return history if decision is failure else publish_output(store, store.read_spec(), history)
 
 
+@translate_storage_errors()
+def record_earlier_commit(store: JobStore, spec: JobSpec) -> None:
+    """Call before a cancellation. A running job that its output already records is committed instead."""
+    if (history := store.read_history()).state == "running" and (intent := _find_earlier_commit(store, spec)):
+        history = store.commit_decision(history, intent)
+        if intent in history.intents:
+            publish_output(store, spec, history)
+
+
 def write_table_checkpoint(store: JobStore, history: JobHistory) -> None:
     """Call after the job's outcome is recorded, so that no client of a shared cluster waits for it."""
     if history.state == "committed" and (table := history.intents[-1].table):
@@ -179,18 +188,19 @@ def write_table_checkpoint(store: JobStore, history: JobHistory) -> None:
 
 
 def _correct_failure(store: JobStore, spec: JobSpec, decision: RunDecision) -> RunDecision:
-    """After a restore of the storage directory, a committed job runs again, and fails on its own or a later write.
+    """After a restore of the storage directory, a committed job runs again, and fails on its own or a later write."""
+    return (_find_earlier_commit(store, spec) if isinstance(decision, Failure) else None) or decision
 
-    Return an intent without a staging directory, which needs no publication, if the output records the job.
-    """
+
+def _find_earlier_commit(store: JobStore, spec: JobSpec) -> CommitIntent | None:
+    """Return an intent without a staging directory, which needs no publication, if the output records the job."""
     write = None
-    if isinstance(decision, Failure) and spec.request_digest:
-        with suppress(
-            PlanningError, StorageUnavailableError, UsageError
-        ):  # An unreadable output must not block a failure.
+    if spec.request_digest:
+        # An unreadable output must not block a failure.
+        with suppress(PlanningError, StorageUnavailableError, UsageError):
             write = get_committer(spec.settings).find_write(store.storage, spec.output_path, spec.job_id)
     if write is None or write.identity.request_digest != spec.request_digest:
-        return decision
+        return None
     if (manifest := write.manifest) is None:
         return CommitIntent(store.storage.generate_token(), "", time.time())
     table = TableIntent(manifest.table.change, "", store.read_plan_summary().sink.umask) if manifest.table else None

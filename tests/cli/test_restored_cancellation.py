@@ -1,0 +1,43 @@
+"""What a client concludes from a storage directory that was restored, or whose mount is missing."""
+
+import errno
+import shutil
+import subprocess
+
+import pytest
+
+from partita.client.job import JobClient
+from partita.storage.mount import initialize_storage
+from tests.support.cluster import Cluster
+from tests.support.command import run_command
+from tests.support.intercepted_storage import fail_before, intercept_once
+from tests.support.jobs import create_job
+
+
+@pytest.mark.parametrize("options", [("--overwrite",), ("--output-format", "delta", "--append")])
+def test_cancel_reports_the_commit_of_a_restored_job(tmp_path, options):
+    (script_path := tmp_path / "job.sql").write_text(f"COPY (SELECT 1 AS id) TO '{tmp_path}/output' (FORMAT parquet)")
+    with Cluster(tmp_path) as cluster:
+        storage_options = ("--storage", cluster.storage.directory)
+        command = ("run", script_path, *storage_options, *options, "--job-id=night")
+        driver, worker = cluster.start_driver(), cluster.start_worker()
+        cluster.wait_for_workers(1)
+        worker.kill()
+        driver.kill()
+        run_command(*command, "--detach")
+        subprocess.run(["cp", "-a", cluster.storage.directory, tmp_path / "backup"], check=True)
+        driver, worker = cluster.start_driver(), cluster.start_worker()
+        run_command("wait", "night", *storage_options)
+        worker.kill()
+        driver.kill()
+        shutil.move(cluster.storage.directory, tmp_path / "lost")
+        shutil.move(tmp_path / "backup", cluster.storage.directory)
+        assert "committed" in run_command("cancel", "night", *storage_options, exit_code=1).stderr
+        assert JobClient.open(cluster.storage, "night").store.read_history().state == "committed"
+
+
+def test_job_is_found_after_its_mount_was_briefly_missing(tmp_path):
+    create_job(storage := initialize_storage(tmp_path / "storage"), "night", tmp_path / "output")
+    client = intercept_once(storage, "open_directory", "jobs", fail_before(errno.ENOENT))
+    assert JobClient.find(client, "night") is not None
+    assert JobClient.find(client, "other") is None
