@@ -12,7 +12,7 @@ It cannot change which rows match. The exchange spreads those rows over all task
 **Failed attempt.** The same key in the printed join condition alone let plain DuckDB spill rows of 128 and 1,024 bytes. With rows
 of 8 KB its external join fails under 131 and 340 MiB even for distinct keys, so the rows have to be spread by the exchange.
 
-**Cost.** Eight bytes per row, mostly zeros, in a full join's exchanges, and `null_key_hash` in the report of its hot keys.
+**Cost.** Eight bytes per row, mostly zeros, in a full join's exchanges.
 Rows that are equal in every column still share a task.
 
 **Other suspicions, tried with one slot.**

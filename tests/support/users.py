@@ -26,13 +26,13 @@ def switch_user(user_id, group_id=GROUP_ID):
     """The user may be unable to read the interpreter's files, so the block must import no new module."""
     previous_group_id, previous_group_ids = os.getegid(), os.getgroups()
     os.setgroups([group_id])
-    os.setegid(user_id)
-    os.seteuid(user_id)
+    os.setresgid(user_id, user_id, -1)
+    os.setresuid(user_id, user_id, 0)
     try:
         yield
     finally:
-        os.seteuid(0)
-        os.setegid(previous_group_id)
+        os.setresuid(0, 0, 0)
+        os.setresgid(previous_group_id, previous_group_id, -1)
         os.setgroups(previous_group_ids)
 
 

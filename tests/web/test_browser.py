@@ -2,6 +2,7 @@
 
 import getpass
 import json
+import os
 import re
 import shutil
 import time
@@ -412,3 +413,25 @@ def test_redraw_keeps_the_horizontal_scroll_offset(page, web_cluster):
     for _ in range(2):
         page.wait_for_event("requestfinished")
     assert page.locator(".graph").evaluate("graph => graph.scrollLeft") == 50
+
+
+def test_step_that_keeps_a_few_rows_does_not_show_a_total_loss(page, idle_cluster, tmp_path):
+    script = f"COPY (FROM {write_pages(tmp_path / 'pages')} WHERE page_id % 5000 = 7) TO '{tmp_path}/output'"
+    open_job(page, idle_cluster, run_script(idle_cluster, tmp_path, f"{script} (FORMAT parquet)"))
+    expect(find_section(page, "Rows by step")).to_contain_text("19,996 (99.98%)")
+
+
+def test_jobs_page_reports_hung_storage_and_lists_the_known_jobs(page, tmp_path):
+    with Cluster(tmp_path) as cluster:
+        store = create_job(cluster.storage, "old", tmp_path / "old-output")
+        store.commit_latest_decision(Failure("the cause"))
+        # Opening a FIFO for reading blocks, like a call on a hung mount.
+        os.mkfifo(cluster.storage.resolve_path(f"{store.record_directory}/status-1"))
+        cluster.start_driver("--web", "127.0.0.1:0")
+        cluster.wait_for_workers(0)
+        job = cluster.submit_script(format_deduplication(tmp_path))
+        page.goto(cluster.get_status().driver.web_url)
+        expect(page.locator("p.stalled")).to_contain_text(
+            "This list may be incomplete: storage has not listed its jobs"
+        )
+        expect(page.get_by_role("link", name=job.job_id)).to_be_visible()

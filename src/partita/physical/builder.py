@@ -59,6 +59,7 @@ from partita.model.plan import (
 )
 from partita.model.table import REWRITTEN_COLUMN
 from partita.optimizer.distribution.distribution import ARBITRARY, derive_distribution, format_hash_routing_key
+from partita.optimizer.distribution.exchanges import INTERNAL_KEY_NAMES
 from partita.optimizer.distribution.fuse_exchanges import FusedExchanges, fuse_exchanges
 from partita.optimizer.estimates import estimate_bytes, estimate_width
 from partita.physical.column_bypass import plan_column_bypass
@@ -78,6 +79,7 @@ from partita.physical.steps import StepPlanner, add_write_steps, name_operator
 from partita.physical.streamed_scans import should_stream_text, stream_scan
 from partita.physical.wide_sorts import find_carried_attributes, find_selected_attributes, plan_wide_sorts, walk_stage
 
+_STALE_ROWS_DESCRIPTION = "all stale positions, with earlier deletions and rejected rows"
 _BUCKET_COUNTS = (256, 8192)
 _ROW_GROUP_MARGIN = 4
 """The histogram of a sparse fetch covers this multiple of the estimated row groups."""
@@ -136,7 +138,7 @@ class StageBuilder:
             "stale_rows", source_index, (REWRITTEN_COLUMN,), exchange_index, refresh.stale_rows.keys[0].sql
         )
         steps = (
-            Step(f"read exchange {exchange_index}, delete its rows", (), (0,), relation=rows.relation),
+            Step(f"read exchange {exchange_index}: {_STALE_ROWS_DESCRIPTION}", (), (0,), relation=rows.relation),
             Step("read the live rows of the files to rewrite", (), (0,), relation=REWRITTEN_COLUMN),
         )
         self.stages.append(
@@ -222,7 +224,10 @@ class StageBuilder:
             case "hash":
                 routing_key = format_hash_routing_key(key.sql for key in shuffle.keys)
                 exchange = Exchange("hash", columns, routing_key, bucket_count, size_bytes, shuffle.hot_key_filter)
-                key_names = {key.sql: key.name for key in shuffle.keys if key in attributes}
+                reported_keys = (
+                    key for key in shuffle.keys if key in attributes and key.name not in INTERNAL_KEY_NAMES
+                )
+                key_names = {key.sql: key.name for key in reported_keys}
                 return msgspec.structs.replace(exchange, key_names=key_names)
             case "prehashed":
                 return Exchange(

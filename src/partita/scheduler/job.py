@@ -1,10 +1,11 @@
 """The life cycle of one job. Its decision records on storage are the only authority on its state."""
 
+import math
 from functools import partial
 
 import msgspec
 
-from partita.model.job import JobHistory, JobSpec, StageLedger
+from partita.model.job import JobHistory, JobSpec, Resumption, StageLedger, TaskManifest
 from partita.model.status import AttemptStatus, JobError, JobState, JobStatus
 from partita.scheduler import commands, events
 from partita.scheduler.context import SchedulerContext
@@ -33,6 +34,8 @@ class Job:
         self._history_read_at = context.now
         self._is_history_outdated = False
         self._stall: Stall | None = None
+        self._first_started_at = math.inf
+        """The earliest known activity since the submission or the latest resumption."""
 
     @property
     def is_idle(self) -> bool:
@@ -159,7 +162,7 @@ class Job:
                 self._drop_run()  # Another driver finished the job, and its stored status has the complete figures.
         if history.state == "running":
             self._drop_run()
-            self.final_status = None
+            self.final_status, self._first_started_at = None, math.inf
             self._issue(commands.LoadJob(self.job_id))
         elif history.state == "publishing":
             if self.run is not None:
@@ -190,6 +193,7 @@ class Job:
         history = self._history or JobHistory()
         options = history.get_run_options(event.spec)
         self._requests.is_job_large = sum(map(len, event.listings)) > _LARGE_JOB_FILE_COUNT
+        self._first_started_at = min(self._first_started_at, _find_first_task_start(event, history))
         build_graph = partial(
             JobGraph, event.plan, event.listings, event.saved_work, event.skipped_files, options, self._requests
         )
@@ -204,6 +208,7 @@ class Job:
 
     def _start_run(self, spec: JobSpec, graph: JobGraph) -> None:
         self.run = JobRun(spec, graph, self._requests, self._context)
+        self.run.first_started_at = self._first_started_at = min(self._first_started_at, self.run.started_at)
         self.run.adopt_attempts()
 
     def _drop_run(self) -> None:
@@ -278,6 +283,13 @@ class Job:
 
     def _issue(self, command: commands.StorageCommand) -> None:
         self._requests.issue(command, self._context.now)
+
+
+def _find_first_task_start(event: events.JobLoaded, history: JobHistory) -> float:
+    """Ignores the tasks of runs before the latest resumption."""
+    resumed_at = max((item.decided_at for item in history.decisions if isinstance(item, Resumption)), default=0.0)
+    start_times = (item.started_at for item in event.saved_work.task_records if isinstance(item, TaskManifest))
+    return min((start_time for start_time in start_times if start_time > resumed_at), default=math.inf)
 
 
 def _build_stage_ledger(task_set: TaskSet) -> StageLedger:

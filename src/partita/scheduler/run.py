@@ -46,6 +46,8 @@ class JobRun:
         """After "reloading", the job is loaded again with other retained runs, or with its fallback plan."""
         self.error: JobError | None = None
         self.started_at = context.now
+        self.first_started_at = context.now
+        """Unlike started_at, it can precede a takeover or a reload."""
         self.progressed_at = context.now
         self.running_tasks: dict[str, TaskState] = {}
         self.stragglers: list[Straggler] = []
@@ -142,6 +144,8 @@ class JobRun:
         winner_id = record.attempt_id if isinstance(record, TaskManifest) else None
         winner = next((running for running in task.attempts if running.attempt.attempt_id == winner_id), None)
         self.graph.apply_record(task, record)
+        if isinstance(record, TaskManifest) and winner is None:
+            self.timeline.record_detached_commit(task, record)
         self.blocked_tasks.remove_task(task.task_id)
         if isinstance(record, TaskManifest) and winner is not None and not winner.is_adopted:
             statistics, seconds = task.task_set.statistics, now - winner.started_at

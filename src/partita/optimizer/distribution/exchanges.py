@@ -39,6 +39,9 @@ _MAX_UNFILTERED_BROADCAST_BYTES = 2 << 30
 """A needless exchange costs a small factor, but a large broadcast is repeated in every task."""
 _TYPICAL_TASK_BYTES = 256 << 20
 _TOO_LARGE = f"its input may exceed {SMALL_RELATION_BYTES >> 20} MiB, and all of it would go to one task"
+_CONSTANT_KEY_NAME, _NULL_KEY_HASH_NAME = "constant_key", "null_key_hash"
+INTERNAL_KEY_NAMES = (_CONSTANT_KEY_NAME, _NULL_KEY_HASH_NAME)
+"""Routing keys that the query does not have, and that are therefore not reported as hot keys."""
 
 
 def insert_all_exchanges(root: Operator, context: PlanContext) -> Operator:
@@ -56,7 +59,7 @@ def insert_shared_exchanges(root: Operator, context: PlanContext) -> None:
         keys = next((keys for reader in readers for keys in _find_requested_keys(reader, shared_id)), None)
         if shared_id in context.merged_ids and estimate_width(operator.attributes) < thresholds.WIDE_VALUE_BYTES:
             # The scheduler divides one routing key by files, and each reader aggregates before its own exchange.
-            operator, key = context.define_attribute(operator, "constant_key", TRUE)
+            operator, key = context.define_attribute(operator, _CONSTANT_KEY_NAME, TRUE)
             keys = (key,)
         keys = keys or tuple(min(members, key=lambda attribute: attribute.id) for members in provided.hash_keys)
         keys = keys or operator.attributes
@@ -157,7 +160,9 @@ def _hash_rows_with_null_keys(
     values = dict.fromkeys([*keys, *(a for a in rows.attributes if not contains_type(a.type, ScalarType.VARIANT))])
     row_hash = build_call("hash", list(values), UBIGINT)
     branches = [(build_formula("{0} IS NULL", [key], BOOLEAN), row_hash) for key in keys]
-    return context.define_attribute(rows, "null_key_hash", build_case(branches, Literal("CAST(0 AS UBIGINT)", UBIGINT)))
+    return context.define_attribute(
+        rows, _NULL_KEY_HASH_NAME, build_case(branches, Literal("CAST(0 AS UBIGINT)", UBIGINT))
+    )
 
 
 def _place_join(join: Join, context: PlanContext) -> Join:

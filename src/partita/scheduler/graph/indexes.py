@@ -74,6 +74,10 @@ class SourceIndex:
         self.bucket_ranges = [file.key_range or ALL_KEYS for file in files]
         self._bucket_index = RangeIndex(self.bucket_ranges)
 
+    def count_rows(self, file_indexes: npt.NDArray[np.int64]) -> int:
+        """A text file counts as 0."""
+        return int(self._row_counts[file_indexes].sum())
+
     @cached_property
     def version_ids(self) -> npt.NDArray[np.uint64]:
         """Parallel to files. The first access takes about a microsecond per file."""

@@ -17,6 +17,7 @@ from partita.model.assignment import Attempt
 from partita.model.job import TaskManifest
 from partita.model.plan import ExchangeInput, FetchInput, KeyRange, StageInput
 from partita.model.status import BucketSummary
+from partita.model.table import CHANGES_DIRECTORY, REJECTED_DIRECTORY
 from partita.model.task import TaskMetrics, WrittenExchange
 from partita.scheduler.graph.indexes import ExchangeIndex
 from partita.scheduler.graph.layout import TaskSpec, format_task_id
@@ -167,6 +168,8 @@ class SetStatistics:
     member_row_counts: Counter[int] = field(default_factory=Counter)
     member_sizes: Counter[int] = field(default_factory=Counter)
     """These two count the output files, by member index."""
+    table_metadata_row_count: int = 0
+    """If the output is a table: the part of output_row_count that is rejected rows and changes of files."""
     memory_failure_count: int = 0
     duplicate_count: int = 0
     """Speculative attempts that are running, or did not win clearly."""
@@ -354,6 +357,8 @@ class TaskSet:
         for file in manifest.result.output_files:
             self.statistics.member_row_counts[file.member_index] += sign * file.row_count
             self.statistics.member_sizes[file.member_index] += sign * file.size_bytes
+            if file.partition_directory in (CHANGES_DIRECTORY, REJECTED_DIRECTORY):
+                self.statistics.table_metadata_row_count += sign * file.row_count
 
 
 def add_metrics(first: TaskMetrics, second: TaskMetrics) -> TaskMetrics:

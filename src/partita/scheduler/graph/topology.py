@@ -3,8 +3,10 @@
 from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import NamedTuple
 
+from partita.model.ledger import StepStatus
 from partita.model.plan import ExchangeInput, FetchInput, Plan
 from partita.model.status import BucketSummary
 from partita.scheduler.graph.layout import RunMerge, StageLayout
@@ -47,6 +49,21 @@ class RetainedStage:
     is_invalid: bool = False
     """The selection was made for another snapshot."""
     published_result: SetResult | None = None
+
+    @cached_property
+    def reuse_steps(self) -> tuple[StepStatus, ...]:
+        """The rows that the scan's own steps omit. Valid once the scan is complete."""
+        if self.selection is None or not self.selection.runs:
+            return ()
+        source_index = self.snapshot_set.get_result().source_index
+        file_count = source_row_count = retained_row_count = 0
+        for run in self.selection.runs:
+            file_indexes, row_counts, _ = run.unpack_files()
+            file_count += len(file_indexes)
+            source_row_count += source_index.count_rows(file_indexes)
+            retained_row_count += int(row_counts.sum())
+        name = f"reuse this stage's result for {file_count:,} files"
+        return (StepStatus(name, (source_row_count,) if source_row_count else (), retained_row_count, 0, 0.0),)
 
     def describe_scan(self, plan: Plan) -> RetainedScan:
         return RetainedScan(plan, self.scan_set.plan_index, self.snapshot_set.get_result().source_index)

@@ -3,7 +3,7 @@
 import functools
 from typing import Literal
 
-from partita.model.plan import SinkGroup
+from partita.model.plan import SinkGroup, TableSink
 from partita.model.status import JobState, JobStatus, MemberStatus, StageStatus
 from partita.scheduler.graph.task_set import TaskSet, add_metrics
 from partita.scheduler.reporting.projection import project_sample
@@ -31,8 +31,8 @@ def build_job_status(run: JobRun, state: JobState, now: float) -> JobStatus:
         state=state,
         output_path=run.spec.output_path,
         priority=run.spec.priority,
-        started_at=run.started_at,
-        wall_seconds=now - run.started_at,
+        started_at=run.first_started_at,
+        wall_seconds=now - run.first_started_at,
         remaining_seconds=compute_job_seconds(work, run),
         error=run.error,
         task_count=len(graph.tasks),
@@ -48,7 +48,10 @@ def build_job_status(run: JobRun, state: JobState, now: float) -> JobStatus:
         shuffle_bytes=metrics.shuffle_write_bytes,
         shuffle_read_bytes=metrics.shuffle_read_bytes,
         output_bytes=sum(task_set.statistics.metrics.output_bytes for task_set in sink_sets),
-        output_row_count=sum(task_set.statistics.member_row_counts.total() for task_set in sink_sets),
+        output_row_count=sum(
+            task_set.statistics.member_row_counts.total() - _count_metadata_rows(task_set, run)
+            for task_set in sink_sets
+        ),
         members={
             member.name: MemberStatus(
                 sum(task_set.statistics.member_row_counts[index] for task_set in sink_sets),
@@ -70,6 +73,10 @@ def build_job_status(run: JobRun, state: JobState, now: float) -> JobStatus:
     )
 
 
+def _count_metadata_rows(task_set: TaskSet, run: JobRun) -> int:
+    return task_set.statistics.table_metadata_row_count if isinstance(run.graph.plan.sink, TableSink) else 0
+
+
 def _build_stage_status(task_set: TaskSet, run: JobRun, work: RemainingWork | None, now: float) -> StageStatus:
     statistics = task_set.statistics
     state: Literal["waiting", "running", "complete"] = "waiting"
@@ -86,6 +93,9 @@ def _build_stage_status(task_set: TaskSet, run: JobRun, work: RemainingWork | No
     steps = task_set.result.steps if task_set.result else ()
     # Unlike the tasks' total, the steps count a broadcast input once.
     input_row_counts = [step.output_row_count for step in steps if not step.input_row_counts]
+    for retained_stage in run.graph.retained_stages.values():
+        if retained_stage.scan_set is task_set and steps:
+            steps = (*retained_stage.reuse_steps, *steps)
     return StageStatus(
         name=task_set.name,
         kind=task_set.kind,
@@ -103,7 +113,7 @@ def _build_stage_status(task_set: TaskSet, run: JobRun, work: RemainingWork | No
         cpu_seconds=statistics.metrics.cpu_seconds,
         remaining_seconds=compute_stage_seconds(work, task_set),
         input_row_count=sum(input_row_counts) if input_row_counts else statistics.input_row_count,
-        output_row_count=statistics.output_row_count,
+        output_row_count=statistics.output_row_count - _count_metadata_rows(task_set, run),
         buckets=task_set.buckets,
         off_cpu_seconds=off_cpu_seconds,
         core_wait_seconds=min(statistics.metrics.core_wait_seconds, off_cpu_seconds),

@@ -5,6 +5,9 @@ from collections.abc import Iterable
 from itertools import islice
 from typing import Literal
 
+from msgspec.structs import replace
+
+from partita.model.job import TaskManifest
 from partita.model.status import AttemptStatus
 from partita.scheduler.graph.task_set import RunningAttempt, TaskState
 
@@ -29,6 +32,16 @@ class Timeline:
         is_ordinary = running.kind == "first" and outcome == "committed"
         entries = self._ordinary_entries if is_ordinary else self._notable_entries
         entries.append(_describe_attempt(task, running, outcome, now, message[:_MAX_MESSAGE_LENGTH]))
+
+    def record_detached_commit(self, task: TaskState, manifest: TaskManifest) -> None:
+        """An attempt can commit after its worker was declared lost, or after another driver started it."""
+        for index, entry in enumerate(self._notable_entries):
+            if entry.attempt_id == manifest.attempt_id:
+                self._notable_entries[index] = replace(entry, outcome="committed")
+                return
+        identity = (task.task_set.name, task.task_id, manifest.attempt_id, manifest.worker_id)
+        times = (manifest.started_at, manifest.finished_at)
+        self._ordinary_entries.append(AttemptStatus(*identity, "first", "committed", *times, ""))
 
     def list_entries(self, running_tasks: Iterable[TaskState]) -> list[AttemptStatus]:
         running_entries = (

@@ -45,7 +45,9 @@ export function createOutputSections({ state, table, members }) {
 function formatRowChange({ input_row_counts: [inputCount], output_row_count: outputCount }) {
   if (!inputCount || inputCount === outputCount) return "";
   const change = outputCount - inputCount;
-  const share = Math.abs(change / inputCount).toLocaleString("en-US", { style: "percent", maximumSignificantDigits: 3 });
+  // Only a step that keeps no row may show a loss of 100%.
+  const maximumSignificantDigits = outputCount ? Math.max(3, Math.ceil(Math.log10(inputCount / outputCount))) : 3;
+  const share = Math.abs(change / inputCount).toLocaleString("en-US", { style: "percent", maximumSignificantDigits });
   return `${change > 0 ? "+" : "−"}${formatCount(Math.abs(change))} (${share})`;
 }
 
@@ -62,7 +64,7 @@ export function createStepsSection({ stages, reused_file_count: reusedFileCount 
     "Rows by step",
     createTable(columns, steps),
     stages.some((stage) => stage.kind === "query" && stage.state !== "complete") && createNote("Only complete stages are listed."),
-    reusedFileCount > 0 && createNote(`The scans do not count ${formatCount(reusedFileCount)} files whose rows an earlier job retained.`),
+    reusedFileCount > 0 && createNote(`The scans do not count ${formatCount(reusedFileCount)} files whose rows an earlier job retained. A "reuse" step has their totals.`),
   );
 }
 

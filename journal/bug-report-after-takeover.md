@@ -1,0 +1,17 @@
+# A takeover reset a job's start time
+
+**Found by** a tester of the main job (a model).
+
+**Symptom.** After a driver restart, `started_at` was the time of the takeover and `wall_seconds` omitted all before it.
+
+**Cause.** Both came from the time at which the driver loaded the job. A reload, as for the fallback plan, also set it.
+
+**Fix.** A run starts at its first load by this driver or, if earlier, at the start of its first saved task since the
+latest resumption. The time before that task is not stored, so a takeover still omits it. Attempt counts and the elapsed
+times of stages remain those of the last driver.
+
+**Rejected.** The time of submission, which would count the hours in which no driver ran.
+
+**Cost.** One pass over the saved task records when a job is loaded.
+
+**Test.** `test_start_time_survives_a_takeover` in `tests/cli/test_report_figures.py`.
