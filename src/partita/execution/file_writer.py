@@ -50,12 +50,14 @@ class DurableFileWriter(ExitStack):
             if self._buffered_bytes == _BUFFER_BYTES:
                 self._start_write()
 
-    def finish(self, trusted_seconds: float = 0) -> str:
+    def finish(self, trusted_seconds: float = 0, *, is_output: bool = True) -> str:
         """Fsyncs and closes the file, and returns its checksum. Verifies it if it was open for trusted_seconds."""
         if self._pending_write is not None:
             self._pending_write.result()
             fcntl.fcntl(self.descriptor, fcntl.F_SETFL, 0)  # O_DIRECT would reject the unaligned length.
         self._write_fully(self._buffers[0][: self._buffered_bytes])
+        if is_output:  # MooseFS would report the last write's time later, and a job that reads the file would fail.
+            os.utime(self.descriptor)
         os.fsync(self.descriptor)
         self.close()
         if time.monotonic() - self._opened_at >= trusted_seconds:

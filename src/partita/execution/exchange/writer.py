@@ -69,7 +69,7 @@ def write_sorted_rows(
             release_freed_memory(context.memory_limit_bytes)
             rows = next(sorted_rows, None)
         file = blocks.finish(path)
-        output.finish(_MIN_SERVER_RESTART_SECONDS)
+        output.finish(_MIN_SERVER_RESTART_SECONDS, is_output=False)
     context.counters.shuffle_write_bytes += file.size_bytes
     return TaskResult(exchange_file=file, histogram=histogram.build_histogram())
 

@@ -1,0 +1,34 @@
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from partita.execution.file_writer import DurableFileWriter
+from partita.sources.versions import read_file_version
+from tests.moosefs.cluster import MOUNT_TIMEOUT_SECONDS
+from tools.moosefs import get_skip_reason, run_local_moosefs
+
+FILE_COUNT = 20
+REPORT_SECONDS = 3
+"""A mount reports the times of its writes to the master once a second. A longer delay cannot fail the test."""
+
+
+def test_version_of_a_finished_file_does_not_change(tmp_path):
+    if reason := get_skip_reason():
+        pytest.skip(reason)
+    with run_local_moosefs(tmp_path / "moosefs", 2, MOUNT_TIMEOUT_SECONDS, False) as (_, (writer, reader)):
+
+        def read_two_versions(index):
+            time.sleep(index / FILE_COUNT)
+            with DurableFileWriter(writer / str(index)) as file:
+                file.write(os.urandom(5 << 20))
+                time.sleep(1.2)  # MooseFS stores whole seconds.
+                file.finish()
+            version = read_file_version(str(reader / str(index)))
+            time.sleep(REPORT_SECONDS)
+            return version, read_file_version(str(reader / str(index)))
+
+        with ThreadPoolExecutor(FILE_COUNT) as pool:
+            first_versions, later_versions = zip(*pool.map(read_two_versions, range(FILE_COUNT)), strict=True)
+    assert first_versions == later_versions
