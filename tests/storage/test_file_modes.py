@@ -1,16 +1,18 @@
 import os
 import time
+from contextlib import nullcontext
 
 import pytest
 
 from partita.client.overview import read_overview
-from partita.model.errors import UsageError
-from partita.model.job import Failure
-from partita.storage.cluster import load_secret
+from partita.model.errors import PlanningError, UsageError
+from partita.model.job import EpochRecord, Failure
+from partita.storage.cluster import claim_epoch, load_secret
+from partita.storage.committer import check_output_path
 from partita.storage.garbage_collection import collect_garbage
 from partita.storage.mount import initialize_storage
 from partita.storage.posix import PosixStorage
-from tests.support.jobs import create_job
+from tests.support.jobs import build_spec, create_job
 from tests.support.users import (
     MEMBER_ID,
     OTHER_USER_ID,
@@ -100,3 +102,18 @@ def test_root_keeps_entries_outside_the_owners_directories(directory):
     storage.create_directory("link")
     storage.write_file("link/file", b"")
     assert [path.stat().st_uid for path in (other_directory, other_directory / "file")] == [0, 0]
+
+
+@pytest.mark.parametrize(
+    ("top_mode", "parent_owner_id", "is_accepted"),
+    [(0o3775, OWNER_ID, True), (0o755, OWNER_ID, False), (0o3775, OTHER_USER_ID, False)],
+)
+def test_member_may_write_below_a_parent_that_the_driver_created(directory, top_mode, parent_owner_id, is_accepted):
+    directory.chmod(0o2770)
+    parent = create_owned_directory(create_owned_directory(directory.parent / "outputs", top_mode) / "crawl", 0o750)
+    os.chown(parent, parent_owner_id, -1)
+    spec = build_spec("job", parent / "night-2")
+    with switch_user(OWNER_ID):
+        claim_epoch(storage := initialize_storage(directory), EpochRecord(1, "driver", "", 0))
+    with switch_user(MEMBER_ID), nullcontext() if is_accepted else pytest.raises(PlanningError, match="no write"):
+        check_output_path(storage, spec)

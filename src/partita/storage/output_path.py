@@ -2,13 +2,16 @@
 
 import itertools
 import os
+import stat
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from pathlib import PurePath
 
 from partita.model.errors import PlanningError, UsageError
 from partita.model.job import OUTPUT_MANIFEST_NAME, JobSpec, ManifestFile, OutputManifest
 from partita.storage import layout
+from partita.storage.cluster import find_latest_epoch_number
 from partita.storage.commit_directory import read_commit_directory
 from partita.storage.delta.log import DATA_DIRECTORY, LOG_DIRECTORY
 from partita.storage.interface import Storage, is_present, translate_storage_errors
@@ -40,12 +43,23 @@ def check_publishable(storage: PosixStorage, spec: JobSpec, check_existing: Call
             f"output {output_path} is not on the file system of the storage directory {storage.directory}, "
             "so it cannot be published atomically. Choose an output path on that file system."
         )
-    check_parent_writable(storage, output_path, "this user")
+    check_parent_writable(storage, output_path, "this user", partial(_belongs_to_other_driver_user, storage))
+
+
+def _belongs_to_other_driver_user(storage: PosixStorage, directory: str) -> bool:
+    """Such as a parent that the driver created for an earlier job, whose umask denies the submitter to write there."""
+    with suppress(FileNotFoundError, PermissionError, NotADirectoryError):
+        epoch_path = storage.resolve_path(layout.get_epoch_path(find_latest_epoch_number(storage)))
+        status = os.stat(directory)
+        return stat.S_ISDIR(status.st_mode) and os.geteuid() != status.st_uid == os.stat(epoch_path).st_uid
+    return False
 
 
 @translate_storage_errors()
-def check_parent_writable(storage: Storage, output_path: str, process_name: str) -> None:
-    """Raise PlanningError unless this process may create entries in the nearest existing ancestor."""
+def check_parent_writable(
+    storage: Storage, output_path: str, process_name: str, is_skipped: Callable[[str], bool] = lambda _: False
+) -> None:
+    """Raise PlanningError unless this process may write to the nearest existing ancestor that is not skipped."""
     with storage.open_directory("") as root:
         for ancestor in PurePath(output_path).parents:
             with suppress(FileNotFoundError):
@@ -53,6 +67,8 @@ def check_parent_writable(storage: Storage, output_path: str, process_name: str)
                     if storage.is_writable(str(ancestor)):
                         return
                 root.get_info(layout.JOBS_DIRECTORY)  # Raises if the file system is not mounted.
+                if ancestor != ancestor.parent and is_skipped(str(ancestor)):
+                    continue
                 raise PlanningError(
                     f"cannot create output {output_path}: {process_name} has no write permission for {ancestor}"
                 )
@@ -101,7 +117,7 @@ def open_mount(storage: Storage, output_path: str) -> Iterator[tuple[Storage, st
 
 
 @contextmanager
-def open_output_parent(storage: Storage, output_path: str) -> Iterator[Storage]:
+def open_output_parent(storage: Storage, output_path: str, read_umask: Callable[[], int]) -> Iterator[Storage]:
     """Create and open the parent of output_path. Raises PlanningError if it is in an output or a table.
 
     A table's data directory is allowed, because its versions are published there.
@@ -113,7 +129,7 @@ def open_output_parent(storage: Storage, output_path: str) -> Iterator[Storage]:
         directory, missing_names = stack.enter_context(_open_nearest_ancestor(storage, output_path, DATA_DIRECTORY))
         for name, child_name in itertools.pairwise([*missing_names, os.path.basename(output_path)]):
             storage.get_info(layout.JOBS_DIRECTORY)  # Raises if the file system is not mounted.
-            directory.create_directory(name)
+            directory.create_directory(name, read_umask())
             directory.sync_directory("")
             directory = stack.enter_context(_open_ancestor(directory, name, output_path))
             if child_name != DATA_DIRECTORY:

@@ -179,10 +179,13 @@ class _Publication:
     def _rename_from_backup(self) -> None:
         backup_path = self._storage.resolve_path(self._backup_paths[-1])
         remove_entries(self._storage, backup_path, [layout.TOMBSTONE_NAME])
-        with open_output_parent(self._storage, self._spec.output_path) as parent:
+        with open_output_parent(self._storage, self._spec.output_path, self._read_umask) as parent:
             # With the slash, a late driver cannot rename the file that takes the backup's name.
             parent.rename(f"{backup_path}/", posixpath.basename(self._spec.output_path))
             parent.sync_directory("")
+
+    def _read_umask(self) -> int:
+        return self._store.read_plan_summary().sink.umask
 
     def _is_staged(self) -> bool:
         """Nobody looks the name up before it exists, so its absence is never outdated. An absent parent raises."""
@@ -214,7 +217,7 @@ class _Publication:
 
     def _rename_to_output(self) -> None:
         name = posixpath.basename(self._spec.output_path)
-        with open_output_parent(self._storage, self._spec.output_path) as parent:
+        with open_output_parent(self._storage, self._spec.output_path, self._read_umask) as parent:
             if self._spec.overwrite:
                 with suppress(FileNotFoundError):
                     self._backup_refusal = _capture_refusal(lambda: self._rename_to_backup(parent, name))

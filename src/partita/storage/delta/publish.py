@@ -131,7 +131,8 @@ class _VersionPublication:
         if not is_present(self._storage, self._table_path) and self._staged_entry.is_linked():
             return self._withdraw_entry()
         try:
-            with open_output_parent(self._storage, f"{self._table_path}/{log.DATA_DIRECTORY}") as table:
+            data_path = f"{self._table_path}/{log.DATA_DIRECTORY}"
+            with open_output_parent(self._storage, data_path, lambda: self._intent.umask) as table:
                 verdict = self._commit_verdict(self._find_refusal(table))
                 return self._apply_refusal(table, verdict) if verdict else self._commit_entry(table)
         except (PlanningError, NotADirectoryError):
@@ -228,7 +229,7 @@ class _VersionPublication:
     def _prepare_table(self, table: Storage) -> None:
         new_paths: list[str] = []
         if self.version == 0:
-            table.create_directory(log.LOG_DIRECTORY)
+            table.create_directory(log.LOG_DIRECTORY, self._intent.umask)
             new_paths += ("", log.DATA_DIRECTORY, log.LOG_DIRECTORY)
         for path in (log.GUARD_NAME, log.GLOB_GUARD_PATH):
             if not (is_present(table, path) and table.get_info(path).size_bytes):
@@ -263,7 +264,7 @@ class _VersionPublication:
         """Only a link that takes the directory's name proves it. Vacuum keeps the directory of every version."""
         table.revalidate(self._directory)
         if not is_present(table, self._directory):
-            table.create_directory(log.DATA_DIRECTORY)
+            table.create_directory(log.DATA_DIRECTORY, self._intent.umask)
             with suppress(FileExistsError):
                 table.link(self._storage.resolve_path(self._verdict_path), self._directory)
         return not table.get_info(self._directory).is_directory
