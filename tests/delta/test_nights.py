@@ -13,6 +13,8 @@ EXPECTED_EVENTS_BY_SEED = {
     3: {"refresh", "rewrite"},
     4: {"refresh", "reused rows"},
     5: {"refresh", "rewrite", "state"},
+    6: {"refresh", "files in retained runs", "state", "stage retained", "stage compacted", "stage run"},
+    7: {"refresh", "files in retained runs", "state"},
     8: {"deletion vectors", "rewritten rows", "crashes"},
     12: {"deletion vectors", "rewritten rows", "crashes"},
 }

@@ -20,6 +20,11 @@ class _ClusterKilled(BaseException):
 class UnreliableCluster(InProcessCluster):
     """A job meets no fault while max_fault_count is 0."""
 
+    def __init__(self, storage_directory: Path, seed: int) -> None:
+        super().__init__(storage_directory, seed)
+        self._entry_indexes: dict[str, int] = {}
+        """The creation order of the state's entries. Their names and sizes depend on temporary paths and on times."""
+
     def run_request(self, request: JobRequest) -> JobStatus:
         """A job that loses all nodes is cancelled and submitted again. The runs that it has published stay."""
         try:
@@ -33,8 +38,10 @@ class UnreliableCluster(InProcessCluster):
         """A restored backup overlaps the later runs, whereas a reverted state lacks them."""
         state_directory = Path(self.storage.directory, "state")
         backup_directory = Path(self.storage.directory).with_name("state-backup")
-        if not (paths := [path for path in sorted(state_directory.glob("*/*")) if path.stat().st_size]):
+        if not (paths := [path for path in state_directory.glob("*/*") if path.stat().st_size]):
             return
+        self._record_new_entries()
+        paths.sort(key=lambda path: (self._entry_indexes[path.parent.name], path.name))
         fault, path = self._generator.choice(_STATE_FAULTS), self._generator.choice(paths)
         if not backup_directory.exists() or fault == "back up":
             shutil.copytree(state_directory, backup_directory, dirs_exist_ok=True)
@@ -46,9 +53,14 @@ class UnreliableCluster(InProcessCluster):
             path.unlink()
         elif fault in ("flip bit", "truncate"):
             content = bytearray(path.read_bytes())
-            content[self._generator.randrange(len(content))] ^= 1
+            # The number of bits that randrange draws would depend on the size, and so would every later fault.
+            content[int(self._generator.random() * len(content))] ^= 1
             path.write_bytes(content if fault == "flip bit" else content[: len(content) // 2])
         self.observations[f"state: {fault}"] += 1
+
+    def _record_new_entries(self) -> None:
+        for path in Path(self.storage.directory).glob("state/*"):
+            self._entry_indexes.setdefault(path.name, len(self._entry_indexes))
 
     def _start_scheduler(self) -> None:
         super()._start_scheduler()
@@ -57,6 +69,8 @@ class UnreliableCluster(InProcessCluster):
     def _execute_commands(self, pending_commands: list[commands.Command]) -> None:
         for command in pending_commands:
             self._execute_command(command)
+            if isinstance(command, commands.PublishRun | commands.SaveCatalog):
+                self._record_new_entries()
             if isinstance(command, _STATE_COMMANDS) and self._inject_fault("driver killed after writing state"):
                 self._start_scheduler()
                 return
