@@ -159,7 +159,7 @@ class TableSchedule:
         self._start_process("setup", create_layout)
         kernel.run_until(kernel.now + 1)
         world.file_system.sync_all()
-        service.error_probability, service.delay_probability = random.choice([(0, 0), (0.005, 0), (0.002, 0.003)])
+        service.error_probability, service.delay_probability = random.choice([(0, 0), (0.01, 0), (0.005, 0.005)])
         faults = [self._pause_process, self._kill_process, self._kill_clients, self._unmount, self._lose_power]
         faults += [self._drivers.clear, self._rename_table, self._checker.expire_entries, self._remove_job_records]
         faults = [*random.sample(faults, 4), self._start_vacuum]
