@@ -7,7 +7,7 @@
 **Cause.** Both came from the time at which the driver loaded the job. A reload, as for the fallback plan, also set it.
 
 **Fix.** A run starts at its first load by this driver or, if earlier, at the start of its first saved task since the
-latest resumption. The time before that task is not stored, so a takeover still omits it. Attempt counts and the elapsed
+latest resumption. The time before that task is not stored, so a takeover still omits it. Failed attempts and the elapsed
 times of stages remain those of the last driver.
 
 **Rejected.** The time of submission, which would count the hours in which no driver ran.
