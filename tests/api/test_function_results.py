@@ -9,6 +9,8 @@ import json
 import math
 import sqlite3
 import time
+import zoneinfo
+from collections import namedtuple
 from decimal import Decimal
 
 import numpy as np
@@ -305,3 +307,34 @@ def test_map_batches_keeps_a_date_that_python_cannot_represent(session):
 def test_scalar_function_keeps_nan(session, value, return_type, expected_text):
     session.create_function("compute", lambda _: value, ["BIGINT"], return_type)
     assert session.sql("SELECT compute(range)::VARCHAR FROM range(1)").to_arrow()[0].to_pylist() == [expected_text]
+
+
+@pytest.mark.parametrize(
+    ("field_names", "expected"),
+    [("height Width", {"width": 2, "height": 1}), ("x y", {"width": 1, "height": 2})],
+)
+def test_named_tuple_is_matched_by_name_or_index(session, field_names, expected):
+    value = [namedtuple("Size", field_names)(1, 2), (3, 4)]
+    results = call_function(session, lambda: value, "STRUCT(width BIGINT, height BIGINT)[]")
+    assert results == [[expected, {"width": 3, "height": 4}]] * 2
+
+
+def test_named_tuple_with_a_reordered_and_an_undeclared_field_fails_the_job(session):
+    with pytest.raises(partita.JobFailedError, match="it has the fields"):
+        call_function(session, lambda: namedtuple("Size", "height x")(1, 2), "STRUCT(width BIGINT, height BIGINT)")
+
+
+def test_unknown_time_zone_becomes_null(session):
+    assert (
+        call_function(session, lambda: zoneinfo.ZoneInfo("Mars/Olympus").key, "VARCHAR", on_error="null") == [None] * 2
+    )
+
+
+def test_only_used_entries_of_a_dictionary_are_checked(session):
+    def select_entry(indexes):
+        return pa.DictionaryArray.from_arrays(indexes, [1.0, 0.5])
+
+    session.create_function("select_entry", select_entry, ["BIGINT"], "BIGINT", kind="arrow")
+    assert session.sql("SELECT select_entry(range) FROM range(1)").to_arrow()[0].to_pylist() == [1]
+    with pytest.raises(partita.JobFailedError, match="its result is invalid"):
+        session.sql("SELECT select_entry(range) FROM range(2)").to_arrow()

@@ -2,9 +2,12 @@
 
 import enum
 import pickle
+import threading
 
+import msgspec
 import pytest
 
+import partita
 from partita.api.code_pickle import serialize_code
 from tests.api.test_local_modules import store_function
 
@@ -50,3 +53,82 @@ def test_attributes_of_enum_members_are_stored_and_hashed():
     assert pickle.loads(code).HIGH.weight == 11
     Level.HIGH.weight = 12
     assert serialize_code(Level)[1] != digest
+
+
+@pytest.mark.parametrize("base", ["Enum", "IntEnum", "Flag", "IntFlag"])
+def test_enum_keeps_aliases_and_composite_members(tmp_path, base):
+    definitions = f"import enum\nclass Kind(enum.{base}): NONE = 0; A = 1; B = 2; BOTH = 3; DEFAULT = 1"
+    kind = pickle.loads(store_function(tmp_path, {}, definitions, "lambda: Kind"))()
+    assert [kind(value).name for value in range(4)] == ["NONE", "A", "B", "BOTH"]
+    assert kind.DEFAULT is kind.A
+
+
+def test_unpicklable_attribute_of_an_enum_member_fails_only_when_read():
+    class Level(enum.Enum):
+        HIGH = 11
+
+        def __init__(self, weight):
+            self.weight, self.lock = weight, threading.Lock()
+
+    member = pickle.loads(serialize_code(Level)[0]).HIGH
+    assert member.weight == 11
+    with pytest.raises(partita.UsageError, match=r"reads Level\.lock"):
+        getattr(member, "lock", None)
+
+
+STRUCTS = """
+import msgspec, typing
+T = typing.TypeVar("T")
+class Base(msgspec.Struct, rename="camel", tag=True, kw_only=True):
+    page_id: int
+    max_size: int = 1
+    def __post_init__(self): self.page_id += Base.STEP
+    STEP: typing.ClassVar[int] = 10
+class Page(Base, forbid_unknown_fields=True):
+    page_title: str
+    links: list[int] = msgspec.field(default_factory=lambda: [Page.STEP], name="urls")
+    def __post_init__(self): super().__post_init__()
+class Link(Base, tag=0, tag_field="kind", omit_defaults=True): pass
+class Pair(msgspec.Struct, typing.Generic[T], frozen=True, array_like=True, order=True):
+    first: T
+    second: list = []
+class Cached(msgspec.Struct, dict=True, weakref=True):
+    parent: "Undefined" = None
+class Empty(msgspec.Struct): pass
+PAIR = Pair(1)
+"""
+
+
+@pytest.mark.parametrize(
+    ("expression", "expected"),
+    [
+        (
+            "msgspec.convert({'pageId': 1, 'pageTitle': 'a'}, Page)",
+            {"type": "Page", "pageId": 11, "maxSize": 1, "pageTitle": "a", "urls": [10]},
+        ),
+        (
+            "Page.__struct_fields__, Page.__match_args__",
+            (("page_title", "links", "page_id", "max_size"), ("page_title", "links")),
+        ),
+        ("Link(page_id=1)", {"kind": 0, "pageId": 11}),
+        ("msgspec.convert(['1'], Pair[int], strict=False), PAIR < Pair(2)", ([1, []], True)),
+        ("Cached(), vars(Cached()), Empty()", ({"parent": None}, {}, {})),
+    ],
+)
+def test_msgspec_struct_keeps_its_definition(tmp_path, expression, expected):
+    code = store_function(tmp_path, {}, STRUCTS, f"lambda: msgspec.to_builtins(({expression}))")
+    assert pickle.loads(code)() == expected
+
+
+def test_definition_of_a_msgspec_struct_is_hashed():
+    def compute_digest(default=1, **options):
+        return serialize_code(msgspec.defstruct("Page", [("page_id", int, default)], **options))[1]
+
+    assert compute_digest() == compute_digest()
+    assert len({compute_digest(), compute_digest(2), compute_digest(rename="camel"), compute_digest(tag=True)}) == 4
+
+
+def test_type_hints_are_evaluated_in_globals(tmp_path):
+    function = "lambda: typing.get_type_hints(parse, globals())"
+    code = store_function(tmp_path, {}, "import typing\ndef parse(size: 'int'): pass", function)
+    assert pickle.loads(code)() == {"size": int}

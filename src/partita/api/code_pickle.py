@@ -11,7 +11,7 @@ import sys
 import sysconfig
 import types
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from enum import Enum
@@ -19,18 +19,22 @@ from pathlib import Path
 from typing import Any
 
 import cloudpickle
+import msgspec
 import xxhash
 
 from partita.api.code_digest import CodeHasher
 from partita.api.code_variables import check_imports, check_installed_module, check_module_lookup, list_code_names
 from partita.api.unordered_digest import UnorderedHasher
 from partita.duckdb_adapter.function_calls import CACHE_WRAPPER_TYPE, restore_cache_wrapper
-from partita.duckdb_adapter.function_classes import create_class_without_hooks, set_enum_state
+from partita.duckdb_adapter.function_classes import UnstoredAttribute, create_class_without_hooks, set_enum_state
 from partita.duckdb_adapter.function_globals import ModuleOverlay, guard_globals, link_installed_modules
+from partita.duckdb_adapter.function_structs import create_struct_class, get_struct_definition
 from partita.model.errors import UsageError
 
 _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep
 _PACKAGE_DIRECTORY_NAMES = {"site-packages", "dist-packages"}
+_EVALUATOR_NAMES = ("eval", "exec", "get_type_hints", "get_annotations")
+"""These need globals() as a dict, and raise NameError for a variable that was not stored."""
 
 
 def serialize_code(value: object) -> tuple[bytes, str, str]:
@@ -126,17 +130,26 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _reduce_class(self, cls: type, constructor: Any, arguments: Any, state: Any, *rest: Any) -> tuple[Any, ...]:
         """Without cloudpickle's tracking id, loading creates a class instead of overwriting one that is in use."""
         *definition, _tracking_id, extra = arguments
-        attributes, member_attributes = state  # Sorted by name.
+        attributes, hashed_state = state  # Sorted by name.
         attributes = {name: attributes[name] for name in vars(cls) if name in attributes} | attributes
         if issubclass(cls, Enum):
-            member_attributes = {name: _get_member_attributes(member) for name, member in cls.__members__.items()}
+            # cloudpickle takes aliases, and a Flag's zero and composite members, for attributes.
+            bases, class_name, qualified_name, _, module_name = definition
+            values = {name: member.value for name, member in cls.__members__.items()}
+            definition = [bases, class_name, qualified_name, values, module_name]
+            attributes = {name: value for name, value in attributes.items() if name not in values}
+            hashed_state = {name: _get_member_attributes(member) for name, member in cls.__members__.items()}
+            attributes |= _remove_unpicklable_attributes(cls, hashed_state.values())
             rest = *rest[:-1], functools.partial(set_enum_state, rest[-1])
         elif self._stores_subclasses and not issubclass(cls, type):
             # Loading creates classes in another order, and some of them twice.
             attributes.setdefault("__subclasses__", type.__subclasses__(cls).copy)
+        if isinstance(cls, msgspec.StructMeta):
+            hashed_state = get_struct_definition(cls)
+            constructor, definition = create_struct_class, [hashed_state, *definition]
         if hooks := [(owner, name) for owner, name in _list_hooks(cls) if self._is_stored_class(owner)]:
             constructor, definition = create_class_without_hooks, [hooks, constructor, *definition]
-        return constructor, (*definition, None, extra), (attributes, member_attributes), *rest
+        return constructor, (*definition, None, extra), (attributes, hashed_state), *rest
 
     def _is_stored_class(self, cls: type) -> bool:
         reduction = super().reducer_override(cls)
@@ -160,7 +173,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         else:
             variables = _DeferredCall(vars, (self._get_module_copy(function.__globals__, initial_globals),))
         names = list_code_names(code)
-        if "globals" in names and names.isdisjoint(("eval", "exec")):  # These need a dict, and raise NameError.
+        if "globals" in names and names.isdisjoint(_EVALUATOR_NAMES):
             submitted_names = frozenset(name for name in function.__globals__ if not name.startswith("__"))
             variables = _DeferredCall(guard_globals, (variables, submitted_names))
         return constructor, (code, variables, *other_arguments), *rest
@@ -186,6 +199,19 @@ def _list_hooks(cls: type) -> list[tuple[type, str]]:
 def _get_member_attributes(member: Enum) -> dict[str, object]:
     """Enum reserves the names that start and end with an underscore."""
     return {name: value for name, value in vars(member).items() if not name[0] == name[-1] == "_"}
+
+
+def _remove_unpicklable_attributes(cls: type, members: Collection[dict[str, object]]) -> dict[str, UnstoredAttribute]:
+    """members has the attributes of each member. Returns class attributes that fail a job that reads a removed one."""
+    replacements = {}
+    for attributes in members:
+        for name in [name for name in attributes if not hasattr(cls, name)]:
+            try:
+                cloudpickle.dumps(attributes[name])
+            except Exception:  # An object's __reduce__ may raise anything.
+                del attributes[name]
+                replacements[name] = UnstoredAttribute(f"{cls.__name__}.{name}")
+    return replacements
 
 
 def _set_module_attributes(module: types.ModuleType, attributes: Mapping[str, object]) -> None:

@@ -9,6 +9,7 @@ import reprlib
 import sys
 import threading
 import traceback
+import zoneinfo
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -204,10 +205,17 @@ def _get_replaced_error(error: BaseException) -> BaseException | None:
     context, entry = error.__context__, error.__traceback__
     if context is None or context.__traceback__ is None or entry is None:
         return None
+    if isinstance(error, zoneinfo.ZoneInfoNotFoundError) and _has_time_zone_database():
+        return None  # zoneinfo finds that a name is unknown by failing to open its file.
     while entry.tb_next:
         entry = entry.tb_next
     is_raise_statement = entry.tb_frame.f_code.co_code[entry.tb_lasti :].startswith(_RAISE_OPCODE)
     return context if is_raise_statement and entry.tb_frame is context.__traceback__.tb_frame else None
+
+
+@functools.cache
+def _has_time_zone_database() -> bool:
+    return bool(zoneinfo.available_timezones())
 
 
 def _is_system_error(error: BaseException) -> bool:

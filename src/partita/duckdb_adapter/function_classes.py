@@ -2,7 +2,22 @@
 
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import ExitStack
+from dataclasses import dataclass
 from typing import Any
+
+from partita.model.errors import UsageError
+
+
+@dataclass(frozen=True)
+class UnstoredAttribute:
+    """A class attribute in place of an instance attribute that cannot be pickled."""
+
+    qualified_name: str
+
+    def __get__(self, instance: object, owner: type) -> "UnstoredAttribute":
+        if instance is None:
+            return self
+        raise UsageError(f"the function reads {self.qualified_name}, which cannot be pickled. Create it in the job.")
 
 
 def create_class_without_hooks(

@@ -61,6 +61,8 @@ class ResultChecker:
             return "nan" if self._is_floating and isinstance(value, float) and value != value else value
         if self._type_id in ("list", "array") and isinstance(value, _SEQUENCE_TYPES):
             return self._children["child"]._convert_values(value)
+        if self._type_id == "struct" and isinstance(value, tuple) and self._has_reordered_fields(value):
+            value = dict(zip(value._fields, value, strict=True))  # type: ignore[attr-defined]
         if self._type_id == "struct" and isinstance(value, Mapping):
             members = zip(self._match_fields(value), value.items(), strict=True)
             return {name: self._children[key].convert_value(member) for key, (name, member) in members}
@@ -76,7 +78,10 @@ class ResultChecker:
         """array is a pyarrow.Array or ChunkedArray."""
         if pa.types.is_dictionary(array.type):
             for chunk in getattr(array, "chunks", [array]):
-                self.check_array(chunk.dictionary)
+                try:
+                    self.check_array(chunk.dictionary)
+                except ResultTypeError:  # No row may use the entry. take is second because it rejects some types.
+                    self.check_array(chunk.dictionary.take(chunk.indices))
         elif self._type_id == "struct" and pa.types.is_struct(array.type):
             for name, member in zip(self._match_fields(array.type.names), array.flatten(), strict=True):
                 self._children[name].check_array(member)
@@ -115,6 +120,11 @@ class ResultChecker:
         members = (value["key"], value["value"]) if is_columnar else (value.keys(), value.values())
         keys, items = map(ResultChecker._convert_values, self._children.values(), members)
         return {"key": keys, "value": items}
+
+    def _has_reordered_fields(self, value: tuple[Any, ...]) -> bool:
+        """Whether value is a named tuple that has a declared field at another index."""
+        pairs = zip(map(_fold_case, getattr(value, "_fields", ())), self._children, strict=False)
+        return any(name != declared_name and name in self._children for name, declared_name in pairs)
 
     def _match_fields(self, names: Iterable[object]) -> list[str]:
         keys = [_fold_case(str(name)) for name in names]
