@@ -338,3 +338,7 @@ def test_only_used_entries_of_a_dictionary_are_checked(session):
     assert session.sql("SELECT select_entry(range) FROM range(1)").to_arrow()[0].to_pylist() == [1]
     with pytest.raises(partita.JobFailedError, match="its result is invalid"):
         session.sql("SELECT select_entry(range) FROM range(2)").to_arrow()
+
+
+def test_timestamp_out_of_range_becomes_null(session):
+    assert call_function(session, lambda: datetime.datetime.fromtimestamp(1e18).year, on_error="null") == [None] * 2

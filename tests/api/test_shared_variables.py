@@ -70,6 +70,8 @@ def test_nested_function_cannot_assign_a_variable_for_installed_code(tmp_path, c
         "load_words(); from rules.words import WORDS; return WORDS",
         "from . import words; return load_words() or words.get_words()",
         "import rules.words; return rules.words.load_words() or get_words()",
+        "import rules.words; rules.words.WORDS = ['spam']; return get_words()",
+        "from . import words as alias; alias.WORDS = ['spam']; return get_words()",
     ],
 )
 def test_module_cannot_be_stored_and_imported_if_the_copies_would_differ(tmp_path, capfd, body):

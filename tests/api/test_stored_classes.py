@@ -132,3 +132,12 @@ def test_type_hints_are_evaluated_in_globals(tmp_path):
     function = "lambda: typing.get_type_hints(parse, globals())"
     code = store_function(tmp_path, {}, "import typing\ndef parse(size: 'int'): pass", function)
     assert pickle.loads(code)() == {"size": int}
+
+
+@pytest.mark.parametrize("first_name", ["Rule", "Scam"])
+def test_subclasses_include_those_that_the_job_creates(tmp_path, first_name):
+    definitions = (
+        f"class Rule: pass{SUBCLASSES}def call(first={first_name}):\n class Late(Rule): pass\n"
+        " return list_names(Rule.__subclasses__()), Late.__subclasses__()"
+    )
+    assert pickle.loads(store_function(tmp_path, {}, definitions, "call"))() == (["Short", "Spam", "Late"], [])

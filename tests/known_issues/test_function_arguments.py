@@ -46,3 +46,18 @@ def test_nested_function_of_an_installed_module_shares_a_changed_container(tmp_p
     code = store_function(tmp_path, modules, definitions, "installed_state.build_function()")
     monkeypatch.syspath_prepend(tmp_path / "site-packages")
     assert pickle.loads(code)() == ["spam"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an import in the body loads the worker's copy")
+def test_import_in_a_function_sees_the_assignment_of_the_program(tmp_path, monkeypatch):
+    definitions = "import assigned_limits\nassigned_limits.LIMIT = 5\n"
+    definitions += "def call(): from assigned_limits import LIMIT; return LIMIT"
+    code = store_function(tmp_path, {"assigned_limits.py": "LIMIT = 0"}, definitions, "call")
+    monkeypatch.syspath_prepend(tmp_path)
+    assert pickle.loads(code)() == 5
+
+
+@pytest.mark.xfail(strict=True, raises=TypeError, reason="globals() is a mapping that reports unstored variables")
+def test_globals_is_passed_to_another_function_that_calls_eval(tmp_path):
+    definitions = "def evaluate(text, variables): return eval(text, variables)"
+    assert pickle.loads(store_function(tmp_path, {}, definitions, "lambda: evaluate('2 + 3', globals())"))() == 5

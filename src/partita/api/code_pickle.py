@@ -26,7 +26,12 @@ from partita.api.code_digest import CodeHasher
 from partita.api.code_variables import check_imports, check_installed_module, check_module_lookup, list_code_names
 from partita.api.unordered_digest import UnorderedHasher
 from partita.duckdb_adapter.function_calls import CACHE_WRAPPER_TYPE, restore_cache_wrapper
-from partita.duckdb_adapter.function_classes import UnstoredAttribute, create_class_without_hooks, set_enum_state
+from partita.duckdb_adapter.function_classes import (
+    UnstoredAttribute,
+    create_class_without_hooks,
+    list_subclasses,
+    set_enum_state,
+)
 from partita.duckdb_adapter.function_globals import ModuleOverlay, guard_globals, link_installed_modules
 from partita.duckdb_adapter.function_structs import create_struct_class, get_struct_definition
 from partita.model.errors import UsageError
@@ -142,8 +147,10 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             attributes |= _remove_unpicklable_attributes(cls, hashed_state.values())
             rest = *rest[:-1], functools.partial(set_enum_state, rest[-1])
         elif self._stores_subclasses and not issubclass(cls, type):
-            # Loading creates classes in another order, and some of them twice.
-            attributes.setdefault("__subclasses__", type.__subclasses__(cls).copy)
+            # Loading creates classes in another order, and some of them twice. The unused copy gets only definition.
+            definition[3] = definition[3] | {"__subclasses__": classmethod(type.__subclasses__)}
+            list_method = functools.partial(list_subclasses, cls, type.__subclasses__(cls))
+            attributes.setdefault("__subclasses__", classmethod(list_method))
         if isinstance(cls, msgspec.StructMeta):
             hashed_state = get_struct_definition(cls)
             constructor, definition = create_struct_class, [hashed_state, *definition]

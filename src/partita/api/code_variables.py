@@ -40,6 +40,7 @@ def check_imports(
         used_names = _find_operand_names([function.__code__], "IMPORT_FROM", "LOAD_ATTR", "LOAD_METHOD")
         imported = _list_reached_code(vars(module), used_names)
         assigned_names = _find_operand_names(imported, "STORE_GLOBAL")
+        assigned_names |= _find_assigned_attributes(function.__code__, module.__name__)
         names = assigned_names & _find_read_only_names(stored)
         names |= _find_operand_names(stored, "STORE_GLOBAL") & (
             (used_names | _find_read_only_names(imported)) - assigned_names
@@ -84,6 +85,21 @@ def _list_reached_code(variables: Mapping[str, Any], names: Iterable[str]) -> li
                     reached.append(function.__code__)
                     pending_names += _find_operand_names([function.__code__], "LOAD_GLOBAL").difference(pending_names)
     return reached
+
+
+def _find_assigned_attributes(code: types.CodeType, module_name: str) -> set[str]:
+    """Returns each NAME of `module.NAME = value`, where module may be the alias of an import statement in code."""
+    instructions = (item for nested in _walk_code(code) for item in dis.get_instructions(nested))
+    pairs = list(pairwise(item for item in instructions if item.opname != "EXTENDED_ARG"))
+    base_name = module_name.rpartition(".")[2]
+    aliases = [base_name]
+    aliases += [
+        target.argval
+        for source, target in pairs
+        if source.opname in ("IMPORT_NAME", "IMPORT_FROM") and source.argval == base_name
+        if target.opname in ("STORE_FAST", "STORE_DEREF")
+    ]
+    return {store.argval for owner, store in pairs if store.opname == "STORE_ATTR" and owner.argval in aliases}
 
 
 def _find_read_only_names(code_objects: Sequence[types.CodeType]) -> set[str]:

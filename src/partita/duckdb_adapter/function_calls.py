@@ -219,8 +219,9 @@ def _has_time_zone_database() -> bool:
 
 
 def _is_system_error(error: BaseException) -> bool:
-    """Decoders also raise OSError, for an invalid value."""
-    return isinstance(error, OSError) and (error.errno is not None or isinstance(error, _SYSTEM_ERROR_TYPES))
+    """Decoders also raise OSError, for an invalid value, and datetime.fromtimestamp raises EOVERFLOW."""
+    has_system_errno = isinstance(error, OSError) and error.errno not in (None, errno.EOVERFLOW)
+    return has_system_errno or isinstance(error, _SYSTEM_ERROR_TYPES)
 
 
 def _has_system_message(cause: BaseException, values: Sequence[Any]) -> bool:

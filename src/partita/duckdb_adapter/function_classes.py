@@ -32,6 +32,13 @@ def create_class_without_hooks(
         return constructor(*arguments)
 
 
+def list_subclasses(owner: type, stored_classes: Sequence[type], cls: type) -> list[type]:
+    """The __subclasses__ method of owner. Each stored class has its own, and one that the job creates inherits it."""
+    stored = stored_classes if cls is owner else ()
+    loaded: list[type] = type.__subclasses__(cls)
+    return [*stored, *(item for item in loaded if "__subclasses__" not in vars(item) and item not in stored)]
+
+
 def set_enum_state(
     set_class_state: Callable[[Any, Any], object], cls: Any, state: tuple[Any, Mapping[str, Any]]
 ) -> None:
