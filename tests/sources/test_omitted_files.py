@@ -192,3 +192,15 @@ def test_union_has_the_columns_and_types_of_an_empty_partitioned_output(cluster,
     write_output(cluster, "SELECT 1 AS id, 7 AS part", "clean/1", ", PARTITION_BY (part)")
     reader = f"read_parquet('clean/**/*.parquet', union_by_name = true{options})"
     assert read_rows(cluster, f"SELECT id::VARCHAR, part::VARCHAR, score FROM {reader}") == [("1.0", "7", None)]
+
+
+@pytest.mark.parametrize("reader_options", ["", ", filename = true", ", file_row_number = true"])
+@pytest.mark.parametrize("copy_options", ["", ", WRITE_PARTITION_COLUMNS"])
+@pytest.mark.parametrize("empty_name", ["0", "2"])
+def test_empty_partitioned_output_keeps_the_column_order_of_a_union(cluster, reader_options, copy_options, empty_name):
+    query, options = "SELECT 2026 AS year, 1 AS id, 3 AS month", f", PARTITION_BY (year, month){copy_options}"
+    union_query = f"FROM read_parquet('clean/**/*.parquet', union_by_name = true{reader_options})"
+    write_output(cluster, query, "clean/1", options)
+    expected = duckdb.sql(union_query).fetchall()
+    write_output(cluster, f"{query} WHERE false", f"clean/{empty_name}", options)
+    assert read_rows(cluster, union_query) == expected

@@ -3,6 +3,7 @@
 import os
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
+from itertools import takewhile
 
 import duckdb
 import msgspec
@@ -88,7 +89,10 @@ def _add_placeholder_columns(
     file_options = {name: value for name, value in options.items() if not name.startswith("hive_")}
     union = resolve_schema(connection, "parquet", paths, file_options | {"hive_partitioning": "false"})
     generated_columns = [column for column in schema.columns if column.name in schema.generated_column_names]
-    columns = tuple({column.name.lower(): column for column in (*union.columns, *generated_columns)}.values())
+    # DuckDB appends the generated columns that no file stores, but an empty output's file stores its hive keys.
+    appended_names = {item.name.lower() for item in takewhile(generated_columns.__contains__, reversed(schema.columns))}
+    stored_columns = [column for column in union.columns if column.name.lower() not in appended_names]
+    columns = tuple({column.name.lower(): column for column in (*stored_columns, *generated_columns)}.values())
     file_schema = format_schema_map(column for column in columns if column not in generated_columns)
     return replace(schema, columns=columns, options=schema.options | {"schema": file_schema})
 
