@@ -159,3 +159,26 @@ def test_numbered_names_may_change_their_case():
 def test_partition_column_that_pyarrow_would_skip(name):
     with pytest.raises(UnsupportedQueryError, match=f"column {name}.*PyArrow"):
         run_script(f"""COPY (SELECT 1 AS id, 'a' AS "{name}") TO 'output' (FORMAT parquet, PARTITION_BY ("{name}"))""")
+
+
+@pytest.mark.parametrize(
+    "query", ["SELECT id FROM '0.json' UNION ALL SELECT id FROM '1.json'", "SELECT coalesce(id, v) AS id FROM '*.json'"]
+)
+def test_integers_of_two_columns_that_the_output_would_round(query):
+    write_files("json", *(f'{{"id": {2**63 + offset}, "v": {2**63 + offset}}}' for offset in (1, 3)))
+    with pytest.raises(PermanentTaskError, match="output would round"):
+        run_query(query)
+    assert run_query(f"SELECT id::UBIGINT FROM ({query}) ORDER BY 1") == [(2**63 + 1,), (2**63 + 3,)]
+
+
+@pytest.mark.parametrize(
+    ("name", "options"), [("same_country", ""), ("same_country", ", union_by_name = true"), ("known_lang", "")]
+)
+def test_boolean_column_that_is_named_like_a_code(name, options):
+    write_files("csv", f"id,{name}\n1,yes\n2,no\n", f"id,{name}\n3,no\n")
+    assert run_query(f"FROM read_csv('*.csv'{options})") == [(1, True), (2, False), (3, False)]
+
+
+def test_language_code_in_all_files_is_no_boolean():
+    write_files("csv", "id,page_lang\n1,no\n", "id,page_lang\n2,no\n")
+    check_bad_file("FROM '*.csv'", "column \"page_lang\" holds 'no'")

@@ -1,7 +1,7 @@
 """Finds the dialect under which a job reads a CSV file. DuckDB applies that of the first file wherever it can."""
 
 import glob
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field, replace
 from typing import Any
 
@@ -9,7 +9,7 @@ import duckdb
 
 from partita.duckdb_adapter.reader_options import FILE_OPTIONS
 from partita.duckdb_adapter.reader_sql import format_function_call, format_path_list
-from partita.ir.quoting import quote_string
+from partita.ir.quoting import quote_identifier, quote_string
 
 CONTENT_ERRORS = (duckdb.InvalidInputException, duckdb.BinderException, duckdb.ConversionException)
 """DuckDB raises these if the content of a file does not fit the reader's options."""
@@ -38,9 +38,16 @@ class Dialect:
 
 
 class CsvFile:
-    """One file under the script's reader options."""
+    """One file under the script's reader options. The job does not read unused_names, which are in lower case."""
 
-    def __init__(self, connection: duckdb.DuckDBPyConnection, path: str, options: Mapping[str, str]) -> None:
+    def __init__(
+        self,
+        connection: duckdb.DuckDBPyConnection,
+        path: str,
+        options: Mapping[str, str],
+        unused_names: Collection[str] = (),
+    ) -> None:
+        self._unused_names = unused_names
         self.connection = connection
         self.path = path
         self.options = {name: options[name] for name in options if name in FILE_OPTIONS["csv"] - {"auto_detect"}}
@@ -73,6 +80,18 @@ class CsvFile:
         """Reads the columns whose types the script does not state as VARCHAR."""
         options = self.options | self.format_dialect_options(dialect) | {"all_varchar": "true"}
         return self.format_call(options | overrides)
+
+    def differs_only_in_unused_columns(self, dialect: Dialect, other: Dialect) -> bool:
+        """The two dialects must be known to read the file differently. Another row count affects every column."""
+        names = [quote_identifier(name) for name in dialect.column_types if name.lower() not in self._unused_names]
+        if len(names) == len(dialect.column_types):
+            return False
+        value_sql = f"row({', '.join(['0', *names])})"
+        row_hash, other_hash = (
+            hash_rows(self.connection, self.format_text_call(item, ignore_errors="false"), value_sql)
+            for item in (dialect, other)
+        )
+        return row_hash is not None and row_hash == other_hash
 
     def find_line(self, condition: str = "true", offset: int = 0) -> str:
         sql = f"SELECT line FROM {self.lines_sql} WHERE {condition} LIMIT 1 OFFSET {offset}"
@@ -109,10 +128,13 @@ def find_applied_dialect(file: CsvFile, first_file: CsvFile, first: Dialect, job
         return own
     offset = first.skipped_line_count
     has_same_header = first.has_header and file.find_line(offset=offset) == first_file.find_line(offset=offset)
+    applies_first = job_hash == hash_file(first)
     for effect, alternative in _list_alternatives(first, own, has_same_header).items():
-        if hash_file(alternative) != job_hash:
+        if hash_file(alternative) != job_hash and not (
+            applies_first and file.differs_only_in_unused_columns(first, alternative)
+        ):
             raise ValueError(f"DuckDB would apply a guess from {first_file.path} to it, and {effect}.")
-    return first if job_hash == hash_file(first) else own
+    return first if applies_first else own
 
 
 def _list_alternatives(first: Dialect, own: Dialect, has_same_header: bool) -> dict[str, Dialect]:

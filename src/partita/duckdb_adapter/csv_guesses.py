@@ -104,11 +104,14 @@ def _check_quote(file: CsvFile, dialect: Dialect, first_line: str) -> None:
             raise ValueError(f"DuckDB would guess that the apostrophe in {line[:80]!r} is a quote. Pass quote.")
     has_quoted_field = f"""line[1] = '"' OR contains(line, {quote_string(dialect.delimiter + '"')})"""
     if not dialect.quote and (line := file.find_line(has_quoted_field)):
+        quoted_dialect = replace(dialect, quote='"', escape='"')
         quoted_hash, unquoted_hash = (
             hash_rows(file.connection, file.format_text_call(item, ignore_errors="false"), "row(*COLUMNS(*))")
-            for item in (replace(dialect, quote='"', escape='"'), dialect)
+            for item in (quoted_dialect, dialect)
         )
-        if quoted_hash not in (None, unquoted_hash):
+        if quoted_hash not in (None, unquoted_hash) and not file.differs_only_in_unused_columns(
+            dialect, quoted_dialect
+        ):
             raise ValueError(
                 f"DuckDB would guess from earlier rows that the quotes in {line[:80]!r} are text. "
                 "Pass quote = '\"', or quote = '' if they are."

@@ -1,7 +1,8 @@
 """Finds which columns and struct fields of a table can affect a query's result, including those that it lacks."""
 
 import itertools
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from typing import Any
 
 from msgspec.structs import replace
@@ -34,36 +35,51 @@ def add_field_usage(
         row_hashes = (f"SELECT hash(__partita_row) FROM ({query}\n) AS __partita_row" for query in queries)
         query = " UNION ALL ".join(row_hashes) if len(queries) > 1 else queries[0]
         usages = _find_field_usage(binder, query, table_names)
+    double_columns = _find_double_columns(binder, queries, dict(zip(table_names, sources, strict=True)))
     return tuple(
-        replace(
-            source, field_usage=replace(usage, double_column_names=_find_double_columns(binder, queries, source, name))
-        )
+        replace(source, field_usage=replace(usage, double_column_names=double_columns[name]))
         for source, usage, name in zip(sources, usages, table_names, strict=True)
     )
 
 
-def _find_double_columns(binder: Binder, queries: Sequence[str], source: Source, table_name: str) -> tuple[str, ...]:
-    """Returns the columns of a text source on which a HUGEINT of the result depends, found by changing their types."""
+def _find_double_columns(
+    binder: Binder, queries: Sequence[str], tables: Mapping[str, Source]
+) -> dict[str, tuple[str, ...]]:
+    """Returns, by table name, the columns of a text source on which a HUGEINT of the result depends.
+
+    Several columns can feed one result, so each is tested while all others are BIGINT.
+    """
+    candidates = [
+        (table_name, column)
+        for table_name, source in tables.items()
+        for column in source.columns
+        if source.format != "parquet" and HUGEINT_NAME.search(column.type)
+    ]
 
     def count_result_types() -> int:
         return sum(
             len(HUGEINT_NAME.findall(sql_type)) for query in queries for _, sql_type in binder.describe_query(query)
         )
 
-    def reaches_result(column: Column) -> bool:
-        binder.run_statement("BEGIN")
-        try:
-            type_count = count_result_types()
-            new_type = HUGEINT_NAME.sub("BIGINT", column.type)
-            binder.run_statement(f"ALTER TABLE {table_name} ALTER {quote_identifier(column.name)} TYPE {new_type}")
-            return count_result_types() < type_count
-        except PlanningError:  # The caller reports an invalid query.
-            return False
-        finally:
-            binder.run_statement("ROLLBACK")
+    def set_type(table_name: str, column: Column, *, is_narrowed: bool) -> None:
+        new_type = HUGEINT_NAME.sub("BIGINT", column.type) if is_narrowed else column.type
+        binder.run_statement(f"ALTER TABLE {table_name} ALTER {quote_identifier(column.name)} TYPE {new_type}")
 
-    columns = [column for column in source.columns if source.format != "parquet" and HUGEINT_NAME.search(column.type)]
-    return tuple(column.name for column in columns if reaches_result(column))
+    column_names: dict[str, tuple[str, ...]] = dict.fromkeys(tables, ())
+    if not candidates:
+        return column_names
+    binder.run_statement("BEGIN")
+    with suppress(PlanningError):  # The caller reports an invalid query.
+        for table_name, column in candidates:
+            set_type(table_name, column, is_narrowed=True)
+        type_count = count_result_types()
+        for table_name, column in candidates:
+            set_type(table_name, column, is_narrowed=False)
+            if count_result_types() > type_count:
+                column_names[table_name] += (column.name,)
+            set_type(table_name, column, is_narrowed=True)
+    binder.run_statement("ROLLBACK")
+    return column_names
 
 
 def _find_field_usage(binder: Binder, query: str, table_names: Sequence[str]) -> list[FieldUsage]:

@@ -43,7 +43,9 @@ _EXACT_CASTS = frozenset(
 _LOSSLESS_OPTIONS = {"parquet": {}, "csv": {"all_varchar": "true"}, "json": {"sample_size": "-1"}}
 _JSON_FRAMING_OPTIONS = ("compression", "format", "hive_partitioning", "ignore_errors", "maximum_object_size")
 _SHORT_YEAR_PATTERN = r"^\s*\d\d?[-/. ]\d\d?[-/. ]\d\d?(\D|$)"
-_CODE_COLUMN_NAME = re.compile(r"(?i)(.*[_. ])?(lang(uage)?|locale|country|cc|tld)([_. ]?(code|id))?")
+_CODE_COLUMN_NAME = re.compile(
+    r"(?i)(?!(is|has|same)[_. ])(.*[_. ])?(lang(uage)?|locale|country|cc|tld)([_. ]?(code|id))?"
+)
 """In such a column, `no` stands for Norwegian or Norway."""
 _CASE_VARIANT_REMEDY = "Two names differ only in case, so DuckDB matches them by order. Give all files the same order."
 _STATED_TYPE_REMEDY = "State VARCHAR or another type that holds it with {} = {{...}}."
@@ -114,7 +116,7 @@ class DriftFinder:
         source, readable_path = self._source, decompressed_path or path
         overrides = {"compression": "'uncompressed'"} if decompressed_path else {}
         if self._guesses_dialect:
-            file = CsvFile(self._connection, readable_path, self._reader_options | overrides)
+            file = CsvFile(self._connection, readable_path, self._reader_options | overrides, self._list_unused_names())
             dialect = self._find_dialect(file, path)
             check_csv_guesses(file, self._add_planned_types(dialect))
             overrides |= file.format_dialect_options(dialect)
@@ -158,6 +160,11 @@ class DriftFinder:
             call = format_reader_call(self._source, [path])
         return hash_rows(self._connection, call, "row(*COLUMNS(*))") is not None
 
+    def _list_unused_names(self) -> set[str]:
+        """Returns the lower-case names of the columns that cannot affect the result."""
+        paths = self._source.field_usage.paths
+        return set() if paths is None else set(map(str.lower, self._planned_fields)) - {path[0] for path in paths}
+
     def _find_dialect(self, file: CsvFile, path: str) -> Dialect:
         """file reads path, or a decompressed copy of it."""
         source = self._source
@@ -190,9 +197,20 @@ class DriftFinder:
     def _is_confirmed(self, difference: _Difference, path: str) -> bool:
         if not difference.confirmation_sql:
             return True
+        if str(difference.planned_type) == "BOOLEAN" and self._has_true_in_schema_files(difference.path[0]):
+            return False
         with suppress(*CONTENT_ERRORS):  # The scan reports them.
             sql = f"SELECT {difference.confirmation_sql} FROM {format_reader_call(self._source, [path])} AS file"
             return bool(self._connection.execute(sql).fetchall()[0][0])
+        return False
+
+    def _has_true_in_schema_files(self, column_name: str) -> bool:
+        """Such a value proves that the column is boolean, also in a file that has only `no`."""
+        for path in self._source.schema_paths:
+            sql = f"SELECT 1 FROM {format_reader_call(self._source, [path])} WHERE {quote_identifier(column_name)}"
+            with suppress(*CONTENT_ERRORS):  # The check of that file reports them.
+                if self._connection.execute(f"{sql} LIMIT 1").fetchall():
+                    return True
         return False
 
     def _list_differences(self, call: str) -> list[_Difference]:
