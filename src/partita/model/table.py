@@ -168,6 +168,8 @@ class TableIntent(Record, frozen=True):
     umask: int
     write_id: str = ""
     """The appId of the entry's txn action. Empty in format version 2."""
+    entry_hash: str = ""
+    """The hash of the staged log entry. Empty before 0.6.0."""
 
 
 class TableState(Record, frozen=True):

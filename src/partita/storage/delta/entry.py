@@ -51,11 +51,12 @@ def arrange_version(result: JobResult, commit_id: str) -> StagedContent:
     directory = log.get_commit_directory(table.version, commit_id)
     check_entry(entry, directory, named_files, compared_files, removed_files)
     rejected_files = tuple(file for file in version.list_files() if file.is_rejected)
+    entry_hash = log.compute_entry_hash(entry)
     return StagedContent(
         named_files,
         {log.STAGED_ENTRY_NAME: entry},
-        TableState(change, log.compute_entry_hash(entry), rejected_files, table.row_layout),
-        TableIntent(change, table.previous_entry_hash, plan.sink.umask, format_write_id(spec)),
+        TableState(change, entry_hash, rejected_files, table.row_layout),
+        TableIntent(change, table.previous_entry_hash, plan.sink.umask, format_write_id(spec), entry_hash),
     )
 
 

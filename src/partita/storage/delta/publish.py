@@ -38,6 +38,8 @@ _MOVED_REASON = (
 )
 """A move to another file system cannot be told from a deletion."""
 _CONFLICT_REASON = "another writer committed it first. Run the job again."
+_DAMAGED_ENTRY_REASON = "its staged log entry was damaged in the storage directory. Resume the job."
+_LOST_ENTRY_REASON = "its staged log entry was removed from the storage directory. Resume the job."
 _TXN_RETENTION_PROPERTY = "delta.setTransactionRetentionDuration"
 _PERMANENT_ERRNOS = (*NO_SPACE_ERRNOS, errno.EXDEV, errno.EPERM, errno.EACCES)
 _UNUSABLE_PATH_ERRORS = (FileNotFoundError, NotADirectoryError, PermissionError)
@@ -196,10 +198,21 @@ class _VersionPublication:
             has_entry, is_applied = self._read_evidence(table)
             if is_applied is not None:
                 return self._finish_commit(table, has_entry, is_applied)
+        if self._staged_entry.is_damaged() and not is_present(table, self._entry_path):
+            return self._withdraw_entry(_DAMAGED_ENTRY_REASON)
         self._link_entry(table)
-        has_entry = self._holds_own_entry(table)
+        try:
+            has_entry = self._holds_own_entry(table)
+        except FileNotFoundError:
+            if self._staged_entry.is_lost() and self._is_version_absent(table):
+                return _LOST_ENTRY_REASON
+            raise
         _refresh_log_listing(table)
         return self._finish_commit(table, has_entry, self._read_checkpointed_outcome(table))
+
+    def _is_version_absent(self, table: Storage) -> bool:
+        _refresh_log_listing(table)
+        return max(log.list_versions(table, ""), default=-1) < self.version
 
     def _finish_commit(self, table: Storage, has_entry: bool, is_applied: bool | None) -> str:
         table.sync_directory(log.LOG_DIRECTORY)
@@ -269,8 +282,8 @@ class _VersionPublication:
                 table.link(self._storage.resolve_path(self._verdict_path), self._directory)
         return not table.get_info(self._directory).is_directory
 
-    def _withdraw_entry(self) -> str:
-        """For a table that has left its path. Another program's hard link raises the link count too."""
+    def _withdraw_entry(self, reason: str = _MOVED_REASON) -> str:
+        """For a table that has left its path, or a damaged entry. Any other hard link raises the link count too."""
         with ignore_full_storage():
             if verdict := self._commit_verdict(_REPLACED_REASON):
                 return verdict
@@ -281,7 +294,7 @@ class _VersionPublication:
                 if is_present(table, self._directory) and any(evidence := self._read_evidence(table)):
                     return self._finish_commit(table, *evidence)
         if is_withdrawn:
-            return _MOVED_REASON
+            return reason
         raise OSError(
             f"the table {self._table_path} was moved during the commit, and only its log shows the outcome. "
             f"Create a symbolic link to it, with any new name, in {posixpath.dirname(table_path)}. If it was deleted, "

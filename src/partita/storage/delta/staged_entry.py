@@ -9,7 +9,7 @@ import errno
 from contextlib import suppress
 
 from partita.model.job import CommitIntent
-from partita.storage.delta.log import STAGED_ENTRY_NAME
+from partita.storage.delta.log import STAGED_ENTRY_NAME, compute_entry_hash
 from partita.storage.interface import Storage, is_present
 from partita.storage.job_store import JobStore
 from partita.storage.layout import SECOND_LINK_SUFFIX
@@ -26,6 +26,7 @@ class StagedEntry:
     def __init__(self, store: JobStore, intent: CommitIntent) -> None:
         assert intent.table is not None
         self._storage, self._directory_path = store.storage, store.job_directory
+        self._record_directory, self._expected_hash = store.record_directory, intent.table.entry_hash
         self._name = get_private_path(intent.staging_directory, STAGED_ENTRY_NAME)
         self._second_name, self._withdrawn_name = self._name + SECOND_LINK_SUFFIX, f"{self._name}.withdrawn"
         self._has_format_2 = not intent.table.write_id
@@ -42,6 +43,18 @@ class StagedEntry:
             directory.get_info(self._withdrawn_name if self._has_format_2 else self._second_name)
             return not is_present(directory, self._name)
         return False
+
+    def is_damaged(self) -> bool:
+        with suppress(FileNotFoundError, PermissionError):
+            return self._expected_hash not in ("", compute_entry_hash(self._storage.read_file(self.path)))
+        return False
+
+    def is_lost(self) -> bool:
+        """All its names in the job directory were removed, so no driver can link it."""
+        with self._storage.open_directory("") as root:
+            root.get_info(self._record_directory)  # Raises if the file system is not mounted.
+            names = (self._name, self._second_name, self._withdrawn_name)
+            return not any(is_present(root, f"{self._directory_path}/{name}") for name in names)
 
     def withdraw(self) -> bool:
         """Prevent any further link into a log. Return False if a log already has the entry."""
