@@ -7,6 +7,7 @@ protocol tolerates.
 import asyncio
 import contextlib
 import logging
+import math
 import time
 
 import msgspec
@@ -37,8 +38,9 @@ _REACQUIRE_SECONDS = 60.0
 drivers without workers that reach storage but not each other would otherwise replace each other every few seconds."""
 _CONFIRMATION_SECONDS = 10.0
 """How long a driver that answers must be the only one that cannot write, or be unreachable for all workers."""
-_UNREACHABLE_BACKOFF_FACTOR = 4
-"""If workers reach no driver, takeovers must become rare, because each restarts the stall timeouts of the jobs."""
+_UNREACHABLE_TIMEOUTS_SECONDS = (_CONFIRMATION_SECONDS, 4 * _CONFIRMATION_SECONDS, math.inf)
+"""By the number of this driver's takeovers since workers last reached a driver. They must end, because each restarts
+the stall timeouts of the jobs."""
 _POLL_SECONDS = 0.5
 _EPOCH_POLL_SECONDS = 1.0
 
@@ -56,7 +58,7 @@ class Election:
         self._was_replaced = False
         self._takeover_at = 0.0
         self._active_write_problem: str | None = None
-        self._unreachable_timeout_seconds = _CONFIRMATION_SECONDS
+        self._unreachable_takeover_count = 0
         self._unreachable_since: float | None = None
         self._storage_read_at = time.monotonic()
         self._storage_available_at = time.monotonic()
@@ -144,12 +146,14 @@ class Election:
     async def _watch_activity(self, active: EpochRecord) -> None:
         """Postpones the takeover while workers reach the driver: then it is this standby that is cut off."""
         previous_value = await retry_storage_call(read_activity, self._storage, active.epoch)
+        if await retry_storage_call(read_activity, self._storage, active.epoch - 1):
+            self._unreachable_takeover_count = 0  # Workers reached the predecessor, which may have been this driver.
         while True:
             await asyncio.sleep(_POLL_SECONDS)
             value = await retry_storage_call(read_activity, self._storage, active.epoch)
             if value not in (previous_value, None):
                 self._takeover_at = time.monotonic() + TAKEOVER_SECONDS
-                self._unreachable_since, self._unreachable_timeout_seconds = None, _CONFIRMATION_SECONDS
+                self._unreachable_since, self._unreachable_takeover_count = None, 0
                 previous_value = value
 
     async def _watch_writes(self) -> None:
@@ -184,9 +188,9 @@ class Election:
             previous_value, now = value, time.monotonic()
             if self._unreachable_since is None or self._storage_available_at > self._unreachable_since:
                 self._unreachable_since = now
-            elif now - self._unreachable_since >= self._unreachable_timeout_seconds:
+            elif now - self._unreachable_since >= _UNREACHABLE_TIMEOUTS_SECONDS[self._unreachable_takeover_count]:
                 _logger.warning("no worker reaches the active driver")
-                self._unreachable_timeout_seconds *= _UNREACHABLE_BACKOFF_FACTOR
+                self._unreachable_takeover_count += 1
                 return
 
     def _has_better_storage_than(self, status: DriverStatus) -> bool:
