@@ -9,6 +9,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from partita.api.job import JobLauncher
 from partita.client import job as job_module
 from partita.client import local_cluster
 from partita.client.discovery import open_storage
@@ -17,7 +18,7 @@ from partita.client.job import JobClient
 from partita.control import client as control_client
 from partita.driver import migration
 from partita.model.errors import MigrationError, StorageUnavailableError, UsageError
-from partita.model.job import Cancellation, Failure, JobHistory
+from partita.model.job import Cancellation, Failure, JobHistory, RunSettings
 from partita.model.status import JobStatus
 from partita.storage.cluster import write_activity
 from partita.storage.mount import initialize_storage
@@ -60,6 +61,28 @@ def test_wait_continues_while_the_job_runs(client, monkeypatch, state, task_coun
     monkeypatch.setattr(control_client.DriverClient, "get_job_status", lambda *arguments: next(statuses))
     with pytest.raises(TimeoutError):
         client.wait(timeout_seconds=WAIT_TIMEOUT_SECONDS)
+
+
+def test_wait_continues_through_overlapping_stalls_below_the_timeout(client, monkeypatch):
+    statuses = (JobStatus("job", "stalled", stall_seconds=seconds) for seconds in itertools.cycle(range(30, 90)))
+    monkeypatch.setattr(control_client.DriverClient, "get_job_status", lambda *arguments: next(statuses))
+    with pytest.raises(TimeoutError):
+        client.wait(timeout_seconds=WAIT_TIMEOUT_SECONDS)
+
+
+def test_wait_ends_if_one_stall_outlasts_the_timeout(client, monkeypatch):
+    status = JobStatus("job", "stalled", stall_reason="a write is blocked", stall_seconds=WAIT_TIMEOUT_SECONDS)
+    monkeypatch.setattr(control_client.DriverClient, "get_job_status", lambda *arguments: status)
+    with pytest.raises(OutcomeUnknownError, match=r"stalled for 1[45]\d s"):
+        client.wait(timeout_seconds=WAIT_TIMEOUT_SECONDS)
+
+
+def test_job_handle_waits_for_the_stall_timeout_of_the_current_run(client, cluster, monkeypatch):
+    client.store.commit_latest_decision(Failure("failed", time.time()))
+    client.resume(settings=RunSettings(0, 2 * WAIT_TIMEOUT_SECONDS, False))
+    monkeypatch.setattr("partita.api.job.wait_for_cluster", lambda directory: cluster.storage)
+    with pytest.raises(TimeoutError):
+        JobLauncher(cluster.storage.directory).open_job(client.spec.job_id).wait(timeout=WAIT_TIMEOUT_SECONDS)
 
 
 def test_wait_continues_while_an_unreachable_driver_records_activity(client):

@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from partita.driver.effects import run_storage_command
+from partita.model.assignment import AttemptFailure
 from partita.model.errors import PlanningError
 from partita.model.functions import FunctionFile, PythonFunction
 from partita.model.job import Cancellation, Resumption
@@ -122,6 +123,31 @@ def test_load_that_does_not_return_fails_the_job(cluster):
     assert get_failure_message(cluster) is None
     cluster.advance_time(2)
     assert "LoadJob has run for over 3600 s" in get_failure_message(cluster)
+
+
+def test_defect_check_that_does_not_return_fails_the_job(cluster):
+    cluster.held_command_types = (commands.ConfirmDefects,)
+    cluster.submit_job(plans.build_scan_plan(), stall_timeout_seconds=STALL_TIMEOUT_SECONDS, max_bad_files=1)
+    failure = AttemptFailure("input", "input-0 is unusable", defects={"input-0": "it is truncated"})
+
+    def report_defect(start):
+        attempt_id = start.assignment.attempt.attempt_id
+        del cluster.running[attempt_id]
+        cluster.send_event(events.AttemptFailed(start.worker_id, attempt_id, failure))
+
+    cluster.run_until(lambda: cluster.held_commands, report_defect)
+    cluster.advance_time(STALL_TIMEOUT_SECONDS + 1)
+    assert "check of a bad input file has not returned" in get_failure_message(cluster)
+
+
+def test_status_has_the_age_of_a_stall_until_the_driver_fails_the_job(cluster):
+    cluster.held_command_types = (commands.LoadJob, commands.FailJob)
+    cluster.submit_job(plans.build_scan_plan(), stall_timeout_seconds=STALL_TIMEOUT_SECONDS)
+    assert cluster.get_status().stall_seconds is None
+    cluster.advance_time(3620)
+    assert cluster.get_status().stall_seconds == pytest.approx(20)
+    cluster.advance_time(STALL_TIMEOUT_SECONDS)
+    assert (cluster.get_status().state, cluster.get_status().stall_seconds) == ("stalled", None)
 
 
 def test_job_stays_stalled_while_its_failure_cannot_be_written(cluster):

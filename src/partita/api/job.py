@@ -185,7 +185,7 @@ class JobLauncher:
     def open_job(self, job_id: str) -> Job:
         if isinstance(self._target, ClusterSize):
             raise UsageError("a local session keeps no job records. Connect to a cluster's storage directory.")
-        return Job(call_unless_blocked(partial(JobClient.open, self._target, job_id)))
+        return Job(call_unless_blocked(partial(JobClient.open_current_run, self._target, job_id)))
 
     @contextlib.contextmanager
     def create_result_directory(self) -> Iterator[str]:

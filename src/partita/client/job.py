@@ -73,6 +73,14 @@ class JobClient:
         return cls(storage, JobStore(storage, job_id).read_spec())
 
     @classmethod
+    def open_current_run(cls, storage: PosixStorage, job_id: str) -> Self:
+        """The client's spec has the settings of the latest resumption, whose stall timeout wait needs."""
+        job = cls.open(storage, job_id)
+        with suppress(CorruptRecordError):  # wait reports it as an unknown outcome.
+            job.spec = job.store.read_history().apply_run_settings(job.spec)
+        return job
+
+    @classmethod
     def find(cls, storage: PosixStorage, job_id: str) -> Self | None:
         """Raises StorageUnavailableError while the mount is missing, which proves nothing about the job."""
         with suppress(JobNotFoundError):
@@ -145,7 +153,7 @@ class JobClient:
                 reason = "the job's records are missing" if isinstance(error, JobNotFoundError) else str(error)
                 if time.monotonic() - storage_read_at >= self.spec.stall_timeout_seconds:
                     raise self.build_unknown_outcome_error(reason) from error
-                status = replace(status, state="stalled", stall_reason=reason)
+                status = replace(status, state="stalled", stall_reason=reason, stall_seconds=None)
             except AmbiguousWriteError:
                 raise
             except PartitaError as error:
@@ -157,6 +165,8 @@ class JobClient:
             if now - started_at >= timeout_seconds:
                 raise TimeoutError(f"job {self.spec.job_id} is still {status.state} after {timeout_seconds} seconds")
             stalled_since = None if is_running else stalled_since or now
+            if stalled_since and status.stall_seconds is not None:  # Overlapping stalls are timed separately.
+                stalled_since = max(stalled_since, now - status.stall_seconds)
             if stalled_since and now - stalled_since >= self.spec.stall_timeout_seconds + _STALL_GRACE_SECONDS:
                 reason = status.stall_reason or "the driver has not loaded it"
                 raise self.build_unknown_outcome_error(f"it has been stalled for {now - stalled_since:.0f} s: {reason}")

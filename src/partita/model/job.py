@@ -349,7 +349,8 @@ class JobHistory(Record, frozen=True):
             error = status.error if status.error and status.error.message == message else JobError(message)
         if self.state == "committed" and (table := self.intents[-1].table) is not None:
             status = replace(status, table=table.change, output_row_count=table.change.row_count)
-        return replace(status, state=self.job_state, error=error, stall_reason=None, remaining_seconds=None)
+        status = replace(status, stall_reason=None, stall_seconds=None, remaining_seconds=None)
+        return replace(status, state=self.job_state, error=error)
 
 
 class StageLedger(Record, frozen=True):

@@ -170,6 +170,8 @@ class JobStatus(Record, frozen=True):
     table: TableChange | None = None
     """Set once a version of a Delta table is committed."""
     fallback_reason: str | None = None
+    stall_seconds: float | None = None
+    """The age of the current stall. None unless the driver can still fail the job at the stall timeout."""
 
 
 class AttemptStatus(Record, frozen=True, array_like=True):

@@ -134,6 +134,8 @@ class Job:
         reason = "; ".join(filter(None, reasons))
         if not reason:
             return status
+        if self._stall and not is_publishing and not self._requests.is_pending(commands.FailJob):
+            status = msgspec.structs.replace(status, stall_seconds=self._context.now - self._stall.since)
         stages = tuple(msgspec.structs.replace(stage, remaining_seconds=None) for stage in status.stages)
         return msgspec.structs.replace(status, stall_reason=reason, remaining_seconds=None, stages=stages)
 

@@ -2,7 +2,6 @@
 
 import argparse
 import time
-from contextlib import suppress
 
 from partita.cli import options
 from partita.cli.exit_codes import ExitCode
@@ -12,7 +11,7 @@ from partita.cli.watchdog import exit_when_blocked
 from partita.client.discovery import open_storage
 from partita.client.job import JobClient
 from partita.client.watchdog import MIN_TIMEOUT_SECONDS
-from partita.model.errors import CorruptRecordError, StorageUnavailableError
+from partita.model.errors import StorageUnavailableError
 
 _RETRY_SECONDS = 0.5
 
@@ -34,10 +33,7 @@ def _open_job(storage_directory: str, job_id: str) -> JobClient:
     deadline = time.monotonic() + MIN_TIMEOUT_SECONDS
     while True:
         try:
-            job = JobClient.open(open_storage(storage_directory), job_id)
-            with suppress(CorruptRecordError):  # The wait reports it as an unknown outcome.
-                job.spec = job.store.read_history().apply_run_settings(job.spec)
-            return job
+            return JobClient.open_current_run(open_storage(storage_directory), job_id)
         except StorageUnavailableError:
             if time.monotonic() >= deadline:
                 raise

@@ -10,6 +10,7 @@ from partita.scheduler.commands import (
     Command,
     CommitJob,
     Compute,
+    ConfirmDefects,
     DeleteFiles,
     LoadJob,
     PublishOutput,
@@ -86,7 +87,7 @@ class StorageRequests:
         self._callbacks.clear()
 
     def find_stall(self, now: float, write_stall: Stall | None) -> Stall | None:
-        """Only a history read is known to be short. Another counts as blocked if writes are, or after an hour."""
+        """Only ReadHistory and ConfirmDefects are short. Others count as blocked if writes are, or after an hour."""
         for request in self._requests.values():
             if request.error and not isinstance(request.command, DeleteFiles):
                 return Stall(request.issued_at, now, f"the driver cannot use storage: {request.error}")
@@ -94,6 +95,9 @@ class StorageRequests:
                 continue
             if isinstance(request.command, ReadHistory):
                 return Stall(request.issued_at, now, "storage does not answer the driver")
+            if isinstance(request.command, ConfirmDefects):
+                reason = "the driver's check of a bad input file has not returned. Check its mount of the input"
+                return Stall(request.issued_at, now, reason)
             if write_stall and not isinstance(request.command, DeleteFiles):
                 since = max(request.issued_at, write_stall.since)
                 return Stall(since, now, f"the driver cannot use storage: {write_stall.reason}")
