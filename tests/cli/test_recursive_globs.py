@@ -85,10 +85,12 @@ def test_job_with_a_recursive_glob_ignores_its_own_interrupted_commit(workspace)
 def test_saved_work_is_staged_again_after_the_commit_directory_is_removed(workspace):
     interrupt_job(workspace, CrashPoint.DECISION_AFTER_LINK)
     shutil.rmtree(find_commit_directory(workspace))
-    report = run_job(workspace, exit_code=1)
-    assert "was removed" in report["error"]["message"] and not workspace.output.exists()
-    assert run_job(workspace)["recovered_task_count"] > 0
+    assert not workspace.output.exists()
+    report = run_job(workspace)
+    assert report["recovered_task_count"] == report["task_count"] > 0 and report["recomputed_task_count"] == 0
     workspace.assert_output_is_exact()
+    run_command("verify", workspace.output)
+    assert not workspace.list_local_storage()
 
 
 def test_next_run_removes_the_commit_directory_of_deleted_saved_work(workspace):
