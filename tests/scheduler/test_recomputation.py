@@ -4,6 +4,7 @@ import errno
 from functools import partial
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 
 from partita.model.job import Resumption
@@ -348,14 +349,18 @@ def test_dead_mount_of_one_worker_causes_no_recomputation(cluster):
     assert cluster.run_to_commit().recomputed_task_count == 0
 
 
-def test_file_that_is_always_lost_fails_the_job(cluster):
+@pytest.mark.parametrize("umask", [0o027, 0o077])
+def test_file_that_is_always_lost_fails_the_job(cluster, umask):
     def end_attempt(start):
         cluster.finish_attempt(start)
         for path in list_files(cluster, "stage0"):
             path.unlink()
 
-    cluster.submit_job(plans.build_shuffle_plan())
-    assert "were lost 7 times" in cluster.run_to_end(end_attempt=end_attempt).error.message
+    plan = plans.build_shuffle_plan()
+    cluster.submit_job(msgspec.structs.replace(plan, sink=msgspec.structs.replace(plan.sink, umask=umask)))
+    message = cluster.run_to_end(end_attempt=end_attempt).error.message
+    assert "were lost 7 times" in message
+    assert (f"umask {umask:03o}" in message) == (umask == 0o077)
 
 
 def test_output_file_lost_before_the_commit_is_recomputed(cluster):

@@ -212,7 +212,13 @@ class JobRun:
             producer.recomputation_count += 1
             if producer.recomputation_count > self._context.config.max_task_recomputations:
                 message = f"the files of task {producer.task_id} were lost {producer.recomputation_count} times"
-                self.fail(JobError(f"{message}: {path} is missing, damaged or unreadable", producer.task_id))
+                message += f": {path} is missing, damaged or unreadable"
+                if (umask := self.graph.plan.sink.umask) & 0o040:
+                    message += (
+                        f". With the submitter's umask {umask:03o}, only the worker's user can read it. "
+                        "If the nodes run as different users, submit the job with umask 027."
+                    )
+                self.fail(JobError(message, producer.task_id))
                 return
             self.graph.invalidate_task(producer)
         self.storage_failures.record_progress()
