@@ -12,8 +12,9 @@ import pytest
 
 import partita
 from partita.api import python_functions
-from partita.model.errors import UsageError
+from partita.model.errors import PlanningError, UsageError
 from partita.storage.job_store import JobStore
+from partita.storage.layout import LISTINGS_NAME
 from tests.delta.test_repeated_writes import (
     append_row,
     build_append_arguments,
@@ -33,6 +34,10 @@ IDEMPOTENT_QUERIES = {
     "FROM {own} WHERE id NOT IN (FROM {blocked})": [2, 2, 3, 3],
     "SELECT DISTINCT * FROM {own} WHERE id > 1": [2, 3],
     "FROM {own} QUALIFY row_number() OVER (PARTITION BY id % 2 ORDER BY id DESC) = 1": [2, 3],
+    "FROM {own} QUALIFY row_number() OVER (PARTITION BY id % 2 ORDER BY id DESC) <= 2": [2, 2, 3, 3],
+    "FROM {own} WHERE id > (SELECT max(id) FROM {blocked})": [2, 2, 3, 3],
+    "FROM {own} WHERE id > sign(year(current_date))": [2, 2, 3, 3],
+    "FROM {own} WHERE sign(year(now())) + 0.5 <= id": [2, 2, 3, 3],
 }
 CUMULATIVE_QUERIES = [
     "SELECT id + 1 AS id FROM {own}",
@@ -42,7 +47,13 @@ CUMULATIVE_QUERIES = [
     "FROM {own} WHERE random() < 0.99",
     "FROM {own} QUALIFY row_number() OVER (ORDER BY id) > 1",
     "SELECT id FROM {own} JOIN (FROM {blocked} UNION ALL FROM {blocked}) USING (id)",
+    "SELECT id FROM {own} JOIN (SELECT max(id) AS low FROM {blocked}, range(2) GROUP BY range) ON id > low",
+    "FROM {own} WHERE id > random() * sign(year(current_date))",
+    "FROM {own} WHERE id <> year(current_date)",
+    "FROM {own} WHERE (id + year(current_date)) % 5000 > 0",
+    "FROM {own} WHERE id < year(current_date) ORDER BY id LIMIT 2",
 ]
+UNKNOWN_FUNCTION_PATTERN = "If this request is its retry, .* choose another --job-id"
 SET_PROGRAM = """
 import os, sys, partita
 from partita.client.job import JobClient
@@ -55,6 +66,13 @@ with partita.connect(storage) as session:
     session.create_function("f", lambda _: len(VALUES), ["INTEGER"], "INTEGER")
     session.sql("SELECT f(1) AS id").write_delta(path, append=True, job_id=job_id or None)
 """
+
+
+def set_manifest_release(path, release):
+    (manifest_path,) = path.rglob("_manifest.json")
+    manifest = msgspec.json.decode(manifest_path.read_bytes()) | {"partita_version": release}
+    manifest_path.unlink()
+    manifest_path.write_bytes(msgspec.json.encode(manifest))
 
 
 class NightlyOutput:
@@ -111,6 +129,37 @@ def test_unreported_append_is_refused_after_its_rows_were_overwritten(cluster, s
     session.sql("SELECT 2 AS id").write_delta(path, overwrite=True)
     with expect_refusal(job_id, "the output has changed"):
         append_row(session, path)
+
+
+def test_unreported_table_creation_is_refused_after_its_rows_were_overwritten(cluster, session, path):
+    rows = session.sql("SELECT 1 AS id")
+    commit_unreported_write(cluster, rows.write_delta, path)
+    session.sql("SELECT 2 AS id").write_delta(path, overwrite=True)
+    with pytest.raises(PlanningError, match="already exists"):
+        rows.write_delta(path)
+    assert read_ids(path) == [2]
+
+
+def test_unreported_table_creation_is_reported_after_an_append(cluster, session, path):
+    rows = session.sql("SELECT 1 AS id")
+    job_id = commit_unreported_write(cluster, rows.write_delta, path)
+    session.sql("SELECT 2 AS id").write_delta(path, append=True)
+    assert rows.write_delta(path).job_id == job_id
+    assert read_ids(path) == [1, 2]
+
+
+def test_unreported_update_is_refused_after_the_removal_of_its_listings(cluster, session, path):
+    output, query = NightlyOutput(session, path, is_table=False), f"FROM {{own}} UNION ALL FROM '{path}-new*.parquet'"
+    output.add_ids([1])
+    duckdb.execute(f"COPY (SELECT 2 AS id) TO '{path}-new2.parquet'")
+    job_id = commit_unreported_write(cluster, output.write_query, query)
+    duckdb.execute(f"COPY (SELECT 3 AS id) TO '{path}-new3.parquet'")
+    output.add_ids([4])
+    cluster.wait_for_cleanup(store := JobStore(cluster.storage, job_id))
+    os.remove(cluster.storage.resolve_path(f"{store.record_directory}/{LISTINGS_NAME}"))
+    with expect_refusal(job_id, "no record of its input"):
+        output.write_query(query)
+    assert output.read_ids() == [1, 2, 4]
 
 
 def test_append_without_an_id_is_no_retry_of_a_committed_named_append(session, path):
@@ -196,11 +245,26 @@ def test_job_id_with_a_function_of_release_0_5_is_recognized(cluster, session, p
     cluster.wait_for_cleanup(store := JobStore(cluster.storage, path.parent.name))
     if not has_records:
         shutil.move(cluster.storage.resolve_path(store.record_directory), path.with_name("removed"))
-        (manifest_path,) = path.glob("_data/*/_manifest.json")
-        manifest = msgspec.json.decode(manifest_path.read_bytes()) | {"partita_version": "0.5.0"}
-        manifest_path.unlink()
-        manifest_path.write_bytes(msgspec.json.encode(manifest))
-    assert append_value() == "committed"
+        set_manifest_release(path, "0.5.0")
+        with pytest.raises(UsageError, match=UNKNOWN_FUNCTION_PATTERN):
+            append_value()
+    else:
+        assert append_value() == "committed"
     with pytest.raises(UsageError, match="different script"):
         append_value("SELECT f(2) AS id")
     assert read_ids(path) == [1]
+
+
+def test_changed_function_is_not_reported_as_the_overwrite_of_release_0_5(path):
+    def write_value(value, job_id):
+        with partita.connect(slots=1) as target:
+            target.create_function("f", lambda _: value, ["INTEGER"], "INTEGER")
+            target.sql("SELECT f(1) AS id").write_parquet(path, overwrite=True, job_id=job_id)
+
+    write_value(1, "scores")
+    set_manifest_release(path, "0.5.0")
+    with pytest.raises(UsageError, match=UNKNOWN_FUNCTION_PATTERN):
+        write_value(2, "scores")
+    assert duckdb.sql(f"FROM '{path}/*.parquet'").fetchall() == [(1,)]
+    write_value(2, "scores-2")
+    assert duckdb.sql(f"FROM '{path}/*.parquet'").fetchall() == [(2,)]

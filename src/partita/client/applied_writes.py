@@ -39,6 +39,12 @@ def find_applied_request(storage: PosixStorage, request: JobRequest, script: Scr
     if write is None:
         return None
     if not (_is_same_write(write, request) or is_equivalent_write(storage, request, script, write.identity)):
+        if _has_incomparable_functions(write, request):
+            raise UsageError(
+                f"job id {job_id} has written {output_path} with Partita 0.5.0, whose record does not show whether its "
+                "Python functions were the same. Nothing was written. If this request is its retry, the job is "
+                "committed and needs no further run. To write again, choose another --job-id (job_id= in Python)."
+            )
         # The digest of a job with functions can change with the release, or with the earlier calls of its session.
         if request.settings.table is None and not (write.identity.is_replaced and request.functions):
             return None
@@ -107,7 +113,7 @@ def find_retried_job(
         if job and job.store.read_history().job_state in ("failed", "cancelled"):  # As after a restore of storage.
             job = None
     reason = ""
-    if job and job_id in writes and request.may_accumulate and _is_superseded(job, planned, writes):
+    if job and job_id in writes and _is_superseded(job, planned, writes):
         reason = "the output has changed since"
     if reason := reason or _explain_ambiguity(job, request, script, spec):
         if request.may_accumulate:
@@ -133,7 +139,7 @@ def check_retry(job: JobClient, request: JobRequest, script: Script, spec: JobSp
 
 
 def _is_superseded(job: JobClient, planned: PlannedRequest, writes: Mapping[str, WriteIdentity]) -> bool:
-    """Whether a later commit has changed the input of the update job, or has removed the files of the append job."""
+    """Whether a later commit has changed the input of the update job, or has removed the files that job added."""
     if not isinstance(sink := planned.job.plan.sink, TableSink):
         return list(writes)[-1] != job.spec.job_id
     intents = job.store.read_history().intents
@@ -168,6 +174,8 @@ def _check_similar_write(
     if job and is_claimed(job.store, job.store.read_history()):
         return
     if (files := _read_input_files(storage, request, job, job_id, spec.output_path)) is None:
+        if job:
+            raise AmbiguousWriteError(job_id, "its submitter may have failed, while no record of its input remains")
         return
     own_directories = select_output_directories({os.path.dirname(file.path) for file in files}, spec.output_path)
     files = [file for file in files if os.path.dirname(file.path) not in own_directories]
@@ -235,10 +243,15 @@ def _explain_ambiguity(job: JobClient | None, request: JobRequest, script: Scrip
     return ""
 
 
+def _has_incomparable_functions(write: AppliedWrite, request: JobRequest) -> bool:
+    """The request digest of 0.5.0 includes a digest of Python code that cannot be computed again."""
+    if not (request.functions and write.identity.request_digest and (manifest := write.manifest)):
+        return False
+    return (manifest.partita_version, manifest.script) == ("0.5.0", request.script)
+
+
 def _is_same_write(write: AppliedWrite, request: JobRequest) -> bool:
     manifest = write.manifest
-    if request.functions and write.identity.request_digest and manifest and manifest.partita_version == "0.5.0":
-        return manifest.script == request.script  # That release's digest of Python code cannot be computed again.
     if write.identity.request_digest or manifest is None:
         return write.identity.request_digest in ("", request.compute_digest())
     is_sample = request.settings.sampled_file_share is not None
