@@ -12,7 +12,8 @@ failure, an output that cannot be read (here within 20 s) does not block the can
 
 **Cost** (not timed). `cancel` reads the output's manifest or log.
 
-**Open.** A job that the copy holds as failed, and that was resumed and committed since, can still be cancelled or expire: no
-intent may follow a failure (`tests/known_issues/test_storage_readers.py`).
+**Second fix.** The first one omitted a job that the copy holds as failed and that has been resumed and committed since,
+because no intent may follow a failure. `cancel` and `gc` now record a resumption first. A driver that starts that run
+meanwhile finds the same record in the output.
 
 **Test.** `tests/cli/test_restored_cancellation.py`.

@@ -3,10 +3,13 @@
 import errno
 import shutil
 import subprocess
+import time
 
 import pytest
 
 from partita.client.job import JobClient
+from partita.model.job import Failure
+from partita.storage.garbage_collection import collect_garbage
 from partita.storage.mount import initialize_storage
 from tests.support.cluster import Cluster
 from tests.support.command import run_command
@@ -34,6 +37,29 @@ def test_cancel_reports_the_commit_of_a_restored_job(tmp_path, options):
         shutil.move(tmp_path / "backup", cluster.storage.directory)
         assert "committed" in run_command("cancel", "night", *storage_options, exit_code=1).stderr
         assert JobClient.open(cluster.storage, "night").store.read_history().state == "committed"
+
+
+@pytest.mark.parametrize("has_output", [True, False])
+@pytest.mark.parametrize("command", ["cancel", "gc"])
+def test_restored_failed_job_is_released_only_if_it_has_not_committed_since(tmp_path, command, has_output):
+    (script_path := tmp_path / "job.sql").write_text(f"COPY (SELECT 1 AS id) TO '{tmp_path}/output' (FORMAT parquet)")
+    with Cluster(tmp_path) as cluster:
+        storage_options = ("--storage", cluster.storage.directory)
+        driver, _ = cluster.start_driver(), cluster.start_worker()
+        run_command("run", script_path, *storage_options, "--job-id=night")
+        driver.kill()
+        for path in tmp_path.glob("storage/jobs/night/decision-*"):
+            path.unlink()
+        store = JobClient.open(cluster.storage, "night").store
+        store.commit_latest_decision(Failure("the state of the restored copy", 0.0))
+        if not has_output:
+            shutil.rmtree(tmp_path / "output")
+        if command == "cancel":
+            run_command("cancel", "night", *storage_options, exit_code=int(has_output))
+        else:
+            collect_garbage(cluster.storage, time.time() + 60, 0, force=True)
+        released_state = "cancelled" if command == "cancel" else "expired"
+        assert store.read_history().state == ("committed" if has_output else released_state)
 
 
 def test_job_is_found_after_its_mount_was_briefly_missing(tmp_path):

@@ -12,16 +12,12 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
-from partita.client.job import JobClient
 from partita.client.verification import verify_path
 from partita.model.errors import StorageUnavailableError, UsageError
-from partita.model.job import Failure
 from partita.storage.committer import publish_output
 from partita.storage.delta.vacuum import vacuum_table
 from partita.storage.job_store import JobStore
 from partita.storage.mount import initialize_storage, probe_mount
-from tests.support.cluster import Cluster
-from tests.support.command import run_command
 from tests.support.delta import TableJob
 from tests.support.intercepted_storage import fail_before, intercept_once
 from tests.support.jobs import commit_intent, commit_job, create_job
@@ -99,20 +95,6 @@ def test_verify_reports_damaged_statistics_in_a_checkpoint(tmp_path):
         action["stats"] = '{"numRecords":1,"minValues":{"id":3},"maxValues":{"id":3}}'
     pq.write_table(pa.Table.from_pylist(rows, table.schema), checkpoint_path)
     assert verify_path(path, None).problems
-
-
-@expect_failure("a cancellation consults the output only for a running job, because no intent may follow a failure")
-def test_restored_failed_job_that_has_since_committed_is_not_cancelled(tmp_path):
-    (script_path := tmp_path / "job.sql").write_text(f"COPY (SELECT 1 AS id) TO '{tmp_path}/output' (FORMAT parquet)")
-    with Cluster(tmp_path) as cluster:
-        driver, _ = cluster.start_driver(), cluster.start_worker()
-        run_command("run", script_path, "--storage", cluster.storage.directory, "--job-id=night")
-        driver.kill()
-        for path in tmp_path.glob("storage/jobs/night/decision-*"):
-            path.unlink()
-        job = JobClient.open(cluster.storage, "night")
-        job.store.commit_latest_decision(Failure("the state of the restored copy", 0.0))
-        assert job.cancel() == "committed"
 
 
 @expect_failure("nodes accept MooseFS with its default settings, which lose confirmed writes at a power loss")

@@ -174,8 +174,13 @@ def fail_job(store: JobStore, history: JobHistory, failure: Failure) -> JobHisto
 
 @translate_storage_errors()
 def record_earlier_commit(store: JobStore, spec: JobSpec) -> None:
-    """Call before a cancellation. A running job that its output already records is committed instead."""
-    if (history := store.read_history()).state == "running" and (intent := _find_earlier_commit(store, spec)):
+    """Call before a cancellation or an expiration. A job that its output already records is committed instead."""
+    history = store.read_history()
+    if history.state in ("running", "failed") and (intent := _find_earlier_commit(store, spec)):
+        if history.state == "failed":  # No intent may follow a failure.
+            history = store.commit_decision(
+                history, replace(history.get_run_options(spec), user=spec.user, decided_at=time.time())
+            )
         history = store.commit_decision(history, intent)
         if intent in history.intents:
             publish_output(store, spec, history)

@@ -9,6 +9,7 @@ from partita.model.errors import CorruptRecordError, FormatVersionError, JobNotF
 from partita.model.job import Expiration
 from partita.storage import layout
 from partita.storage.cleanup import clean_up_job, discard_directory, empty_trash
+from partita.storage.committer import record_earlier_commit
 from partita.storage.interface import Storage, list_if_present, skip_inaccessible_job, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.replaced_outputs import remove_replaced_output
@@ -68,6 +69,8 @@ def _collect_job(store: JobStore, now: float, retention_seconds: float, force: b
             return
         is_past_retention = False
     if history.state == "failed" and is_past_retention:
+        with suppress(CorruptRecordError):  # A damaged specification must not keep the saved work.
+            record_earlier_commit(store, store.read_spec())  # Its decision then takes the index of the expiration.
         history = store.commit_decision(history, Expiration(now))
         if history.state == "expired":
             report.expired_job_ids.append(store.job_id)
