@@ -42,3 +42,20 @@ def test_dictionary_page_larger_than_the_memory_limit(tmp_path):
     (tmp_path / "job.sql").write_text(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
     run_command("run", tmp_path / "job.sql", "--slots=1", "--task-memory=300MB")
     assert len(pq.read_table(tmp_path / "output")) == ROW_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one task reads the NULL keys of both bucketed inputs")
+def test_full_join_of_bucketed_outputs_with_null_keys(tmp_path):
+    def run_query(query, name, *options):
+        (tmp_path / "job.sql").write_text(f"COPY ({query}) TO '{tmp_path}/{name}' (FORMAT parquet, COMPRESSION zstd)")
+        run_command("run", tmp_path / "job.sql", "--slots=1", *options)
+
+    rows = "SELECT range AS id, if(id % 10 = 0, id, NULL) AS key, repeat(md5(id::TEXT), 30) AS text FROM range(600000)"
+    run_query(rows, "pages", "--bucket-output-by=key", "--buckets=4")
+    pages = f"'{tmp_path}/pages/*.parquet'"
+    run_query(
+        f"SELECT a.text, b.text AS other FROM {pages} a FULL JOIN {pages} b USING (key)",
+        "output",
+        "--task-memory=300MB",
+    )
+    assert len(pq.read_table(tmp_path / "output", columns=[])) == 1_140_000

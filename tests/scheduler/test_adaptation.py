@@ -170,7 +170,8 @@ def test_task_that_cannot_be_split_gets_more_slots_then_fails(cluster):
     task_id = get_task_id(cluster.run_to_set("stage1"))
     status = cluster.run_to_end(end_attempt=lambda start: cluster.fail_attempt(start, "memory"))
     starts = [start for start in cluster.list_commands(commands.StartAttempt) if get_task_id(start) == task_id]
-    assert [start.assignment.attempt.slot_count for start in starts] == [1, 2, 4, 8]
+    assert [start.assignment.attempt.slot_count for start in starts] == [1, 2, 4, 8, 8, 8, 8]
+    assert [start.assignment.task.memory_failure_count for start in starts] == [0, 0, 0, 0, 1, 2, 3]
     assert "ran out of memory with all 8 slots" in status.error.message
 
 

@@ -38,8 +38,9 @@ def test_task_that_exceeds_the_worker_with_the_most_memory_fails_the_job(cluster
     task_id = get_task_id(cluster.run_to_set("stage1"))
     status = cluster.run_to_end(end_attempt=lambda start: cluster.fail_attempt(start, "memory"))
     starts = [start for start in cluster.list_commands(commands.StartAttempt) if get_task_id(start) == task_id]
-    assert [start.assignment.attempt.slot_count for start in starts] == [1, 2, 1]
-    assert starts[-1].worker_id == "large" and "ran out of memory" in status.error.message
+    assert [start.assignment.attempt.slot_count for start in starts] == [1, 2, 1, 1, 1, 1]
+    assert [start.assignment.task.memory_failure_count for start in starts] == [0, 0, 0, 1, 2, 3]
+    assert {start.worker_id for start in starts[2:]} == {"large"} and "ran out of memory" in status.error.message
 
 
 def test_task_moves_away_from_a_full_spill_disk(cluster):

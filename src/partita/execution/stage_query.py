@@ -67,6 +67,8 @@ class StageQuery:
         self._plan = plan
         self._stage = pipeline.stage
         self._is_bypass = isinstance(self._stage.strategy, ColumnBypass)
+        # Only a memory failure reveals that the sorted rows are far wider than the inputs.
+        self._has_failed_sort = isinstance(self._stage.strategy, ExternalSort) and context.memory_failure_count > 0
         self._cursor = pipeline.session.get_cursor("stage")
         self._context = context
         self._budget = context.budget
@@ -145,10 +147,12 @@ class StageQuery:
         else:
             for source in self._sources:
                 source.define_view(self._cursor, key_range)
-            if self._stage.divided_sql and self._context.memory_failure_count:  # No index tells a bucket's key sizes.
+            # No index tells a bucket's key sizes.
+            if self._stage.divided_sql and self._sources and self._context.memory_failure_count:
                 return self._run_divided_sql(self._stage.divided_sql)
             batches = self._run_query(self._stage.sql)
-        if sum(rows.size_bytes for rows in (slices or broadcast_slices).values()) <= self._budget.max_range_bytes:
+        range_bytes = sum(rows.size_bytes for rows in (slices or broadcast_slices).values())
+        if range_bytes <= self._budget.max_range_bytes and not self._has_failed_sort:
             return batches
         value_files = {
             output_index + (self._routing_key is not None): rows.value_files[name]
@@ -222,7 +226,9 @@ class StageQuery:
         if self._stage.is_row_wise:  # It streams, so there is memory for a second thread.
             # A timeout can interrupt a Python function only on the main thread.
             yield from batches if self._plan.functions else self._read_ahead(batches)
-        elif self._budget.can_hold_sort_partition(self._estimate_row_bytes(self._readers)):
+        elif not self._has_failed_sort and self._budget.can_hold_sort_partition(
+            self._estimate_row_bytes(self._readers)
+        ):
             yield from batches
         elif self._stage.divided_sql:
             yield from self._run_divided_sql(self._stage.divided_sql)

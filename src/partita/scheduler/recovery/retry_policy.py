@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from partita.model.assignment import AttemptFailure
-from partita.model.plan import BucketedInput, FetchInput, Plan, ScanInput
+from partita.model.plan import Plan
 from partita.scheduler.config import SchedulerConfig, compute_backoff_seconds
 from partita.scheduler.dispatch.workers import WorkerPool
 from partita.scheduler.graph.layout import TaskSpec
@@ -107,7 +107,7 @@ def handle_memory_failure(
 ) -> RecoveryAction:
     """Split first, which keeps all slots in use.
 
-    Then double the slots, split further, use the worker with the most memory, and decode smaller batches.
+    Then double the slots, split further, use the worker with the most memory, and use smaller batches.
     """
     task_set, slot_count = task.task_set, running.attempt.slot_count
     max_slot_count = slot_count if task.needs_largest_worker else pool.get_max_slot_count()
@@ -132,8 +132,7 @@ def handle_memory_failure(
     if pool.has_more_memory(running):
         task.needs_largest_worker = True
         return Retry()
-    reads_source = any(isinstance(item.declaration, ScanInput | FetchInput | BucketedInput) for item in task_set.inputs)
-    if reads_source and task_set.kind == "query" and task.memory_failure_count < _MAX_BATCH_REDUCTION_COUNT:
+    if task_set.kind == "query" and task.memory_failure_count < _MAX_BATCH_REDUCTION_COUNT:
         task.memory_failure_count += 1
         return Retry()
     return Fail(
