@@ -8,7 +8,10 @@ import pyarrow.parquet as pq
 import pytest
 import zstandard
 
+from partita.client.request import JobRequest
 from partita.model.errors import PlanningError
+from partita.model.settings import JobSettings
+from tests.support.in_process_cluster import InProcessCluster
 from tests.support.text_input import SAMPLED_ROW_COUNT, run_query, write_files
 
 HOSTS = b"host\n" + b"".join(b"h%d.test\n" % (index * 7919) for index in range(100_000))
@@ -70,3 +73,83 @@ def test_filter_finds_nan_that_statistics_omit():
 def test_extreme_of_float_column_without_nan():
     pq.write_table(pa.table({"score": [0.5, 0.25]}), "0.parquet")
     assert evaluate_variable("SELECT max(score) FROM '0.parquet'") == 0.5
+
+
+def write_output(query, path, options=""):
+    script = f"COPY ({query}) TO '{Path(path).absolute()}' (FORMAT parquet{options})"
+    InProcessCluster(Path(f"storage-{Path(path).stem}").absolute()).run_request(JobRequest(script, JobSettings()))
+
+
+def test_directory_includes_its_compressed_files():
+    Path("lists").mkdir()
+    Path("lists/a.csv").write_bytes(b"id\n1\n")
+    Path("lists/b.csv.gz").write_bytes(gzip.compress(b"id\n2\n"))
+    Path("extra.json").write_text('{"id": 3}')
+    rows = "FROM read_csv('lists', filename = true) UNION ALL SELECT id, 'extra' FROM 'extra.json'"
+    value = evaluate_variable(f"SELECT list(id || filename ORDER BY id) FROM ({rows})")
+    assert value == ["1lists/a.csv", "2lists/b.csv.gz", "3extra"]
+
+
+def test_error_of_a_variable_over_a_directory_names_its_cause():
+    write_files("csv.gz", gzip.compress(b"id\n1\n"))
+    with pytest.raises(PlanningError, match=r'column "missing" .*not found'):
+        evaluate_variable("SELECT max(missing) FROM read_csv('.')")
+
+
+def test_empty_first_csv_file_does_not_decide_the_dialect():
+    write_files("csv", "", 'id,host\n1,"a.test"\n')
+    assert evaluate_variable("SELECT list(host) FROM '*.csv'") == ["a.test"]
+
+
+def test_glob_includes_an_output_that_is_named_like_a_file():
+    pq.write_table(pa.table({"id": [1]}), "a.parquet")
+    write_output("SELECT 2::BIGINT AS id", "b.parquet")
+    assert evaluate_variable("SELECT list(id ORDER BY id) FROM '*.parquet'") == [1, 2]
+
+
+def test_empty_partitioned_output_keeps_the_hive_keys_of_the_others():
+    Path("nights").mkdir()
+    for row_count in (0, 2):
+        write_output(
+            f"SELECT 1 AS id, range AS part FROM range({row_count})", f"nights/{row_count}", ", PARTITION_BY (part)"
+        )
+    query = "SELECT list(part ORDER BY part) FROM read_parquet('nights/**/*.parquet', union_by_name = true)"
+    assert evaluate_variable(query) == [0, 1]
+
+
+@pytest.fixture(params=["other_type", "incomplete", "csv"])
+def partition_glob(request):
+    """The only file of day=3 is bad."""
+    extension = "csv" if request.param == "csv" else "parquet"
+    for day, value in enumerate([1, 2, 0.625], start=1):
+        path = Path(f"pages/day={day}/0.{extension}")
+        path.parent.mkdir(parents=True)
+        if extension == "csv":
+            path.write_text("n\n" + "1\n" * SAMPLED_ROW_COUNT + f"{value}\n")
+        else:
+            pq.write_table(pa.table({"n": [value]}), path)
+    if request.param == "incomplete":
+        path.write_bytes(path.read_bytes()[:100])
+    return f"'pages/*/*.{extension}'"
+
+
+@pytest.mark.parametrize(("condition", "expected"), [("day = 1", 1), ("day < 3", 2), ("day = 4", None)])
+def test_bad_file_of_an_excluded_partition_is_accepted(partition_glob, condition, expected):
+    assert evaluate_variable(f"SELECT max(n) FROM {partition_glob} WHERE {condition}") == expected
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT max(n) FROM {0}",
+        "SELECT max(n) FROM {0} WHERE day > 1",
+        "SELECT max(n) FROM {0} WHERE day = 1 OR n > 0",
+        "SELECT n FROM {0} WHERE day = 1 EXCEPT SELECT n FROM {0} WHERE day = 3",
+        "SELECT max(a.n) FROM {0} a, {0} b WHERE a.day = 1 AND a.n = b.n",
+        "SELECT max(n) FROM {0} JOIN 'keys.json' USING (n) WHERE day = 3",
+    ],
+)
+def test_bad_file_of_a_selected_partition_is_refused(partition_glob, query):
+    Path("keys.json").write_text('{"n": 1}')
+    with pytest.raises(PlanningError, match=r"day=3/0\.\w+ of SET VARIABLE"):
+        evaluate_variable(query.format(partition_glob))

@@ -4,6 +4,7 @@ import re
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import nullcontext
 from dataclasses import dataclass
+from functools import partial
 from itertools import pairwise
 
 import duckdb
@@ -24,6 +25,7 @@ from partita.duckdb_adapter.session_settings import capture_settings, is_semanti
 from partita.duckdb_adapter.tokens import TABLE_KEYWORDS, tokenize
 from partita.duckdb_adapter.utc_offsets import check_time_columns
 from partita.duckdb_adapter.variable_inputs import check_variable_input, ignore_float_bounds
+from partita.duckdb_adapter.variable_readers import create_reader_view, is_excluded_file, matches_duckdb_listing
 from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, refuse_virtual_column
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError, UnsupportedQueryError
@@ -43,6 +45,7 @@ _CLOCK_NAMES = list_function_names("clock") | {
     "localtimestamp",
 }
 _UNREPEATABLE_NAMES = _CLOCK_NAMES | list_function_names("random", "unrepeatable") | {"sample", "tablesample"}
+_MISSING_SOURCE_ERROR = re.compile(rf'{SOURCE_TABLE_PREFIX}\d+"? does not exist')
 _VIRTUAL_COLUMN_ERROR = re.compile(f'(?:Referenced column|column named) "({"|".join(VIRTUAL_COLUMNS)})"')
 
 
@@ -89,8 +92,10 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
                     "write the value as a subquery of the main query",
                 )
             # DuckDB reads these files itself, but resolve must check them and record a read of the job's output.
-            tables.check_variable_inputs(replacer.replace_readers(f"SELECT {statement.body}"), script)
-        if statement.kind == "variable":
+            query = replacer.replace_readers(f"SELECT {statement.body}")
+            tables.check_variable_inputs(query, script)
+            tables.set_variable(statement, query)
+        elif statement.kind == "variable":
             tables.set_variable(statement)
         elif statement.kind != "setting" or statement.name not in ignored_settings:
             binder.run_statement(sql := replacer.replace_in_statement(statement))
@@ -167,17 +172,36 @@ class _SourceTables:
         names = _list_names(query)
         sources = add_field_usage(self.sources, SOURCE_TABLE_PREFIX, [query], script, self._binder)
         for index, source in enumerate(sources):
-            if f"{SOURCE_TABLE_PREFIX}{index}" in names:
-                check_variable_input(self._binder.connection, source, self.listings[index])
+            if (name := f"{SOURCE_TABLE_PREFIX}{index}") in names:
+                paths = [file.path for file in self.listings[index]]
+                is_excluded = partial(is_excluded_file, self._binder, query, name, source, paths)
+                check_variable_input(self._binder.connection, source, paths, is_excluded)
 
-    def set_variable(self, statement: SetupStatement) -> None:
-        """Runs statement without the empty tables, so that it fails instead of reading one."""
+    def set_variable(self, statement: SetupStatement, query: str = "") -> None:
+        """Runs statement without the empty tables, so that it fails instead of reading one.
+
+        query is its value over those tables. It is evaluated over the listings if DuckDB would list other files.
+        """
+        names, sql = _list_names(query), statement.sql
+        readers = [
+            (call, name, source, [file.path for file in listing])
+            for (call, name), source, listing in zip(
+                self._table_names.items(), self.sources, self.listings, strict=True
+            )
+            if name in names
+        ]
         self._binder.run_statement("BEGIN" + "".join(f"; DROP TABLE {name}" for name in self._table_names.values()))
         try:
+            if not all(
+                matches_duckdb_listing(self._binder, source, call.paths, paths) for call, _, source, paths in readers
+            ):
+                for _, name, source, paths in readers:
+                    create_reader_view(self._binder, name, source, paths)
+                sql = f"SET VARIABLE {quote_identifier(statement.name)} = ({query}\n)"
             with ignore_float_bounds(self._binder.connection) if _is_file_variable(statement) else nullcontext():
-                self._binder.run_statement(statement.sql)
+                self._binder.run_statement(sql)
         except PlanningError as error:
-            if SOURCE_TABLE_PREFIX in str(error):
+            if _MISSING_SOURCE_ERROR.search(str(error)):
                 raise _refuse_reading_variable() from error
             raise
         self._binder.run_statement("ROLLBACK")  # It restores the tables and keeps the variable.

@@ -1,7 +1,7 @@
 """Checks the content of the files that SET VARIABLE reads. DuckDB reads them in the client, so no task checks them."""
 
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 
 import duckdb
@@ -13,13 +13,15 @@ from partita.duckdb_adapter.reader_options import evaluate_option, infer_codec
 from partita.duckdb_adapter.schema_drift import DriftFinder
 from partita.duckdb_adapter.text_streams import decompress_chunks, has_content
 from partita.model.errors import PlanningError, StorageUnavailableError
-from partita.model.plan import InputFile, Source
+from partita.model.plan import Source
 
 _BATCH_ROW_COUNT = 1024
 
 
-def check_variable_input(connection: duckdb.DuckDBPyConnection, source: Source, files: Sequence[InputFile]) -> None:
-    """source.field_usage must describe the variable's query."""
+def check_variable_input(
+    connection: duckdb.DuckDBPyConnection, source: Source, paths: Sequence[str], is_excluded: Callable[[str], bool]
+) -> None:
+    """source.field_usage must describe the variable's query. is_excluded is slow, so it gets only bad files."""
     used_paths = source.field_usage.paths
     used_names = (
         {column.name.lower() for column in source.columns} if used_paths is None else {p[0] for p in used_paths}
@@ -29,7 +31,7 @@ def check_variable_input(connection: duckdb.DuckDBPyConnection, source: Source, 
         return
     finder = DriftFinder(connection, source)
     compression = evaluate_option(connection, source.options, "compression", "VARCHAR")
-    for path in (file.path for file in files):
+    for path in paths:
         try:
             if source.format == "parquet":
                 _verify_page_checksums(path, used_names)
@@ -39,6 +41,9 @@ def check_variable_input(connection: duckdb.DuckDBPyConnection, source: Source, 
             is_outage = isinstance(error, OSError) and error.errno and error.errno not in PATH_ERRNOS
             if is_outage or (isinstance(error, duckdb.Error) and is_storage_fault(error)):
                 raise StorageUnavailableError(f"cannot read {path}: {error}") from error
+            with ignore_float_bounds(connection):  # With statistics, a join with an empty table would have no scan.
+                if is_excluded(path):
+                    continue
             message = shorten_message(error) if isinstance(error, duckdb.Error) else str(error)
             raise PlanningError(f"input file {path} of SET VARIABLE is unusable: {message}") from error
 

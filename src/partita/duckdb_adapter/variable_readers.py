@@ -1,0 +1,60 @@
+"""Relates the listing of a reader in SET VARIABLE to the files that DuckDB reads for it."""
+
+import json
+import os
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+from partita.duckdb_adapter.binder import Binder
+from partita.duckdb_adapter.reader_sql import format_reader_call
+from partita.ir.quoting import quote_identifier, quote_string_list
+from partita.model.errors import PlanningError
+from partita.model.plan import Source
+
+
+def matches_duckdb_listing(binder: Binder, source: Source, patterns: Sequence[str], paths: Sequence[str]) -> bool:
+    """Whether DuckDB's reader expands patterns to paths, in any order, and takes the dialect from the same file."""
+    if source.schema_paths and source.schema_paths[0] != paths[0]:
+        return False
+    globs = [os.path.join(item, f"**/*.{source.format}") if os.path.isdir(item) else item for item in patterns]
+    matches = [path for (path,) in binder.run_statement(f"FROM glob({quote_string_list(globs)})")]
+    return sorted(map(os.path.abspath, matches)) == sorted(map(os.path.abspath, paths))
+
+
+def create_reader_view(binder: Binder, name: str, source: Source, paths: Sequence[str]) -> None:
+    """The view reads paths with the options of a task."""
+    aliases = {column.name: quote_identifier(column.name) for column in source.columns}
+    items = (f"{source.column_expressions.get(key, alias)} AS {alias}" for key, alias in aliases.items())
+    binder.run_statement(f"CREATE VIEW {name} AS SELECT {', '.join(items)} FROM {format_reader_call(source, paths)}")
+
+
+def is_excluded_file(
+    binder: Binder, query: str, table_name: str, source: Source, paths: Sequence[str], path: str
+) -> bool:
+    """Whether the filters of query, which reads source from the empty table table_name, exclude path in every scan.
+
+    DuckDB reports only how many files a scan keeps, so path is excluded if listing it twice changes no count.
+    """
+
+    def list_file_counts(listed_paths: Sequence[str]) -> list[str]:
+        binder.run_statement(f"BEGIN; DROP TABLE {table_name}")
+        try:
+            create_reader_view(binder, table_name, source, listed_paths)
+            return list(_iterate_file_counts(json.loads(binder.run_statement(f"EXPLAIN (FORMAT json) {query}")[0][1])))
+        finally:
+            binder.run_statement("ROLLBACK")
+
+    try:
+        counts = list_file_counts(paths)
+        return all(counts) and counts == list_file_counts([*paths, path])
+    except PlanningError:  # For example, the first file cannot be opened.
+        return False
+
+
+def _iterate_file_counts(operators: Sequence[Any]) -> Iterator[str]:
+    """Yields the number of files that each reader keeps, or an empty string if it has no filter on files."""
+    for operator in operators:
+        details = operator["extra_info"]
+        if details.get("Function", "").startswith("READ_"):
+            yield details.get("Scanning Files", "").partition("/")[0]
+        yield from _iterate_file_counts(operator["children"])
