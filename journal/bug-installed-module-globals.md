@@ -16,8 +16,11 @@ not see an assignment, and `sys.modules[__name__]`.
 **Rejected.** Using only the worker's module loses what an installed program assigns at run time. Sharing every equal
 object breaks sentinels, so an instance keeps its identity and shares only its attributes.
 
-**Still open.** Objects without `__dict__`, and those that the program has already changed, stay copies.
+**Changed variables** stay copies. Assigning the program's value to the worker's module was rejected: a loader that tests
+one variable and sets two would never run. Instead, if a top-level function that the nested one calls reads the variable,
+each task ends with a comparison, and fails if either copy has changed and the two differ. That also fails a harmless cache
+that both use. Calls through an instance or another module are not traced, and objects without `__dict__` stay copies.
 
-**Cost.** Loading pickles each such variable once more, to compare it.
+**Cost.** Loading pickles each such variable once more, to compare it, and each task pickles both copies of a changed one.
 
-**Test.** `tests/api/test_shared_variables.py`; `tests/known_issues/test_function_arguments.py` for the open part.
+**Test.** `tests/api/test_shared_variables.py`.

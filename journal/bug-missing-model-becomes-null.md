@@ -13,7 +13,12 @@ receives nothing of the row, and for an error that was raised `from` one of thes
 
 **Rejected.** Failing for every `OSError`: `gzip` and `bz2` raise it for an invalid value.
 
-**Limit.** Another exception type from an uncached loader, or from one with parameters, cannot be told from an error of
-the row. It is counted, and no later job reuses the NULL.
+**Second fix.** Uncached loaders through `sqlite3`, DuckDB or a plain `ValueError` still committed only NULLs. An error now
+also fails the job if the function's bytecode shows that it had not yet used an argument, or if a plain `Exception`, as
+libraries in Rust raise it, quotes a system error.
+
+**Limit.** After the use of an argument, another exception type cannot be told from an error of the row. It is counted, and
+no later job reuses the NULL (`tests/known_issues/test_function_arguments.py`). Failing a task whose rows all raise was
+rejected, because one file of invalid rows does that too.
 
 **Test.** `tests/api/test_function_results.py`.

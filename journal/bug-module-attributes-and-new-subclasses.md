@@ -5,9 +5,13 @@ Found by a tester of Python functions (a model).
 A function that ran `import settings; settings.LIMIT = 5` changed the worker's module, while stored code read its own
 copy and committed the default. The check of imports looked only for `global` assignments. It now also refuses this form.
 
-Not fixed: the program assigns `settings.LIMIT`, and only the function's body imports `settings`. Telling this from a
-harmless assignment needs the module's initial values, and a refusal by name would hit programs that are right. The
-manual states the behaviour, and tests/known_issues/test_function_arguments.py has the case.
+A program that assigns `settings.LIMIT` while the function's body imports `settings` is refused if the module's source
+assigns that variable once, with another literal. Not fixed: a changed container, a setter or a computed default. Only
+running the module again would give their initial values, which may rightly differ on a worker.
+
+A function may pass `globals()` to a function of its own module that calls `eval`. For another module the job still fails.
+A subclass of `dict` was rejected, because `eval` and `exec` bypass its methods for some reads and assignments.
+tests/known_issues/test_function_arguments.py has both open cases.
 
 The stored `__subclasses__` returned a fixed list, which omitted classes that the job creates and was inherited by them.
 It now adds those classes. `datetime.fromtimestamp` of a huge value raises `EOVERFLOW`, which now counts as the row's error.

@@ -1,13 +1,20 @@
 # Python's types cannot hold some arguments
 
-**Found by** a review of the function fixes (a model). Still open.
+**Found by** a review of the function fixes (a model).
 
-**Symptom.** A scalar function receives `TIMESTAMP_NS` in microseconds, an infinite date as 9999-12-31 and a month as
-30 days. An Arrow function receives an interval of 2^61 microseconds, about 73,000 years, as 0.
+**Symptom.** A scalar function received `TIMESTAMP_NS` in microseconds, an infinite date as 9999-12-31 and a month as
+30 days. An Arrow function received an interval of 2^61 microseconds, about 73,000 years, as 0.
 
 **Cause.** DuckDB converts the values before Partita's code runs, and each result equals that of a valid value.
 
-**Considered, not implemented.** Only an SQL test around each argument could tell them apart. It could only fail the
-job, including one whose function compares such dates or takes their day, and is right today.
+**Fix.** In an executor, a function with such a parameter is a macro that tests each argument in SQL, at any depth, and
+fails the job at the first inexact row. `invoke` evaluates each argument once. Plans and fingerprints are unchanged.
+This was first rejected because it also fails a function that only takes the day of such a value. A silent change is worse.
 
-**Test.** `tests/known_issues/test_function_arguments.py`.
+**Cost.** One million calls of a trivial function took 3.1 s for `TIMESTAMP` and 3.6 s for `TIMESTAMP_NS`. 0.5.0, which
+also lacks the checks of results, took 2.3 s. Each figure is from two runs on a shared machine.
+
+**Still open.** A `VARIANT` has no static type to test. The planner cannot use the macro, because it must see the call
+itself, so a call in `SET VARIABLE` is not tested.
+
+**Tests.** `tests/api/test_temporal_arguments.py`; `tests/known_issues/test_function_arguments.py` for the open part.

@@ -196,7 +196,13 @@ def open_without_cause(path):
         raise ValueError(f"{path} is unavailable")  # noqa: B904
 
 
-@pytest.mark.parametrize("load_model", [pq.read_table, np.loadtxt, ctypes.CDLL, open_with_context, open_without_cause])
+def open_like_rust(path):
+    raise Exception(f"{path}: No such file or directory (os error 2)")
+
+
+@pytest.mark.parametrize(
+    "load_model", [pq.read_table, np.loadtxt, ctypes.CDLL, open_with_context, open_without_cause, open_like_rust]
+)
 def test_missing_file_never_becomes_null(session, tmp_path, load_model):
     with pytest.raises(partita.JobFailedError, match="absent"):
         call_function(session, lambda: load_model(str(tmp_path / "absent")), on_error="null")
@@ -230,6 +236,28 @@ def test_error_of_a_cached_loader_never_becomes_null(session, tmp_path):
 
     with pytest.raises(partita.JobFailedError, match="unable to open database"):
         call_function(session, load_model, on_error="null")
+
+
+@pytest.mark.parametrize("kind", ["scalar", "arrow"])
+def test_error_before_the_use_of_an_argument_never_becomes_null(session, tmp_path, kind):
+    def find_label(key):
+        return sqlite3.connect(tmp_path / "absent" / "model.db").execute("SELECT ?", [key])
+
+    session.create_function("find_label", find_label, ["BIGINT"], "BIGINT", kind=kind, on_error="null")
+    with pytest.raises(partita.JobFailedError, match="unable to open database"):
+        session.sql("SELECT find_label(range) FROM range(2)").to_arrow()
+
+
+def test_error_in_a_loop_that_uses_an_argument_becomes_null(session):
+    def divide(value):
+        divisor = 1
+        for _ in range(2):
+            quotient = 6 // divisor
+            divisor = value
+        return quotient
+
+    session.create_function("divide_six", divide, ["BIGINT"], "BIGINT", on_error="null")
+    assert set(session.sql("SELECT divide_six(range) FROM range(3)").to_arrow()[0].to_pylist()) == {None, 6, 3}
 
 
 @pytest.mark.parametrize("decompress", [gzip.decompress, bz2.decompress])

@@ -1,10 +1,12 @@
 """Stored code and the modules that a worker imports agree on their global variables, or the function is refused."""
 
+import importlib
 import subprocess
 import sys
 
 import pytest
 
+import partita
 from tests.api.test_local_modules import LAZY_WORDS, store_function
 
 INSTALLED_MODULE = """
@@ -91,3 +93,77 @@ def test_module_may_be_stored_and_imported_if_each_copy_loads_its_variables(tmp_
     )
     code = store_function(tmp_path, {"words.py": LAZY_WORDS}, definitions, "call")
     assert call_twice(code, tmp_path) == str([[["spam"]] * 2] * 2)
+
+
+STATE_MODULE = """
+STATE, WORDS = {}, None
+def load_words():
+    global WORDS
+    WORDS = WORDS or {"spam", "scam"}
+def fill_state(): STATE["words"] = "spam"
+def read_state(): return STATE.get("words")
+def build_reader(): return lambda _: fill_state() or STATE.get("words")
+def build_writer(): return lambda _: STATE.update(words="spam") or read_state()
+def build_loader(): return lambda _: load_words() or max(WORDS)
+"""
+
+
+@pytest.fixture
+def state_module(tmp_path, monkeypatch):
+    """An installed module whose variables the program has changed."""
+    (directory := tmp_path / "site-packages").mkdir()
+    (directory / "installed_state.py").write_text(STATE_MODULE)
+    monkeypatch.syspath_prepend(directory)
+    monkeypatch.setenv("PYTHONPATH", str(directory), prepend=":")
+    module = importlib.import_module("installed_state")
+    module.STATE["limit"] = 5
+    module.load_words()
+    yield module
+    del sys.modules["installed_state"]
+
+
+def call_in_job(function):
+    with partita.connect(slots=1) as session:
+        session.create_function("get_word", function, ["BIGINT"], "VARCHAR")
+        return session.sql("SELECT get_word(range) FROM range(2)").to_arrow()[0].to_pylist()
+
+
+@pytest.mark.parametrize("builder_name", ["build_reader", "build_writer"])
+def test_job_fails_if_it_changes_one_of_two_copies(state_module, builder_name):
+    with pytest.raises(partita.JobFailedError, match="variable STATE of the installed module installed_state"):
+        call_in_job(getattr(state_module, builder_name)())
+
+
+def test_program_may_call_a_loader_before_submission(state_module):
+    assert call_in_job(state_module.build_loader()) == ["spam", "spam"]
+
+
+@pytest.mark.parametrize("body", ["from limits import LIMIT; return LIMIT", "import limits; return limits.get_limit()"])
+def test_import_in_a_body_cannot_lose_an_assignment_of_the_program(tmp_path, capfd, body):
+    modules = {"limits.py": "LIMIT = 0\ndef get_limit(): return LIMIT"}
+    with pytest.raises(subprocess.CalledProcessError):
+        store_function(tmp_path, modules, f"import limits\nlimits.LIMIT = 5\ndef call(): {body}", "call")
+    assert "the program has assigned to limits.LIMIT" in capfd.readouterr().err
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "LIMIT = 5",
+        "LIMIT = 0\nLIMIT += 5",
+        "LIMIT = 5 if __name__ else 0",
+        "LIMIT = 0\ndef set_limit():\n global LIMIT; LIMIT = 5\nset_limit()",
+        "LIMIT = 0\nglobals().update(LIMIT=5)",
+        "LIMIT = 0\nfrom overrides import *",
+    ],
+)
+def test_import_in_a_body_may_repeat_the_assignments_of_the_module(tmp_path, source):
+    modules = {"limits.py": f"UNUSED = 0\n{source}", "overrides.py": "LIMIT = 5"}
+    definitions = "import limits\nlimits.UNUSED = 1\ndef call(): from limits import LIMIT; return LIMIT"
+    assert call_twice(store_function(tmp_path, modules, definitions, "call"), tmp_path) == "[5, 5]"
+
+
+def test_globals_is_passed_to_another_function_that_calls_eval(tmp_path):
+    definitions = "def evaluate(text, variables): return eval(text, variables)"
+    code = store_function(tmp_path, {}, definitions, "lambda: evaluate('2 + 3', globals())")
+    assert call_twice(code, tmp_path) == "[5, 5]"

@@ -1,6 +1,7 @@
-"""Values that reach a Python function changed."""
+"""Values that reach a Python function changed, and a fault that looks like an error of each row."""
 
 import pickle
+import sqlite3
 
 import pytest
 
@@ -8,56 +9,41 @@ import partita
 from tests.api.test_local_modules import store_function
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="DuckDB changes the value before Partita's code receives it"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check needs a temporal type and runs only in tasks")
 @pytest.mark.parametrize(
-    ("kind", "data_type", "first", "second"),
-    [
-        ("scalar", "TIMESTAMP_NS", "2026-01-02 00:00:00.000000001", "2026-01-02 00:00:00"),
-        ("scalar", "DATE", "infinity", "9999-12-31"),
-        ("scalar", "INTERVAL", "1 month", "30 days"),
-        ("arrow", "INTERVAL", f"{2**61} microseconds", "0 microseconds"),
-    ],
+    ("data_type", "expression"), [("VARIANT", "format_value({})"), ("DATE", "getvariable('text')")]
 )
-def test_different_arguments_stay_different(kind, data_type, first, second):
-    def format_values(array):
-        return list(map(repr, array.to_pylist()))
-
+def test_infinite_date_is_not_taken_for_a_finite_one(data_type, expression):
+    value = f"DATE 'infinity'::{data_type}"
     with partita.connect(slots=1) as session:
-        function = format_values if kind == "arrow" else lambda value: repr(value)
-        session.create_function("format_value", function, [data_type], "VARCHAR", kind=kind)
-        rows = session.sql(f"SELECT format_value(text::{data_type}) FROM (VALUES ('{first}'), ('{second}')) t(text)")
-        assert len(set(rows.to_arrow()[0].to_pylist())) == 2
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a nested function of an installed module gets a copy of a changed container",
-)
-def test_nested_function_of_an_installed_module_shares_a_changed_container(tmp_path, monkeypatch):
-    text = (
-        "STATE = {}\ndef load_words(): STATE['words'] = ['spam']\n"
-        "def build_function(): return lambda: load_words() or STATE.get('words')"
-    )
-    definitions = "sys.path.append('site-packages')\nimport installed_state\ninstalled_state.STATE['limit'] = 5"
-    modules = {"site-packages/installed_state.py": text}
-    code = store_function(tmp_path, modules, definitions, "installed_state.build_function()")
-    monkeypatch.syspath_prepend(tmp_path / "site-packages")
-    assert pickle.loads(code)() == ["spam"]
+        session.create_function("format_value", lambda value: str(value), [data_type], "VARCHAR")
+        session.execute(f"SET VARIABLE text = format_value({value})")
+        assert session.sql(f"SELECT {expression.format(value)}").to_arrow()[0].to_pylist() != ["9999-12-31"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an import in the body loads the worker's copy")
-def test_import_in_a_function_sees_the_assignment_of_the_program(tmp_path, monkeypatch):
-    definitions = "import assigned_limits\nassigned_limits.LIMIT = 5\n"
-    definitions += "def call(): from assigned_limits import LIMIT; return LIMIT"
-    code = store_function(tmp_path, {"assigned_limits.py": "LIMIT = 0"}, definitions, "call")
+def test_import_in_a_function_sees_a_container_that_the_program_changed(tmp_path, monkeypatch):
+    definitions = "import changed_limits\nchanged_limits.LIMITS['size'] = 5\n"
+    definitions += "def call(): from changed_limits import LIMITS; return LIMITS['size']"
+    code = store_function(tmp_path, {"changed_limits.py": "LIMITS = {'size': 0}"}, definitions, "call")
     monkeypatch.syspath_prepend(tmp_path)
     assert pickle.loads(code)() == 5
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the error cannot be told from one of the row")
+def test_model_that_is_missing_after_the_use_of_an_argument_fails_the_job(tmp_path):
+    def find_label(key):
+        parameters = [key]
+        return sqlite3.connect(tmp_path / "absent" / "model.db").execute("SELECT ?", parameters)
+
+    with partita.connect(slots=1) as session:
+        session.create_function("find_label", find_label, ["BIGINT"], "BIGINT", on_error="null")
+        with pytest.raises(partita.JobFailedError):
+            session.sql("SELECT find_label(range) FROM range(2)").to_arrow()
+
+
 @pytest.mark.xfail(strict=True, raises=TypeError, reason="globals() is a mapping that reports unstored variables")
-def test_globals_is_passed_to_another_function_that_calls_eval(tmp_path):
-    definitions = "def evaluate(text, variables): return eval(text, variables)"
-    assert pickle.loads(store_function(tmp_path, {}, definitions, "lambda: evaluate('2 + 3', globals())"))() == 5
+def test_globals_is_passed_to_another_module_that_calls_eval(tmp_path):
+    modules = {"rules.py": "def evaluate(text, variables): return eval(text, variables)"}
+    code = store_function(tmp_path, modules, "import rules", "lambda: rules.evaluate('2 + 3', globals())")
+    assert pickle.loads(code)() == 5

@@ -23,7 +23,14 @@ import msgspec
 import xxhash
 
 from partita.api.code_digest import CodeHasher
-from partita.api.code_variables import check_imports, check_installed_module, check_module_lookup, list_code_names
+from partita.api.code_variables import (
+    check_assigned_constants,
+    check_imports,
+    check_installed_module,
+    check_module_lookup,
+    list_code_names,
+    list_reached_names,
+)
 from partita.api.unordered_digest import UnorderedHasher
 from partita.duckdb_adapter.function_calls import CACHE_WRAPPER_TYPE, restore_cache_wrapper
 from partita.duckdb_adapter.function_classes import (
@@ -32,7 +39,12 @@ from partita.duckdb_adapter.function_classes import (
     list_subclasses,
     set_enum_state,
 )
-from partita.duckdb_adapter.function_globals import ModuleOverlay, guard_globals, link_installed_modules
+from partita.duckdb_adapter.function_globals import (
+    ModuleOverlay,
+    add_installed_names,
+    guard_globals,
+    link_installed_modules,
+)
 from partita.duckdb_adapter.function_structs import create_struct_class, get_struct_definition
 from partita.model.errors import UsageError
 
@@ -115,6 +127,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             check_installed_module(module, functions)
         for function in self.functions:
             check_imports(function, local_code)
+            check_assigned_constants(function, self._local_modules)
             if (module := _get_module(function)) not in self._overlays and module not in self._whole_modules:
                 check_module_lookup(function)
 
@@ -176,11 +189,12 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         code, initial_globals, *other_arguments = arguments
         self.functions[function] = None
         if (module := _get_module(function)) and not _is_stored_module(module.__name__):
-            variables = self._overlays.setdefault(module, _DeferredCall(ModuleOverlay, (initial_globals,)))
+            overlay = self._overlays.setdefault(module, _DeferredCall(ModuleOverlay, (initial_globals,)))
+            variables = _DeferredCall(add_installed_names, (overlay, list_reached_names(function)))
         else:
             variables = _DeferredCall(vars, (self._get_module_copy(function.__globals__, initial_globals),))
         names = list_code_names(code)
-        if "globals" in names and names.isdisjoint(_EVALUATOR_NAMES):
+        if "globals" in names and (names | list_reached_names(function)).isdisjoint(_EVALUATOR_NAMES):
             submitted_names = frozenset(name for name in function.__globals__ if not name.startswith("__"))
             variables = _DeferredCall(guard_globals, (variables, submitted_names))
         return constructor, (code, variables, *other_arguments), *rest

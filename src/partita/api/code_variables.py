@@ -4,6 +4,7 @@ import dis
 import inspect
 import re
 import types
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from importlib.util import resolve_name
 from itertools import pairwise
@@ -12,9 +13,17 @@ from typing import Any
 from partita.duckdb_adapter.function_calls import CACHE_WRAPPER_TYPE
 from partita.model.errors import UsageError
 
+_DYNAMIC_ASSIGNMENT_NAMES = ("globals", "locals", "vars", "exec", "modules")
+
 
 def list_code_names(code: types.CodeType) -> set[str]:
     return {name for nested in _walk_code(code) for name in nested.co_names}
+
+
+def list_reached_names(function: types.FunctionType) -> frozenset[str]:
+    """Returns the global names that are read by the top-level code of its module to which function refers."""
+    reached = _list_reached_code(function.__globals__, _find_operand_names([function.__code__], "LOAD_GLOBAL"))
+    return frozenset(_find_operand_names(reached, "LOAD_GLOBAL"))
 
 
 def check_installed_module(module: types.ModuleType, functions: Sequence[types.FunctionType]) -> None:
@@ -37,7 +46,7 @@ def check_imports(
     for module, stored in stored_code.items():
         if module.__name__ not in imported_names:
             continue
-        used_names = _find_operand_names([function.__code__], "IMPORT_FROM", "LOAD_ATTR", "LOAD_METHOD")
+        used_names = _find_attribute_names(function)
         imported = _list_reached_code(vars(module), used_names)
         assigned_names = _find_operand_names(imported, "STORE_GLOBAL")
         assigned_names |= _find_assigned_attributes(function.__code__, module.__name__)
@@ -52,6 +61,23 @@ def check_imports(
             )
 
 
+def check_assigned_constants(function: types.FunctionType, local_modules: Iterable[types.ModuleType]) -> None:
+    """An import in the body of function runs the module's source again, which undoes the program's assignments."""
+    imported_names = set(_list_imported_names(function))
+    for module in local_modules:
+        if module.__name__ not in imported_names:
+            continue
+        names = _find_attribute_names(function)
+        names |= _find_operand_names(_list_reached_code(vars(module), names), "LOAD_GLOBAL")
+        names -= _find_assigned_attributes(function.__code__, module.__name__)
+        for name, constant in _read_constants(module).items():
+            if name in names and repr(vars(module).get(name, constant)) != repr(constant):
+                raise UsageError(
+                    f"{function.__qualname__} imports {module.__name__} in its body, so it would not see the value "
+                    f"that the program has assigned to {module.__name__}.{name}. Import it at top level."
+                )
+
+
 def check_module_lookup(function: types.FunctionType) -> None:
     """On a worker, sys.modules holds another module under the name of a stored one, or none."""
     for code in _walk_code(function.__code__):
@@ -61,6 +87,30 @@ def check_module_lookup(function: types.FunctionType) -> None:
                 f"{function.__qualname__} looks up sys.modules[__name__], which on a worker is not its module. "
                 "Put the values in a dictionary, and name that."
             )
+
+
+def _read_constants(module: types.ModuleType) -> dict[str, object]:
+    """Returns the variables to which the module's source makes one assignment, that of a literal."""
+    try:
+        code = compile(inspect.getsource(module), module.__name__, "exec")
+    except (OSError, SyntaxError, TypeError):  # A namespace package, or a file that was edited or removed.
+        return {}
+    instructions = [item for item in dis.get_instructions(code) if item.opname != "EXTENDED_ARG"]
+    # A variable that any function declares global is assigned by STORE_GLOBAL.
+    stores = [(load, store) for load, store in pairwise(instructions) if store.opname == "STORE_NAME"]
+    counts = Counter(store.argval for _, store in stores)
+    # These may replace a default, as `from local_settings import *` does.
+    if ("*",) in code.co_consts or not list_code_names(code).isdisjoint(_DYNAMIC_ASSIGNMENT_NAMES):
+        return {}
+    return {
+        store.argval: load.argval
+        for load, store in stores
+        if load.opname in ("LOAD_CONST", "LOAD_SMALL_INT") and counts[store.argval] == 1 and not store.is_jump_target
+    }
+
+
+def _find_attribute_names(function: types.FunctionType) -> set[str]:
+    return _find_operand_names([function.__code__], "IMPORT_FROM", "LOAD_ATTR", "LOAD_METHOD")
 
 
 def _list_imported_names(function: types.FunctionType) -> Iterator[str]:

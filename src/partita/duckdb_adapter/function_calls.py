@@ -9,6 +9,7 @@ import reprlib
 import sys
 import threading
 import traceback
+import types
 import zoneinfo
 from collections import defaultdict
 from collections.abc import Callable, Sequence
@@ -187,7 +188,7 @@ def _is_adapter_frame(file_name: str) -> bool:
 
 def _can_depend_on_row(cause: BaseException) -> bool:
     """A fault of the worker or of the function's definition must not turn rows into NULL."""
-    return not any(
+    return not _precedes_argument_use(cause) and not any(
         isinstance(error, _ROW_INDEPENDENT_ERRORS) or _is_system_error(error) or _is_loader_error(error)
         for error in _list_causes(cause)
     )
@@ -226,7 +227,8 @@ def _is_system_error(error: BaseException) -> bool:
 
 def _has_system_message(cause: BaseException, values: Sequence[Any]) -> bool:
     """Native libraries report errno only as text, in the format of perror. A message may also quote the row."""
-    messages = [f": {error}" for error in _list_causes(cause) if isinstance(error, OSError | RuntimeError)]
+    errors = [e for e in _list_causes(cause) if isinstance(e, OSError | RuntimeError) or type(e) is Exception]
+    messages = [f": {error}" for error in errors]
     return any(
         f": {text}" in message and text not in repr(values) for message in messages for text in _SYSTEM_ERROR_TEXTS
     )
@@ -242,3 +244,25 @@ def _is_loader_error(error: BaseException) -> bool:
         if is_cached and inspect.getargs(code) == ([], None, None):
             return True
     return False
+
+
+def _precedes_argument_use(error: BaseException) -> bool:
+    """Whether the function raised before its first use of an argument, as it does when it loads a model."""
+    entry = error.__traceback__
+    while entry and _is_adapter_frame(entry.tb_frame.f_code.co_filename):
+        entry = entry.tb_next
+    if entry is None or isinstance(error, FunctionTimeout):
+        return False
+    return entry.tb_lasti < _find_first_dependent_offset(entry.tb_frame.f_code)
+
+
+@functools.cache
+def _find_first_dependent_offset(code: types.CodeType) -> int:
+    """Returns the offset of the first instruction that may follow the use of an argument, or 0 if there is no use."""
+    arguments = inspect.getargs(code)
+    names = {*arguments.args, arguments.varargs, arguments.varkw, "locals", "vars", "eval"} - {"self", None}
+    instructions = [item for item in dis.get_instructions(code) if item.opname != "MAKE_CELL"]
+    # Since Python 3.13, one instruction may load two variables.
+    uses = [i.offset for i in instructions if names.intersection(i.argval if type(i.argval) is tuple else [i.argval])]
+    loop_starts = [item.argval for item in instructions if "JUMP_BACKWARD" in item.opname]
+    return min(uses + loop_starts) if uses else 0

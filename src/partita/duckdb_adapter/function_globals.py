@@ -10,19 +10,61 @@ from typing import Any
 
 import xxhash
 
-from partita.model.errors import UsageError
+from partita.model.errors import PermanentTaskError, UsageError
 
 _DATA_TYPES = (NoneType, int, float, str, bytes, tuple, frozenset, list, dict, set, SimpleNamespace)
 """An instance of another class may be a sentinel, so it keeps its identity and shares only its attributes."""
 _initial_digests: dict[tuple[str, str], int | None] = {}
 """Of installed modules' variables before any function ran in this process, by module name and variable name."""
+_copies: list["_VariableCopy"] = []
 
 
 class ModuleOverlay(dict[str, Any]):
     """The variables of an installed module's nested functions. The others are read from the worker's module."""
 
+    installed_names: frozenset[str] = frozenset()
+    """The variables that the top-level functions read which the nested functions call."""
+
     def __missing__(self, name: str) -> Any:
         return getattr(sys.modules.get(self.get("__name__", "")), "__dict__", {})[name]
+
+
+@dataclass(frozen=True)
+class _VariableCopy:
+    """A variable whose stored value differs from that of the worker's module."""
+
+    overlay: ModuleOverlay
+    name: str
+    initial_digest: int | None
+
+
+def add_installed_names(overlay: ModuleOverlay, names: frozenset[str]) -> ModuleOverlay:
+    overlay.installed_names |= names
+    return overlay
+
+
+def check_variable_copies() -> None:
+    """Raises if a call changed one copy of a variable while other code reads the other one.
+
+    Assigning the stored value to the worker's module is unsafe: a loader could take it for proof that it has run.
+    """
+    for copy in _copies:
+        module_name, name = copy.overlay["__name__"], copy.name
+        stored, imported = copy.overlay.get(name), getattr(sys.modules.get(module_name), name, None)
+        digests = _compute_digest(stored), _compute_digest(imported)
+        if digests != (copy.initial_digest, _initial_digests[module_name, name]) and not _are_equal(stored, imported):
+            raise PermanentTaskError(
+                f"the job changes the variable {name} of the installed module {module_name}, but a nested function "
+                "of that module has its own copy, with the value at submission. Use a top-level function."
+            )
+
+
+def _are_equal(first: object, second: object) -> bool:
+    """Equal sets, and equal objects that share other strings, have different pickles."""
+    with suppress(Exception):  # The comparison of arrays is no bool.
+        if first == second or (type(first) is type(second) and vars(first) and vars(first) == vars(second)):
+            return True
+    return _compute_digest(first) == _compute_digest(second)
 
 
 def link_installed_modules(value: object, overlays: Sequence[ModuleOverlay]) -> object:
@@ -35,7 +77,9 @@ def link_installed_modules(value: object, overlays: Sequence[ModuleOverlay]) -> 
                 continue
             if (module_name, name) not in _initial_digests:
                 _initial_digests[module_name, name] = _compute_digest(imported)
-            if not (digest := _initial_digests[module_name, name]) or digest != _compute_digest(stored):
+            if not (digest := _compute_digest(stored)) or digest != _initial_digests[module_name, name]:
+                if name in overlay.installed_names:
+                    _copies.append(_VariableCopy(overlay, name, digest))
                 continue
             if isinstance(stored, _DATA_TYPES):
                 del overlay[name]

@@ -15,6 +15,7 @@ from multiprocessing.connection import Connection, Pipe
 from typing import Any
 
 from partita.duckdb_adapter.function_calls import call_state, interrupt_expired_call
+from partita.duckdb_adapter.function_globals import check_variable_copies
 from partita.model.call_record import INTERRUPT_GRACE_SECONDS
 from partita.model.errors import PlanningError
 
@@ -91,6 +92,7 @@ def _serve_calls(connection: Connection) -> None:
             callables = callables or load_callables()
             with _limit_duration(timeout_seconds):
                 result = callables[name](*arguments)
+            check_variable_copies()
             reply = cloudpickle.dumps((result, None))
         except Exception as error:
             reply = cloudpickle.dumps((None, str(error)))

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any
 import duckdb
 from duckdb.func import FunctionNullHandling, PythonUDFType
 
+from partita.duckdb_adapter.function_arguments import CHECKED_PREFIX, call_with_exact_arguments, format_checking_macro
 from partita.duckdb_adapter.function_calls import FunctionCaller, ResultTypeError, check_result, file_hashes
 from partita.model.call_record import NO_POSITION
 from partita.model.errors import PermanentTaskError
@@ -47,15 +48,21 @@ def register_functions(
         for name, implementation in callables.items():
             has_positions = name.startswith(POSITIONED_PREFIX)
             types: list[Any] = [duckdb.sqltypes.UBIGINT] * has_positions + parameter_types
+            # The planner must see the call itself, not the expansion of a macro.
+            macro = None if is_planning else format_checking_macro(function, name, types)
+            checked_implementation = partial(call_with_exact_arguments, function, implementation, has_positions)
+            types = [duckdb.sqltypes.VARCHAR] * bool(macro) + types
             connection.create_function(
-                name,
-                _set_parameter_count(implementation, len(types)),
+                CHECKED_PREFIX + name if macro else name,
+                _set_parameter_count(checked_implementation if macro else implementation, len(types)),
                 types,
                 connection.sqltype(function.return_type),
                 type=PythonUDFType.NATIVE if function.kind == "scalar" else PythonUDFType.ARROW,
                 null_handling=FunctionNullHandling.SPECIAL,
                 side_effects=function.kind == "batch" and not is_planning,
             )
+            if macro:
+                connection.execute(macro)
 
 
 def apply_time_zone(connection: duckdb.DuckDBPyConnection, functions: Iterable[PythonFunction]) -> None:

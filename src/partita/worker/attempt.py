@@ -13,6 +13,7 @@ import duckdb
 import msgspec
 
 from partita.duckdb_adapter.function_calls import call_state
+from partita.duckdb_adapter.function_globals import check_variable_copies
 from partita.execution.context import TaskContext
 from partita.execution.runner import execute_task
 from partita.model import errors
@@ -136,6 +137,7 @@ class AttemptRunner:
         finally:
             self._context = None
             os.umask(worker_umask)
+        check_variable_copies()
         metrics = msgspec.structs.replace(
             result.metrics,
             peak_memory_bytes=_read_peak_memory(),

@@ -1,0 +1,94 @@
+"""Detects in SQL the arguments that DuckDB would change. In Python they look like valid values."""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from duckdb.sqltypes import DuckDBPyType
+
+from partita.duckdb_adapter.function_calls import call_state
+from partita.duckdb_adapter.type_members import get_children
+from partita.ir.quoting import quote_identifier, quote_string
+from partita.model.call_record import NO_POSITION
+from partita.model.errors import FunctionError
+from partita.model.functions import PythonFunction
+
+CHECKED_PREFIX = "__partita_checked_"
+
+_IS_INFINITE = "isinf({0})"
+_IS_INFINITE_TEXT = "suffix({0}::VARCHAR, 'infinity')"  # For the types that isinf has no overload for.
+_HAS_NANOSECONDS = "nanosecond({0}) % 1000 <> 0"
+_SCALAR_CONDITIONS = {
+    **dict.fromkeys(("date", "timestamp", "timestamp with time zone"), _IS_INFINITE),
+    **dict.fromkeys(("timestamp_s", "timestamp_ms"), _IS_INFINITE_TEXT),
+    **dict.fromkeys(("timestamp_ns", "timestamptz_ns"), f"{_IS_INFINITE_TEXT} OR {_HAS_NANOSECONDS}"),
+    "time_ns": _HAS_NANOSECONDS,
+    "interval": "year({0}) <> 0 OR month({0}) <> 0",
+}
+"""By type id, the condition under which DuckDB changes the value {0}."""
+_ARROW_CONDITIONS = {"interval": f"abs(hour({{0}})) > {2**63 // (3600 * 10**9)}"}
+"""arrow_arguments.py detects an overflow within the last hour of the range."""
+_SCALAR_REMEDY = (
+    "Python's types have no nanoseconds, infinite dates or months. Cast nanoseconds to TIMESTAMP, declare the "
+    "parameter as VARCHAR and cast the argument, or use kind='arrow'."
+)
+_ARROW_REMEDY = "Arrow cannot hold an INTERVAL whose time part exceeds 292 years. Cast it to VARCHAR first."
+
+
+def format_checking_macro(function: PythonFunction, name: str, types: Sequence[DuckDBPyType]) -> str | None:
+    """Returns None if DuckDB converts all values of types exactly.
+
+    The macro calls CHECKED_PREFIX + name with a further first argument: the text of an inexact value, or NULL.
+    """
+    conditions = _SCALAR_CONDITIONS if function.kind == "scalar" else _ARROW_CONDITIONS
+    names = [f"__partita_argument_{index}" for index in range(len(types))]
+    if not (inexact_text := _format_inexact_text(list(zip(names, types, strict=True)), conditions)):
+        return None
+    parameters = [f"{item}_expression" for item in names]
+    casts = [f"CAST({parameter} AS {data_type})" for parameter, data_type in zip(parameters, types, strict=True)]
+    call = f"{quote_identifier(CHECKED_PREFIX + name)}({inexact_text}, {', '.join(names)})"
+    # invoke evaluates each argument once, which may be another Python call.
+    body = f"invoke(lambda {', '.join(names)}: {call}, {', '.join(casts)})"
+    return f"CREATE MACRO {quote_identifier(name)}({', '.join(parameters)}) AS {body}"
+
+
+def call_with_exact_arguments(
+    function: PythonFunction, implementation: Callable[..., Any], has_positions: bool, inexact_text: Any, *values: Any
+) -> Any:
+    """Implements CHECKED_PREFIX + name. on_error does not apply, because a whole column may be inexact."""
+    if function.kind == "scalar":
+        if inexact_text is None or None in values:
+            return implementation(*values)
+        position, remedy = values[0] if has_positions else NO_POSITION, _SCALAR_REMEDY
+    else:
+        if (index := inexact_text.is_valid().index(True).as_py()) < 0:
+            return implementation(*values)
+        position, remedy = values[0][index].as_py() if has_positions else NO_POSITION, _ARROW_REMEDY
+        inexact_text = inexact_text[index]
+    details = f"it cannot receive the value {inexact_text} unchanged: {remedy}"
+    call_state.last_error = FunctionError(function.name, (position, position), details, False)
+    raise call_state.last_error
+
+
+def _format_inexact_text(values: Sequence[tuple[str, DuckDBPyType]], conditions: dict[str, str]) -> str | None:
+    """values are SQL expressions with their types. Returns SQL for the text of the first inexact one, at any depth."""
+    texts: list[str | None] = []
+    for value, data_type in values:
+        if condition := conditions.get(data_type.id):
+            texts.append(f"CASE WHEN {condition.format(value)} THEN {value}::VARCHAR END")
+        elif data_type.id in ("list", "array", "map"):
+            lists = {"child": value, "key": f"map_keys({value})", "value": f"map_values({value})"}
+            for role, child in get_children(data_type).items():
+                if role in lists and (text := _format_inexact_text([("__partita_item", child)], conditions)):
+                    texts.append(f"list_aggregate(list_transform({lists[role]}, lambda __partita_item: {text}), 'min')")
+        elif data_type.id in ("struct", "tuple", "union"):
+            texts.append(_format_inexact_text(_list_members(value, data_type), conditions))
+    return f"coalesce({', '.join(filter(None, texts))})" if any(texts) else None
+
+
+def _list_members(value: str, data_type: DuckDBPyType) -> list[tuple[str, Any]]:
+    if data_type.id == "union":  # The first child is the tag.
+        return [(f"union_extract({value}, {quote_string(name)})", child) for name, child in data_type.children[1:]]
+    return [
+        (f"struct_extract({value}, {quote_string(name) if name else index})", child)
+        for index, (name, child) in enumerate(data_type.children, 1)
+    ]
