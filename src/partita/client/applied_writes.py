@@ -110,8 +110,8 @@ def find_retried_job(
                 _check_similar_write(storage, request, script, planned, writes)
             return None
         job = JobClient.find(storage, job_id := job_ids[-1])
-        if job and job.store.read_history().job_state in ("failed", "cancelled"):  # As after a restore of storage.
-            job = None
+        if job and job.store.read_existing_history().job_state in ("failed", "cancelled"):
+            job = None  # As after a restore of storage.
     reason = ""
     if job and job_id in writes and _is_superseded(job, planned, writes):
         reason = "the output has changed since"
@@ -129,7 +129,7 @@ def find_unacknowledged_job(
     request_digest = request.compute_digest()
     job_id = next((key for key in reversed(list(writes)) if writes[key].request_digest == request_digest), None)
     job = JobClient.find(storage, job_id) if job_id and writes[job_id].retry_digests else None
-    return job if job and not is_acknowledged(job.store, job.store.read_history()) else None
+    return job if job and not is_acknowledged(job.store, job.store.read_existing_history()) else None
 
 
 def check_retry(job: JobClient, request: JobRequest, script: Script, spec: JobSpec) -> None:
@@ -142,7 +142,7 @@ def _is_superseded(job: JobClient, planned: PlannedRequest, writes: Mapping[str,
     """Whether a later commit has changed the input of the update job, or has removed the files that job added."""
     if not isinstance(sink := planned.job.plan.sink, TableSink):
         return list(writes)[-1] != job.spec.job_id
-    intents = job.store.read_history().intents
+    intents = job.store.read_existing_history().intents
     if not intents or (table := intents[-1].table) is None:
         return True
     if table.change.version >= sink.table.version - 1:
@@ -171,7 +171,7 @@ def _check_similar_write(
     job = JobClient.find(storage, job_id)
     if job is None and writes[job_id].is_local and spec.is_local:  # A local run keeps the record until it has reported.
         return
-    if job and is_claimed(job.store, job.store.read_history()):
+    if job and is_claimed(job.store, job.store.read_existing_history()):
         return
     if (files := _read_input_files(storage, request, job, job_id, spec.output_path)) is None:
         if job:
@@ -220,7 +220,7 @@ def _find_active_job(storage: PosixStorage, spec: JobSpec) -> JobClient | None:
         with suppress(CorruptRecordError, FormatVersionError, JobNotFoundError):
             job = JobClient.open(storage, job_id)
             if job.spec.output_path == spec.output_path and job.spec.write_identity.may_be_repeated_by(spec):
-                state = job.store.read_history().state
+                state = job.store.read_existing_history().state
                 if state == "publishing" or (state == "running" and not job.is_local):
                     return job
     return None
@@ -228,7 +228,7 @@ def _find_active_job(storage: PosixStorage, spec: JobSpec) -> JobClient | None:
 
 def _explain_ambiguity(job: JobClient | None, request: JobRequest, script: Script, spec: JobSpec) -> str:
     """Returns "" if spec is certainly the retry of job. job is None if this storage directory has no record of it."""
-    if job is None or not job.spec.retry_digests or is_acknowledged(job.store, job.store.read_history()):
+    if job is None or not job.spec.retry_digests or is_acknowledged(job.store, job.store.read_existing_history()):
         return "its submitter may have succeeded"
     if job.spec.user != spec.user:
         return f"{job.spec.user} submitted it"

@@ -254,7 +254,7 @@ class JobClient:
         submitter of this job has made the call first.
         """
         if self._submitter_token is not None:
-            if not claim_outcome(self.store, self.store.read_history(), self._submitter_token):
+            if not claim_outcome(self.store, self.store.read_existing_history(), self._submitter_token):
                 raise AmbiguousWriteError(self.spec.job_id, "another command has reported its outcome")
             self._submitter_token = None
             self._release_lock()

@@ -145,7 +145,7 @@ def _find_named_job(storage: PosixStorage, request: JobRequest, script: Script) 
 
 def _is_stopped(job: JobClient) -> bool:
     """Whether the job is unfinished, and commits only if a request continues it."""
-    history = job.store.read_history()
+    history = job.store.read_existing_history()
     return history.job_state == "failed" or (history.state == "running" and job.is_local)
 
 
@@ -165,7 +165,7 @@ def _find_repeated_job(
     """For a request without a job id."""
     spec = planned.spec
     if spec.retry_digests and (job := find_retried_job(storage, request, script, planned)):
-        return Submission(job, "committed" if job.store.read_history().state == "committed" else "resumed")
+        return Submission(job, "committed" if job.store.read_existing_history().state == "committed" else "resumed")
     if job := _find_earlier_release_job(storage, request, script, planned):
         return Submission(job, "resumed")
     if request.may_reuse_saved_work and (job := _find_resumable_job(storage, spec)):
@@ -193,7 +193,7 @@ def _find_earlier_release_job(
             job = JobClient.open(storage, job_id)
             if not (job.spec.needs_migration and _is_same_request(job, request, script)):
                 continue
-            history = job.store.read_history()
+            history = job.store.read_existing_history()
             if may_apply_twice and not _is_stopped(job):
                 if history.state != "cancelled" and may_have_same_input(job, planned.other_inputs):
                     raise AmbiguousWriteError(job_id, reason)
@@ -227,7 +227,7 @@ def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Su
     ):
         raise _build_job_id_error(spec, f"belongs to a job of {spec.user} with a different script or settings")
     check_working_directory(spec.job_id, spec.write_identity)
-    history = job.store.read_history()
+    history = job.store.read_existing_history()
     state = history.state
     if commit_id := history.published_commit_id:
         try:
@@ -277,7 +277,7 @@ def _find_resumable_job(storage: PosixStorage, spec: JobSpec) -> JobClient | Non
 
 def _continue_job(job: JobClient, request: JobRequest) -> Submission:
     """A job that a cluster is running keeps its settings, so there only the wait has those of request."""
-    history = job.store.read_history()
+    history = job.store.read_existing_history()
     spec = msgspec.structs.replace(job.spec, **msgspec.structs.asdict(request.run_settings))
     if history.state == "running" and job.is_local and history.apply_run_settings(job.spec) != spec:
         history = job.store.commit_decision(history, Failure("the local run was interrupted", time.time()))
@@ -292,7 +292,7 @@ def _continue_job(job: JobClient, request: JobRequest) -> Submission:
 
 def _can_continue(job: JobClient, max_bad_files: int) -> bool:
     """Only the start of a run can accept replaced files or another limit."""
-    history = job.store.read_history()
+    history = job.store.read_existing_history()
     if history.is_final or is_publication_undone(job.store, job.spec, history):
         return False
     options, replaced_files = history.get_run_options(job.spec), job.find_replaced_files()

@@ -216,6 +216,12 @@ class JobStore:
         except FileNotFoundError:
             return known_history or JobHistory()
 
+    @translate_storage_errors()
+    def read_existing_history(self) -> JobHistory:
+        """Unlike read_history, raises StorageUnavailableError if the job is absent, as while the mount is missing."""
+        with self.open_record_directory() as directory:
+            return self._read_decisions(directory, JobHistory())
+
     def read_decision_time(self, history: JobHistory) -> float:
         """A reserved decision has no time, but linking it changed the record directory. Raises OSError."""
         return history.decisions[-1].decided_at or self.storage.get_info(self.record_directory).modified_at
