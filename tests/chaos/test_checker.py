@@ -190,6 +190,14 @@ VIOLATING_HISTORIES: dict[str, tuple[str, list[Event]]] = {
     "two drivers in one epoch": ("epoch", [Takeover(1, "a:1"), Takeover(1, "b:1")]),
     "running after the commit": ("outcome", [*COMMITTED, build_command("a", "status", 11, 12, 0, state="running")]),
     "status contradicts exit code": ("outcome", [*CANCELLED, build_command("a", "status", 11, 12, 0, state="failed")]),
+    "failure without a stall": (
+        "P4",
+        [
+            JOB,
+            build_command("a", "run", 0, 2, 1, "line 198 in main", error={"message": "a task failed"}),
+            *(build_command("a", "resume", 3, 10, 0), COMPLETE, CONTENT),
+        ],
+    ),
     "first command refused as a retry": ("P4", [*COMMITTED, AMBIGUOUS]),
     "retry refused after an early kill": ("P4", [*COMMITTED, build_command("a", "run", 0, 7, -9), AMBIGUOUS]),
     "id reused": ("outcome", [*COMMITTED, build_command("a", "run_changed", 11, 12, 0)]),

@@ -182,7 +182,7 @@ class Checker:
             self.cleaned_job_ids.add(paths[0].rpartition("/work-")[2])
         if operation == "rename" and "/output-" in paths[0] and paths[1].startswith(OUTPUT_DIRECTORY):
             self._visible_commit_ids.add(paths[0].rpartition("-")[2].partition(".")[0])
-        if operation == "rename" and "/replaced-" in paths[0]:
+        if operation == "rename" and "/replaced-" in paths[0] and paths[1].startswith(OUTPUT_DIRECTORY):
             self._world.counters["output restored"] += 1
             self._backups = [backup for backup in self._backups if backup[1] != paths[0].rstrip("/")]
         if operation == "unlink" and "/replaced-" in paths[0] and self.has_exact_clocks:

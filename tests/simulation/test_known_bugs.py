@@ -7,8 +7,9 @@ from functools import partial
 import pytest
 
 from tests.simulation.cluster import Cluster
-from tests.simulation.executor import EXCHANGE_SUFFIX
+from tests.simulation.executor import EXCHANGE_SUFFIX, OUTPUT_SUFFIX
 from tests.simulation.faulty_storage import STORAGE_DIRECTORY
+from tests.simulation.kernel import Violation
 from tests.simulation.schedule import create_world
 
 SEEDS = range(3)
@@ -94,3 +95,20 @@ def test_paused_worker_wakes_after_its_retry(seed: int) -> None:
         counters += run_at_every_commit(seed, "divisible_join", partial(pause_worker, worker_index))
     retry_count = counters["attempt"] - counters["task record"]
     assert retry_count >= counters["paused attempt"] > counters["paused after commit"] > 0
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_output_file_is_damaged_after_its_early_link(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    """FaultInjector.lose_files replaces only one name, so the link in the staging directory keeps the intact file."""
+
+    def flip_last_bit(cluster: Cluster) -> None:
+        entries = cluster.world.file_system.find(f"{STORAGE_DIRECTORY}/work-job0").entries
+        for name in [name for name in entries if name.endswith(OUTPUT_SUFFIX)][:1]:
+            cluster.checker.damaged_paths.add(f"work-job0/{name}")
+            file = entries[name]
+            file.data = file.data[:-1] + bytes([file.data[-1] ^ 1])
+
+    assert run_at_every_commit(seed, "payload", flip_last_bit)["recomputation"] > 0
+    monkeypatch.setattr("partita.storage.staged_files._has_footer", lambda *arguments: True)
+    with pytest.raises(Violation, match=r"P[12]"):
+        run_at_every_commit(seed, "payload", flip_last_bit)
