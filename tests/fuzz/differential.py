@@ -45,6 +45,8 @@ _MAX_FAULT_COUNT = 4
 _OBSERVED_FEATURES = {*FAULT_KINDS, "MergeTask", "CompactionTask", "CommitSplit", "CommitFallback"}
 _EMPTY_RESULT_ACCEPTANCE = 0.15
 _DATA_ERROR = re.compile("Conversion Error|Out of Range Error")
+_LOST_NANOSECONDS = re.compile(r":\d\d\.\d{6}0*[1-9].*, which would be lost: .* reads it as TIME(STAMP)?\.")
+"""Such a message proves the loss by itself, because both types hold microseconds."""
 
 Status = Literal[
     "matched",
@@ -233,6 +235,8 @@ class DifferentialCheck:
 
 
 def _reports_loss(message: str, query: Query) -> bool:
+    if _LOST_NANOSECONDS.search(message):
+        return True
     return "DuckDB would guess" in message or ("which would be lost" in message and query.may_lose_values)
 
 
