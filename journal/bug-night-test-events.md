@@ -10,6 +10,9 @@ distinct version id to a seeded number, which keeps equal ids equal and others d
 paths. Three runs of each of the first six sequences, in different directories at a load average of 70, gave identical counts of all
 events. Under these identifiers none of the six writes a deletion vector, so seeds 8 and 12 were added.
 
+That fix was incomplete: the state fault chose its file by a hashed name, and the file's size changed every later draw. 344a391
+removed both, and added seeds 6 and 7.
+
 A fixed path alone would not do, because inodes and change times cannot be set.
 
 **Test.** `tests/delta/test_nights.py`.

@@ -115,9 +115,9 @@ on a copy and 2,029 reused job ids. No cached attribute was ever stale, because 
 - **Seeds 9041809 and 9063712 were a product bug.** On a full file system, the reserved failure record replaced the one that
   named the backup directory. Such a failure now waits for space. 14,000 further seeds did not reach it with the fix reverted,
   so `test_schedules.py` scripts it.
-- **Seed 9021426 was a false report.** A worker's mount had cached a failed lookup of a task record and could not revalidate it.
+- **Seed 9021426 was taken for a false report.** A worker's mount had cached a failed lookup of a task record and could not revalidate it.
   Its link gave `EEXIST`, its read `ENOENT`, and the driver, which had loaded the job before that commit, retried the task there.
-  The checker now exempts exactly such a worker, for records committed after the driver started. The repetition costs only time.
+  The repetition costs only time. The checker exempted such a worker, until it became [a known issue](bug-hidden-task-record.md).
 
 ## Campaigns of version 0.5.0
 
