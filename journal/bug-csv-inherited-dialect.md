@@ -15,6 +15,9 @@ applies. A quote after the sample of one file is found too.
 also failed a later file whose quotes merely enclose values. That contradicted two tests and a reproduction that expect DuckDB's
 rows there, so such quotes still stay in the value. `tests/known_issues/test_csv_options.py` shows it.
 
+**Why that stays open.** The job returns DuckDB's rows there, as promised. Removing the quotes would break that promise, and a
+refusal would fail listings that 0.5.0 read as DuckDB does. The bytes do not tell a quoted value from one whose text has quotes.
+
 **Cost.** A file whose dialect differs from the first one's is read two or more further times, and one without quotes once more.
 For 52 MB and for 100 small files the change was within the noise of a busy machine.
 

@@ -14,7 +14,8 @@ like a row.
 DuckDB reads as a boolean.
 
 **Other suspects.** Of the three failing kinds of union, `names` for a file with fewer columns remains. The difference under
-`ignore_errors` was reproduced. Both are in `tests/known_issues/test_csv_options.py`. For a JSON timestamp with `T` after ones
+`ignore_errors` was reproduced. See `bug-union-surplus-names.md` and `bug-ignored-errors-unused-column.md` for the later fixes.
+For a JSON timestamp with `T` after ones
 with a space, the job has the right value and DuckDB has NULL, so nothing was changed.
 
 **Test.** `test_files_that_differ_harmlessly` in `tests/sources/test_csv_guesses.py`

@@ -15,6 +15,10 @@ covers outputs of earlier releases too.
 changes to the output were considered and not built. Without a file, no reader finds the schema. In a directory for
 NULL, the key loses its type, which readers infer from its values.
 
+The directory for NULL was later tried on files written by hand. DuckDB then finds the keys over all outputs. But the empty
+output alone has a `VARCHAR` key in DuckDB, matches no `OUTPUT/*.parquet`, and fails in `pyarrow.dataset` with "No non-null
+segments were available". That breaks more readers than it helps, so the layout stays.
+
 **Cost.** None measured.
 
 **Tests.** `tests/sources/test_omitted_files.py`: `test_empty_partitioned_output_keeps_the_hive_keys_of_the_others`.

@@ -18,6 +18,10 @@ rows to one task. A first version omitted broadcast joins, and so failed under t
 **Still open.** The rule covers one side of a join, if that computes the key directly before it, without Python, and the other
 side comes from an exchange. The plan of a Delta table omits it, since a scan's stage must not depend on another input.
 
+Adding the rule to `TABLE_RULES` passes the known issue's test. But the scan that computes the key then has no retention, so
+every refresh with a cast in a join key would scan its whole input, valid or not. That was not kept: the bug only fails a job,
+with a clear error, on a value that fails DuckDB too as soon as the other side has a row.
+
 **Cost.** Such a join has one more stage, or two if it is a broadcast join, and its sides run one after the other. The
 exchange of the guarded side is not retained for later jobs. The rule changes neither example's plan. Not timed.
 

@@ -18,6 +18,9 @@ For a map of intervals, `remap_struct` casts the values and thereby checks the k
 `json_transform` returns NULL, and aggregate states hold typed values, so none can be reinterpreted. Not built: a file with
 Parquet's own `INTERVAL`, which PyArrow cannot write and which has only milliseconds.
 
+A later attempt found no other way either: a list of entries has no cast to a map, `map_concat` removes the repeated key,
+`list_concat` rejects maps, and SQL has no inverse of `create_sort_key`.
+
 **Limit.** A map whose own keys or values need a transport encoding, such as `INTERVAL`, still fails the job if it repeats a key.
 
 **Cost.** None for tasks without a repeated key.

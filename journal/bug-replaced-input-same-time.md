@@ -16,6 +16,9 @@ the second of a whole-second change time, since a later write in that second wou
 rename that of `rsync -a`. Only the content differs, and the submission would have to read all of it, since text has no
 footer (`tests/known_issues/test_input_listings.py`).
 
+A review considered a content hash in the snapshot stage, and did not build it. A replacement between the submission and
+that stage would still go unnoticed, since nothing has read the earlier content.
+
 **Cost.** After `chmod`, `chown`, a new or removed hard link, or a restore, the next job scans that file again, and a
 refresh deletes and writes its rows again. A backup by `cp -al` does so for all files. Not timed.
 

@@ -11,7 +11,6 @@ column kept the result `HUGEINT`.
 **Fix.** All such columns are narrowed, and then one at a time is restored.
 
 **Cost.** The check tests input values, so it also fails a job whose result is exact, such as `id % 10`. That now
-applies to expressions over two columns too. A cast avoids it. A fix needs a check of the output's values and was not
-tried (`tests/known_issues/test_large_integers.py`).
+applies to expressions over two columns too. `bug-exact-large-integer-fails.md` removed that cost.
 
 **Test.** `test_integers_of_two_columns_that_the_output_would_round` in `tests/sources/test_changed_values.py`.

@@ -18,6 +18,9 @@ five listings in a row. No rule on names and times can refuse all of these and a
 rewritten during a listing looks like one that is created during it. That needs birth times, which `os.stat` lacks on Linux.
 A comparison with the client's clock was rejected unbuilt, because any skew would refuse a fast crawler.
 
+A review considered comparing a file's modification time with those of the new files, instead of the directory's, and did not
+build it. Two crawlers that finish their files in another order than they began them leave the same times, and would be refused.
+
 **Cost.** One `stat` call for each directory with new files, and more listings beside a program that removes files. Not timed.
 
 **Tests.** `tests/sources/test_concurrent_listings.py`; the open case is in `tests/known_issues/test_input_listings.py`.

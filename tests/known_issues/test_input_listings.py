@@ -12,7 +12,6 @@ from partita.model.errors import PermanentTaskError
 from partita.model.settings import JobSettings
 from partita.sources import input_files
 from tests.support.in_process_cluster import InProcessCluster
-from tests.support.inline import run_script
 
 
 @pytest.fixture(autouse=True)
@@ -47,15 +46,6 @@ def test_rewrite_with_equal_size_and_modification_time_fails_the_job(tmp_path):
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
     with pytest.raises(PermanentTaskError, match="changed after the job started"):
         cluster.run_job(job)
-
-
-@pytest.mark.xfail(strict=True, raises=PermanentTaskError, reason="DuckDB accepts surplus names only in a union")
-def test_union_has_a_file_with_fewer_columns_than_names(tmp_path):
-    Path("0.csv").write_text("a,b\n1,2\n")
-    Path("1.csv").write_text("a,b,c\n3,4,5\n")
-    query = "FROM read_csv('*.csv', union_by_name = true, names = ['a', 'b', 'c'])"
-    run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
-    assert duckdb.sql("FROM 'output/*.parquet'").fetchall() == [(1, 2, None), (3, 4, 5)]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The file of an empty output has no hive directory")

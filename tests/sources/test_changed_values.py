@@ -8,7 +8,11 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
 
+from partita.duckdb_adapter.script import parse_script
 from partita.model.errors import BadFileError, PermanentTaskError, UnsupportedQueryError
+from partita.model.settings import JobSettings
+from partita.planner.planner import plan_job
+from partita.worker.value_search import describe_value_origin
 from tests.support.inline import run_script
 from tests.support.text_input import SAMPLED_ROW_COUNT, check_bad_file, run_query, write_files
 
@@ -90,10 +94,30 @@ def test_value_that_survives(extension, values, expected):
 def test_integer_that_the_output_would_round(extension, item):
     write_values(extension, [1, 2**63 + 1])
     view = f"CREATE VIEW pages AS FROM '0.{extension}';"
-    with pytest.raises(PermanentTaskError, match=rf"0\.{extension} holds {2**63 + 1}.*UBIGINT") as error:
+    with pytest.raises(
+        PermanentTaskError, match=rf'round the value .*{2**63 + 1}.* of column "(v|keys)".*UBIGINT'
+    ) as error:
         run_query(f"SELECT {item} FROM pages", view)
+    job = plan_job(parse_script(f"{view} COPY (SELECT {item} FROM pages) TO 'other.parquet'"), JobSettings())
+    origin = describe_value_origin(str(error.value), job.plan, lambda: job.listings, 1 << 30)  # A worker appends it.
+    assert f"/0.{extension}" in f"{error.value}{origin}"
     assert not isinstance(error.value, BadFileError)
     assert run_query("SELECT sum(id), max(v)::UBIGINT FROM pages WHERE v > 1", view) == [(1, 2**63 + 1)]
+
+
+@pytest.mark.parametrize(
+    ("query", "expected"),
+    [
+        ("SELECT v % 10 FROM '0.json'", [(5,), (9,)]),
+        ("SELECT v FROM '0.json' WHERE v < 100", [(5,)]),
+        ("SELECT v, [v] FROM '0.json' ORDER BY v LIMIT 1", [(5, [5])]),
+        ("SELECT DISTINCT ON (id) v FROM '0.json' ORDER BY v", [(5,)]),
+        ("SELECT v FROM '0.json' SEMI JOIN range(9) ON v = range", [(5,)]),
+    ],
+)
+def test_exact_result_of_a_large_integer_is_written(query, expected):
+    write_values("json", [5, 2**63 + 1])
+    assert run_query(query) == expected
 
 
 def test_integer_field_that_the_output_would_round():

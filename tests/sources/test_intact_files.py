@@ -69,9 +69,18 @@ def test_union_has_a_file_with_only_a_byte_order_mark():
     check_rows("SELECT id, title FROM read_csv('*.csv', union_by_name = true, header = true)", 1)
 
 
+@pytest.mark.parametrize(
+    "options", ["", ", header = false", ", ignore_errors = true", ", null_padding = true", ", filename = true"]
+)
+def test_union_has_a_file_with_fewer_columns_than_names(options):
+    write_files("csv", "x,y\n1,2\n", "x,y,z\n3,4,5\n")
+    query = f"FROM read_csv('*.csv', union_by_name = true, names = ['a', 'b', 'c']{options})"
+    check_rows(query, 4 if "header" in options else 2)
+
+
 def test_file_with_fewer_columns_than_names_is_not_bad():
-    write_files("csv", "a,b\n1,2\n", "a,b,c\n3,4,5\n")
-    query = "FROM read_csv('*.csv', union_by_name = true, names = ['a', 'b', 'c'])"
+    write_files("csv", "a,b\n1,2\n", "a,b\n3,4\n")
+    query = "FROM read_csv('*.csv', names = ['a', 'b', 'c'])"
     check_failure_without_bad_file(query, r"00\.csv is intact")
 
 

@@ -19,7 +19,7 @@ from partita.ir.types import DataType
 from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.model.plan import Source
 
-_TABLE_ONLY_OPTIMIZERS = (
+TABLE_ONLY_OPTIMIZERS = (
     *("statistics_propagation", "late_materialization", "row_group_pruner", "sampling_pushdown"),
     *("scalar_fn_pushdown", "common_subplan", "window_self_join"),
 )
@@ -43,12 +43,12 @@ def find_reader_casts(
         return {}
     (plan,) = binder.serialize_plan(query)["plans"]
     # in_clause replaces a long IN list by a join, which stops a cast. A reader absorbs its file filters before that.
-    casts = _find_optimized_casts(query, plan, csv_sources, binder, (*_TABLE_ONLY_OPTIMIZERS, "in_clause"))
+    casts = _find_optimized_casts(query, plan, csv_sources, binder, (*TABLE_ONLY_OPTIMIZERS, "in_clause"))
     select_lists = [node["expressions"] for node in walk_plan(plan) if node["type"] == "LOGICAL_PROJECTION"]
     if (
         any(casts.values())
         and _IN_LIST.search(str(select_lists))
-        and casts != _find_optimized_casts(query, plan, csv_sources, binder, _TABLE_ONLY_OPTIMIZERS)
+        and casts != _find_optimized_casts(query, plan, csv_sources, binder, TABLE_ONLY_OPTIMIZERS)
     ):
         raise refuse_cast(
             "a CSV column", "a long IN list in a select list decides whether DuckDB casts the file's text"

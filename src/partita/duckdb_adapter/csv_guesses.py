@@ -6,12 +6,12 @@ from collections.abc import Sequence
 from dataclasses import replace
 
 from partita.duckdb_adapter.csv_dialects import CsvFile, Dialect, hash_rows
+from partita.duckdb_adapter.reader_sql import CSV_NAME_OPTIONS
 from partita.ir.quoting import quote_string
 
 _MAX_TITLE_LINE_COUNT = 4
 _MAX_PREAMBLE_LINE_COUNT = 30
 """Applies instead if a blank line, a comment or the column types confirm where the table starts."""
-_NAME_OPTIONS = frozenset({"names", "column_names"})
 _SAMPLE_ROW_COUNT = 100
 _MAX_ENTRY_LENGTH = 500
 _LIST_ENTRY = re.compile(
@@ -71,10 +71,10 @@ def _is_title(file: CsvFile, dialect: Dialect, header: Sequence[str], is_header_
 
 def _is_row(file: CsvFile, dialect: Dialect, line: str, header: Sequence[str], is_header_assumed: bool) -> bool:
     """Whether line, which DuckDB takes for a header, may be a row. header has its fields."""
-    has_stated_names = bool(file.options.keys() & {*_NAME_OPTIONS, "columns"})
+    has_stated_names = bool(file.options.keys() & {*CSV_NAME_OPTIONS, "columns"})
     if has_stated_names and _has_stated_name(header, list(dialect.column_types)):
         return False
-    if is_header_assumed and file.options.keys() & _NAME_OPTIONS:
+    if is_header_assumed and file.options.keys() & CSV_NAME_OPTIONS:
         return True
     if not is_header_assumed and "://" not in line:
         return False

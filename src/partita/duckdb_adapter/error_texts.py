@@ -10,6 +10,7 @@ import duckdb
 ErrorCause = Literal["memory", "spill_limit", "system_call", "decoder", "query"]
 REPEATED_MAP_KEY_MESSAGE = "Arrow map contains duplicate key"
 """A Parquet map may repeat a key. DuckDB's Parquet reader accepts that, but no import, cast or function does."""
+ROUNDED_VALUE_PREFIX = "the output would round the "
 PATH_ERRNOS = {errno.ENOENT, errno.EACCES, errno.EPERM, errno.ENOTDIR, errno.EISDIR, errno.ELOOP, errno.ENAMETOOLONG}
 """These mean a wrong path, and all others a storage fault."""
 
@@ -17,7 +18,8 @@ _DECODER_ERROR_PREFIXES = ("IO Error: ", "Invalid Error: ", "TProtocolException"
 _ERROR_PREFIX = re.compile(r"([A-Za-z][A-Za-z ]*) Error: ")
 _QUERY_EXCERPT = re.compile(r"\s*\nLINE \d+: .*", re.DOTALL)
 _UNCONVERTED_VALUE = re.compile(
-    r"""(?:Conversion Error: |Invalid Input Error: Could not parse ).*?(?:(["'])(.*?)\1(?!\w)|\bvalue (-?\d\S*))"""
+    rf"(?:Conversion Error: |Invalid Input Error: (?:Could not parse |{ROUNDED_VALUE_PREFIX}(?=value -?\d)))"
+    r""".*?(?:(["'])(.*?)\1(?!\w)|\bvalue (-?\d\S*))"""
 )
 _CONVERTED_COLUMN = re.compile(r'source column "?(.*?)"?$')
 _SYSTEM_MESSAGES = (*map(os.strerror, errno.errorcode), "No files found that match")

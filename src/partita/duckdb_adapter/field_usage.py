@@ -1,8 +1,7 @@
 """Finds which columns and struct fields of a table can affect a query's result, including those that it lacks."""
 
 import itertools
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 from msgspec.structs import replace
@@ -10,10 +9,8 @@ from msgspec.structs import replace
 from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.script import Script
 from partita.duckdb_adapter.tokens import tokenize
-from partita.duckdb_adapter.type_members import HUGEINT_NAME
-from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError
-from partita.model.plan import Column, FieldUsage, Source
+from partita.model.plan import FieldUsage, Source
 
 _PROBE_PREFIX = "__partita_probe_"
 _DISABLED_OPTIMIZERS_SQL = (
@@ -35,51 +32,7 @@ def add_field_usage(
         row_hashes = (f"SELECT hash(__partita_row) FROM ({query}\n) AS __partita_row" for query in queries)
         query = " UNION ALL ".join(row_hashes) if len(queries) > 1 else queries[0]
         usages = _find_field_usage(binder, query, table_names)
-    double_columns = _find_double_columns(binder, queries, dict(zip(table_names, sources, strict=True)))
-    return tuple(
-        replace(source, field_usage=replace(usage, double_column_names=double_columns[name]))
-        for source, usage, name in zip(sources, usages, table_names, strict=True)
-    )
-
-
-def _find_double_columns(
-    binder: Binder, queries: Sequence[str], tables: Mapping[str, Source]
-) -> dict[str, tuple[str, ...]]:
-    """Returns, by table name, the columns of a text source on which a HUGEINT of the result depends.
-
-    Several columns can feed one result, so each is tested while all others are BIGINT.
-    """
-    candidates = [
-        (table_name, column)
-        for table_name, source in tables.items()
-        for column in source.columns
-        if source.format != "parquet" and HUGEINT_NAME.search(column.type)
-    ]
-
-    def count_result_types() -> int:
-        return sum(
-            len(HUGEINT_NAME.findall(sql_type)) for query in queries for _, sql_type in binder.describe_query(query)
-        )
-
-    def set_type(table_name: str, column: Column, *, is_narrowed: bool) -> None:
-        new_type = HUGEINT_NAME.sub("BIGINT", column.type) if is_narrowed else column.type
-        binder.run_statement(f"ALTER TABLE {table_name} ALTER {quote_identifier(column.name)} TYPE {new_type}")
-
-    column_names: dict[str, tuple[str, ...]] = dict.fromkeys(tables, ())
-    if not candidates:
-        return column_names
-    binder.run_statement("BEGIN")
-    with suppress(PlanningError):  # The caller reports an invalid query.
-        for table_name, column in candidates:
-            set_type(table_name, column, is_narrowed=True)
-        type_count = count_result_types()
-        for table_name, column in candidates:
-            set_type(table_name, column, is_narrowed=False)
-            if count_result_types() > type_count:
-                column_names[table_name] += (column.name,)
-            set_type(table_name, column, is_narrowed=True)
-    binder.run_statement("ROLLBACK")
-    return column_names
+    return tuple(replace(source, field_usage=usage) for source, usage in zip(sources, usages, strict=True))
 
 
 def _find_field_usage(binder: Binder, query: str, table_names: Sequence[str]) -> list[FieldUsage]:

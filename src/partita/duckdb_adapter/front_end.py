@@ -1,9 +1,9 @@
 """Runs a script's setup statements and binds its query, with an empty table in place of each file reader."""
 
 import re
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import nullcontext
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from itertools import pairwise
 
@@ -14,9 +14,11 @@ from partita.duckdb_adapter import bound_plan
 from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.csv_cast_bounds import CastBounds, find_cast_bounds
 from partita.duckdb_adapter.csv_casts import ReaderCast, find_reader_casts
+from partita.duckdb_adapter.csv_read_columns import find_read_columns
 from partita.duckdb_adapter.field_usage import add_field_usage
 from partita.duckdb_adapter.function_registry import list_function_names
 from partita.duckdb_adapter.functions import apply_time_zone, register_functions
+from partita.duckdb_adapter.large_integers import find_large_integer_columns
 from partita.duckdb_adapter.reader_calls import ReaderCall
 from partita.duckdb_adapter.reader_options import READER_FORMATS, infer_reader_name
 from partita.duckdb_adapter.readers import SOURCE_TABLE_PREFIX, ReaderReplacer
@@ -54,6 +56,8 @@ class BoundQuery:
     plan: bound_plan.Operator
     column_names: tuple[str, ...]
     reader_casts: Mapping[int, Mapping[int, ReaderCast]]
+    read_columns: Mapping[int, Collection[str]] = field(default_factory=dict)
+    large_integer_indexes: Collection[int] = ()
 
 
 @dataclass(frozen=True)
@@ -109,10 +113,12 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
     for source in sources:
         check_time_columns(source, binder)
     cast_bounds = {q: find_cast_bounds(q, definitions, tables.sources, tables.listings, binder) for q in queries}
+    sources_by_table = {f"{SOURCE_TABLE_PREFIX}{index}": source for index, source in enumerate(tables.sources)}
+    large_integers = {query: find_large_integer_columns(query, sources_by_table, binder) for query in queries}
     # The clock stands still within a transaction, so every now() that the planner evaluates is the same.
     binder.run_statement("BEGIN")
     return BoundScript(
-        tuple(_bind_query(query, binder, tables.sources, cast_bounds[query]) for query in queries),
+        tuple(_bind_query(q, binder, sources_by_table, cast_bounds[q], large_integers[q]) for q in queries),
         sources,
         tuple(tables.listings),
         capture_settings(binder, filter(is_semantic_setting, settings)),
@@ -121,7 +127,13 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
     )
 
 
-def _bind_query(query: str, binder: Binder, sources: Sequence[Source], cast_bounds: CastBounds | None) -> BoundQuery:
+def _bind_query(
+    query: str,
+    binder: Binder,
+    sources: Mapping[str, Source],
+    cast_bounds: CastBounds | None,
+    large_integer_indexes: Collection[int],
+) -> BoundQuery:
     try:
         plan = binder.bind_query(query)
     except PlanningError as error:
@@ -129,14 +141,15 @@ def _bind_query(query: str, binder: Binder, sources: Sequence[Source], cast_boun
             raise refuse_virtual_column(match[1]) from error
         detections = [
             f"\nThe columns detected in {source.description} are {', '.join(c.name for c in source.columns[:20])}"
-            for source in sources
+            for source in sources.values()
             if source.format != "parquet" and re.match(r"(?is)Binder Error.*column", str(error))
         ]
         raise PlanningError(f"{error}{''.join(detections)}") if detections else error from None
     # As in COPY, a subquery renames duplicate columns.
     column_names = tuple(name for name, _ in binder.describe_query(f"FROM ({query}\n)"))
-    csv_sources = {f"{SOURCE_TABLE_PREFIX}{i}": source for i, source in enumerate(sources) if source.format == "csv"}
-    return BoundQuery(plan, column_names, find_reader_casts(query, csv_sources, binder, cast_bounds))
+    csv_sources = {name: source for name, source in sources.items() if source.format == "csv"}
+    casts = find_reader_casts(query, csv_sources, binder, cast_bounds)
+    return BoundQuery(plan, column_names, casts, find_read_columns(query, csv_sources, binder), large_integer_indexes)
 
 
 class _SourceTables:

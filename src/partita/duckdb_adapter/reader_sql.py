@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from partita.ir.quoting import quote_identifier, quote_string, quote_string_list
 from partita.model.plan import Column, Source
 
+CSV_NAME_OPTIONS = frozenset({"names", "column_names"})
 CSV_TYPE_OPTIONS = ("types", "dtypes", "column_types")
 FILENAME_COLUMN = "__partita_filename"
 SCHEMA_PATH_PREFIX = "/./././."
@@ -18,11 +19,13 @@ def format_reader_call(source: Source, paths: Sequence[str], file_number_column:
     file_number_column adds the number of each row's file in paths, counted from 1.
     """
     options = get_reader_options(source)
-    if not source.schema_paths and file_number_column is None:
+    # DuckDB accepts more names than a file has columns only in a list of several files.
+    schema_paths = paths if len(paths) == 1 and list_union_name_options(source) else source.schema_paths
+    if not schema_paths and file_number_column is None:
         return format_function_call(source.format, format_path_list(paths), options)
     # No option pins all that DuckDB detects in CSV and JSON files. So the files that it would sample come first, and
     # a filter on the file name removes them before the scan starts.
-    path_list = format_path_list([*(SCHEMA_PATH_PREFIX + path for path in source.schema_paths), *paths])
+    path_list = format_path_list([*(SCHEMA_PATH_PREFIX + path for path in schema_paths), *paths])
     options = {"filename": quote_string(FILENAME_COLUMN), **options}
     filename = quote_identifier(options["filename"][1:-1].replace("''", "'"))
     columns = [quote_identifier(column.name) for column in source.columns]
@@ -38,6 +41,11 @@ def get_reader_options(source: Source) -> dict[str, str]:
     """The schema option of a union includes the stated types, which DuckDB refuses for a file without their columns."""
     omitted_names = CSV_TYPE_OPTIONS if "schema" in source.options else ()
     return {name: value for name, value in source.options.items() if name not in omitted_names}
+
+
+def list_union_name_options(source: Source) -> set[str]:
+    """Returns the options that rename the columns of each file of a CSV union."""
+    return source.options.keys() & CSV_NAME_OPTIONS if "schema" in source.options else set()
 
 
 def format_function_call(file_format: str, path_list: str, options: Mapping[str, str]) -> str:

@@ -24,6 +24,7 @@ from partita.duckdb_adapter.reader_sql import (
     format_reader_call,
     format_type_struct,
     get_reader_options,
+    list_union_name_options,
 )
 from partita.duckdb_adapter.text_casts import (
     EXCESS_PRECISION_PATTERNS,
@@ -31,7 +32,7 @@ from partita.duckdb_adapter.text_casts import (
     NONZERO_OFFSET_PATTERN,
     format_text_change_condition,
 )
-from partita.duckdb_adapter.type_members import HUGEINT_NAME, contains_type, get_children
+from partita.duckdb_adapter.type_members import contains_type, get_children
 from partita.ir.quoting import quote_identifier
 from partita.model.plan import Column, Source
 
@@ -115,6 +116,7 @@ class DriftFinder:
         """Returns whether the file's schema alone shows that no value is lost. Raises ValueError if one is lost."""
         source, readable_path = self._source, decompressed_path or path
         overrides = {"compression": "'uncompressed'"} if decompressed_path else {}
+        overrides |= self._truncate_names(readable_path, overrides)
         if self._guesses_dialect:
             file = CsvFile(self._connection, readable_path, self._reader_options | overrides, self._list_unused_names())
             dialect = self._find_dialect(file, path)
@@ -138,18 +140,6 @@ class DriftFinder:
                 raise ValueError(self._format_loss(".".join(item.path), item.planned_type, value, item.remedy))
         return False
 
-    def find_rounded_integer(self, path: str) -> tuple[str, str] | None:
-        """Returns the column and the text of a HUGEINT value that an output would round."""
-        source = self._source
-        for column in (item for item in source.columns if item.name in source.field_usage.double_column_names):
-            name, stored_type = quote_identifier(column.name), HUGEINT_NAME.sub("DOUBLE", column.type)
-            is_rounded = f"TRY_CAST({name}::{stored_type} AS {column.type}) IS DISTINCT FROM {name}"
-            sql = f"SELECT any_value({name}) FILTER ({is_rounded})::VARCHAR FROM {format_reader_call(source, [path])}"
-            with suppress(*CONTENT_ERRORS):  # The scan reports them.
-                if value := self._connection.execute(sql).fetchall()[0][0]:
-                    return column.name, value[:_EXAMPLE_LENGTH]
-        return None
-
     def is_readable_csv_file(self, path: str) -> bool:
         """Whether DuckDB reads all fields of the file under the script's options."""
         if self._source.format != "csv":
@@ -159,6 +149,14 @@ class DriftFinder:
         else:
             call = format_reader_call(self._source, [path])
         return hash_rows(self._connection, call, "row(*COLUMNS(*))") is not None
+
+    def _truncate_names(self, path: str, overrides: Mapping[str, str]) -> dict[str, str]:
+        """Returns the names option of a CSV union without the names for which the file at path has no column."""
+        if not (option_names := list_union_name_options(self._source)):
+            return {}
+        options = {**self._options, **overrides, "union_by_name": "true"}
+        columns = self._connection.sql(f"FROM {format_function_call('csv', format_path_list([path]), options)}").columns
+        return {name: f"({self._options[name]})[:{len(columns)}]" for name in option_names}
 
     def _list_unused_names(self) -> set[str]:
         """Returns the lower-case names of the columns that cannot affect the result."""

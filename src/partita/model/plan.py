@@ -99,8 +99,6 @@ class FieldUsage(Record, frozen=True):
     """Each is the lower-case name of a column, then those of struct fields within it. None stands for everything."""
     includes_unknown_columns: bool = True
     """A star would also select a column that the schema lacks."""
-    double_column_names: tuple[str, ...] = ()
-    """The CSV or JSON columns whose HUGEINT values reach an output, which stores them as DOUBLE."""
 
 
 class RowGroupSample(Record, frozen=True):

@@ -1,7 +1,7 @@
 """Converts DuckDB's bound logical plan to operators. A node that is not known here is refused."""
 
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -11,6 +11,7 @@ from partita.duckdb_adapter import bound_plan as bound
 from partita.duckdb_adapter.bound_expressions import ROW_IDENTITY_NAME, ExpressionReader, refuse_construct
 from partita.duckdb_adapter.constants import read_constant
 from partita.duckdb_adapter.front_end import BoundQuery
+from partita.duckdb_adapter.large_integers import build_rounding_check
 from partita.duckdb_adapter.lowering.aggregates import lower_aggregate, lower_distinct, lower_window
 from partita.duckdb_adapter.lowering.joins import lower_join, lower_set_operation
 from partita.duckdb_adapter.lowering.output_order import is_order_guaranteed
@@ -30,6 +31,7 @@ from partita.ir.expressions import (
     build_cast,
     build_infix,
     build_integer,
+    build_null_test,
     build_sort_key,
     build_string,
     format_list,
@@ -41,12 +43,14 @@ from partita.ir.operators import (
     DomainScan,
     Filter,
     Join,
+    Operator,
     Output,
     Scan,
     TopK,
     Unnest,
     build_empty,
     extend_operator,
+    map_children,
 )
 from partita.ir.positions import add_row_id
 from partita.ir.sampling import sample_scan
@@ -63,12 +67,16 @@ _SERIES_FUNCTIONS = ("range", "generate_series")
 def lower_query(query: BoundQuery, reader: ExpressionReader, context: PlanContext) -> Output:
     relation = _Lowering(query, reader, context).lower(query.plan)
     orders = relation.orders if relation.orders and is_order_guaranteed(query.plan) else ()
-    return Output(relation.operator, relation.attributes, query.column_names, orders)
+    definitions, columns = Definitions(context), list(relation.attributes)
+    for index in query.large_integer_indexes:
+        columns[index] = definitions.define(build_rounding_check(columns[index], query.column_names[index]), "checked")
+    return Output(definitions.extend(relation.operator), tuple(columns), query.column_names, orders)
 
 
 class _Lowering:
     def __init__(self, query: BoundQuery, reader: ExpressionReader, context: PlanContext) -> None:
         self._reader_casts = query.reader_casts
+        self._read_columns = query.read_columns
         self._reader = reader
         self._context = context
         self._domains: list[tuple[int, tuple[Attribute, ...]]] = []
@@ -248,6 +256,8 @@ class _Lowering:
             relation = self._create_scan(int(table_name.removeprefix(SOURCE_TABLE_PREFIX)), types)
             if casts := self._reader_casts.get(node.table_index):
                 relation = apply_reader_casts(relation, casts, self._reader, self._context)
+            if read_names := self._read_columns.get(node.table_index):
+                relation = replace(relation, operator=_require_columns(relation.operator, read_names))
         elif name in (*_SERIES_FUNCTIONS, "unnest") and children:
             relation = self._lower_lateral_function(name, children[0], node, types)
             passed_columns = tuple(children[0].columns[index] for index in node.projected_input)
@@ -312,6 +322,18 @@ class _Lowering:
             Attribute(self._context.allocate_id(), "value", t, get_fixed_width(t) or 16, max(1, row_count))
             for t in types
         )
+
+
+def _require_columns(operator: Operator, names: Collection[str]) -> Operator:
+    """Adds a filter that is always true to the scan in operator, so that the named columns are not pruned."""
+    if not isinstance(operator, Scan):
+        return map_children(operator, lambda child: _require_columns(child, names))
+    predicates = (
+        build_infix("OR", [build_null_test(column, is_null=True), build_null_test(column, is_null=False)])
+        for column in operator.outputs
+        if column.name in names
+    )
+    return Filter(operator, tuple(predicates))
 
 
 def _walk_nodes(node: bound.Operator) -> Iterator[bound.Operator]:

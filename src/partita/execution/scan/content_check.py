@@ -92,7 +92,7 @@ class ContentChecker:
 
     def _check_file(self, path: str, readable_path: str) -> bool:
         try:
-            is_lossless = self._finder.check_file(path, readable_path if readable_path != path else None)
+            return self._finder.check_file(path, readable_path if readable_path != path else None)
         except (duckdb.InvalidInputException, duckdb.BinderException) as error:
             if not self._finder.is_readable_csv_file(path):
                 raise
@@ -100,9 +100,3 @@ class ContentChecker:
                 f"input file {path} is intact, but does not fit the reader's options when a task reads it alone: "
                 f"{shorten_message(error).replace(readable_path, path)}. Read it with a separate call."
             ) from error
-        if rounded := self._finder.find_rounded_integer(path):
-            raise PermanentTaskError(
-                f'column "{rounded[0]}" of input file {path} holds {rounded[1]}, which the output would round, because '
-                "Parquet stores HUGEINT as DOUBLE. Cast it in the query to BIGINT, UBIGINT or VARCHAR."
-            )
-        return is_lossless

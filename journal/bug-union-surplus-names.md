@@ -1,0 +1,21 @@
+# A CSV union failed on a file with fewer columns than names
+
+**Found by** a tester of the connectors (a model).
+
+**Symptom.** With `union_by_name` and three `names`, a file of two columns failed the job. With `ignore_errors` it was called
+bad, so `--max-bad-files` could leave it out.
+
+**Cause.** DuckDB's sniffer accepts surplus names only in a union or a list of several files. The check, and a task with one
+file, had neither.
+
+**Fix.** Such a task lists its file twice, and the filter for schema files removes one. The check passes only as many names as
+the file has columns.
+
+**Attempts.** `null_padding` also avoids the error, but would accept short rows. `ignore_errors` returns only NULL.
+
+**Still open.** Without `union_by_name`, surplus names fail the check of a glob, although DuckDB rejects them only for a single
+file. A fix was not tried (`tests/known_issues/test_csv_options.py`).
+
+**Cost.** The check samples each file of such a union once more. Not timed.
+
+**Test.** `test_union_has_a_file_with_fewer_columns_than_names` in `tests/sources/test_intact_files.py`.
