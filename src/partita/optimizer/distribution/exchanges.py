@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from partita.duckdb_adapter.aggregate_states import is_decomposable
 from partita.ir.context import PlanContext
-from partita.ir.expressions import TRUE, Attribute, Literal, build_call, build_case, build_formula
+from partita.ir.expressions import TRUE, Attribute, Literal, build_call, build_case, build_null_test
 from partita.ir.operators import (
     SMALL_RELATION_BYTES,
     Aggregate,
@@ -25,7 +25,7 @@ from partita.ir.operators import (
     walk_operators,
 )
 from partita.ir.sharing import list_shared_ids
-from partita.ir.types import BOOLEAN, UBIGINT, ScalarType, contains_type
+from partita.ir.types import UBIGINT, ScalarType, contains_type
 from partita.model import thresholds
 from partita.model.errors import UnsupportedQueryError
 from partita.optimizer.distribution.distribution import Distribution, derive_distribution
@@ -159,7 +159,7 @@ def _hash_rows_with_null_keys(
     """The new attribute is 0 for all other rows."""
     values = dict.fromkeys([*keys, *(a for a in rows.attributes if not contains_type(a.type, ScalarType.VARIANT))])
     row_hash = build_call("hash", list(values), UBIGINT)
-    branches = [(build_formula("{0} IS NULL", [key], BOOLEAN), row_hash) for key in keys]
+    branches = [(build_null_test(key, is_null=True), row_hash) for key in keys]
     return context.define_attribute(
         rows, _NULL_KEY_HASH_NAME, build_case(branches, Literal("CAST(0 AS UBIGINT)", UBIGINT))
     )

@@ -17,7 +17,8 @@ def guard_join_keys(root: Operator, context: PlanContext) -> Operator:
 
 def _guard_joins(operator: Operator, required: Set[Attribute], context: PlanContext) -> Operator:
     """required has the attributes that the operators above read."""
-    child_required = required | find_attributes(*operator.operands)
+    operands = operator.definitions.values() if isinstance(operator, Project) else operator.operands
+    child_required = required | find_attributes(*operands)
     join = map_children(operator, lambda child: _guard_joins(child, child_required, context))
     if not isinstance(join, Join) or join.asof_condition:
         return join
