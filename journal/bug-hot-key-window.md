@@ -21,6 +21,17 @@ the query would load 2,048 values at once.
 **Cost.** A window with a compared `lag(text)` is no longer a narrow query, so within memory DuckDB also sorts the other wide
 columns. That was not timed. `examples/clean.sql` has no such stage.
 
-**Still open.** A window that orders by a wide value or aggregates it (`tests/known_issues/test_task_memory.py`).
+**Order by wide text.** The window's input gets a sort key for each such column. The executor's merge sort replaces it by its
+dense rank, and the text becomes a reference. That costs one sort on local disk per key, only in an oversized range; it was not
+timed. My first version also turned the sort keys into references, and the tests against DuckDB showed the wrong order.
+
+**Still open** (`tests/known_issues/test_task_memory.py`).
+
+| Case | Finding |
+|---|---|
+| A window aggregates wide text | It needs the values themselves. |
+| It orders by wide text beside another exchanged wide column | It runs as a narrow query, which has no divided form. Giving that up would slow jobs without a hot key. |
+| A compressed CSV file of 8 KB rows, under 400 MiB | It commits under 1 GB. DuckDB's sniffer holds its sample: under 96 MiB, plain DuckDB succeeds with a smaller `buffer_size` or `sample_size`, or without detection. None was adopted, because a task must detect what the planner did. |
+| A dictionary page above the limit | It needs a decoder that spills. Not attempted. |
 
 **Tests.** `tests/execution/test_wide_sorts.py`.

@@ -47,6 +47,11 @@ def pages_path(tmp_path_factory):
         f"SELECT url, count(DISTINCT value) FROM (SELECT url, lag(text) {BY_ID} AS value FROM pages) GROUP BY url",
         f"SELECT id, html FROM (FROM pages QUALIFY {IS_CHANGED}) ORDER BY html, id LIMIT 20",
         f"SELECT id, html, lag(text) {BY_ID}, max(text) {BY_ID} FROM pages",
+        "SELECT id, rank() OVER (PARTITION BY url ORDER BY text) FROM pages",
+        "SELECT id, text, dense_rank() OVER (PARTITION BY url ORDER BY day, text DESC NULLS FIRST) FROM pages",
+        "SELECT id, lag(html) OVER (PARTITION BY url ORDER BY text DESC, html, id) FROM pages",
+        "SELECT id, count(*) OVER (PARTITION BY url ORDER BY text), cume_dist() OVER (PARTITION BY url ORDER BY html) "
+        "FROM pages",
     ],
 )
 def test_divided_sql_matches_duckdb(query, pages_path, tmp_path):
@@ -65,6 +70,16 @@ def test_comparison_with_previous_value_of_hot_key_spills(value, tmp_path):
     script = f"COPY ({query}) TO '{{output}}' (FORMAT parquet)"
     run_script(script, JobSettings(), {"output": str(tmp_path / "output")}, memory_limit_bytes=400 << 20)
     assert sorted(pq.read_table(tmp_path / "output")["id"].to_pylist()) == list(range(0, 30000, 2))
+
+
+def test_window_orders_a_hot_key_by_wide_text(tmp_path):
+    rows = "SELECT range AS id, 'hot' AS url, lpad((id % 10000)::VARCHAR, 8000, '0') AS text FROM range(30000)"
+    run_in_duckdb(f"COPY ({rows}) TO '{tmp_path}/pages.parquet' (ROW_GROUP_SIZE 2048, COMPRESSION zstd)")
+    query = f"SELECT id, rank() OVER (PARTITION BY url ORDER BY text) AS rank FROM '{tmp_path}/pages.parquet'"
+    script = f"COPY ({query}) TO '{{output}}' (FORMAT parquet)"
+    run_script(script, JobSettings(), {"output": str(tmp_path / "output")}, memory_limit_bytes=400 << 20)
+    ranks = pq.read_table(tmp_path / "output").sort_by("id")["rank"].to_pylist()
+    assert ranks == [index % 10000 * 3 + 1 for index in range(30000)]
 
 
 def test_retry_sorts_references_to_the_values_of_a_bucketed_input(tmp_path):

@@ -1,5 +1,7 @@
 """Inputs that exhaust a task's memory although splitting cannot help."""
 
+import json
+
 import duckdb
 import pyarrow.parquet as pq
 import pytest
@@ -14,17 +16,25 @@ ROW_COUNT = 30_000
 ROWS = f"SELECT range AS id, 'hot' AS url, repeat(md5(id::VARCHAR), 250) AS text FROM range({ROW_COUNT})"
 
 
-def count_result_rows(query, tmp_path):
+def count_result_rows(query, tmp_path, **settings):
     script = f"COPY ({query}) TO '{{output}}' (FORMAT parquet)"
-    run_script(script, JobSettings(), {"output": str(tmp_path / "output")}, memory_limit_bytes=400 << 20)
+    run_script(script, JobSettings(**settings), {"output": str(tmp_path / "output")}, memory_limit_bytes=400 << 20)
     return len(pq.read_table(tmp_path / "output"))
 
 
 @pytest.mark.xfail(strict=True, raises=TaskMemoryError, reason="DuckDB sorts the wide values that a window inspects")
-def test_window_orders_a_hot_key_by_wide_text(tmp_path):
+def test_window_aggregates_wide_text_of_a_hot_key(tmp_path):
     run_in_duckdb(f"COPY ({ROWS}) TO '{tmp_path}/pages.parquet' (ROW_GROUP_SIZE 2048, COMPRESSION zstd)")
-    query = f"SELECT id, rank() OVER (PARTITION BY url ORDER BY text) FROM '{tmp_path}/pages.parquet'"
+    query = f"SELECT id, md5(max(text) OVER (PARTITION BY url ORDER BY id)) FROM '{tmp_path}/pages.parquet'"
     assert count_result_rows(query, tmp_path) == ROW_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=TaskMemoryError, reason="a narrow query does not rank its wide order keys")
+def test_window_orders_a_hot_key_by_wide_text_beside_another_wide_column(tmp_path):
+    rows = f"SELECT *, reverse(text) AS html FROM ({ROWS})"
+    run_in_duckdb(f"COPY ({rows}) TO '{tmp_path}/pages.parquet' (ROW_GROUP_SIZE 2048, COMPRESSION zstd)")
+    query = f"SELECT html, rank() OVER (PARTITION BY url ORDER BY text) FROM '{tmp_path}/pages.parquet'"
+    assert count_result_rows(query, tmp_path, late_materialization="off") == ROW_COUNT
 
 
 @pytest.mark.xfail(strict=True, raises=TaskMemoryError, reason="DuckDB's CSV reader exceeds its memory limit")
@@ -40,7 +50,8 @@ def test_dictionary_page_larger_than_the_memory_limit(tmp_path):
     pq.write_table(table, tmp_path / "pages.parquet", dictionary_pagesize_limit=1 << 30, compression="zstd")
     query = f"SELECT id, md5(text) FROM '{tmp_path}/pages.parquet'"
     (tmp_path / "job.sql").write_text(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
-    run_command("run", tmp_path / "job.sql", "--slots=1", "--task-memory=300MB")
+    result = run_command("run", tmp_path / "job.sql", "--slots=1", "--task-memory=300MB", "--json")
+    assert json.loads(result.stdout)["peak_task_memory_bytes"] <= 300_000_000  # The worker's polls may miss the peak.
     assert len(pq.read_table(tmp_path / "output")) == ROW_COUNT
 
 

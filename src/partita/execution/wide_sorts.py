@@ -9,6 +9,8 @@ import pyarrow as pa
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.arrow.row_sizes import compute_row_sizes, cut_by_size
 from partita.execution.arrow.string_views import is_text_field
+from partita.execution.context import TaskContext
+from partita.execution.external_sort import sort_batches
 from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.spill import SpillFile, ValueFile, parse_reference_length
 from partita.model.plan import Column, WideSort
@@ -32,6 +34,11 @@ def run_wide_sort(
         _store_values(b, sort.input_reference_names, values) for b in run_query(sort.input_sql, sort.input_columns)
     )
     rows = SpillFile(batches, context.spill_directory)
+    for name in sort.ranked_names:
+        ranked = _rank_column(map(count_progress, rows.read_batches()), name, context)
+        rows = SpillFile(
+            (b.select([column.name for column in sort.input_columns]) for b in ranked), context.spill_directory
+        )
     define_view(sort.input_relation, sort.sorted_input_columns, rows.read_batches)
     with cursor.reduce_sort_memory():
         rows = SpillFile(map(count_progress, run_query(sort.sql, sort.sorted_columns)), context.spill_directory)
@@ -53,6 +60,19 @@ def _store_values(batch: pa.RecordBatch, names: Sequence[str], values: ValueFile
         references = pa.array(values.append_values(contents), pa.large_binary())
         batch = batch.set_column(batch.schema.get_field_index(name), name, references)
     return batch
+
+
+def _rank_column(batches: Iterator[pa.RecordBatch], name: str, context: TaskContext) -> Iterator[pa.RecordBatch]:
+    """Replaces each sort key in the column by its big-endian dense rank, which has the same order and ties."""
+    previous_key, rank = None, 0
+    keyed_batches = (batch.drop_columns(name).add_column(0, name, batch[name]) for batch in batches)
+    for batch in sort_batches(keyed_batches, context):
+        ranks = []
+        for key in batch[name].to_pylist():
+            previous_key, rank = key, rank + (key != previous_key)
+            ranks.append(rank.to_bytes(8, "big"))
+        context.counters.progress_bytes += batch.nbytes
+        yield batch.set_column(0, name, pa.array(ranks, pa.large_binary()))
 
 
 def _load_rows(

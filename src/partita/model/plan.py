@@ -379,6 +379,8 @@ class WideSort(Record, frozen=True):
     """Reads input_relation, which has sorted_input_columns, and returns sorted_columns."""
     columns: tuple[Column, ...]
     reference_names: tuple[str, ...]
+    ranked_names: tuple[str, ...] = ()
+    """The input columns that sql uses only as sort keys, so a task may replace their values by ranks."""
 
     @property
     def sorted_input_columns(self) -> tuple[Column, ...]:

@@ -10,13 +10,16 @@ from partita.ir.expressions import (
     NULL,
     Attribute,
     Expression,
+    SortKey,
     WindowCall,
     build_cast,
+    build_sort_key,
     contains_python_call,
     find_attributes,
 )
 from partita.ir.operators import Operator, Project, TopK, Window
 from partita.ir.types import ScalarType, contains_type
+from partita.ir.widths import is_wide_text
 from partita.model import thresholds
 from partita.model.plan import Column, WideSort
 from partita.physical.opaque_columns import is_value_selection
@@ -40,11 +43,12 @@ def find_selected_attributes(operator: Operator) -> set[Attribute]:
 
 
 def find_carried_attributes(operator: Operator) -> set[Attribute]:
-    """Returns the wide attributes that operator sorts without inspecting their values."""
+    """Returns the wide attributes that operator sorts without inspecting more than the order of their values."""
     is_sort = isinstance(operator, Window) or (isinstance(operator, TopK) and operator.keys)
     if not is_sort or any(contains_type(attribute.type, ScalarType.VARIANT) for attribute in operator.attributes):
         return set()
     wide_attributes = {a for a in operator.children[0].attributes if a.width >= thresholds.WIDE_VALUE_BYTES}
+    operator = _replace_wide_orders(operator, lambda _: ())
     return wide_attributes - find_attributes(*_replace_values(operator, lambda _, call: NULL).operands)
 
 
@@ -66,6 +70,7 @@ def _describe_sort(
 ) -> WideSort:
     child, carried = operator.children[0], find_carried_attributes(operator)
     definitions: dict[Attribute, Expression] = {}
+    ranks: dict[SortKey, Attribute] = {}
     input_relation = f"{relation}_input"
 
     def define_reference(value: Expression, call: WindowCall) -> Expression:
@@ -75,10 +80,16 @@ def _describe_sort(
         definitions[attribute] = cast
         return attribute
 
-    sort = _replace_values(operator, define_reference)
+    def define_rank(key: SortKey) -> tuple[SortKey, ...]:
+        if key not in ranks:
+            ranks[key] = context.create_attribute("rank", sort_key := build_sort_key([key]))
+            definitions[ranks[key]] = sort_key
+        return (SortKey(ranks[key]),)
+
+    sort = _replace_wide_orders(_replace_values(operator, define_reference), define_rank)
     rows = Project(child, (*child.attributes, *definitions), definitions)
     sort = sort.replace_children([rows])
-    input_references = {*carried, *definitions}
+    input_references = {*carried, *definitions}.difference(ranks.values())
     references = {*carried, *_find_selecting_calls(operator)}
     select = build_select(sort, lambda child: _select_attributes(rows, input_relation) if child is rows else None)
     return WideSort(
@@ -90,6 +101,7 @@ def _describe_sort(
         select.format_query([(a, a.sql) for a in operator.attributes]),
         _describe_columns(operator.attributes, context),
         tuple(a.sql for a in operator.attributes if a in references),
+        tuple(a.sql for a in ranks.values()),
     )
 
 
@@ -122,6 +134,16 @@ def _replace_values(operator: Operator, replace_value: Callable[[Expression, Win
         )
         calls[result] = replace(call, function=replace(call.function, arguments=arguments))
     return replace(operator, calls=calls)
+
+
+def _replace_wide_orders(operator: Operator, replace_key: Callable[[SortKey], tuple[SortKey, ...]]) -> Operator:
+    def replace_orders(call: WindowCall) -> WindowCall:
+        groups = (replace_key(key) if is_wide_text(key.attribute) else (key,) for key in call.orders)
+        return replace(call, orders=tuple(key for group in groups for key in group))
+
+    if not isinstance(operator, Window):
+        return operator
+    return replace(operator, calls={result: replace_orders(call) for result, call in operator.calls.items()})
 
 
 def _select_attributes(operator: Operator, relation: str) -> Select:
