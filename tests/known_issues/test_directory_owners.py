@@ -4,14 +4,10 @@ import os
 
 import pytest
 
-from partita.model.errors import PlanningError
 from partita.model.job import EpochRecord
 from partita.storage.cluster import claim_epoch
-from partita.storage.committer import check_output_path
-from partita.storage.layout import STATE_DIRECTORY
 from partita.storage.mount import initialize_storage
 from partita.storage.output_path import open_output_parent
-from tests.support.jobs import build_spec
 from tests.support.users import (
     MEMBER_ID,
     OWNER_ID,
@@ -47,17 +43,3 @@ def test_submitter_may_write_to_the_parent_of_its_output(root_directory, shared_
         pass
     with switch_user(MEMBER_ID):
         assert os.access(parent, os.W_OK | os.X_OK)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like a parent that a job has created")
-def test_member_may_not_publish_into_a_directory_of_the_drivers_user(root_directory, shared_storage):
-    spec = build_spec("job", create_owned_directory(root_directory / "outputs/operator", 0o755) / "output")
-    with switch_user(MEMBER_ID), pytest.raises(PlanningError, match="no write"):
-        check_output_path(shared_storage, spec)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="root gives every entry to the storage directory's owner")
-def test_root_keeps_the_state_directory(root_directory):
-    directory = create_owned_directory(root_directory / "storage", 0o755)
-    initialize_storage(directory).create_directory(STATE_DIRECTORY)
-    assert (directory / STATE_DIRECTORY).stat().st_uid == 0

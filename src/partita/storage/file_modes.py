@@ -5,7 +5,7 @@ import stat
 from contextlib import suppress
 from typing import NamedTuple, Self
 
-from partita.storage import acl
+from partita.storage import acl, layout
 from partita.storage.acl import AclEntry
 
 _READ_WRITE = os.R_OK | os.W_OK
@@ -18,23 +18,22 @@ class StorageWriters(NamedTuple):
     """The owning group, if it may write."""
     named_entries: tuple[AclEntry, ...]
     """The users and groups that the directory's ACL allows to write."""
+    needs_owner_change: bool
+    """Whether root writes to the private cluster of another user, who could not access root's entries."""
 
     @classmethod
     def read_from_directory(cls, path: str) -> Self:
         status = os.stat(path)
         owner = (status.st_uid, status.st_gid)
+        is_root_in_owners_cluster = os.geteuid() == 0 != status.st_uid and _is_initialized_by(path, status.st_uid)
         if not status.st_mode & stat.S_IWGRP:
-            return cls(owner, None, ())
+            return cls(owner, None, (), is_root_in_owners_cluster)
         entries = acl.read_acl(path) or [AclEntry(acl.ACL_OWNING_GROUP, os.W_OK)]
         writers = [entry for entry in entries if entry.permissions & os.W_OK]
         is_shared = any(entry.tag == acl.ACL_OWNING_GROUP for entry in writers)
         named_entries = tuple(entry for entry in writers if entry.tag in (acl.ACL_USER, acl.ACL_GROUP))
-        return cls(owner, status.st_gid if is_shared else None, named_entries)
-
-    @property
-    def needs_owner_change(self) -> bool:
-        """Root's entries would be inaccessible to the user of a private storage directory."""
-        return os.geteuid() == 0 and self.owner[0] != 0 and self.shared_group_id is None
+        shared_group_id = status.st_gid if is_shared else None
+        return cls(owner, shared_group_id, named_entries, is_root_in_owners_cluster and not is_shared)
 
     def change_owner(self, descriptor: int, parent_descriptor: int, name: str) -> None:
         """Changes only an entry of the owner's own directory, because a symbolic link can lead root anywhere."""
@@ -68,3 +67,9 @@ class StorageWriters(NamedTuple):
             entries |= {AclEntry(acl.ACL_MASK, _READ_WRITE), AclEntry(acl.ACL_USER, _READ_WRITE, self.owner[0])}
             entries |= {entry._replace(permissions=_READ_WRITE) for entry in self.named_entries}
         acl.write_acl(descriptor, entries)
+
+
+def _is_initialized_by(storage_path: str, user_id: int) -> bool:
+    with suppress(FileNotFoundError):
+        return os.lstat(os.path.join(storage_path, layout.EPOCHS_DIRECTORY)).st_uid == user_id
+    return False

@@ -43,15 +43,16 @@ def check_publishable(storage: PosixStorage, spec: JobSpec, check_existing: Call
             f"output {output_path} is not on the file system of the storage directory {storage.directory}, "
             "so it cannot be published atomically. Choose an output path on that file system."
         )
-    check_parent_writable(storage, output_path, "this user", partial(_belongs_to_other_driver_user, storage))
+    check_parent_writable(storage, output_path, "this user", partial(_is_created_parent, storage))
 
 
-def _belongs_to_other_driver_user(storage: PosixStorage, directory: str) -> bool:
-    """Such as a parent that the driver created for an earlier job, whose umask denies the submitter to write there."""
+def _is_created_parent(storage: PosixStorage, directory: str) -> bool:
+    """Whether a driver of another user created directory for a job whose umask denies the group to write there."""
     with suppress(FileNotFoundError, PermissionError, NotADirectoryError):
         epoch_path = storage.resolve_path(layout.get_epoch_path(find_latest_epoch_number(storage)))
         status = os.stat(directory)
-        return stat.S_ISDIR(status.st_mode) and os.geteuid() != status.st_uid == os.stat(epoch_path).st_uid
+        is_marked = stat.S_ISDIR(status.st_mode) and status.st_mode & (stat.S_ISVTX | stat.S_IWGRP) == stat.S_ISVTX
+        return is_marked and os.geteuid() != status.st_uid == os.stat(epoch_path).st_uid
     return False
 
 

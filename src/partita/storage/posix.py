@@ -116,8 +116,11 @@ class PosixStorage:
             return os.listdir(descriptor)
 
     def create_directory(self, path: str, umask: int = 0) -> None:
+        mode = 0o777 & ~umask
+        if umask & stat.S_IWGRP and (self._root.shared_group_id is not None or self._root._writers.named_entries):
+            mode |= stat.S_ISVTX  # Marks a job's directory for check_publishable. It restricts no sole writer.
         with suppress(FileExistsError):
-            self._call(os.mkdir, path, 0o777 & ~umask)
+            self._call(os.mkdir, path, mode)
         if self._root.shared_group_id is not None or self._root._writers.needs_owner_change:
             with self._open(path, os.O_RDONLY | os.O_DIRECTORY) as descriptor:
                 self._share_entry(path, descriptor, stat.S_IRWXG & ~umask | stat.S_ISGID)
