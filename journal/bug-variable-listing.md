@@ -9,7 +9,8 @@ CSV file, a variable also read the next file's header as a row and kept its quot
 **Cause.** The statement ran as written, so DuckDB expanded the paths itself. Partita's listing was only checked.
 
 **Fix.** If DuckDB's expansion of any reader differs from the listing, or starts with an empty CSV file, the variable is
-evaluated over views that read the listed files with the options of a task. Otherwise the statement still runs as written.
+evaluated over views that read the listed files with the options of a task. Otherwise the statement still ran as written, until
+`bug-variable-lists-input-again.md`.
 
 **Attempts.** The first version reported a misspelled column as "SET VARIABLE from a view", because DuckDB's error quotes
 the rewritten statement.

@@ -3,12 +3,14 @@
 import gzip
 from pathlib import Path
 
+import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import zstandard
 
 from partita.client.request import JobRequest
+from partita.duckdb_adapter.variable_inputs import ignore_float_bounds
 from partita.model.errors import PlanningError
 from partita.model.settings import JobSettings
 from tests.support.in_process_cluster import InProcessCluster
@@ -73,6 +75,37 @@ def test_filter_finds_nan_that_statistics_omit():
 def test_extreme_of_float_column_without_nan():
     pq.write_table(pa.table({"score": [0.5, 0.25]}), "0.parquet")
     assert evaluate_variable("SELECT max(score) FROM '0.parquet'") == 0.5
+
+
+def test_file_that_arrives_after_the_listing_is_not_read(monkeypatch):
+    def add_file(connection):
+        """Runs directly before the evaluation of the variable."""
+        pq.write_table(pa.table({"id": [2]}), "2.parquet")
+        return ignore_float_bounds(connection)
+
+    pq.write_table(pa.table({"id": [1]}), "1.parquet")
+    monkeypatch.setattr("partita.duckdb_adapter.front_end.ignore_float_bounds", add_file)
+    query = "SELECT id, getvariable('high') AS high FROM '*.parquet'"
+    assert run_query(query, "SET VARIABLE high = (SELECT max(id) FROM '*.parquet');") == [(1, 1)]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT max(filename) FROM read_parquet('*.parquet', filename = true)",
+        "SELECT list(t ORDER BY id) FROM '*.csv' t",
+        "SELECT list(a.id) FROM 'a.parquet'",
+        "SELECT count(*) FROM glob('*.csv')",
+        "SELECT sum(num_rows) FROM parquet_file_metadata('*.parquet')",
+        "SELECT list(column_name) FROM (DESCRIBE FROM '*.parquet')",
+        "SELECT list(max) FROM (SUMMARIZE FROM '*.csv')",
+    ],
+)
+def test_variable_equals_duckdbs(query):
+    for name in "ab":
+        pq.write_table(pa.table({"id": [1, 2]}), f"{name}.parquet")
+    write_files("csv", "id,n\n1,2\n", "id,n\n3,4\n")
+    assert evaluate_variable(query) == duckdb.sql(query).fetchall()[0][0]
 
 
 def write_output(query, path, options=""):

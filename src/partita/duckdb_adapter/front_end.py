@@ -27,7 +27,7 @@ from partita.duckdb_adapter.session_settings import capture_settings, is_semanti
 from partita.duckdb_adapter.tokens import TABLE_KEYWORDS, tokenize
 from partita.duckdb_adapter.utc_offsets import check_time_columns
 from partita.duckdb_adapter.variable_inputs import check_variable_input, ignore_float_bounds
-from partita.duckdb_adapter.variable_readers import create_reader_view, is_excluded_file, matches_duckdb_listing
+from partita.duckdb_adapter.variable_readers import create_reader_view, is_excluded_file
 from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, refuse_virtual_column
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError, UnsupportedQueryError
@@ -193,24 +193,15 @@ class _SourceTables:
     def set_variable(self, statement: SetupStatement, query: str = "") -> None:
         """Runs statement without the empty tables, so that it fails instead of reading one.
 
-        query is its value over those tables. It is evaluated over the listings if DuckDB would list other files.
+        query is its value over those tables. It reads their listings, since DuckDB's own could have other files.
         """
         names, sql = _list_names(query), statement.sql
-        readers = [
-            (call, name, source, [file.path for file in listing])
-            for (call, name), source, listing in zip(
-                self._table_names.items(), self.sources, self.listings, strict=True
-            )
-            if name in names
-        ]
         self._binder.run_statement("BEGIN" + "".join(f"; DROP TABLE {name}" for name in self._table_names.values()))
         try:
-            if not all(
-                matches_duckdb_listing(self._binder, source, call.paths, paths) for call, _, source, paths in readers
-            ):
-                for _, name, source, paths in readers:
-                    create_reader_view(self._binder, name, source, paths)
-                sql = f"SET VARIABLE {quote_identifier(statement.name)} = ({query}\n)"
+            for name, source, listing in zip(self._table_names.values(), self.sources, self.listings, strict=True):
+                if name in names:
+                    create_reader_view(self._binder, name, source, [file.path for file in listing])
+                    sql = f"SET VARIABLE {quote_identifier(statement.name)} = ({query}\n)"
             with ignore_float_bounds(self._binder.connection) if _is_file_variable(statement) else nullcontext():
                 self._binder.run_statement(sql)
         except PlanningError as error:

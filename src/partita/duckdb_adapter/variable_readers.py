@@ -1,24 +1,14 @@
-"""Relates the listing of a reader in SET VARIABLE to the files that DuckDB reads for it."""
+"""Reads the listed files of a reader in SET VARIABLE, and finds those that its filters exclude."""
 
 import json
-import os
 from collections.abc import Iterator, Sequence
 from typing import Any
 
 from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.reader_sql import format_reader_call
-from partita.ir.quoting import quote_identifier, quote_string_list
+from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError
 from partita.model.plan import Source
-
-
-def matches_duckdb_listing(binder: Binder, source: Source, patterns: Sequence[str], paths: Sequence[str]) -> bool:
-    """Whether DuckDB's reader expands patterns to paths, in any order, and takes the dialect from the same file."""
-    if source.schema_paths and source.schema_paths[0] != paths[0]:
-        return False
-    globs = [os.path.join(item, f"**/*.{source.format}") if os.path.isdir(item) else item for item in patterns]
-    matches = [path for (path,) in binder.run_statement(f"FROM glob({quote_string_list(globs)})")]
-    return sorted(map(os.path.abspath, matches)) == sorted(map(os.path.abspath, paths))
 
 
 def create_reader_view(binder: Binder, name: str, source: Source, paths: Sequence[str]) -> None:
