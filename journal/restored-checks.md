@@ -21,7 +21,7 @@ What the reviewer changed is marked *added*, and had no second review.
 ## Other changes since 1604760
 
 The review read the changed and removed lines under `tests` and `tools` in two differences, 1604760 to 2291b46 and from there to 7cd2dce.
-A test that was both added and changed within one of them does not show there.
+It also searched each commit up to 669774c for removed assertions, limits, timeouts and seeds.
 
 | Change | Verdict |
 |---|---|
@@ -41,4 +41,9 @@ A test that was both added and changed within one of them does not show there.
 | The fuzzer has `order_dependent`, and omits `force_not_null` | Accepted: DuckDB must give the same result in another order, and the option is refused |
 | The chaos checker allows one recomputation per skipped file; its MooseFS test omits two later scenarios | Accepted: P3 names the first, and all thirteen earlier scenarios run |
 | The tests of the congestion window, forked nodes, prefetching and retained scans were deleted | Their code was removed or replaced, with tests of its own |
-| *Added:* the fuzzer takes a refusal of nanoseconds for `lossy_input` | Seed 31000068 failed on this new, correct refusal: DuckDB truncates the value. The message must show the lost digits. |
+| The nights with retained runs fell from six sequences to four, and were then merged into the night test | Weakened; six sequences and the required compaction are restored (344a391) |
+| Two takeover tests no longer assert the logged cause (318a715) | Weaker, but kept: the job commits only through a takeover, and on a loaded machine 5 s of silence is a valid cause too |
+| The glob test lost its case of Partita's own checkpoint (cf902c4) | Accepted: every commit now writes the guard, and two cases were added |
+| The tests of the deletion limit (3e62d63) and of enclosing quotes (6c4c3aa) | Their fixes were withdrawn. The limit is stricter again, and the quotes are a known issue. |
+| A wrong offset index of a nested column no longer raises (f8482d1) | As strict: the rows must be right, in more cases and without the value check |
+| *Added:* the fuzzer takes the refusals of nanoseconds and of a rounded integer for `lossy_input` | Seeds 31000068 and 160 of `text` failed on these new, correct refusals: DuckDB changes the values. The value in the message must prove the loss. |

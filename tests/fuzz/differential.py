@@ -47,6 +47,7 @@ _EMPTY_RESULT_ACCEPTANCE = 0.15
 _DATA_ERROR = re.compile("Conversion Error|Out of Range Error")
 _LOST_NANOSECONDS = re.compile(r":\d\d\.\d{6}0*[1-9].*, which would be lost: .* reads it as TIME(STAMP)?\.")
 """Such a message proves the loss by itself, because both types hold microseconds."""
+_ROUNDED_INTEGER = re.compile(r"the output would round the value (-?\d+) ")
 
 Status = Literal[
     "matched",
@@ -235,6 +236,8 @@ class DifferentialCheck:
 
 
 def _reports_loss(message: str, query: Query) -> bool:
+    if match := _ROUNDED_INTEGER.search(message):  # Another query may not write the value.
+        return query.sql.startswith("FROM read_") and float(match[1]) != int(match[1])
     if _LOST_NANOSECONDS.search(message):
         return True
     return "DuckDB would guess" in message or ("which would be lost" in message and query.may_lose_values)
