@@ -9,6 +9,7 @@ import pytest
 
 import partita
 from partita.api.code_pickle import serialize_code
+from partita.model.errors import PermanentTaskError
 from tests.api.test_local_modules import store_function
 
 SUBCLASSES = """
@@ -141,3 +142,68 @@ def test_subclasses_include_those_that_the_job_creates(tmp_path, first_name):
         " return list_names(Rule.__subclasses__()), Late.__subclasses__()"
     )
     assert pickle.loads(store_function(tmp_path, {}, definitions, "call"))() == (["Short", "Spam", "Late"], [])
+
+
+HASHED_CLASSES = {
+    "dataclass": "import dataclasses\n@dataclasses.dataclass(frozen=True)\nclass Tag:\n text: str",
+    "property": "class Tag:\n def __init__(self, text): self.text = text\n"
+    " def __hash__(self): return hash(self.key)\n def __eq__(self, other): return self.key == other.key\n"
+    " @property\n def key(self): return self.text[: Tag.LENGTH]\n LENGTH = 2",
+    "inherited": "class Base:\n def __init__(self, text): self.text = text\n"
+    " def __hash__(self): return hash(self.get_key())\n def __eq__(self, other): return self.text == other.text\n"
+    "class Tag(Base):\n def get_key(self): return self.text",
+}
+
+
+@pytest.mark.parametrize("kind", HASHED_CLASSES)
+@pytest.mark.parametrize("container", ["set", "frozenset", "dict.fromkeys"])
+@pytest.mark.parametrize("first_name", ["Tag", "TAGS"])
+def test_container_that_a_method_names_finds_instances_of_its_class(tmp_path, kind, container, first_name):
+    definitions = f"{HASHED_CLASSES[kind]}\n def is_known(self): return self in TAGS\nTAGS = {container}([Tag('a')])"
+    code = store_function(tmp_path, {}, definitions, f"lambda first={first_name}: [Tag(t).is_known() for t in 'ab']")
+    assert pickle.loads(code)() == [True, False]
+
+
+def test_hash_method_cannot_name_a_set_of_its_instances(tmp_path):
+    definitions = "class Tag:\n def __hash__(self): return int(TAGS is None)\nTAGS = set()\nTAGS.add(Tag())"
+    with pytest.raises(PermanentTaskError, match=r"Tag\.__hash__ refers to a set"):
+        pickle.loads(store_function(tmp_path, {}, definitions, "lambda: Tag"))
+
+
+UNIT_ENUM = """
+class Unit(str, enum.Enum):
+    def __new__(cls, size, symbol):
+        member = str.__new__(cls, symbol)
+        member._value_, member.__doc__ = size, f"{size} bytes"
+        return member
+    KILOBYTE = 1000, "kB"
+    DEFAULT = 1000, "kB"
+"""
+
+
+@pytest.mark.parametrize(
+    ("definitions", "expression", "expected"),
+    [
+        ("class A: cache = None\nclass B(A): cache = None", "setattr(A, 'cache', 1), B.cache", (None, None)),
+        (
+            "@dataclasses.dataclass\nclass Row: key: int; size: int = 0",
+            "[field.default is dataclasses.MISSING for field in dataclasses.fields(Row)]",
+            [True, False],
+        ),
+        ("decimal.getcontext().prec = 3", "str(decimal.Decimal(1) / 3)", "0.333"),
+        (UNIT_ENUM, "Unit(1000) == 'kB', Unit.DEFAULT.name, Unit(1000).__doc__", (True, "KILOBYTE", "1000 bytes")),
+        ("Key = typing.NewType('Key', int)", "Key(1), Key.__supertype__", (1, int)),
+        ("class A(typing.TypedDict): a: int\nclass B(A): b: int", "B(a=1), B.__required_keys__", ({"a": 1}, {*"ab"})),
+        ("class A:\n @functools.cached_property\n def items(self): return []\na = A()", "a.items is a.items", True),
+        (
+            "@functools.singledispatch\ndef count(value): return count([]) + 1\n"
+            "@count.register\ndef _(value: list): return sum(map(count, value))",
+            "count([0, [0, 0]])",
+            3,
+        ),
+        ("class A(msgspec.Struct): size: 'typing.Optional[int]'", "msgspec.convert({'size': 1}, A).size", 1),
+    ],
+)
+def test_stored_definition_behaves_as_in_the_program(tmp_path, definitions, expression, expected):
+    definitions = f"import dataclasses, decimal, enum, functools, msgspec, typing\n{definitions}"
+    assert pickle.loads(store_function(tmp_path, {}, definitions, f"lambda: ({expression})"))() == expected

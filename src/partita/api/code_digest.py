@@ -121,9 +121,16 @@ class CodeHasher:
         return reducer(value) if reducer else value.__reduce_ex__(_PICKLE_PROTOCOL)
 
 
-def _list_members(value: type) -> list[tuple[str, object]]:
+def get_member_content(member: Enum) -> tuple[object, ...]:
+    """Returns the arguments that create member as an instance of its built-in base, if it has one."""
+    bases: list[Any] = [base for base in (str, bytes, int, float) if isinstance(member, base)]
+    return tuple(bases[0].__getnewargs__(member)) if bases else ()
+
+
+def _list_members(value: type) -> list[tuple[object, ...]]:
     """The state of an enumeration lacks them."""
-    return [(name, member.value) for name, member in value.__members__.items()] if issubclass(value, Enum) else []
+    members = value.__members__.items() if issubclass(value, Enum) else ()
+    return [(name, member.value, *get_member_content(member)) for name, member in members]
 
 
 def _normalize_class_attributes(cls: type, attributes: Mapping[str, Any]) -> dict[str, object]:

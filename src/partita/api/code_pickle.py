@@ -1,5 +1,6 @@
 """Pickles a function with a private copy of the program's local modules, and with installed code by name."""
 
+import dataclasses
 import functools
 import importlib.machinery
 import importlib.metadata
@@ -16,19 +17,20 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from enum import Enum
 from pathlib import Path
-from typing import Any
+from typing import Any, NewType, is_typeddict
 
 import cloudpickle
 import msgspec
 import xxhash
 
-from partita.api.code_digest import CodeHasher
+from partita.api.code_digest import CodeHasher, get_member_content
 from partita.api.code_variables import (
     check_assigned_constants,
     check_imports,
     check_installed_module,
     check_module_lookup,
     list_code_names,
+    list_hash_attributes,
     list_reached_names,
 )
 from partita.api.unordered_digest import UnorderedHasher
@@ -36,7 +38,11 @@ from partita.duckdb_adapter.function_calls import CACHE_WRAPPER_TYPE, restore_ca
 from partita.duckdb_adapter.function_classes import (
     UnstoredAttribute,
     create_class_without_hooks,
+    create_enum_member,
     list_subclasses,
+    refuse_hash,
+    register_overloads,
+    replace_early_attributes,
     set_enum_state,
 )
 from partita.duckdb_adapter.function_globals import (
@@ -52,6 +58,8 @@ _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep
 _PACKAGE_DIRECTORY_NAMES = {"site-packages", "dist-packages"}
 _EVALUATOR_NAMES = ("eval", "exec", "get_type_hints", "get_annotations")
 """These need globals() as a dict, and raise NameError for a variable that was not stored."""
+_DISPATCHER_CODE = functools.singledispatch(len).__code__  # type: ignore[attr-defined]
+_RESERVED_MEMBER_ATTRIBUTES = ("_name_", "_value_", "_sort_order_", "_inverted_", "__objclass__")
 
 
 def serialize_code(value: object) -> tuple[bytes, str, str]:
@@ -140,7 +148,10 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if type(item) is types.ModuleType and item in self._local_modules:
             return self._reduce_module(item)
         if (reduction := super().reducer_override(item)) is NotImplemented:
-            return reduction
+            return _reduce_standard_object(item)
+        if isinstance(item, types.FunctionType) and item.__code__ is _DISPATCHER_CODE:
+            overloads = dict(vars(item)["registry"])
+            return functools.singledispatch, (overloads[object],), (overloads,), None, None, register_overloads
         if isinstance(item, types.FunctionType):
             return self._share_globals(item, *reduction)
         return self._reduce_class(item, *reduction) if len(reduction) > 2 else reduction
@@ -149,13 +160,13 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Without cloudpickle's tracking id, loading creates a class instead of overwriting one that is in use."""
         *definition, _tracking_id, extra = arguments
         attributes, hashed_state = state  # Sorted by name.
+        attributes = _get_redeclared_attributes(cls) | attributes
         attributes = {name: attributes[name] for name in vars(cls) if name in attributes} | attributes
         if issubclass(cls, Enum):
             # cloudpickle takes aliases, and a Flag's zero and composite members, for attributes.
             bases, class_name, qualified_name, _, module_name = definition
-            values = {name: member.value for name, member in cls.__members__.items()}
-            definition = [bases, class_name, qualified_name, values, module_name]
-            attributes = {name: value for name, value in attributes.items() if name not in values}
+            definition = [bases, class_name, qualified_name, _build_enum_namespace(cls), module_name]
+            attributes = {name: value for name, value in attributes.items() if name not in cls.__members__}
             hashed_state = {name: _get_member_attributes(member) for name, member in cls.__members__.items()}
             attributes |= _remove_unpicklable_attributes(cls, hashed_state.values())
             rest = *rest[:-1], functools.partial(set_enum_state, rest[-1])
@@ -164,7 +175,17 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             definition[3] = definition[3] | {"__subclasses__": classmethod(type.__subclasses__)}
             list_method = functools.partial(list_subclasses, cls, type.__subclasses__(cls))
             attributes.setdefault("__subclasses__", classmethod(list_method))
+        if early_names := [name for name in list_hash_attributes(cls) if name in attributes]:
+            # The state may reach a set of instances. Pickle loads the state's setter, and so these calls, before it.
+            calls = {name: _DeferredCall(type.__setattr__, (cls, name, attributes[name])) for name in early_names}
+            rest = *rest[:-1], functools.partial(replace_early_attributes, rest[-1], calls)
+            if "__hash__" in early_names and not issubclass(cls, Enum):
+                definition[3] = definition[3] | {"__hash__": refuse_hash}
+        if is_typeddict(cls):  # Its metaclass adds dict, and rejects it as a base.
+            definition[2] = tuple(base for base in definition[2] if base is not dict)
         if isinstance(cls, msgspec.StructMeta):
+            with suppress(Exception):  # msgspec would evaluate them in the worker's module. They may raise anything.
+                attributes["__annotations__"] = inspect.get_annotations(cls, eval_str=True)
             hashed_state = get_struct_definition(cls)
             constructor, definition = create_struct_class, [hashed_state, *definition]
         if hooks := [(owner, name) for owner, name in _list_hooks(cls) if self._is_stored_class(owner)]:
@@ -210,6 +231,35 @@ def _get_module(function: types.FunctionType) -> types.ModuleType | None:
     return module if getattr(module, "__dict__", None) is function.__globals__ else None
 
 
+def _reduce_standard_object(item: Any) -> Any:
+    """For the objects of the standard library that pickle would change or reject."""
+    if item is dataclasses.MISSING:
+        return getattr, (dataclasses, "MISSING")
+    if type(item) is functools.cached_property:
+        return functools.cached_property, (item.func,), {"attrname": item.attrname}
+    if type(item) is NewType and _is_stored_module(item.__module__):
+        return NewType, (vars(item)["__name__"], object), vars(item)
+    return NotImplemented
+
+
+def _get_redeclared_attributes(cls: type) -> dict[str, object]:
+    """cloudpickle omits an attribute that is identical to a base's. Metaclasses maintain the reserved data."""
+    return {
+        name: value
+        for name, value in vars(cls).items()
+        if any(name in vars(base) and vars(base)[name] is value for base in cls.__bases__)
+        if not name[0] == name[-1] == "_" or (name.startswith("__") and isinstance(value, types.FunctionType))
+    }
+
+
+def _build_enum_namespace(cls: type[Enum]) -> dict[str, object]:
+    """A __new__ method may have given a member of a str or int enumeration another content than its value."""
+    members = {name: (member.value, get_member_content(member)) for name, member in cls.__members__.items()}
+    if all(content in ((), (value,)) for value, content in members.values()):
+        return {name: value for name, (value, _) in members.items()}
+    return {"__new__": create_enum_member, **members}
+
+
 def _list_hooks(cls: type) -> list[tuple[type, str]]:
     """Returns the methods that the creation of cls calls, each as its class and name."""
     hooks = [(base, "__init_subclass__") for base in cls.__mro__[1:]]
@@ -218,8 +268,7 @@ def _list_hooks(cls: type) -> list[tuple[type, str]]:
 
 
 def _get_member_attributes(member: Enum) -> dict[str, object]:
-    """Enum reserves the names that start and end with an underscore."""
-    return {name: value for name, value in vars(member).items() if not name[0] == name[-1] == "_"}
+    return {name: value for name, value in vars(member).items() if name not in _RESERVED_MEMBER_ATTRIBUTES}
 
 
 def _remove_unpicklable_attributes(cls: type, members: Collection[dict[str, object]]) -> dict[str, UnstoredAttribute]:

@@ -1,5 +1,7 @@
 """Serializes users' Python functions, so that workers need none of the user's source files."""
 
+import decimal
+import functools
 import inspect
 import math
 import os
@@ -14,6 +16,7 @@ from duckdb.sqltypes import DuckDBPyType
 
 from partita.api.catalog import translate_duckdb_errors
 from partita.api.result_types import has_type
+from partita.duckdb_adapter.function_calls import call_in_decimal_context
 from partita.duckdb_adapter.functions import PYTHON_VERSION
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError, UsageError
@@ -21,6 +24,10 @@ from partita.model.functions import PythonFunction
 from partita.model.plan import Column
 from partita.model.units import convert_duration, convert_size
 from partita.storage.function_files import describe_function_file
+
+_DEFAULT_TRAPS = [decimal.InvalidOperation, decimal.DivisionByZero, decimal.Overflow]
+_DEFAULT_DECIMAL_CONTEXT = decimal.Context(28, decimal.ROUND_HALF_EVEN, -999999, 999999, 1, 0, [], _DEFAULT_TRAPS)
+"""That of a worker. The program may have changed decimal.DefaultContext."""
 
 
 def resolve_file_paths(files: Sequence[str | os.PathLike[str]]) -> list[Path]:
@@ -67,7 +74,9 @@ def build_sql_function(
     if isinstance(parameter_types, str) or not parameter_types:
         raise UsageError(f"function {name} needs a list of at least one parameter type, such as ['VARCHAR']")
     return_type = return_type or _get_annotated_type(function, "return")
-    return _build_function(name, kind, tuple(parameter_types), return_type, function, file_paths, options)
+    return _build_function(
+        name, kind, tuple(parameter_types), return_type, _bind_decimal_context(function), file_paths, options
+    )
 
 
 def build_batch_function(
@@ -92,7 +101,15 @@ def build_batch_function(
             relation = connection.from_arrow(schema.empty_table())
         output_columns = list(map(Column, relation.columns, map(str, relation.types)))
     parameter_type, return_type = _format_row_type(columns), f"{_format_row_type(output_columns)}[]"
-    return _build_function(name, "batch", (parameter_type,), return_type, (function, schema), file_paths, options)
+    return _build_function(
+        name, "batch", (parameter_type,), return_type, (_bind_decimal_context(function), schema), file_paths, options
+    )
+
+
+def _bind_decimal_context(function: Callable[..., Any]) -> Callable[..., Any]:
+    (context := decimal.getcontext().copy()).clear_flags()
+    is_default = repr(context) == repr(_DEFAULT_DECIMAL_CONTEXT)
+    return function if is_default else functools.partial(call_in_decimal_context, context, function)
 
 
 def _build_function(

@@ -1,5 +1,6 @@
 """Calls a user's function: records the call for the supervisor, and applies the function's on_error policy."""
 
+import decimal
 import dis
 import errno
 import functools
@@ -77,6 +78,12 @@ def restore_cache_wrapper(function: Callable[..., Any], maxsize: int | None, typ
     """Stored function code refers to this by name."""
     _cached_code_objects.add(getattr(function, "__code__", None))
     return functools.lru_cache(maxsize, typed)(function)
+
+
+def call_in_decimal_context(context: decimal.Context, function: Callable[..., Any], *arguments: Any) -> Any:
+    """Stored function code refers to this by name."""
+    with decimal.localcontext(context):
+        return function(*arguments)
 
 
 def get_file_path(name: str | os.PathLike[str]) -> str:

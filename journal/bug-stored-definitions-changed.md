@@ -1,0 +1,16 @@
+# Ordinary definitions changed or failed in a job
+
+**Found by** a tester of the clients (a model).
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A subclass shared its base's lazily filled cache | cloudpickle omits an attribute that is identical to the base's | It is stored |
+| `default is dataclasses.MISSING` was false | Pickle copies the sentinel | It is stored by name |
+| `decimal` rounded half to even | The context is state of the thread | A changed context is stored, and entered for each call |
+| A member of a `str` enumeration lost its text and `__doc__` | Members were created from their values | Their content and attributes are stored |
+| `NewType`, a derived `TypedDict`, `cached_property` and `singledispatch` failed | Pickle has no valid reduction | Each has one |
+| A `msgspec.Struct` with string annotations failed | msgspec evaluates them in the worker's module | They are evaluated at submission |
+
+**Limit.** Other sentinels of installed packages are still copied if the code names them without their module.
+
+**Cost.** Not measured. **Test.** `test_stored_definition_behaves_as_in_the_program` in `tests/api/test_stored_classes.py`.
