@@ -47,3 +47,24 @@ It also searched each commit up to 669774c for removed assertions, limits, timeo
 | The tests of the deletion limit (3e62d63) and of enclosing quotes (6c4c3aa) | Their fixes were withdrawn. The limit is stricter again, and the quotes are a known issue. |
 | A wrong offset index of a nested column no longer raises (f8482d1) | As strict: the rows must be right, in more cases and without the value check |
 | *Added:* the fuzzer takes the refusals of nanoseconds and of a rounded integer for `lossy_input` | Seeds 31000068 and 160 of `text` failed on these new, correct refusals: DuckDB changes the values. The value in the message must prove the loss. |
+
+## Flaky tests
+
+The tests added since 2291b46 were searched for sleeps, deadlines, clocks and randomness, and those that depend on timing were read.
+One strict expected failure depended on a race: a huge dictionary page failed its job only if the worker's poll, every 50 ms, saw the
+peak. That test now also asserts the kernel's peak figure. 136 tests, the known issues and those with deadlines, passed three times
+with five processes on four cores, beside the campaigns below.
+
+## Campaigns on new seeds
+
+| Campaign | First seeds | Count | Failures |
+|---|---|---|---|
+| Simulator | 310000000 | 4,000 | 0 |
+| With `--table` | 310100000 | 2,000 | 2, of [one bug](bug-retry-refused-without-mount.md) |
+| The same after its fix | 310102000 | 5,000 | 0 |
+| With `--state` | 310200000 | 300 | 0 |
+| Random nights | 3100000, 3100100 | 40 and 60 | 0 |
+| SQL fuzzer | 31000000, 31010000 | 1,100 and 1,320 | 1: the refusal of nanoseconds above |
+
+The fuzzer reported two oracle faults, 31000388 and 31011315. In both, DuckDB's semi join on inequalities returned the minimum of a
+type for NULL, and a simpler plan agreed with Partita.
