@@ -23,6 +23,7 @@ every refresh with a cast in a join key would scan its whole input, valid or not
 with a clear error, on a value that fails DuckDB too as soon as the other side has a row.
 
 **Cost.** Such a join has one more stage, or two if it is a broadcast join, and its sides run one after the other. The
-exchange of the guarded side is not retained for later jobs. The rule changes neither example's plan. Not timed.
+exchange of the guarded side is not retained for later jobs. A tester (a model) measured up to 11 times the CPU time
+for the second run of such a job. The rule changes neither example's plan.
 
 **Tests.** `tests/optimizer/test_guard_join_keys.py`; the table is in `tests/known_issues/test_sql.py`.
