@@ -2,7 +2,8 @@
 
 The staged directory is renamed once, to the output path or to the *aborted path*, which decides the outcome. A failed
 lookup of the aborted path proves nothing, because it may be cached. So a driver links a *fence* file to that name: it
-then holds either the aborted directory or the fence, for good.
+then holds either the aborted directory or the fence, for good. Before the publishing rename, a driver occupies the
+*start path*. If the directory is gone while that name is free, someone has removed it.
 
 With overwrite, the old output first moves to a backup directory. From the publishing rename on, that is never empty, so
 a late driver cannot move the new output there. If another job takes the path between the two renames, the intent is
@@ -31,6 +32,7 @@ from partita.storage.output_manifest import (
     ManifestHeader,
     find_manifest_header,
     find_output_manifest,
+    list_output_names,
     parse_writes,
     read_output_head,
 )
@@ -38,6 +40,7 @@ from partita.storage.output_path import check_replaceable, open_output_parent
 from partita.storage.records import create_exclusively, read_recomputable_record
 from partita.storage.replaced_outputs import create_tombstone
 from partita.storage.reserve import BACKUP_NOTICE, NO_SPACE_ERRNOS, ignore_full_storage
+from partita.storage.staged_files import list_directories
 from partita.storage.staging import restage_output
 
 _OCCUPIED_ERRNOS = (errno.EEXIST, errno.ENOTEMPTY)
@@ -48,6 +51,7 @@ _REFUSED_ERRNOS = (
 _FORMAT_2_OUTPUT_FILE = re.compile(r"(.*)/[^/]*[-_]([0-9a-f]{16})(_train)?\.parquet")
 _GUARD_COMMIT_ID = re.compile(rf"{re.escape(layout.REPLACEMENT_GUARD_INFIX)}([0-9a-f]{{16}})\.")
 _UNRECORDED_REASON = "it already exists, its parent is not writable, or the file system is full."
+_LOST_DIRECTORY_REASON = "its staged directory was removed from storage. Resume the job."
 
 _Refusal = OSError | PlanningError
 
@@ -98,6 +102,23 @@ def _format_backup_name(index: int, intent: CommitIntent) -> str:
     return f"{layout.REPLACED_PREFIX}{intent.commit_id}-{index}{suffix}"
 
 
+def _describe_staged_damage(storage: Storage, path: str) -> str:
+    """Return "" if the directory has all files of its manifest. It is opened, because another driver may rename it."""
+
+    def list_names(parent: str) -> list[str]:
+        return [f"{parent}/{name}"[1:] for name in list_if_present(directory, parent[1:])]
+
+    with storage.open_directory(path) as directory:
+        if (manifest := find_output_manifest(directory, "")) is None:
+            return f"its staged {layout.OUTPUT_MANIFEST_NAME} was damaged or removed in storage. Resume the job."
+        names = list_output_names(manifest)
+        listings = directory.run_parallel(list_names, list_directories("", names), is_latency_bound=True)
+        for name in sorted(names.difference(*listings)):
+            if not is_present(directory, name):  # The listing may be cached.
+                return f"its staged file {name} was removed from storage. Resume the job."
+    return ""
+
+
 class _Publication:
     def __init__(self, store: JobStore, spec: JobSpec, history: JobHistory) -> None:
         self._store = store
@@ -112,12 +133,17 @@ class _Publication:
         backup_parent = store.record_directory if self._staging_parent == store.job_directory else self._staging_parent
         intents = [other for other in history.intents if other.commit_id == intent.commit_id]
         self._backup_paths = [f"{backup_parent}/{_format_backup_name(*item)}" for item in enumerate(intents)]
+        self._start_path = self._backup_paths[-1] if spec.overwrite else f"{self._staged_path}.started"
         self._commit_ids = list(dict.fromkeys(other.commit_id for other in history.intents))
         self._backup_refusal: _Refusal | None = None
 
     def run(self) -> Published | Failure | CommitIntent:
         try:
-            is_published = (self._is_staged() and self._publish_or_abort()) or not self._is_aborted()
+            is_published = self._is_staged() and self._publish_or_abort()
+            if not is_published and not self._is_aborted():
+                if self._is_lost():
+                    return self._fail_without_restore(_LOST_DIRECTORY_REASON)
+                is_published = True
             self._storage.sync_directory(self._staging_parent)
         except FileNotFoundError:
             if not self._is_fence_removed():
@@ -139,6 +165,8 @@ class _Publication:
         with self._storage.open_directory(self._staging_parent) as directory:
             reason = read_recomputable_record(directory, posixpath.basename(self._reason_path))
         if self._spec.overwrite and reason is None:
+            if damage := _describe_staged_damage(self._storage, self._aborted_path):
+                return self._fail_without_restore(damage)
             self._remove_marker()
             return restage_output(self._store, self._intent, self._aborted_path)
         message = reason.decode() if reason else _UNRECORDED_REASON
@@ -148,6 +176,11 @@ class _Publication:
         self._remove_marker(is_output_moved=BACKUP_NOTICE in message)
         self._sync_output_parent()
         return self._build_failure(message)
+
+    def _fail_without_restore(self, reason: str) -> Failure:
+        notice = self._describe_backups()
+        self._remove_marker(is_output_moved=bool(notice))
+        return self._build_failure(reason + notice)
 
     def _sync_output_parent(self) -> None:
         with suppress(FileNotFoundError):
@@ -198,6 +231,26 @@ class _Publication:
             self._storage.link(self._fence_path, self._aborted_path)
         return self._storage.get_info(self._aborted_path).is_directory
 
+    def _is_lost(self) -> bool:
+        """Return whether no driver began to publish the absent staged directory.
+
+        Only a non-empty file at the start path proves that, because a failed lookup may be cached.
+        """
+        if self._spec.needs_migration and not self._spec.overwrite:  # Earlier releases occupy no start path.
+            return False
+        if not is_present(self._storage, self._start_path):
+            if (manifest := self._find_manifest()) and manifest.commit_id == self._intent.commit_id:
+                return False
+            create_exclusively(self._storage, self._start_path, _LOST_DIRECTORY_REASON.encode())
+        info = self._storage.get_info(self._start_path)
+        return not info.is_directory and info.size_bytes > 0
+
+    def _occupy_start_path(self) -> None:
+        with self._storage.open_directory(self._staging_parent) as directory:
+            with suppress(FileExistsError, FileNotFoundError):  # Without a fence, only the output shows the outcome.
+                directory.link(posixpath.basename(self._fence_path), posixpath.basename(self._start_path))
+            directory.sync_directory("")
+
     def _is_fence_removed(self) -> bool:
         with self._storage.open_directory("") as root:
             is_removed = not is_present(root, self._fence_path)
@@ -216,7 +269,11 @@ class _Publication:
         return False
 
     def _rename_to_output(self) -> None:
+        if damage := _describe_staged_damage(self._storage, self._staged_path):
+            raise PlanningError(damage)
         name = posixpath.basename(self._spec.output_path)
+        if not self._spec.overwrite:
+            self._occupy_start_path()
         with open_output_parent(self._storage, self._spec.output_path, self._read_umask) as parent:
             if self._spec.overwrite:
                 with suppress(FileNotFoundError):
