@@ -196,6 +196,41 @@ def test_full_refresh_supersedes_a_damaged_entry(crawl):
     assert verify_path(crawl.table_path, None).problems == ()
 
 
+@pytest.mark.parametrize("full_refresh", [False, True])
+def test_damaged_checkpoint_fails_a_rewrite(path, full_refresh):
+    TableJob("SELECT 1 AS id", path).commit()
+    DeltaTable(path).create_checkpoint()
+    checkpoint_path = change_checkpoint(path, 0, "add", change_file_path)
+    with pytest.raises(PlanningError, match=r"checkpoint\.parquet: does not match"):
+        TableJob("SELECT 2 AS id", path, full_refresh=full_refresh)
+    checkpoint_path.unlink()
+    checkpoint_path.with_name("_last_checkpoint").unlink()
+    TableJob("SELECT 2 AS id", path, full_refresh=full_refresh).commit()
+    assert_table_equals(path, "SELECT 2 AS id")
+
+
+def test_only_a_full_refresh_rewrites_a_table_with_a_damaged_entry(path):
+    TableJob("SELECT 1 AS id", path).commit()
+    change_entry(path, 0, lambda entry: entry.replace(b"part-", b"pars-"))
+    with pytest.raises(PlanningError, match=r"0\.json: does not match"):
+        TableJob("SELECT 2 AS id", path)
+    TableJob("SELECT 2 AS id", path, full_refresh=True).commit()
+    assert_table_equals(path, "SELECT 2 AS id")
+    with pytest.raises(PlanningError, match="the repair brings back rows"):
+        vacuum_table(path)
+
+
+def test_damaged_entry_is_named_instead_of_its_intact_checkpoint(path):
+    append_days(path)
+    DeltaTable(path).create_checkpoint()
+    change_entry(path, 0, lambda entry: entry.replace(b"part-", b"pars-"))
+    with pytest.raises(PlanningError, match=r"0\.json: does not match"):
+        vacuum_table(path)
+    query = "SELECT 9::BIGINT AS id, 'day3' AS day"
+    TableJob(query, path, options=", PARTITION_BY day", full_refresh=True).commit()
+    assert_table_equals(path, query)
+
+
 def test_no_checkpoint_inherits_damage(path, monkeypatch):
     append_days(path)
     DeltaTable(path).create_checkpoint()

@@ -83,7 +83,13 @@ class TablePlanner:
             raise PlanningError(f"the column name {name} is reserved in a Delta table: rename it")
         if self._options.append:
             return None
-        is_reusable = self._snapshot and not self._options.full_refresh
+        is_full_refresh = self._options.full_refresh
+        if snapshot := self._snapshot:  # The remove actions of a rewrite depend on the log too.
+            with translate_storage_errors():
+                check_log(
+                    self._storage, snapshot, snapshot.version, is_recent_only=True, is_full_refresh=is_full_refresh
+                )
+        is_reusable = self._snapshot and not is_full_refresh
         state = find_table_state(self._storage, self._snapshot) if self._snapshot and is_reusable else None
         nodes = (
             node for item in walk_plan(output, context) for value in item.operands for node in walk_expression(value)
@@ -98,9 +104,6 @@ class TablePlanner:
         self._text_page_bytes = _COPIED_PAGE_BYTES if query.projection.expects_copies else None
         if not self._removed_files or not (files := self._choose_compared_files(state, query.layout)):
             return build_table_plan(query, None, context)
-        assert self._snapshot is not None
-        with translate_storage_errors():
-            check_log(self._storage, self._snapshot, self._snapshot.version, is_recent_only=True)
         self._operation, paths = "refresh", {file.log_path for file in files}
         self._removed_files = tuple(file for file in self._removed_files if file.log_path not in paths)
         source, listing = describe_table_files(

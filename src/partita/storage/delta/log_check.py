@@ -14,6 +14,10 @@ _REWRITE_REMEDY = (
     "Restore that file, or run the job with --full-refresh. Vacuum then works once it retains no earlier version."
 )
 _CHECKPOINT_REMEDY = "Restore that file, or remove it and _last_checkpoint."
+_LATER_VERSION_NOTICE = (
+    " If a job has overwritten the table since the damage, the repair brings back rows that it removed, so run it with"
+    " --full-refresh afterwards."
+)
 
 
 class _Damage(NamedTuple):
@@ -27,21 +31,33 @@ def find_log_damage(table: Storage, snapshot: TableSnapshot) -> list[str]:
     return [damage.description for damage in _list_damage(table, snapshot, 0)]
 
 
-def check_log(table: Storage, snapshot: TableSnapshot, first_needed_version: int, *, is_recent_only: bool) -> None:
+def check_log(
+    table: Storage,
+    snapshot: TableSnapshot,
+    first_needed_version: int,
+    *,
+    is_recent_only: bool,
+    is_full_refresh: bool = False,
+) -> None:
     """Raise DamagedLogError for damage that can affect first_needed_version or a later one. A rewrite supersedes it.
 
-    With is_recent_only, skip the entries that were checked before the last two checkpoints were written.
+    With is_recent_only, skip the entries that were checked before the last two checkpoints were written. With
+    is_full_refresh, raise only for a checkpoint, which unlike an entry can be repaired without a backup.
     """
     listing, first_version = log.list_log(table, ""), 0
     if is_recent_only:
         checkpoint_version = log.find_checkpoint_version(table, listing, snapshot.version)
         first_version = log.find_checkpoint_version(table, listing, checkpoint_version - 1) + 1
-    if (damage := max(_list_damage(table, snapshot, first_version), default=None)) is None:
-        return
-    versions = (version for version in listing.versions if damage.version < version <= first_needed_version)
-    manifests = (log.read_version_manifest(table, "", version) for version in versions)
-    if not any(item and item.table and item.table.change.operation == "rewrite" for item in manifests):
-        raise DamagedLogError(f"the log of {snapshot.path} is damaged: {damage.description}. {damage.remedy}")
+    # A damaged entry comes first, because an intact checkpoint of it differs from the replay too.
+    for damage in sorted(_list_damage(table, snapshot, first_version), key=lambda damage: damage.version):
+        versions = (version for version in listing.versions if damage.version < version <= first_needed_version)
+        manifests = (log.read_version_manifest(table, "", version) for version in versions)
+        if any(item and item.table and item.table.change.operation == "rewrite" for item in manifests):
+            continue
+        if is_full_refresh and damage.remedy == _REWRITE_REMEDY:
+            return
+        notice = _LATER_VERSION_NOTICE if damage.version < snapshot.version else ""
+        raise DamagedLogError(f"the log of {snapshot.path} is damaged: {damage.description}. {damage.remedy}{notice}")
 
 
 def _list_damage(table: Storage, snapshot: TableSnapshot, first_version: int) -> list[_Damage]:

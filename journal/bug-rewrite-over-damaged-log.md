@@ -1,0 +1,17 @@
+# A rewrite committed over a damaged log, whose repair then doubled the rows
+
+**Found by** a tester of the operator's tools (a model), with one flipped bit in a path in a checkpoint.
+
+**Symptom.** An overwrite exited with 0. After the checkpoint was restored, as `vacuum` advised, the table had the old and the new rows.
+
+**Cause.** Only a refresh checked the log. A rewrite removed the damaged path, so no entry removed the real one.
+
+**Fix.** Every overwrite checks the log. `--full-refresh` still supersedes a damaged entry, but not a checkpoint, which can be
+removed. A damaged entry is now named before the intact checkpoint that differs from it.
+
+**Limit.** Restoring an entry after a full refresh can still bring rows back, as can a repair after a rewrite by 0.5.0 or another
+program. The error says so if the table has a later version.
+
+**Cost** (not timed). A rewrite reads up to 20 entries and manifests, and replays the log once more.
+
+**Test.** `test_damaged_checkpoint_fails_a_rewrite` and the next two in `tests/delta/test_log_damage.py`.
