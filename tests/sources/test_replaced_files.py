@@ -13,7 +13,9 @@ from deltalake import write_deltalake
 from partita.client.request import JobRequest
 from partita.model.errors import PermanentTaskError
 from partita.model.settings import JobSettings
+from partita.model.table import TableOptions
 from partita.sources.changes import ChangedInputError
+from partita.storage.cleanup import empty_trash
 from tests.support.in_process_cluster import InProcessCluster
 
 LARGE_FILE_COUNT = 5100
@@ -117,6 +119,34 @@ def test_replacement_with_equal_size_time_and_footer_is_not_reused(cluster):
         os.rename("next.parquet", "blocked.parquet")
         job = submit_query(cluster, query, f"output{blocked_id}", broadcast_limit_bytes=0, bucket_count=4)
         assert read_result(cluster, job) == sorted(set(range(1, 10)) - {blocked_id})
+
+
+def refresh_table(cluster, relation):
+    """Returns the number of reused rows."""
+    query = f"SELECT DISTINCT ON (id) * FROM {relation}"
+    script = f"COPY ({query}) TO '{os.path.abspath('table')}' (FORMAT parquet)"
+    job = cluster.submit_request(JobRequest(script, JobSettings(table=TableOptions()), overwrite=True))
+    cluster.run_job(job)
+    return job.store.read_history().intents[-1].table.change.reused_row_count
+
+
+@pytest.mark.parametrize(
+    ("table", "relation"), [(None, "'output/*.parquet'"), (TableOptions(), "delta_scan('output')")]
+)
+def test_committed_file_is_reused_after_a_late_cleanup_but_not_after_a_rewrite(cluster, monkeypatch, table, relation):
+    query = "SELECT range AS id, repeat(md5(range::VARCHAR), 40) AS text FROM range(100)"
+    with monkeypatch.context() as patch:
+        patch.setattr("partita.storage.cleanup.remove_tree", lambda *_: 0)
+        cluster.run_job(submit_query(cluster, query, table=table))
+    (path,) = Path("output").rglob("part-*")
+    status = path.stat()
+    assert status.st_nlink > 1
+    assert refresh_table(cluster, relation) == 0
+    empty_trash(cluster.storage)
+    assert refresh_table(cluster, relation) == 100
+    path.write_bytes(path.read_bytes())
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    assert refresh_table(cluster, relation) == 0
 
 
 def test_replaced_schema_file_prevents_the_reuse_of_other_files(cluster):

@@ -1,7 +1,7 @@
 """Executes the scheduler's storage commands. The driver's threads and the simulator both run this code."""
 
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
 from operator import attrgetter
@@ -25,7 +25,7 @@ from partita.model.status import JobStatus
 from partita.scheduler import commands, events
 from partita.scheduler.graph.layout import FALLBACK_RECORD_NAME, decode_layout, encode_decision
 from partita.sources.defects import check_defect_unrefuted, is_defect_current
-from partita.storage.cleanup import clean_up_job, remove_intermediate_files
+from partita.storage.cleanup import clean_up_job, empty_trash, remove_intermediate_files
 from partita.storage.commit_directory import create_staging_directory
 from partita.storage.committer import fail_job, link_output_files, publish_output, stage_output, write_table_checkpoint
 from partita.storage.delta.log import DATA_DIRECTORY
@@ -84,6 +84,7 @@ def _run_command(store: JobStore, command: commands.StorageCommand, publish: _Pu
             target_path = f"{spec.output_path}/{DATA_DIRECTORY}/version" if spec.settings.table else spec.output_path
             check_parent_writable(store.storage, target_path, "the driver")
             plan, listings = read_or_migrate_plan(store), store.read_listings()
+            _finish_input_cleanup(store.storage, listings)
             saved_work = _load_saved_work(store, plan)
             return events.JobLoaded(command, spec, plan, listings, saved_work, _find_skipped_files(saved_work))
         case commands.CommitLayout():
@@ -146,6 +147,13 @@ def _run_command(store: JobStore, command: commands.StorageCommand, publish: _Pu
         case _:
             raise TypeError(f"unknown storage command {type(command).__name__}")
     return events.StorageEvent(command)
+
+
+def _finish_input_cleanup(storage: Storage, listings: Iterable[Iterable[InputFile]]) -> None:
+    """The trash can hold hard links of committed input files. Their removal sets the change time, so it comes first."""
+    if any(file.footer_hash or (file.table_file and file.planned_version) for files in listings for file in files):
+        with suppress(StorageUnavailableError):  # Only reuse by the next job depends on it.
+            empty_trash(storage)
 
 
 def _load_saved_work(store: JobStore, plan: Plan) -> SavedWork:
