@@ -19,7 +19,7 @@ from partita.duckdb_adapter.types import Json
 from partita.model.errors import PlanningError
 from partita.model.plan import InputFile, Source
 
-_SOURCE_SUBQUERY = re.compile(rf'\((?:SELECT \* )?FROM "?{SOURCE_TABLE_PREFIX}(\d+)"?\)')
+SOURCE_SUBQUERY = re.compile(rf'\((?:SELECT \* )?FROM "?{SOURCE_TABLE_PREFIX}(\d+)"?\)')
 _GENERATING_OPTIONS = ("filename", "hive_partitioning", "hive_types", "hive_types_autocast")
 
 
@@ -48,8 +48,8 @@ def find_cast_bounds(
     binder.run_statement("BEGIN")
     try:
         for sql in _format_replacements(definitions):
-            binder.run_statement(_SOURCE_SUBQUERY.sub(restore_reader, sql))
-        return _compare_plans(_SOURCE_SUBQUERY.sub(restore_reader, query), binder)
+            binder.run_statement(SOURCE_SUBQUERY.sub(restore_reader, sql))
+        return _compare_plans(SOURCE_SUBQUERY.sub(restore_reader, query), binder)
     except PlanningError:
         return None
     finally:

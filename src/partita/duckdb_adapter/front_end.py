@@ -27,7 +27,7 @@ from partita.duckdb_adapter.session_settings import capture_settings, is_semanti
 from partita.duckdb_adapter.tokens import TABLE_KEYWORDS, tokenize
 from partita.duckdb_adapter.utc_offsets import check_time_columns
 from partita.duckdb_adapter.variable_inputs import check_variable_input, ignore_float_bounds
-from partita.duckdb_adapter.variable_readers import create_reader_view, is_excluded_file
+from partita.duckdb_adapter.variable_readers import create_reader_view, inline_csv_readers, is_excluded_file
 from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, refuse_virtual_column
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError, UnsupportedQueryError
@@ -201,7 +201,9 @@ class _SourceTables:
             for name, source, listing in zip(self._table_names.values(), self.sources, self.listings, strict=True):
                 if name in names:
                     create_reader_view(self._binder, name, source, [file.path for file in listing])
-                    sql = f"SET VARIABLE {quote_identifier(statement.name)} = ({query}\n)"
+            if not names.isdisjoint(self._table_names.values()):
+                query = inline_csv_readers(query, self.sources, self.listings)
+                sql = f"SET VARIABLE {quote_identifier(statement.name)} = ({query}\n)"
             with ignore_float_bounds(self._binder.connection) if _is_file_variable(statement) else nullcontext():
                 self._binder.run_statement(sql)
         except PlanningError as error:

@@ -1,14 +1,17 @@
 """Reads the listed files of a reader in SET VARIABLE, and finds those that its filters exclude."""
 
 import json
+import os
+import re
 from collections.abc import Iterator, Sequence
 from typing import Any
 
 from partita.duckdb_adapter.binder import Binder
-from partita.duckdb_adapter.reader_sql import format_reader_call
+from partita.duckdb_adapter.csv_cast_bounds import SOURCE_SUBQUERY
+from partita.duckdb_adapter.reader_sql import format_function_call, format_path_list, format_reader_call
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError
-from partita.model.plan import Source
+from partita.model.plan import InputFile, Source
 
 
 def create_reader_view(binder: Binder, name: str, source: Source, paths: Sequence[str]) -> None:
@@ -16,6 +19,28 @@ def create_reader_view(binder: Binder, name: str, source: Source, paths: Sequenc
     aliases = {column.name: quote_identifier(column.name) for column in source.columns}
     items = (f"{source.column_expressions.get(key, alias)} AS {alias}" for key, alias in aliases.items())
     binder.run_statement(f"CREATE VIEW {name} AS SELECT {', '.join(items)} FROM {format_reader_call(source, paths)}")
+
+
+def inline_csv_readers(query: str, sources: Sequence[Source], listings: Sequence[Sequence[InputFile]]) -> str:
+    """Restores each CSV reader with the script's options, but over its listing.
+
+    A further subquery or a task's options would keep DuckDB from applying a cast to the file's text.
+    """
+
+    def format_reader(match: re.Match[str]) -> str:
+        source, paths = sources[int(match[1])], [file.path for file in listings[int(match[1])]]
+        if source.format != "csv" or source.call is None:
+            return match[0]
+        index = paths.index(source.schema_paths[0]) if source.schema_paths else 0
+        paths = paths[index:] + paths[:index]  # An empty file must not decide the dialect.
+        if source.column_expressions:  # The filename column has relative paths.
+            paths = [path.removeprefix(os.path.join(os.getcwd(), "")) for path in paths]
+        pinned_options = {
+            name: value for name, value in source.options.items() if name.startswith(("hive_", "parallel"))
+        }
+        return format_function_call("csv", format_path_list(paths), source.call.options | pinned_options)
+
+    return SOURCE_SUBQUERY.sub(format_reader, query)
 
 
 def is_excluded_file(
