@@ -3,7 +3,6 @@
 import duckdb
 import pytest
 
-from partita.model.errors import PermanentTaskError
 from tests.support.text_input import run_query, write_files
 
 
@@ -33,9 +32,3 @@ def test_ignore_errors_applies_to_a_column_that_does_not_affect_the_result(templ
 def test_later_file_quotes_values_that_need_no_quotes():
     write_files("csv", "host,reason\na.test,spam\n", 'host,reason\n"b.test","spam"\n')
     assert run_query("SELECT host FROM '*.csv'") == [("a.test",), ("b.test",)]
-
-
-@pytest.mark.xfail(strict=True, raises=PermanentTaskError, reason="DuckDB rejects surplus names for a single file")
-def test_glob_without_union_has_fewer_columns_than_names():
-    write_files("csv", "a,b\n1,2\n", "a,b\n3,4\n")
-    assert run_query("FROM read_csv('*.csv', names = ['a', 'b', 'c'])") == [(1, 2), (3, 4)]

@@ -120,6 +120,22 @@ def test_exact_result_of_a_large_integer_is_written(query, expected):
     assert run_query(query) == expected
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT v FROM '0.json' UNION ALL FROM 'old.parquet'",
+        "SELECT v FROM '0.json' FULL JOIN 'old.parquet' USING (v)",
+        "SELECT v | 1 FROM '0.json' UNION ALL FROM 'old.parquet'",
+        "SELECT v FROM '0.json' UNION ALL FROM 'old.parquet' UNION ALL SELECT -1::BIGINT",
+    ],
+)
+def test_rounded_integer_beside_an_unsigned_column(query):
+    write_values("json", [5, 2**63 + 1])
+    pq.write_table(pa.table({"v": pa.array([7], pa.uint64())}), "old.parquet")
+    with pytest.raises(PermanentTaskError, match=f"round the value {2**63 + 1}"):
+        run_query(query)
+
+
 def test_integer_field_that_the_output_would_round():
     write_values("json", ['{"a": [-1]}', f'{{"a": [{2**60 + 1}]}}'])
     with pytest.raises(PermanentTaskError, match="output would round"):

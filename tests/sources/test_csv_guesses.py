@@ -68,6 +68,12 @@ def test_files_that_differ_harmlessly(first, second, options, expected):
         ("w,n\na,1\nw,n,kind\n" + ROWS.replace("\n", ",x\n"), "", "first 2 lines are a title"),
         (f"a,b\n{ROWS}w,n,kind\n" + ROWS.replace("\n", ",x\n") * 2, "", "first 41 lines are a title"),
         (f"a,b\n{ROWS}\nw,n,kind\n" + ROWS.replace("\n", ",x\n") * 2, "", "lines are a title"),
+        (f"Report\nw,n\n{ROWS}Total\n", "", "as one column"),
+        ("a,b\n" * 200 + " \n", ", header = false", "as one column"),
+        (f"  \nw,n\n{ROWS}", ", ignore_errors = true", "has one column"),
+        (f"Report\nw,n\n{ROWS}", ", ignore_errors = true", "has one column"),
+        (f"Report,\n,\nw,n\n{ROWS}", "", "the title 'Report,' is the header"),
+        ("w,n\n" + "a,1\n" * SAMPLED_ROW_COUNT + '"a, b",2\nTotal\n', ", ignore_errors = true", "are text"),
         ("https://a.test/,NA\n" + URL_ROWS, "", "is a header"),
         ("https://a.test/,pending\n" + URL_ROWS, "", "is a header"),
         ("a.test,n/a\nb.test,1\nc.test,2\n", "", "is a header"),
@@ -90,6 +96,17 @@ def test_guess_that_loses_rows_of_one_file(content, options, pattern):
     [
         ("".join(f"Setting {index}\n" for index in range(12)) + "w,n\n" + ROWS, "", 40),
         ("# licence\n" * 50 + "w,n\n" + ROWS, "", 40),
+        ("# licence\nDomain\na.test\n# end\n", ", columns = {domain: 'VARCHAR'}, comment = '#'", 1),
+        (f"# licence\n\nReport\nw,n\n{ROWS}# end\n", "", 40),
+        (f"Report\nw,n\n{ROWS}", ", ignore_errors = true, delim = ',', skip = 1", 40),
+        (f"Report,\n,\nw,n\n{ROWS}", ", skip = 2", 40),
+        ("w,\na,b\nc,d\n", "", 2),
+        ("tags\na|b\nc|d\ne\n", "", 3),
+        ('"name, full"\n"a, b"\n"c\nd, e\nf, g\nh, i\nj, k\nl"\n', "", 2),
+        ("url\nhttps://a.test/1,2\nhttps://b.test/\n \n", "", 3),
+        ("Agent (a, b)\nAgent (c, d)\ncurl\n", ", header = false", 3),
+        ("||a.test^\n||b.test^\n! end\n", ", header = false", 3),
+        (f"w,n\n{ROWS}Total\n", ", delim = '|'", 41),
         ("url,NA\n" + URL_ROWS, "", 40),
         ("day,a.test,b.test\n2026-01-02,1,2\n", "", 1),
         ("page.url\nhttps://a.test/\n", ", names = ['url']", 1),
@@ -105,6 +122,31 @@ def test_guess_that_loses_rows_of_one_file(content, options, pattern):
 def test_ordinary_file_is_accepted(content, options, row_count):
     write_files("csv", content)
     assert len(run_query(f"FROM read_csv('0.csv'{options})")) == row_count
+
+
+@pytest.mark.parametrize(
+    ("preamble", "footer", "options", "skip_count"),
+    [
+        ("# a\n# b\n", "", "", 0),
+        ('# 5" disks\n# b\n', "", ", header = true", 0),
+        ("# a\n\n# b\n", "", ", union_by_name = true", 1),
+        ("# a\n# b\n", "# end\n", ", skip = 2", 0),
+    ],
+)
+def test_skip_count_includes_comment_lines(preamble, footer, options, skip_count):
+    write_files("csv", preamble + 'n,k,w\n1,x,7\n2,x,"b, c"\n' + "3,x,8\n" * 40 + footer)
+    check_bad_file(f"FROM read_csv('0.csv'{options})", f"Pass comment = '#' and skip = {skip_count}")
+    rows = run_query(f"SELECT w, n FROM read_csv('0.csv', comment = '#', skip = {skip_count})")
+    assert (len(rows), rows[:2]) == (42, [("7", 1), ("b, c", 2)])
+
+
+@pytest.mark.parametrize("delimiter", ",;\t|")
+@pytest.mark.parametrize("template", ["w,n\n  \n{}", "w,n\n{}Total\n", "{}Total\n", "{}  \n"])
+def test_irregular_line_makes_a_table_one_column(template, delimiter):
+    write_files("csv", template.format(ROWS).replace(",", delimiter))
+    check_bad_file("FROM '0.csv'", "as one column")
+    rows = run_query(f"FROM read_csv('0.csv', delim = '{delimiter}', ignore_errors = true)")
+    assert rows == [(f"word{index}", index) for index in range(40)]
 
 
 def test_invalid_value_in_an_unused_column_with_a_stated_type():

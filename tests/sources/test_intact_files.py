@@ -11,6 +11,7 @@ import pytest
 
 from partita.client.request import JobRequest
 from partita.duckdb_adapter.functions import PYTHON_VERSION
+from partita.duckdb_adapter.schema_drift import DriftFinder
 from partita.execution import runner, session
 from partita.execution.scan.source_input import SourceRelation
 from partita.model.errors import BadFileError, PermanentTaskError
@@ -78,7 +79,22 @@ def test_union_has_a_file_with_fewer_columns_than_names(options):
     check_rows(query, 4 if "header" in options else 2)
 
 
-def test_file_with_fewer_columns_than_names_is_not_bad():
+@pytest.mark.parametrize(
+    "options", ["", ", header = false", ", ignore_errors = true", ", files_to_sniff = 1", ", filename = true"]
+)
+def test_glob_without_union_has_fewer_columns_than_names(options):
+    write_files("csv", "x,y\n1,2\n", "x,y\n3,4\n")
+    check_rows(f"FROM read_csv('*.csv', names = ['a', 'b', 'c']{options})", 4 if "header" in options else 2)
+
+
+def test_values_are_checked_despite_surplus_names():
+    write_files("csv", "x,y\n1,2\n", "x,y\n3,0.5\n")
+    with pytest.raises(BadFileError, match=r'01\.csv is unusable: column "b" holds'):
+        run_script(format_script("FROM read_csv('*.csv', names = ['a', 'b', 'c'], files_to_sniff = 1)"))
+
+
+def test_readable_file_whose_check_raises_an_error_is_not_bad(monkeypatch):
+    monkeypatch.setattr(DriftFinder, "_truncate_names", lambda *arguments: {})
     write_files("csv", "a,b\n1,2\n", "a,b\n3,4\n")
     query = "FROM read_csv('*.csv', names = ['a', 'b', 'c'])"
     check_failure_without_bad_file(query, r"00\.csv is intact")

@@ -171,6 +171,13 @@ def test_bad_file_of_an_excluded_partition_is_accepted(partition_glob, condition
     assert evaluate_variable(f"SELECT max(n) FROM {partition_glob} WHERE {condition}") == expected
 
 
+def test_bad_file_of_an_excluded_partition_is_accepted_below_a_limit(partition_glob):
+    query = f"SELECT [n, day] FROM {partition_glob} WHERE day {{}} ORDER BY n, day LIMIT 1"
+    assert evaluate_variable(query.format("< 3")) == [1, 1]
+    with pytest.raises(PlanningError, match=r"day=3/0\.\w+ of SET VARIABLE"):
+        evaluate_variable(query.format("> 1"))
+
+
 @pytest.mark.parametrize(
     "query",
     [

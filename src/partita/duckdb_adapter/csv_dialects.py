@@ -13,7 +13,7 @@ from partita.ir.quoting import quote_identifier, quote_string
 
 CONTENT_ERRORS = (duckdb.InvalidInputException, duckdb.BinderException, duckdb.ConversionException)
 """DuckDB raises these if the content of a file does not fit the reader's options."""
-_DELIMITER_OPTIONS = frozenset({"delim", "delimiter", "sep", "separator"})
+DELIMITER_OPTIONS = frozenset({"delim", "delimiter", "sep", "separator"})
 _LINE_OPTIONS = {
     "auto_detect": "false",
     "header": "false",
@@ -67,7 +67,7 @@ class CsvFile:
     def format_dialect_options(self, dialect: Dialect) -> dict[str, str]:
         """Returns the options that state those parts of dialect that the script does not state."""
         characters = {"quote": dialect.quote, "escape": dialect.escape, "comment": dialect.comment}
-        if not self.options.keys() & _DELIMITER_OPTIONS:
+        if not self.options.keys() & DELIMITER_OPTIONS:
             characters["delim"] = dialect.delimiter
         options = {name: quote_string(character) for name, character in characters.items()}
         options |= {"skip": str(dialect.skipped_line_count), "header": str(dialect.has_header).lower()}
@@ -96,6 +96,15 @@ class CsvFile:
     def find_line(self, condition: str = "true", offset: int = 0) -> str:
         sql = f"SELECT line FROM {self.lines_sql} WHERE {condition} LIMIT 1 OFFSET {offset}"
         return "".join(line or "" for (line,) in self.connection.execute(sql).fetchall())
+
+    def count_leading_lines(self, dialect: Dialect) -> int:
+        """Returns the number of lines above the header or first row. DuckDB's skip does not count comment lines."""
+        if not dialect.comment:
+            return dialect.skipped_line_count
+        lines = f"SELECT coalesce(line, '') AS line, row_number() OVER () - 1 AS line_index FROM {self.lines_sql}"
+        is_comment = f"starts_with(ltrim(line), {quote_string(dialect.comment)})"
+        sql = f"SELECT line_index FROM ({lines}) WHERE NOT {is_comment} LIMIT 1 OFFSET {dialect.skipped_line_count}"
+        return next((index for (index,) in self.connection.execute(sql).fetchall()), dialect.skipped_line_count)
 
 
 def hash_rows(connection: duckdb.DuckDBPyConnection, call: str, value_sql: str) -> list[tuple[Any, ...]] | None:

@@ -2,13 +2,17 @@
 
 import operator
 import re
+import statistics
 from collections.abc import Sequence
 from dataclasses import replace
+from typing import Any
 
-from partita.duckdb_adapter.csv_dialects import CsvFile, Dialect, hash_rows
+from partita.duckdb_adapter.csv_dialects import DELIMITER_OPTIONS, CsvFile, Dialect, hash_rows
 from partita.duckdb_adapter.reader_sql import CSV_NAME_OPTIONS
 from partita.ir.quoting import quote_string
 
+_DELIMITER_CANDIDATES = ",;|\t"
+_LIST_REMEDY = "For a list with one value per line, pass a delim that it does not contain."
 _MAX_TITLE_LINE_COUNT = 4
 _MAX_PREAMBLE_LINE_COUNT = 30
 """Applies instead if a blank line, a comment or the column types confirm where the table starts."""
@@ -27,9 +31,13 @@ _MISSING_VALUE = re.compile(r"(?i)\s*(#?n/?a|null|none|nil|nan|unknown|\\N|[-?.]
 
 def check_csv_guesses(file: CsvFile, dialect: Dialect) -> None:
     """Raises ValueError with the guess and the option that overrides it."""
+    if dialect.comment and dialect.skipped_line_count and not file.options.keys() >= {"comment", "skip"}:
+        _check_skipped_comments(file, dialect)
+    if len(dialect.column_types) == 1 and "columns" not in file.options:
+        _check_single_column(file, dialect)
     is_header_guessed = dialect.has_header and "header" not in file.options
     is_title_guessed = dialect.skipped_line_count and "skip" not in file.options
-    first_line = file.find_line(offset=dialect.skipped_line_count)
+    first_line = file.find_line(offset=file.count_leading_lines(dialect))
     header = [field.strip("\"'") for field in first_line.split(dialect.delimiter)]
     # DuckDB takes a line for a header if it has text above another type, or if all columns are text.
     is_header_assumed = is_header_guessed and all(
@@ -46,6 +54,8 @@ def check_csv_guesses(file: CsvFile, dialect: Dialect) -> None:
             f"DuckDB would guess that the line {first_line[:80]!r} is a header, and drop it. "
             "Pass header = false or header = true."
         )
+    if dialect.has_header and "skip" not in file.options and len(header) > 1 and not any(header[1:]):
+        _check_padded_title(file, dialect, first_line)
     if "quote" not in file.options:
         _check_quote(file, dialect, first_line)
     if dialect.comment == "#" and "comment" not in file.options:
@@ -55,15 +65,81 @@ def check_csv_guesses(file: CsvFile, dialect: Dialect) -> None:
             raise ValueError(f"DuckDB would guess that a comment starts within {line[:80]!r}. Pass comment and skip.")
 
 
+def _check_skipped_comments(file: CsvFile, dialect: Dialect) -> None:
+    """The sniffer or the script can count comment lines in skip. The reader does not, and then skips rows instead."""
+    texts = _read_unquoted_lines(file, dialect, dialect.skipped_line_count + 1)
+    other_texts = [text for text in texts if not text.lstrip(" ").startswith(dialect.comment)]
+    if other_texts == texts or other_texts[-1:] != texts[dialect.skipped_line_count :]:
+        return
+    fields = texts[-1].split(dialect.delimiter)
+    if other_texts and any(fields) and len(fields) == len(dialect.column_types):
+        raise ValueError(
+            f"DuckDB would skip {dialect.skipped_line_count} lines in addition to its comments, and drop its first "
+            f"rows. Pass comment = {quote_string(dialect.comment)} and skip = {len(other_texts) - 1}."
+        )
+
+
+def _check_single_column(file: CsvFile, dialect: Dialect) -> None:
+    """The sniffer falls back to one column if a line of a table has another number of fields."""
+    is_delimiter_stated = bool(file.options.keys() & DELIMITER_OPTIONS)
+    if is_delimiter_stated and "skip" in file.options:
+        return
+    start = file.count_leading_lines(dialect)
+    texts = _read_unquoted_lines(file, dialect, start + _SAMPLE_ROW_COUNT)[start:]
+    texts = [text for text in texts if text.strip() and not text.startswith(dialect.comment or "#")]
+    for delimiter in filter(None, [dialect.delimiter] if is_delimiter_stated else _DELIMITER_CANDIDATES):
+        rows = [fields for text in texts if sum(map(bool, fields := text.split(delimiter))) > 1]
+        if len(rows) * 2 <= len(texts):
+            continue
+        literal = quote_string(delimiter.replace("\t", r"\t"))
+        if delimiter == dialect.delimiter and file.options.keys() & {"ignore_errors", "strict_mode"}:
+            raise ValueError(
+                "DuckDB would guess from its first line that it has one column, although most lines have more. "
+                f"Pass delim = {literal} and skip. {_LIST_REMEDY}"
+            )
+        starts_with_row = texts[0] == delimiter.join(rows[0])
+        if delimiter != dialect.delimiter and _has_table_evidence(file, dialect, rows, starts_with_row):
+            raise ValueError(
+                "DuckDB would read it as one column, because a line has only spaces or another number of fields. "
+                f"Correct that line, or pass delim = {literal} with null_padding = true or ignore_errors = true. "
+                f"{_LIST_REMEDY}"
+            )
+
+
+def _has_table_evidence(file: CsvFile, dialect: Dialect, rows: Sequence[Sequence[str]], starts_with_row: bool) -> bool:
+    """Whether rows, the split lines that contain a delimiter, are evidently no values of a single column."""
+    if starts_with_row and dialect.has_header:
+        return True
+    field_count = statistics.mode(map(len, rows))
+    complete_rows = [row for row in rows if len(row) == field_count]
+    if len(complete_rows) * 2 <= len(rows):
+        return False
+    numeric_column_count = sum(all(map(str.isdigit, column)) for column in zip(*complete_rows, strict=True))
+    return (
+        (starts_with_row and 0 < numeric_column_count < field_count)
+        or _has_header_evidence(complete_rows[0], complete_rows[1:])
+        or (complete_rows == rows and bool(file.find_line("line SIMILAR TO '[[:blank:]]+'")))
+    )
+
+
+def _read_unquoted_lines(file: CsvFile, dialect: Dialect, line_count: int) -> list[str]:
+    """Returns the first line_count lines, with `_` for each quoted part and `#` for each leading comment."""
+    is_leading_comment = "line[1] = '#' AND bool_and(line[1] = '#') OVER (ROWS UNBOUNDED PRECEDING)"
+    lines = f"(SELECT if({is_leading_comment}, '#', line) AS line FROM (FROM {file.lines_sql} LIMIT {line_count}))"
+    lines = _add_unquoted_text(lines, dialect.quote or '"', "_")
+    return [text or "" for (text,) in file.connection.execute(f"SELECT unquoted_text FROM {lines}").fetchall()]
+
+
 def _is_title(file: CsvFile, dialect: Dialect, header: Sequence[str], is_header_assumed: bool) -> bool:
     """Whether the skipped lines are too few to be a table, and do not start with an earlier version of header."""
     is_text = "trim(line) != '' AND line[1] != '#'"
-    skipped_lines = f"FROM {file.lines_sql} LIMIT {dialect.skipped_line_count}"
+    leading_line_count = file.count_leading_lines(dialect)
+    skipped_lines = f"FROM {file.lines_sql} LIMIT {leading_line_count}"
     sql = f"SELECT line FROM ({skipped_lines}) WHERE {is_text} LIMIT {_MAX_PREAMBLE_LINE_COUNT + 1}"
     lines = [line for (line,) in file.connection.execute(sql).fetchall()]
     if len(lines) > 1 and {field.strip("\"'") for field in lines[0].split(dialect.delimiter)} <= set(header):
         return False
-    is_separated = file.find_line(offset=dialect.skipped_line_count - 1)[:1] in "#"
+    is_separated = file.find_line(offset=leading_line_count - 1)[:1] in "#"
     if is_separated or (dialect.has_header and not is_header_assumed):
         return len(lines) <= _MAX_PREAMBLE_LINE_COUNT
     return dialect.has_header and len(lines) <= _MAX_TITLE_LINE_COUNT
@@ -78,14 +154,29 @@ def _is_row(file: CsvFile, dialect: Dialect, line: str, header: Sequence[str], i
         return True
     if not is_header_assumed and "://" not in line:
         return False
-    call = file.format_text_call(dialect, ignore_errors="true")  # The job may not read a column with a stated type.
-    rows = file.connection.execute(f"SELECT COLUMNS(*)::VARCHAR FROM {call} LIMIT {_SAMPLE_ROW_COUNT}").fetchall()
+    rows = _sample_rows(file, dialect)
     names = header[: len(dialect.column_types)] if has_stated_names else list(dialect.column_types)
     if any("://" in name and "://" in (row[index] or "") for index, name in enumerate(names) for row in rows):
         return True
     if not is_header_assumed or _has_header_evidence(names, rows):
         return False
     return has_stated_names or not all(map(_FIELD_PATH.fullmatch, filter(_LIST_ENTRY.fullmatch, names)))
+
+
+def _check_padded_title(file: CsvFile, dialect: Dialect, line: str) -> None:
+    """A spreadsheet pads a title with delimiters, so DuckDB takes it for the header, and the header for a row."""
+    rows = _sample_rows(file, dialect)
+    index = next((index for index, row in enumerate(rows[:_MAX_TITLE_LINE_COUNT]) if all(row)), None)
+    if index is not None and _has_header_evidence(rows[index], rows[index + 1 :]):
+        raise ValueError(
+            f"DuckDB would guess that the title {line[:80]!r} is the header. "
+            "Pass skip with the number of lines above the header."
+        )
+
+
+def _sample_rows(file: CsvFile, dialect: Dialect) -> list[tuple[Any, ...]]:
+    call = file.format_text_call(dialect, ignore_errors="true")  # The job may not read a column with a stated type.
+    return file.connection.execute(f"SELECT COLUMNS(*)::VARCHAR FROM {call} LIMIT {_SAMPLE_ROW_COUNT}").fetchall()
 
 
 def _has_stated_name(header: Sequence[str], names: Sequence[str]) -> bool:
@@ -109,13 +200,20 @@ def _check_quote(file: CsvFile, dialect: Dialect, first_line: str) -> None:
             hash_rows(file.connection, file.format_text_call(item, ignore_errors="false"), "row(*COLUMNS(*))")
             for item in (quoted_dialect, dialect)
         )
-        if quoted_hash not in (None, unquoted_hash) and not file.differs_only_in_unused_columns(
-            dialect, quoted_dialect
-        ):
+        is_misread = quoted_hash not in (None, unquoted_hash)
+        if quoted_hash is None and "ignore_errors" in file.options:  # Some row is invalid under both dialects.
+            is_misread = _count_rows(file, quoted_dialect) > _count_rows(file, dialect)
+        if is_misread and not file.differs_only_in_unused_columns(dialect, quoted_dialect):
             raise ValueError(
                 f"DuckDB would guess from earlier rows that the quotes in {line[:80]!r} are text. "
                 "Pass quote = '\"', or quote = '' if they are."
             )
+
+
+def _count_rows(file: CsvFile, dialect: Dialect) -> int:
+    """Returns 0 if the file does not fit dialect."""
+    result = hash_rows(file.connection, file.format_text_call(dialect), "row(*COLUMNS(*))")
+    return int(result[0][0]) if result else 0
 
 
 def _has_header_evidence(names: Sequence[str], rows: Sequence[Sequence[str | None]]) -> bool:
@@ -136,10 +234,11 @@ def _format_count(character: str) -> str:
     return rf"(len(string_split(regexp_replace(line, '\\.', '', 'g'), {quote_string(character)})) - 1)"
 
 
-def _add_unquoted_text(lines: str, quote: str) -> str:
-    """Adds the column unquoted_text, in which a space replaces each quoted part, also of a multi-line field."""
+def _add_unquoted_text(lines: str, quote: str, placeholder: str = " ") -> str:
+    """Adds the column unquoted_text, in which placeholder replaces each quoted part, also of a multi-line field."""
     count = _format_count(quote)
     starts_in_field = f"(sum({count}) OVER (ROWS UNBOUNDED PRECEDING) - {count}) % 2 = 1"
     text = rf"if({starts_in_field}, {quote_string(quote)}, '') || regexp_replace(line, '\\.', '', 'g')"
     quoted_part = quote_string(f"{quote}[^{quote}]*({quote}|$)")
-    return f"(SELECT line, regexp_replace({text}, {quoted_part}, ' ', 'g') AS unquoted_text FROM {lines})"
+    unquoted_text = f"regexp_replace({text}, {quoted_part}, {quote_string(placeholder)}, 'g')"
+    return f"(SELECT line, {unquoted_text} AS unquoted_text FROM {lines})"

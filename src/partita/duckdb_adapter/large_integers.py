@@ -37,28 +37,39 @@ _REMEDY = "Cast it in the query to BIGINT, UBIGINT or VARCHAR."
 
 
 def find_large_integer_columns(query: str, tables: Mapping[str, Source], binder: Binder) -> list[int]:
-    """Returns the indexes of the result columns that have a HUGEINT only because a CSV or JSON source has one."""
-    alterations = [
-        f"ALTER TABLE {name} ALTER {quote_identifier(column.name)} TYPE {HUGEINT_NAME.sub('BIGINT', column.type)}"
+    """Returns the indexes of the result columns that have a HUGEINT from a CSV or JSON source, other than by a sum."""
+    columns = [
+        (name, column)
         for name, source in tables.items()
         for column in source.columns
         if source.format != "parquet" and HUGEINT_NAME.search(column.type)
     ]
-    if not alterations:
+    if not columns:
         return []
 
-    def count_hugeints() -> list[int]:
-        return [len(HUGEINT_NAME.findall(sql_type)) for _, sql_type in binder.describe_query(query)]
+    def list_result_types(probe_type: str) -> list[str]:
+        """Binds query with probe_type in place of the sources' HUGEINT. Returns no types if that fails."""
+        binder.run_statement("BEGIN")
+        try:
+            for name, column in columns:
+                sql_type = HUGEINT_NAME.sub(probe_type, column.type)
+                binder.run_statement(f"ALTER TABLE {name} ALTER {quote_identifier(column.name)} TYPE {sql_type}")
+            return [sql_type for _, sql_type in binder.describe_query(query)]
+        except PlanningError:  # The caller reports an invalid query.
+            return []
+        finally:
+            binder.run_statement("ROLLBACK")
 
-    binder.run_statement("BEGIN")
-    try:
-        counts = count_hugeints()
-        binder.run_statement("; ".join(alterations))
-        return [index for index, narrowed_count in enumerate(count_hugeints()) if narrowed_count < counts[index]]
-    except PlanningError:  # The caller reports an invalid query.
-        return []
-    finally:
-        binder.run_statement("ROLLBACK")
+    # UINTEGER fits both BIGINT and UBIGINT. FLOAT prevails where those two make a HUGEINT anyway, but has no bit
+    # operators. Its sum is DOUBLE.
+    types = list_result_types("HUGEINT")
+    narrowed_types, float_types = (list_result_types(probe_type) or types for probe_type in ("UINTEGER", "FLOAT"))
+    return [
+        index
+        for index, sql_type in enumerate(types)
+        if len(HUGEINT_NAME.findall(narrowed_types[index])) < len(HUGEINT_NAME.findall(sql_type))
+        or (HUGEINT_NAME.search(sql_type) and float_types[index].count("FLOAT") > sql_type.count("FLOAT"))
+    ]
 
 
 def build_rounding_check(value: Expression, column_name: str) -> Expression:

@@ -18,6 +18,7 @@ from partita.duckdb_adapter.csv_guesses import check_csv_guesses
 from partita.duckdb_adapter.json_drift import JsonLossFormatter
 from partita.duckdb_adapter.reader_options import FILE_OPTIONS, evaluate_option
 from partita.duckdb_adapter.reader_sql import (
+    CSV_NAME_OPTIONS,
     CSV_TYPE_OPTIONS,
     format_function_call,
     format_path_list,
@@ -116,7 +117,8 @@ class DriftFinder:
         """Returns whether the file's schema alone shows that no value is lost. Raises ValueError if one is lost."""
         source, readable_path = self._source, decompressed_path or path
         overrides = {"compression": "'uncompressed'"} if decompressed_path else {}
-        overrides |= self._truncate_names(readable_path, overrides)
+        has_own_names = bool(list_union_name_options(source))
+        overrides |= self._truncate_names(readable_path, overrides) if has_own_names else self._first_name_options
         if self._guesses_dialect:
             file = CsvFile(self._connection, readable_path, self._reader_options | overrides, self._list_unused_names())
             dialect = self._find_dialect(file, path)
@@ -151,8 +153,8 @@ class DriftFinder:
         return hash_rows(self._connection, call, "row(*COLUMNS(*))") is not None
 
     def _truncate_names(self, path: str, overrides: Mapping[str, str]) -> dict[str, str]:
-        """Returns the names option of a CSV union without the names for which the file at path has no column."""
-        if not (option_names := list_union_name_options(self._source)):
+        """Returns the names option without the names for which the file at path has no column."""
+        if not (option_names := self._options.keys() & CSV_NAME_OPTIONS):
             return {}
         options = {**self._options, **overrides, "union_by_name": "true"}
         columns = self._connection.sql(f"FROM {format_function_call('csv', format_path_list([path]), options)}").columns
@@ -184,11 +186,19 @@ class DriftFinder:
         return replace(dialect, column_types=column_types)
 
     @cached_property
+    def _first_name_options(self) -> dict[str, str]:
+        """Without a union, the first file decides how many of the stated names apply."""
+        for path in self._source.schema_paths[:1]:
+            with suppress(*CONTENT_ERRORS):
+                return self._truncate_names(path, {})
+        return {}
+
+    @cached_property
     def _first_dialect(self) -> tuple[CsvFile, Dialect] | None:
         """None if DuckDB sniffs each file alone, or if the first file has no dialect."""
         for path in self._source.schema_paths[:1]:
             with suppress(*CONTENT_ERRORS):
-                file = CsvFile(self._connection, path, self._reader_options)
+                file = CsvFile(self._connection, path, self._reader_options | self._first_name_options)
                 return file, file.sniff_dialect()
         return None
 

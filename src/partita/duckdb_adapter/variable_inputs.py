@@ -50,9 +50,13 @@ def check_variable_input(
 
 @contextmanager
 def ignore_float_bounds(connection: duckdb.DuckDBPyConnection) -> Iterator[None]:
-    """Applies the two settings by which tasks find the NaN rows that a file's statistics omit."""
+    """Applies the two settings by which tasks find the NaN rows that a file's statistics omit.
+
+    Also disables late materialization, whose second scan lacks the filters that exclude a file.
+    """
     with connection.cursor() as cursor:  # The settings are global, and an error aborts the transaction of connection.
-        cursor.execute("SET GLOBAL parquet_can_have_nan = true; SET disabled_optimizers = 'statistics_propagation'")
+        cursor.execute("SET GLOBAL parquet_can_have_nan = true")
+        cursor.execute("SET disabled_optimizers = 'statistics_propagation,late_materialization'")
         try:
             yield
         finally:
