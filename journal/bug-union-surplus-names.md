@@ -13,8 +13,8 @@ the file has columns.
 
 **Attempts.** `null_padding` also avoids the error, but would accept short rows. `ignore_errors` returns only NULL.
 
-**Still open.** Without `union_by_name`, surplus names fail the check of a glob, although DuckDB rejects them only for a single
-file. A fix was not tried (`tests/known_issues/test_csv_options.py`).
+**Without a union.** Surplus names also failed the check of a plain glob. There it passes as many names as the first file has
+columns (`test_glob_without_union_has_fewer_columns_than_names`), for one more sample in each task.
 
 **Cost.** The check samples each file of such a union once more. Not timed.
 

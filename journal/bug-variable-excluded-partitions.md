@@ -11,7 +11,8 @@ type.
 scan keeps as many files as before, no scan reads it. Explaining it over the bad file alone does not work, because
 DuckDB opens the first file while binding.
 
-**Left.** With `ORDER BY` and `LIMIT`, DuckDB can plan a second scan without the filter, so the bad file is still refused.
+With `ORDER BY` and `LIMIT`, late materialization planned a second scan without the filter, so the first fix still refused
+the file. That optimizer is now disabled for a variable that reads files, which then decodes all selected columns of each row.
 
 **Cost.** Two plans for each bad file. The client still reads the intact files of excluded partitions. Not timed.
 

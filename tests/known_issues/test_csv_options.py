@@ -32,3 +32,9 @@ def test_ignore_errors_applies_to_a_column_that_does_not_affect_the_result(templ
 def test_later_file_quotes_values_that_need_no_quotes():
     write_files("csv", "host,reason\na.test,spam\n", 'host,reason\n"b.test","spam"\n')
     assert run_query("SELECT host FROM '*.csv'") == [("a.test",), ("b.test",)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="as in DuckDB, a header may start with #")
+def test_comment_has_as_many_fields_as_the_table():
+    write_files("csv", "# a,b,c\n# d\nid,url,title\n1,u,x\n2,v,y\n")
+    assert run_query("FROM read_csv('0.csv', ignore_errors = true)") == [(1, "u", "x"), (2, "v", "y")]

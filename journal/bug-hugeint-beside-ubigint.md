@@ -1,0 +1,14 @@
+# A text file's integer was rounded beside a UBIGINT column
+
+**Found by** a tester of the clients (a model).
+
+**Symptom.** The union of JSON ids above 2^63 with a Parquet `uint64` column was written as `DOUBLE`, so distinct ids became equal.
+
+**Cause.** The check finds its columns by binding the query with `BIGINT` in place of the text source's `HUGEINT`. The common type
+of `BIGINT` and `UBIGINT` is `HUGEINT` too, so no type changed.
+
+**Fix.** It binds with `UINTEGER`, which fits both, and with `FLOAT`, which also shows in a union of all three types.
+
+**Cost.** One more bind of a query whose text source has a `HUGEINT`. Not timed.
+
+**Test.** `test_rounded_integer_beside_an_unsigned_column` in `tests/sources/test_changed_values.py`.
