@@ -50,7 +50,7 @@ def test_attributes_of_enum_members_are_stored_and_hashed():
         def __init__(self, _label, weight):
             self.weight = weight
 
-    code, digest, _ = serialize_code(Level)
+    code, digest, *_ = serialize_code(Level)
     assert pickle.loads(code).HIGH.weight == 11
     Level.HIGH.weight = 12
     assert serialize_code(Level)[1] != digest

@@ -1,5 +1,6 @@
 """A local run serves only a storage directory of its own user."""
 
+import fcntl
 import os
 
 import pytest
@@ -37,3 +38,11 @@ def test_own_directory_on_a_mount_that_maps_user_ids_is_accepted(workspace, monk
     local_storage = LocalStorage(str(workspace.output))
     local_storage.release_lock()
     assert local_storage.storage.directory == str(directory)
+
+
+def test_lock_file_of_another_host_refuses_a_run_only_while_it_is_locked(workspace):
+    with open(create_storage_directory(workspace) / "lock-other-host", "wb") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        assert f"remove {file.name}" in run_command(*workspace.get_arguments("--slots", 1), exit_code=3).stderr
+    run_command(*workspace.get_arguments("--slots", 1))
+    assert workspace.output.exists()

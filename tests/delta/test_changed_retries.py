@@ -246,10 +246,8 @@ def test_job_id_with_a_function_of_release_0_5_is_recognized(cluster, session, p
     if not has_records:
         shutil.move(cluster.storage.resolve_path(store.record_directory), path.with_name("removed"))
         set_manifest_release(path, "0.5.0")
-        with pytest.raises(UsageError, match=UNKNOWN_FUNCTION_PATTERN):
-            append_value()
-    else:
-        assert append_value() == "committed"
+    with pytest.raises(UsageError, match=UNKNOWN_FUNCTION_PATTERN):
+        append_value()
     with pytest.raises(UsageError, match="different script"):
         append_value("SELECT f(2) AS id")
     assert read_ids(path) == [1]
@@ -268,3 +266,30 @@ def test_changed_function_is_not_reported_as_the_overwrite_of_release_0_5(path):
     assert duckdb.sql(f"FROM '{path}/*.parquet'").fetchall() == [(1,)]
     write_value(2, "scores-2")
     assert duckdb.sql(f"FROM '{path}/*.parquet'").fetchall() == [(2,)]
+
+
+@pytest.mark.parametrize(("template", "separator"), [("{}", "|"), (r"\b(?:{})\b", "|"), ("{}", ", ")])
+def test_reported_append_is_not_repeated_with_a_string_built_from_a_set(cluster, path, template, separator):
+    def append_words(*words):
+        text = template.format(separator.join(words))
+        with partita.connect(cluster.storage.directory) as target:
+            target.create_function("f", lambda _: text.count("x"), ["INTEGER"], "INTEGER")
+            target.sql("SELECT f(1) AS id").write_delta(path, append=True)
+
+    append_words("x", "y")
+    with expect_refusal():
+        append_words("y", "x")
+    append_words("xx", "y")
+    assert read_ids(path) == [1, 2]
+
+
+@pytest.mark.parametrize("option", ["purge_deleted", "full_refresh"])
+def test_job_id_is_refused_with_a_refresh_option_that_its_job_lacked(path, option):
+    with partita.connect(slots=1) as target:
+        rows = target.sql("SELECT 1 AS id")
+        rows.write_delta(path, overwrite=True, job_id="first")
+        with pytest.raises(UsageError, match=f"no record of --{option.replace('_', '-')}"):
+            rows.write_delta(path, overwrite=True, job_id="first", **{option: True})
+        for _ in range(2):
+            rows.write_delta(path, overwrite=True, job_id="second", **{option: True})
+    assert len(list(path.glob("_delta_log/*.json"))) == 2

@@ -4,7 +4,10 @@ import shutil
 
 import pytest
 
+from partita.model.job import NO_PORT, EpochRecord
+from partita.storage.cluster import claim_epoch, identify_storage, read_latest_epoch
 from partita.storage.crash_points import CrashPoint
+from partita.storage.mount import initialize_storage
 from tests.cli.test_storage_copies import copy_directory
 from tests.support.cluster import Cluster
 from tests.support.command import Workspace, finish_command, run_command, start_command
@@ -58,3 +61,12 @@ def test_backup_of_a_renamed_staging_directory_without_its_output_is_not_committ
         result = finish_command(start_command("wait", "night", *storage_options))
     if result.exit_code == 0 and not workspace.output.exists():
         raise UnexpectedOutputError("the job is committed without an output")
+
+
+@expect_failure("it looks like another machine's mount that generates its own inode numbers")
+def test_copy_at_the_same_path_has_no_address_of_the_original_driver(tmp_path):
+    storage = initialize_storage(tmp_path / "storage")
+    claim_epoch(storage, identify_storage(storage, EpochRecord(1, "driver", "127.0.0.1", 34000)))
+    shutil.copytree(shutil.move(storage.directory, tmp_path / "original"), storage.directory)
+    if read_latest_epoch(storage).port != NO_PORT:
+        raise UnexpectedOutputError("the copy's clients would contact the original's driver")

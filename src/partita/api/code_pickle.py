@@ -33,7 +33,7 @@ from partita.api.code_variables import (
     list_hash_attributes,
     list_reached_names,
 )
-from partita.api.unordered_digest import UnorderedHasher
+from partita.api.unordered_digest import JoinedStringHasher, UnorderedHasher
 from partita.duckdb_adapter.function_calls import CACHE_WRAPPER_TYPE, restore_cache_wrapper
 from partita.duckdb_adapter.function_classes import (
     UnstoredAttribute,
@@ -62,8 +62,8 @@ _DISPATCHER_CODE = functools.singledispatch(len).__code__  # type: ignore[attr-d
 _RESERVED_MEMBER_ATTRIBUTES = ("_name_", "_value_", "_sort_order_", "_inverted_", "__objclass__")
 
 
-def serialize_code(value: object) -> tuple[bytes, str, str]:
-    """Returns the pickle, its digest, and the digest that ignores the order of dictionaries."""
+def serialize_code(value: object) -> tuple[bytes, str, str, str]:
+    """Returns the pickle, and the code_digest, unordered_digest and similarity_digest of PythonFunction."""
     modules = [module for name, module in list(sys.modules.items()) if _is_local_module(name, module)]
     with suppress(UsageError):
         return _serialize_with_modules(value, modules)
@@ -71,7 +71,7 @@ def serialize_code(value: object) -> tuple[bytes, str, str]:
     return _serialize_with_modules(value, [module for module in modules if not _is_in_distribution(module)])
 
 
-def _serialize_with_modules(value: object, modules: list[types.ModuleType]) -> tuple[bytes, str, str]:
+def _serialize_with_modules(value: object, modules: list[types.ModuleType]) -> tuple[bytes, str, str, str]:
     with _register_modules(modules):
         try:
             pickler = _CodePickler(modules, stores_subclasses=False)
@@ -79,17 +79,18 @@ def _serialize_with_modules(value: object, modules: list[types.ModuleType]) -> t
             if any("__subclasses__" in list_code_names(function.__code__) for function in pickler.functions):
                 pickler = _CodePickler(modules, stores_subclasses=True)
                 code = pickler.serialize_value(value)
-            digest = unordered_digest = xxhash.xxh3_128_hexdigest(code)
+            digest = unordered_digest = similarity_digest = xxhash.xxh3_128_hexdigest(code)
             # Pickle reaches deeper. Its bytes may differ for equal code, never the reverse.
             with suppress(RecursionError):
-                digest = unordered_digest = CodeHasher(pickler).compute_digest(value)
-                unordered_digest = UnorderedHasher(pickler).compute_digest(value)
+                digest = unordered_digest = similarity_digest = CodeHasher(pickler).compute_digest(value)
+                unordered_digest = similarity_digest = UnorderedHasher(pickler).compute_digest(value)
+                similarity_digest = JoinedStringHasher(pickler).compute_digest(value)
         except Exception as error:  # An object's __reduce__ may raise anything.
             raise UsageError(
                 f"the function cannot be sent to workers: {error}. Create connections, locks and models inside it."
             ) from error
         pickler.check_variables()
-    return code, digest, unordered_digest
+    return code, digest, unordered_digest, similarity_digest
 
 
 @dataclass(frozen=True)

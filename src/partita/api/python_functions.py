@@ -123,7 +123,8 @@ def _build_function(
 ) -> PythonFunction:
     from partita.api.code_pickle import serialize_code  # Imports cloudpickle, which a job without functions avoids.
 
-    (code, digest, unordered_digest), files = serialize_code(value), tuple(map(describe_function_file, file_paths))
+    code, digest, unordered_digest, similarity_digest = serialize_code(value)
+    files = tuple(map(describe_function_file, file_paths))
     return PythonFunction(
         name,
         kind,
@@ -134,6 +135,7 @@ def _build_function(
         files,
         code_digest=digest,
         unordered_digest=unordered_digest,
+        similarity_digest=similarity_digest,
         **options,
     )
 

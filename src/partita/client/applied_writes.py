@@ -1,7 +1,7 @@
 """Finds out whether a request has already been applied. Only the output's own record answers that."""
 
 import os
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -40,16 +40,13 @@ def find_applied_request(storage: PosixStorage, request: JobRequest, script: Scr
         return None
     if not (_is_same_write(write, request) or is_equivalent_write(storage, request, script, write.identity)):
         if _has_incomparable_functions(write, request):
-            raise UsageError(
-                f"job id {job_id} has written {output_path} with Partita 0.5.0, whose record does not show whether its "
-                "Python functions were the same. Nothing was written. If this request is its retry, the job is "
-                "committed and needs no further run. To write again, choose another --job-id (job_id= in Python)."
-            )
+            raise build_unknown_functions_error(job_id, output_path)
         # The digest of a job with functions can change with the release, or with the earlier calls of its session.
         if request.settings.table is None and not (write.identity.is_replaced and request.functions):
             return None
         raise build_different_write_error(job_id, output_path)
     check_working_directory(job_id, write.identity)
+    check_refresh_options(job_id, request, write.identity.refresh_options)
     if write.identity.is_replaced:
         raise UsageError(
             f"job id {job_id} was committed earlier, but its output {output_path} was replaced by a later job. "
@@ -77,10 +74,27 @@ def check_working_directory(job_id: str, identity: WriteIdentity) -> None:
         )
 
 
+def check_refresh_options(job_id: str, request: JobRequest, recorded_options: Sequence[str]) -> None:
+    """These options change no row, so no digest has them."""
+    if (table := request.settings.table) and (missing_options := set(table.refresh_options) - set(recorded_options)):
+        raise UsageError(
+            f"job id {job_id} belongs to a job that has no record of --{min(missing_options)}. Nothing was written. "
+            "For a retry, omit that option. To apply it, choose another --job-id."
+        )
+
+
 def build_different_write_error(job_id: str, output_path: str) -> UsageError:
     return UsageError(
         f"job id {job_id} has written {output_path} with a different script, function or output option. "
         "To write again, choose another --job-id."
+    )
+
+
+def build_unknown_functions_error(job_id: str, output_path: str) -> UsageError:
+    return UsageError(
+        f"job id {job_id} has written {output_path} with Partita 0.5.0, whose record does not show whether its "
+        "Python functions were the same. Nothing was written. If this request is its retry, the job is "
+        "committed and needs no further run. To write again, choose another --job-id (job_id= in Python)."
     )
 
 
@@ -169,32 +183,52 @@ def _check_similar_write(
     if job_id is None or not writes[job_id].retry_digests:
         return
     job = JobClient.find(storage, job_id)
-    if job is None and writes[job_id].is_local and spec.is_local:  # A local run keeps the record until it has reported.
+    if job is None and writes[job_id].is_local and spec.is_local:  # A local run keeps the record until its cleanup.
         return
-    if job and is_claimed(job.store, job.store.read_existing_history()):
+    if job and is_claimed(job.store, job.store.read_history()):
         return
-    if (files := _read_input_files(storage, request, job, job_id, spec.output_path)) is None:
+    if (listings := _read_listings(storage, request, job, job_id, spec.output_path)) is None:
         if job:
             raise AmbiguousWriteError(job_id, "its submitter may have failed, while no record of its input remains")
         return
-    own_directories = select_output_directories({os.path.dirname(file.path) for file in files}, spec.output_path)
-    files = [file for file in files if os.path.dirname(file.path) not in own_directories]
-    versions = {file.path: file.planned_version for file in planned.other_inputs}
-    if all(file.is_unchanged(versions.get(file.path), (job.spec if job else spec).submitted_at) for file in files):
-        difference = "Python function or SET VARIABLE may have other values"
-        if len({file.path for file in files}) < len(versions):
-            difference = "query reads all of its input and more"
-        elif not (request.functions or (job and has_file_variable(script))):
+    flags = _compare_listings(listings, planned, (job.spec if job else spec).submitted_at)
+    if not all(all(listing.values()) for listing in flags):
+        # A new batch beside an unchanged lookup file leaves one reader without any earlier file.
+        if not (job and all(any(listing.values()) for listing in flags if listing)):
             return
-        raise AmbiguousWriteError(job_id, f"its submitter may have failed, while this request's {difference}")
+        difference = "query reads some of its input again"
+    elif len(set().union(*flags)) < len({file.path for file in planned.other_inputs}):
+        difference = "query reads all of its input and more"
+    elif request.functions or (job and has_file_variable(script)):
+        difference = "Python function or SET VARIABLE may have other values"
+    else:
+        return
+    raise AmbiguousWriteError(job_id, f"its submitter may have failed, while this request's {difference}")
 
 
-def _read_input_files(
+def _compare_listings(
+    listings: list[list[ListedFile]], planned: PlannedRequest, submitted_at: float
+) -> list[dict[str, bool]]:
+    """Returns for each listing, by path, whether planned reads that version of the file. Omits the output's files."""
+    directories = {os.path.dirname(file.path) for listing in listings for file in listing}
+    own_directories = select_output_directories(directories, planned.spec.output_path)
+    versions = {file.path: file.planned_version for file in planned.other_inputs}
+    return [
+        {
+            file.path: file.is_unchanged(versions.get(file.path), submitted_at)
+            for file in listing
+            if os.path.dirname(file.path) not in own_directories
+        }
+        for listing in listings
+    ]
+
+
+def _read_listings(
     storage: PosixStorage, request: JobRequest, job: JobClient | None, job_id: str, output_path: str
-) -> list[ListedFile] | None:
-    """Returns the files that job_id read, or None if neither its records nor its manifest remain."""
+) -> list[list[ListedFile]] | None:
+    """Returns the files of each reader of job_id, or None if neither its records nor its manifest remain."""
     if job and has_listings(job):
-        return [file for _, listing in job.store.read_submitted_inputs() for file in listing]
+        return [list(listing) for _, listing in job.store.read_submitted_inputs()]
     with open_mount(storage, output_path) as location:
         if request.settings.table is None:
             manifest = read_output_manifest(*location)
@@ -203,8 +237,10 @@ def _read_input_files(
             manifest = write.manifest if write else None
     if manifest is None or manifest.job_id != job_id:
         return None
-    files = (file for item in manifest.inputs for file in item.files)
-    return [ListedFile(file.path, ListedVersion(file.size_bytes, file.modified_ns)) for file in files]
+    return [
+        [ListedFile(file.path, ListedVersion(file.size_bytes, file.modified_ns)) for file in item.files]
+        for item in manifest.inputs
+    ]
 
 
 @translate_storage_errors()

@@ -1,12 +1,13 @@
 """Lists the jobs of a storage directory, with the driver and workers if a driver answers."""
 
-from contextlib import closing
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
 
 from partita.client.job import JobClient
 from partita.control.client import DriverClient
 from partita.control.errors import DriverUnavailableError, VersionMismatchError
 from partita.control.messages import DriverStatus
-from partita.model.errors import CorruptRecordError, FormatVersionError
+from partita.model.errors import CorruptRecordError, FormatVersionError, JobNotFoundError
 from partita.model.job import JobSpec
 from partita.model.record import Record
 from partita.model.status import JobStatus, WorkerStatus
@@ -35,16 +36,21 @@ def read_overview(storage: PosixStorage, finished_job_limit: int | None) -> Clus
     live_statuses = {status.job_id: status for status in cluster.jobs} if cluster else {}
     job_errors: list[str] = []
 
-    def read_spec(job_id: str) -> JobSpec | None:
+    @contextmanager
+    def skip_unreadable_job(job_id: str) -> Iterator[None]:
         try:
             with skip_inaccessible_job(job_id, job_errors):
-                return JobStore(storage, job_id).read_spec()
-        except (CorruptRecordError, FormatVersionError) as error:
+                yield
+        except (CorruptRecordError, FormatVersionError, JobNotFoundError) as error:
             job_errors.append(str(error))
+
+    def read_spec(job_id: str) -> JobSpec | None:
+        with skip_unreadable_job(job_id):
+            return JobStore(storage, job_id).read_spec()
         return None
 
     def read_status(spec: JobSpec) -> JobStatus | None:
-        with skip_inaccessible_job(spec.job_id, job_errors), closing(JobClient(storage, spec)) as job:
+        with skip_unreadable_job(spec.job_id), closing(JobClient(storage, spec)) as job:
             return job.add_saved_task_count(job.read_recorded_status(live_statuses.get(spec.job_id)))
         return None
 

@@ -31,9 +31,11 @@ from partita.sources.resolve import resolve_source
 from partita.sources.resolved_inputs import ResolvedInputs
 from partita.storage.commit_directory import read_commit_directory
 from partita.storage.committer import get_committer
+from partita.storage.interface import translate_storage_errors
 from partita.storage.output_manifest import find_current_manifest, parse_writes
 from partita.storage.output_path import open_mount
 from partita.storage.posix import PosixStorage
+from partita.storage.real_paths import resolve_real_path
 from partita.storage.submission import build_job_spec, generate_job_id
 
 
@@ -157,9 +159,10 @@ def _list_other_inputs(sources: Sequence[_ResolvedSource], own_paths: set[str]) 
     return [file for file in files if file.path not in own_paths and os.path.dirname(file.path) not in own_paths]
 
 
+@translate_storage_errors()
 def _check_read_versions(sources: Sequence[Source], sink: TableSink) -> None:
     for source in sources:
-        is_output = os.path.realpath(source.table_path) == os.path.realpath(sink.path)
+        is_output = resolve_real_path(source.table_path) == resolve_real_path(sink.path)
         if is_output and source.table_version != sink.table.version - 1:
             raise PlanningError(f"the table {sink.path} changed during planning. Repeat the command.")
 

@@ -8,6 +8,8 @@ import msgspec
 
 from partita.client.applied_writes import (
     build_different_write_error,
+    build_unknown_functions_error,
+    check_refresh_options,
     check_retry,
     check_working_directory,
     find_applied_request,
@@ -25,6 +27,7 @@ from partita.client.earlier_format import (
     may_have_same_input,
 )
 from partita.client.errors import AmbiguousWriteError, ChangedJobInputError
+from partita.client.idempotent_appends import is_idempotent_append
 from partita.client.idempotent_updates import is_idempotent_update
 from partita.client.job import JobClient
 from partita.client.planning import PlannedRequest, plan_request, read_output_head
@@ -109,7 +112,10 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
         if request.job_id is None and (submission := _find_repeated_job(storage, request, script, planned)):
             return submission
     except AmbiguousWriteError:
-        if not is_idempotent_update(storage, request, script, planned):
+        if not (
+            is_idempotent_update(storage, request, script, planned)
+            or is_idempotent_append(storage, request, script, planned)
+        ):
             raise
     try:
         check_output_path(storage, spec)
@@ -227,6 +233,7 @@ def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Su
     ):
         raise _build_job_id_error(spec, f"belongs to a job of {spec.user} with a different script or settings")
     check_working_directory(spec.job_id, spec.write_identity)
+    check_refresh_options(spec.job_id, request, spec.settings.table.refresh_options if spec.settings.table else ())
     history = job.store.read_existing_history()
     state = history.state
     if commit_id := history.published_commit_id:
@@ -235,6 +242,12 @@ def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Su
         except (PlanningError, StorageUnavailableError) as error:
             if not isinstance(error.__cause__, PermissionError):  # The umask hid the output from its submitter.
                 raise
+    if (
+        state in ("committed", "publishing")
+        and request.functions
+        and any(function.has_obsolete_digest for function in job.store.read_plan_summary().functions)
+    ):
+        raise build_unknown_functions_error(spec.job_id, spec.output_path)
     if state == "committed" or state == "cancelled":
         return Submission(job, state)
     if state == "expired":
@@ -268,7 +281,7 @@ def _find_resumable_job(storage: PosixStorage, spec: JobSpec) -> JobClient | Non
     if spec.pins_clock:
         return None
     for job_id in reversed(list_open_job_ids(storage)):
-        with suppress(ChangedInputError, CorruptRecordError, FormatVersionError):
+        with suppress(ChangedInputError, CorruptRecordError, FormatVersionError, JobNotFoundError):
             job = JobClient.open(storage, job_id)
             if job.spec.fingerprint == spec.fingerprint and _can_continue(job, spec.max_bad_files):
                 return job

@@ -10,6 +10,8 @@ from partita.client.request import JobRequest
 from partita.duckdb_adapter.script import Script, SetupStatement
 from partita.duckdb_adapter.tokens import tokenize
 from partita.model.plan import InputFile
+from partita.storage.interface import translate_storage_errors
+from partita.storage.real_paths import resolve_real_path
 
 
 def compute_input_digest(files: Iterable[InputFile]) -> str:
@@ -21,12 +23,13 @@ def compute_directory_digest() -> str:
     return xxhash.xxh3_64_hexdigest(os.getcwdb())
 
 
+@translate_storage_errors()
 def compute_retry_digest(request: JobRequest, script: Script, files: Sequence[InputFile]) -> str:
     """Equal if request may repeat another, also from a Python session that has made other calls before.
 
     Outputs store it, so it must not change between releases.
     """
-    directories = {path: os.path.realpath(path) for path in {os.path.dirname(file.path) for file in files}}
+    directories = {path: resolve_real_path(path) for path in {os.path.dirname(file.path) for file in files}}
     inputs = {
         msgspec.msgpack.encode(
             (
@@ -52,7 +55,7 @@ def hash_queries(script: Script, includes_code: bool = True) -> list[str]:
     digests = {
         function.name.lower(): _hash_texts(
             [
-                function.unordered_digest if includes_code else "",
+                function.similarity_digest if includes_code else "",
                 function.version,
                 *sorted(file.content_hash for file in function.files),
             ]

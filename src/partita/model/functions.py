@@ -50,12 +50,16 @@ class PythonFunction(Record, frozen=True):
     """Unlike code, the same in every process. Empty in format versions 1 and 2."""
     unordered_digest: str = ""
     """Like code_digest, but ignores the order of dictionaries. One that is built from a set has another in each run."""
+    similarity_digest: str = ""
+    """Also ignores the order within a joined string. Equal if a submission may be a retry, which it does not prove."""
 
     @property
     def identity(self) -> str:
         """Equal if two submissions belong to the same job."""
         files = tuple(FunctionFile(*item) for item in sorted((file.name, file.content_hash) for file in self.files))
-        portable = replace(self, code=b"" if self.code_digest else self.code, files=files, unordered_digest="")
+        portable = replace(
+            self, code=b"" if self.code_digest else self.code, files=files, unordered_digest="", similarity_digest=""
+        )
         return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(portable))
 
     @property
@@ -68,11 +72,16 @@ class PythonFunction(Record, frozen=True):
         """Equal if a later job may reuse the function's results. None if no job may."""
         return replace(self, memory_bytes=0).identity if self.version and self.on_error == "raise" else None
 
+    @property
+    def has_obsolete_digest(self) -> bool:
+        """The code_digest of 0.5.0 cannot be computed again."""
+        return bool(self.code_digest) and not self.unordered_digest
+
     def is_same_as(self, stored: "PythonFunction") -> bool:
         return (self if stored.code_digest else replace(self, code_digest="")).identity == stored.identity
 
     def is_retry_of(self, stored: "PythonFunction") -> bool:
-        if stored.code_digest and not stored.unordered_digest:  # The digest of 0.5.0 cannot be computed again.
+        if stored.has_obsolete_digest:
             return replace(self, code_digest=stored.code_digest).identity == stored.identity
         return self.is_same_as(stored) or self.retry_identity == stored.retry_identity
 

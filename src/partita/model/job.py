@@ -25,6 +25,7 @@ _REPLACED_TAG = "replaced"
 _LOCAL_TAG = "local"
 _DIRECTORY_PREFIX = "cwd-"
 _QUERY_PREFIX = "query-"
+_OPTION_PREFIX = "option-"
 
 
 class Preconditions(Record, frozen=True):
@@ -49,6 +50,7 @@ class WriteIdentity(Record, frozen=True):
     directory_digest: str = ""
     query_digest: str = ""
     is_local: bool = False
+    refresh_options: tuple[str, ...] = ()
 
     @classmethod
     def parse_text(cls, text: str) -> Self:
@@ -64,10 +66,11 @@ class WriteIdentity(Record, frozen=True):
             find_value(_DIRECTORY_PREFIX),
             find_value(_QUERY_PREFIX),
             _LOCAL_TAG in parts,
+            tuple(part.removeprefix(_OPTION_PREFIX) for part in parts if part.startswith(_OPTION_PREFIX)),
         )
 
     def format_text(self) -> str:
-        parts = list(self.retry_digests)
+        parts = [*self.retry_digests, *(_OPTION_PREFIX + name for name in self.refresh_options)]
         if self.query_digest:
             parts.append(_QUERY_PREFIX + self.query_digest)
         if self.is_local:
@@ -135,6 +138,9 @@ class JobSpec(Record, frozen=True):
             directory_digest=self.directory_digest,
             query_digest=self.query_digest,
             is_local=self.is_local,
+            refresh_options=table.refresh_options
+            if (table := self.settings.table) and not self.needs_migration
+            else (),
         )
 
     @property

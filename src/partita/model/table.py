@@ -34,6 +34,12 @@ class TableOptions(Record, frozen=True):
     purge_deleted: bool = False
     max_deleted_percent: float | None = None
 
+    @property
+    def refresh_options(self) -> tuple[str, ...]:
+        """The names of the enabled options that rewrite files without changing rows. Tables store them."""
+        options = {"full-refresh": self.full_refresh, "purge-deleted": self.purge_deleted}
+        return tuple(name for name, is_enabled in options.items() if is_enabled)
+
 
 def build_table_options(
     output_format: str, max_deleted_rows: float | None = None, **flags: bool

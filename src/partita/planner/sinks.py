@@ -17,6 +17,8 @@ from partita.model.plan import Bucketing, DirectorySink, InputFile, ShardedSink,
 from partita.model.settings import JobSettings
 from partita.physical.builder import StageBuilder
 from partita.sources.output_patterns import may_match_output
+from partita.storage.interface import translate_storage_errors
+from partita.storage.real_paths import resolve_real_path
 
 
 def check_output_settings(script: Script, settings: JobSettings) -> None:
@@ -43,9 +45,10 @@ def check_output_settings(script: Script, settings: JobSettings) -> None:
 def refuse_reading_members(script: Script, resolve: SourceResolver) -> SourceResolver:
     """In DuckDB, a COPY would read what an earlier one wrote. Here it would read the previous job's files."""
 
+    @translate_storage_errors()
     def check_paths(paths: Sequence[str]) -> None:
         for directory in {os.path.dirname(os.path.expanduser(path)) for path in paths}:
-            if f"{os.path.realpath(directory)}/".startswith(f"{os.path.realpath(script.output_path)}/"):
+            if f"{resolve_real_path(directory)}/".startswith(f"{resolve_real_path(script.output_path)}/"):
                 raise UnsupportedQueryError(
                     f"Reading {directory} in a script whose COPY statements write it",
                     "no output exists before all are complete",

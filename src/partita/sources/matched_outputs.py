@@ -7,11 +7,14 @@ from partita.model.errors import PlanningError
 from partita.sources.errors import UnstableListingError
 from partita.sources.listing import Expansion, escape_glob, expand_path
 from partita.sources.manifests import CommittedFile, find_committed_files
+from partita.storage.interface import translate_storage_errors
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
 from partita.storage.output_manifest import read_output_manifest
 from partita.storage.posix import PosixStorage
+from partita.storage.real_paths import resolve_real_path
 
 
+@translate_storage_errors()
 def expand_matched_outputs(expansions: Sequence[Expansion]) -> dict[str, dict[str, CommittedFile]]:
     """Returns, for each of the output_directories of one reader call, the files that no pattern lists, by path."""
     directories = {path for expansion in expansions for path in expansion.output_directories}
@@ -20,7 +23,7 @@ def expand_matched_outputs(expansions: Sequence[Expansion]) -> dict[str, dict[st
     listed_paths: set[str] = set()
     for expansion in expansions:
         for directory, names in expansion.names_by_directory.items():
-            real_directory = os.path.realpath(directory)
+            real_directory = resolve_real_path(directory)
             listed_paths.update(os.path.join(real_directory, name) for name in names)
     matched_paths = {os.path.abspath(path) for expansion in expansions for path in expansion.paths}
     return {path: _expand_output(path, listed_paths, matched_paths) for path in sorted(directories)}
@@ -28,7 +31,7 @@ def expand_matched_outputs(expansions: Sequence[Expansion]) -> dict[str, dict[st
 
 def _expand_output(directory: str, listed_paths: Set[str], matched_paths: Set[str]) -> dict[str, CommittedFile]:
     """Both sets have the matches as absolute paths. In listed_paths, their directories are real paths."""
-    absolute_directory, real_directory = os.path.abspath(directory), os.path.realpath(directory)
+    absolute_directory, real_directory = os.path.abspath(directory), resolve_real_path(directory)
     manifest = read_output_manifest(PosixStorage("."), absolute_directory)
     if manifest is None or all(f"{real_directory}/{file.path}" in listed_paths for file in manifest.files):
         return {}

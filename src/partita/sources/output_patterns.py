@@ -7,14 +7,17 @@ from collections.abc import Sequence
 from partita.duckdb_adapter.script import Script
 from partita.model.plan import Source
 from partita.sources.listing import GLOB_CHARACTER, TYPICAL_OUTPUT_NAME, match_glob
+from partita.storage.interface import translate_storage_errors
+from partita.storage.real_paths import resolve_real_path
 
 
+@translate_storage_errors()
 def may_match_output(source: Source, script: Script) -> bool:
     """Whether the patterns of source would list a file of the script's Parquet output, if that existed."""
     if source.call is None or source.format != "parquet":
         return False
     return any(
-        _match_directory(pattern, os.path.realpath(output.output_path), output.options.partition_by)
+        _match_directory(pattern, resolve_real_path(output.output_path), output.options.partition_by)
         for pattern in source.call.patterns
         for output in script.outputs
     )
@@ -26,7 +29,7 @@ def _match_directory(pattern: str, directory: str, partition_keys: Sequence[str]
     literals = [re.sub(r"\[([*?\[])\]", r"\1", component) for component in components]
     is_glob = [bool(GLOB_CHARACTER.search(re.sub(r"\[[*?\[]\]", "", component))) for component in components]
     literal_count = is_glob.index(True) if any(is_glob) else len(components)
-    root = os.path.realpath("/".join(literals[:literal_count]) or "/")
+    root = resolve_real_path("/".join(literals[:literal_count]) or "/")
     if (common_path := os.path.commonpath([root, directory])) != root:
         return common_path == directory
     if literal_count == len(components):  # A directory stands for all files below it.

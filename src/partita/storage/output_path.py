@@ -17,13 +17,14 @@ from partita.storage.delta.log import DATA_DIRECTORY, LOG_DIRECTORY
 from partita.storage.interface import Storage, is_present, translate_storage_errors
 from partita.storage.output_manifest import find_output_manifest, list_output_names, list_present_names, parse_writes
 from partita.storage.posix import PosixStorage
+from partita.storage.real_paths import resolve_real_path
 
 
 @translate_storage_errors()
 def check_publishable(storage: PosixStorage, spec: JobSpec, check_existing: Callable[[Storage, JobSpec], None]) -> None:
     """Raise PlanningError unless one rename from the storage directory can publish to the job's output path."""
     output_path = spec.output_path
-    real_output_path, real_storage_path = os.path.realpath(output_path), os.path.realpath(storage.directory)
+    real_output_path, real_storage_path = resolve_real_path(output_path), resolve_real_path(storage.directory)
     if os.path.commonpath([real_output_path, real_storage_path]) == real_output_path:
         raise PlanningError(f"output {output_path} contains the storage directory. Choose another output path.")
     relative_path = os.path.relpath(real_output_path, real_storage_path)
@@ -111,8 +112,7 @@ def open_mount(storage: Storage, output_path: str) -> Iterator[tuple[Storage, st
 
     During a remount, an absolute path gives ENOENT although it exists. This one works, or raises another error.
     """
-    storage_path = storage.get_real_path("")
-    with translate_storage_errors(), storage.open_directory(storage_path) as root:
+    with translate_storage_errors(), storage.open_directory(storage_path := storage.get_real_path("")) as root:
         root.get_info(layout.JOBS_DIRECTORY)  # Raises if the file system is not mounted.
         yield root, os.path.relpath(storage.get_real_path(output_path), storage_path)
 
@@ -217,7 +217,7 @@ def _check_storage_outside_table(storage: PosixStorage, output_path: str) -> Non
     """A table of key=value directories is read with a ** glob, which would find staged and replaced files."""
     table_root = next(parent for parent in PurePath(output_path).parents if "=" not in parent.name)
     is_partition = "=" in os.path.relpath(output_path, table_root)
-    is_storage_inside = PurePath(os.path.realpath(storage.directory)).is_relative_to(table_root)
+    is_storage_inside = PurePath(resolve_real_path(storage.directory)).is_relative_to(table_root)
     if is_partition and is_storage_inside and read_commit_directory(storage) is None:
         raise PlanningError(
             f"output {output_path} is a partition of {table_root}, which contains the storage directory, so a reader "

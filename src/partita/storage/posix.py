@@ -16,6 +16,7 @@ from typing import Any, Self
 from partita.storage.file_modes import StorageWriters
 from partita.storage.file_systems import is_on_network_mount
 from partita.storage.interface import FileInfo, Item, Result
+from partita.storage.real_paths import resolve_real_path
 from partita.storage.revalidation import confirm_absence, revalidate_path
 
 _VERIFY_SIZE_BYTES = 8 << 20
@@ -43,7 +44,7 @@ class PosixStorage:
         return os.path.join(self.directory, path)
 
     def get_real_path(self, path: str) -> str:
-        return os.path.realpath(self.resolve_path(path))
+        return resolve_real_path(self.resolve_path(path))
 
     def revalidate(self, path: str) -> None:
         with self._locate(path) as (descriptor, relative_path):

@@ -1,0 +1,62 @@
+"""Recognizes an append that skips the rows of its own table, so a retry may run again."""
+
+from contextlib import suppress
+
+import duckdb
+
+from partita.client.planning import PlannedRequest
+from partita.client.request import JobRequest
+from partita.duckdb_adapter.databases import borrow_database
+from partita.duckdb_adapter.front_end import has_file_variable
+from partita.duckdb_adapter.script import Script
+from partita.ir.operators import Filter, Join, Output, Project, Scan, walk_operators
+from partita.optimizer.fingerprints import is_repeatable
+from partita.planner.planner import open_logical_plan
+from partita.storage.delta.log import resolve_log_path
+from partita.storage.delta.snapshot import read_latest_snapshot
+from partita.storage.posix import PosixStorage
+
+_NULL_COUNT_SQL = """
+SELECT count(DISTINCT (file_name, path_in_schema)), count(*) FILTER (stats_null_count IS DISTINCT FROM 0)
+FROM parquet_metadata(?) WHERE list_contains(?, path_in_schema)
+"""
+
+
+def is_idempotent_append(storage: PosixStorage, request: JobRequest, script: Script, planned: PlannedRequest) -> bool:
+    """True only if the query ends in an anti join with its own table, on keys that it writes unchanged."""
+    if request.overwrite or not planned.own_paths:
+        return False
+    with open_logical_plan(script, request.settings) as (root, _, context):
+        operators = [item for plan in (root, *context.shared.values()) for item in walk_operators(plan)]
+        if not all(is_repeatable(operand, context) for item in operators for operand in item.operands):
+            return False
+    if planned.spec.pins_clock or has_file_variable(script) or not isinstance(root, Output):
+        return False
+    join = root.child
+    while isinstance(join, Project | Filter):
+        join = join.child
+    if not isinstance(join, Join) or join.kind != "anti" or join.conditions or not join.keys:
+        return False
+    scan = join.right
+    while isinstance(scan, Project):
+        scan = scan.child
+    own_scans = [item for item in operators if isinstance(item, Scan) and item.source.table_path in planned.own_paths]
+    if not isinstance(scan, Scan) or own_scans != [scan] or scan.source.has_explicit_version:
+        return False
+    columns = dict(zip(root.names, root.columns, strict=True))
+    if not all(key.right in scan.outputs and columns.get(key.right.name) == key.left for key in join.keys):
+        return False
+    # A row with a NULL key matches none, so it would be appended again.
+    return _has_no_nulls(storage, script.output_path, {key.right.name for key in join.keys if not key.is_null_safe})
+
+
+def _has_no_nulls(storage: PosixStorage, table_path: str, column_names: set[str]) -> bool:
+    """True only if the footers of all the table's files prove it."""
+    if (snapshot := read_latest_snapshot(storage, table_path)) is None:
+        return False
+    if not (paths := [resolve_log_path(table_path, file.log_path) for file in snapshot.files]) or not column_names:
+        return True
+    with suppress(duckdb.Error), borrow_database() as connection:
+        counts = connection.execute(_NULL_COUNT_SQL, [paths, sorted(column_names)]).fetchall()
+        return counts == [(len(paths) * len(column_names), 0)]
+    return False

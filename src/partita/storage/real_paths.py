@@ -1,0 +1,26 @@
+"""Resolves symbolic links. After an I/O error, os.path.realpath would return a link as if it were a directory."""
+
+import errno
+import os
+
+from partita.storage.interface import OUTAGE_ERRNOS
+
+
+def resolve_real_path(path: str) -> str:
+    """Like os.path.realpath, accepts an absent or inaccessible path. Raises OSError during an outage."""
+    parent, name = os.path.split(path)
+    try:
+        return os.path.realpath(path, strict=True)
+    except OSError as error:
+        if error.errno in OUTAGE_ERRNOS or parent == path:
+            raise
+        if error.errno in (errno.ELOOP, errno.ENAMETOOLONG):
+            return os.path.realpath(path)
+    path = os.path.normpath(os.path.join(resolve_real_path(parent), name))
+    try:
+        target = os.readlink(path)
+    except OSError as error:
+        if error.errno in OUTAGE_ERRNOS:
+            raise
+        return path
+    return resolve_real_path(os.path.join(os.path.dirname(path), target))
