@@ -11,6 +11,9 @@ type anyway, and stays unchecked. The check of the input is removed.
 
 **Attempts.** After an exchange, the first version named no file. The search for the value of a failed cast now covers this error.
 
+It also failed on a `PARTITION_BY` key, which directory names hold exactly, as a tester of the executor (a model) found. Such a key
+is now checked only with `WRITE_PARTITION_COLUMNS` or in a table (`test_large_partition_key_fails_only_if_it_is_stored_as_double`).
+
 **Cost.** The columns are no longer read twice, but the job fails in its last stage instead of its first. It also fails if the
 output would round a computed value, such as a product. After an exchange, no file is named for a nested or computed value. Not timed.
 

@@ -15,6 +15,10 @@ reads a sorted CTE twice below a `LIMIT`; probably the plan over empty tables in
 reader. Returning NULL for the columns that this plan lacks was rejected unbuilt, because every such mismatch would
 then change valid rows. Both are in `tests/known_issues/test_csv_options.py`.
 
+A tester of the executor (a model) found a third case, which is in the same test. DuckDB removes a `LEFT JOIN` to unique keys
+whose columns are unused, so it keeps a row with an invalid key. Only the rejected approach, or a copy of DuckDB's join
+elimination, would match that; neither was built.
+
 **Cost.** One more plan, and two null tests for each column. `USING SAMPLE n%` over such a reader samples rows, and no longer
 skips files. Not timed.
 

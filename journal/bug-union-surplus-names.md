@@ -16,6 +16,9 @@ the file has columns.
 **Without a union.** Surplus names also failed the check of a plain glob. There it passes as many names as the first file has
 columns (`test_glob_without_union_has_fewer_columns_than_names`), for one more sample in each task.
 
+**Not changed.** A tester also reported that a union fails if a stated name equals a header that is not renamed. DuckDB
+silently omits that second column, so the failure stays (`test_stated_name_equals_a_later_header_of_a_union`).
+
 **Cost.** The check samples each file of such a union once more. Not timed.
 
 **Test.** `test_union_has_a_file_with_fewer_columns_than_names` in `tests/sources/test_intact_files.py`.

@@ -11,11 +11,12 @@ def change_directory(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two optimizers remove different sort keys")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two optimizers remove different sort keys and joins")
 @pytest.mark.parametrize(
     "template",
     [
         "SELECT sum(b ORDER BY a) FROM {}",
+        "SELECT b FROM {} LEFT JOIN (SELECT a, count(*) FROM (VALUES (1), (2)) AS t(a) GROUP BY a) USING (a)",
         "WITH t AS (FROM {} ORDER BY a) SELECT b FROM t UNION ALL SELECT b FROM t LIMIT 9",
     ],
 )

@@ -87,6 +87,13 @@ def test_glob_without_union_has_fewer_columns_than_names(options):
     check_rows(f"FROM read_csv('*.csv', names = ['a', 'b', 'c']{options})", 4 if "header" in options else 2)
 
 
+def test_stated_name_equals_a_later_header_of_a_union():
+    """DuckDB silently omits the second column."""
+    write_files("csv", "x,a\n1,2\n", "x,a\n3,4\n")
+    query = "FROM read_csv('*.csv', union_by_name = true, names = ['a'])"
+    check_failure_without_bad_file(query, r'00\.csv is intact.*duplicate column name "a"')
+
+
 def test_values_are_checked_despite_surplus_names():
     write_files("csv", "x,y\n1,2\n", "x,y\n3,0.5\n")
     with pytest.raises(BadFileError, match=r'01\.csv is unusable: column "b" holds'):

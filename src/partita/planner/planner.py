@@ -10,7 +10,7 @@ import duckdb
 from partita.duckdb_adapter.binder import Binder, refuse_deep_nesting
 from partita.duckdb_adapter.bound_expressions import ExpressionReader
 from partita.duckdb_adapter.databases import borrow_database
-from partita.duckdb_adapter.front_end import BoundScript, SourceResolver, bind_script
+from partita.duckdb_adapter.front_end import BoundQuery, BoundScript, SourceResolver, bind_script
 from partita.duckdb_adapter.lowering.query import lower_query
 from partita.duckdb_adapter.lowering.reader_casts import refuse_uncast_values
 from partita.duckdb_adapter.round_trip import check_round_trip
@@ -230,13 +230,22 @@ def open_logical_plan(
         context.notes += [f"SET {name} is ignored: it only tunes a single process" for name in bound.ignored_settings]
         reader = ExpressionReader(Binder(cursor), function_names)
         outputs = [
-            replace(lower_query(query, reader, context), member_index=index)
-            for index, query in enumerate(bound.queries)
+            replace(lower_query(_omit_key_checks(query, output, settings), reader, context), member_index=index)
+            for index, (query, output) in enumerate(zip(bound.queries, script.outputs, strict=True))
         ]
         refuse_reading_earlier_members(script, outputs, context)
         root = build_member_root(outputs) if script.members else outputs[0]
         check_round_trip(reader, binder)
         yield _apply_rules(NORMALIZING_RULES, root, context), bound, context
+
+
+def _omit_key_checks(query: BoundQuery, output: Script, settings: JobSettings) -> BoundQuery:
+    """A partition key that only directory names store is not rounded. A table's schema would type it as DOUBLE."""
+    if settings.table or output.options.write_partition_columns:
+        return query
+    key_names = {name.lower() for name in output.options.partition_by}
+    indexes = [index for index in query.large_integer_indexes if query.column_names[index].lower() not in key_names]
+    return replace(query, large_integer_indexes=indexes)
 
 
 def _apply_rules(rules: Iterable[Rule], root: Operator, context: PlanContext) -> Operator:
