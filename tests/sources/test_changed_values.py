@@ -11,7 +11,6 @@ from deltalake import write_deltalake
 from partita.duckdb_adapter.script import parse_script
 from partita.model.errors import BadFileError, PermanentTaskError, UnsupportedQueryError
 from partita.model.settings import JobSettings
-from partita.model.table import TableOptions
 from partita.planner.planner import plan_job
 from partita.worker.value_search import describe_value_origin
 from tests.support.inline import run_script
@@ -137,14 +136,11 @@ def test_rounded_integer_beside_an_unsigned_column(query):
         run_query(query)
 
 
-@pytest.mark.parametrize(
-    ("options", "settings"), [(", WRITE_PARTITION_COLUMNS", JobSettings()), ("", JobSettings(table=TableOptions()))]
-)
-def test_large_partition_key_fails_only_if_it_is_stored_as_double(options, settings):
+def test_large_partition_key_fails_only_if_it_is_stored_as_double():
     write_values("csv", [2**63 + 1])
     template = "COPY (FROM '0.csv') TO '{}' (FORMAT parquet, PARTITION_BY V{})"
     with pytest.raises(PermanentTaskError, match="output would round"):
-        run_script(template.format(Path("rounded").absolute(), options), settings)
+        run_script(template.format(Path("rounded").absolute(), ", WRITE_PARTITION_COLUMNS"))
     run_script(template.format(Path("exact").absolute(), ""))
     assert [path.name for path in Path("exact").glob("v=*")] == [f"v={2**63 + 1}"]
 

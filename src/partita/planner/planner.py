@@ -230,7 +230,7 @@ def open_logical_plan(
         context.notes += [f"SET {name} is ignored: it only tunes a single process" for name in bound.ignored_settings]
         reader = ExpressionReader(Binder(cursor), function_names)
         outputs = [
-            replace(lower_query(_omit_key_checks(query, output, settings), reader, context), member_index=index)
+            replace(lower_query(_omit_key_checks(query, output), reader, context), member_index=index)
             for index, (query, output) in enumerate(zip(bound.queries, script.outputs, strict=True))
         ]
         refuse_reading_earlier_members(script, outputs, context)
@@ -239,9 +239,9 @@ def open_logical_plan(
         yield _apply_rules(NORMALIZING_RULES, root, context), bound, context
 
 
-def _omit_key_checks(query: BoundQuery, output: Script, settings: JobSettings) -> BoundQuery:
-    """A partition key that only directory names store is not rounded. A table's schema would type it as DOUBLE."""
-    if settings.table or output.options.write_partition_columns:
+def _omit_key_checks(query: BoundQuery, output: Script) -> BoundQuery:
+    """A partition key that only directory names store is not rounded."""
+    if output.options.write_partition_columns:
         return query
     key_names = {name.lower() for name in output.options.partition_by}
     indexes = [index for index in query.large_integer_indexes if query.column_names[index].lower() not in key_names]
