@@ -199,3 +199,27 @@ def test_resumed_job_with_a_replaced_file_needs_the_latest_table_version(cluster
         assert sorted(duckdb.read_parquet("output/*.parquet").fetchall()) == [(1,), (2,)]
     else:
         assert "archive at version 0 has another latest version" in result.stderr
+
+
+@pytest.mark.parametrize("path", ["../table", "./../table/", "../link", "~/../table", "file://../table"])
+def test_table_outside_the_working_directory(cluster, monkeypatch, path):
+    write_deltalake("table", pa.table({"id": [1]}))
+    os.symlink("table", "link")
+    os.mkdir("scripts")
+    monkeypatch.chdir("scripts")
+    monkeypatch.setenv("HOME", os.getcwd())
+    submit_earlier_job(cluster, f"FROM delta_scan('{path}')")
+    write_deltalake(cluster.directory / "table", pa.table({"id": [2]}), mode="append")
+    assert finish_job(cluster) == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "paths", [["ROOT/1.csv", "1.csv"], ["~/1.csv", "1.csv"], ["ROOT/1.csv", "ROOT/2.csv", "~/3.csv", "./1.csv"]]
+)
+def test_list_of_absolute_and_relative_paths(cluster, monkeypatch, paths):
+    for index in range(1, len(paths)):
+        write_file(f"{index}.csv", f"SELECT {index} AS id")
+    write_file("scripts/1.csv", "SELECT 0 AS id")
+    monkeypatch.chdir("scripts")
+    submit_earlier_job(cluster, f"FROM read_csv({paths})".replace("ROOT", str(cluster.directory)))
+    assert finish_job(cluster) == [(index,) for index in range(len(paths))]

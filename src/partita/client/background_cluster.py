@@ -50,10 +50,13 @@ class BackgroundCluster:
         for index in range(size.worker_count):
             worker_arguments = [*storage_arguments, *size.format_worker_arguments()]
             commands[f"worker{index}"] = build_module_command("partita.worker", worker_arguments)
-        with self._lock_records():
-            running_names = self.find_processes().keys()
-            children = {name: self._start_node(name, commands[name]) for name in commands if name not in running_names}
+        children = {}
         try:
+            with self._lock_records():
+                running_names = self.find_processes().keys()
+                for name, command in commands.items():
+                    if name not in running_names:
+                        children[name] = self._start_node(name, command)
             return self._wait_until_ready(children, size.worker_count)
         except BaseException:
             for child in children.values():
@@ -108,7 +111,12 @@ class BackgroundCluster:
             child = subprocess.Popen(
                 command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd=os.sep, start_new_session=True
             )
-        (self.node_directory / f"{name}.json").write_bytes(msgspec.json.encode(NodeRecord(child.pid, command)))
+        try:
+            (self.node_directory / f"{name}.json").write_bytes(msgspec.json.encode(NodeRecord(child.pid, command)))
+        except BaseException:
+            child.kill()  # stop finds a node only by its record.
+            child.wait()
+            raise
         return child
 
     def _wait_until_ready(self, children: dict[str, subprocess.Popen[bytes]], worker_count: int) -> ClusterStatus:

@@ -23,7 +23,7 @@ from partita.model.table import HIDDEN_COLUMN_PREFIX
 from partita.planner.planner import plan_job
 from partita.sources.changes import ChangedInputError, find_changed_paths, has_later_version
 from partita.sources.listing import match_glob
-from partita.sources.resolve import resolve_source
+from partita.sources.resolve import describe_paths, resolve_source
 from partita.sources.versions import read_file_statuses
 from partita.storage.interface import translate_storage_errors
 from partita.storage.job_store import JobStore
@@ -54,7 +54,12 @@ def migrate_job(store: JobStore) -> None:
         reads_latest_version = function_name == "delta_scan" and "version" not in map(str.lower, options)
         if reads_latest_version:
             options = {**_find_table_version(summary.sources, paths[0]), **options}
-        source, listing = resolve_source(connection, function_name, paths, options)
+        if function_name == "delta_scan" and (table_path := _find_table_path(summary.sources, paths[0])):
+            source, listing = resolve_source(connection, function_name, [table_path], options)
+            source = replace(source, description=paths[0] + source.description.removeprefix(table_path))
+        else:
+            _restore_base_directories(summary.sources, paths)
+            source, listing = resolve_source(connection, function_name, paths, options)
         if reads_latest_version:
             source = replace(source, has_explicit_version=False)
         current_paths.update(file.path for file in listing)
@@ -160,9 +165,33 @@ def _list_changed_unversioned_paths(inputs: _SubmittedInputs) -> Iterator[str]:
 
 def _find_table_version(sources: Sequence[SourceSummary], path: str) -> dict[str, str]:
     """Returns the option of delta_scan for the latest version that the job read of the table."""
-    matches = (re.fullmatch(re.escape(path) + r" at version (\d+)", source.description) for source in sources)
-    versions = [match[1] for match in matches if match]
+    versions = [match[1] for source in sources if (match := _match_table(source, path))]
     return {"version": max(versions, key=int)} if versions else {}
+
+
+def _find_table_path(sources: Sequence[SourceSummary], path: str) -> str:
+    """The stored path is normalized, so it does not reveal the working directory of a path such as "../table"."""
+    return next((source.table_path for source in sources if _match_table(source, path)), "")
+
+
+def _match_table(source: SourceSummary, path: str) -> re.Match[str] | None:
+    return re.fullmatch(re.escape(path) + r" at version (\d+)", source.description)
+
+
+def _restore_base_directories(sources: Sequence[SourceSummary], paths: Sequence[str]) -> None:
+    """Corrects _find_base_directory, which cannot pair the paths of a list with their absolute patterns."""
+    calls = {source.call for source in sources if source.call and source.description == describe_paths(paths)}
+    if len(calls) != 1:
+        return
+    for path, pattern in zip(paths, calls.pop().patterns, strict=False):
+        if pattern.endswith(f"/{path}"):
+            os.chdir(_unescape_glob(pattern.removesuffix(path)))
+        elif f"{path}/".startswith(_HOME_PREFIX) and pattern.endswith(path[1:]):
+            os.environ["HOME"] = pattern.removesuffix(path[1:])
+
+
+def _unescape_glob(pattern: str) -> str:
+    return re.sub(r"\[(.)\]", r"\1", pattern)
 
 
 def _find_base_directory(inputs: _SubmittedInputs, is_home: bool) -> str:
@@ -191,7 +220,7 @@ def _list_directory_candidates(
 ) -> Iterator[set[str]]:
     """Each set that is not empty holds the base directory."""
     for absolute_pattern in source.call.patterns if source.call else ():
-        yield {re.sub(r"\[(.)\]", r"\1", directory) for directory in _list_prefixes(absolute_pattern, patterns)}
+        yield {_unescape_glob(directory) for directory in _list_prefixes(absolute_pattern, patterns)}
     if source.table_path:
         yield _list_prefixes(source.table_path, patterns)
         return

@@ -56,7 +56,7 @@ def resolve_source(
     schema_statuses = [(path, listing.statuses[path]) for path in schema_paths]
     source = Source(
         format=file_format,
-        description=", ".join(paths) if len(paths) <= 3 else f"{paths[0]} and {len(paths) - 1} more",
+        description=describe_paths(paths),
         options=schema.options,
         columns=schema.columns,
         file_count=len(listing.files),
@@ -95,6 +95,10 @@ def _add_placeholder_columns(
     columns = tuple({column.name.lower(): column for column in (*stored_columns, *generated_columns)}.values())
     file_schema = format_schema_map(column for column in columns if column not in generated_columns)
     return replace(schema, columns=columns, options=schema.options | {"schema": file_schema})
+
+
+def describe_paths(paths: Sequence[str]) -> str:
+    return ", ".join(paths) if len(paths) <= 3 else f"{paths[0]} and {len(paths) - 1} more"
 
 
 def _hash_paths(paths: Sequence[str]) -> str:

@@ -4,10 +4,13 @@ Without such a record, an identical request is the job's retry. With one it may 
 Each record is committed before the user is told, and is never removed.
 """
 
+from contextlib import suppress
+
 from partita.model.job import JobHistory, Resumption
 from partita.storage.interface import read_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.records import create_exclusively
+from partita.storage.reserve import ignore_full_storage
 
 _OBSERVED_NAME = "observed"
 
@@ -15,8 +18,19 @@ _OBSERVED_NAME = "observed"
 @translate_storage_errors()
 def claim_outcome(store: JobStore, history: JobHistory, token: str) -> bool:
     """Return whether the submitter with token is the one that may succeed through the job's latest run."""
+    name = _format_claim_name(history)
     with store.open_record_directory() as directory:
-        return create_exclusively(directory, _format_claim_name(history), token.encode()) == token.encode()
+        with ignore_full_storage():
+            if winner := create_exclusively(directory, name, token.encode()):
+                return winner == token.encode()
+        # An empty claim needs no block. Its second name identifies the winner, also for a repeated call.
+        token_name = f"{name}.{token}"
+        directory.write_file(token_name, b"")
+        with suppress(FileExistsError):
+            directory.link(token_name, name)
+        directory.sync_directory("")
+        directory.revalidate(token_name)
+        return directory.get_info(token_name).link_count > 1 or directory.read_file(name) == token.encode()
 
 
 @translate_storage_errors()

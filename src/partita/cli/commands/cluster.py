@@ -3,7 +3,8 @@
 import argparse
 import json
 import socket
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -12,7 +13,9 @@ from partita.cli.terminal import format_json, print_result
 from partita.cli.watchdog import exit_when_blocked
 from partita.client.background_cluster import BackgroundCluster
 from partita.client.discovery import open_storage
+from partita.client.errors import ClusterStartError
 from partita.storage.mount import initialize_storage
+from partita.storage.reserve import NO_SPACE_ERRNOS
 
 _SAVED_OPTION_NAMES = ("workers", "slots", "task_memory", "web", "state_limit")
 
@@ -32,7 +35,21 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_cluster_size_options(parser)
 
 
+@contextmanager
+def _report_full_storage() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in NO_SPACE_ERRNOS:
+            raise
+        raise ClusterStartError(
+            f"cannot write the cluster's records to the storage directory: {error.strerror}. "
+            "Free space, then repeat the command."
+        ) from error
+
+
 @exit_when_blocked()
+@_report_full_storage()
 def run_command(arguments: argparse.Namespace) -> None:
     result: dict[str, object]
     if arguments.action == "stop":
