@@ -1,4 +1,4 @@
-# The commit accepts an output file with a damaged page (open)
+# The commit accepts an output file with a damaged page (open for large outputs)
 
 **Found by** the simulator, whose fault was then narrowed ([journal](simulator.md)). Its model takes a whole file for the footer.
 
@@ -7,7 +7,12 @@ the promise of exact rows, although it takes a file service that returns other b
 
 **Cause.** The commit compares only sizes and footers, and of more than 64 files that attempts have linked only a sample.
 
-**Not fixed, and no fix was built.** Reading the output back would move 0.65 more bytes per input byte on the crawl job, and needs a
-stage of its own, because one driver cannot read terabytes. It would only shorten the interval: damage after that read still commits.
+**Fix, for small outputs.** The commit reads an output of up to 16 MiB and 64 files, past the page cache, and compares each file's
+checksum. That costs one more read of those bytes, and no further open.
 
-**Test.** `tests/known_issues/test_damaged_output.py`. Its control damages the footer, and the task runs again.
+**Tried for all outputs.** Without the size limit, the driver read all 985 MB of a test job's output again. The job's CPU time rose
+from 5.2 and 7.5 s to 9.9 and 8.5 s, on shared cores. On the crawl job it would move 0.65 more bytes per input byte through one
+machine, so it was not kept. A stage of its own was not built. Any such read only shortens the interval: later damage still commits.
+
+**Test.** `tests/known_issues/test_damaged_output.py`, in which only the large output's page is still an expected failure. The fake
+executor of the scheduler tests now reports real checksums, and reorders its rows where it used to invent another checksum.

@@ -1,6 +1,7 @@
 """Executes tasks over integer rows, so that a test can compare the committed output with the input."""
 
 import json
+import random
 import struct
 from collections import Counter
 from collections.abc import Callable
@@ -118,12 +119,10 @@ class FakeExecutor:
             raise UnreadableFileError(path, "it is missing") from None
 
     def _write_output(self, rows: list[int], key_range: KeyRange, attempt_id: str) -> OutputFile:
-        size_bytes = (self.job_directory / attempt_id).write_text(json.dumps(rows))
-        checksum, footer_hash = (
-            "" if self.is_deterministic else attempt_id,
-            xxhash.xxh3_64_hexdigest(json.dumps(rows).encode()),
-        )
-        return OutputFile(attempt_id, size_bytes, checksum, footer_hash, len(rows), key_range, footer_bytes=size_bytes)
+        text = json.dumps(rows if self.is_deterministic else random.Random(attempt_id).sample(rows, len(rows)))
+        size_bytes = (self.job_directory / attempt_id).write_text(text)
+        checksum = xxhash.xxh3_64_hexdigest(text.encode())
+        return OutputFile(attempt_id, size_bytes, checksum, checksum, len(rows), key_range, footer_bytes=size_bytes)
 
     def _write_rows(self, rows: KeyedRows, attempt_id: str) -> ExchangeFile | None:
         if not rows:

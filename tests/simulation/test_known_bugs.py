@@ -98,7 +98,10 @@ def test_paused_worker_wakes_after_its_retry(seed: int) -> None:
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_output_file_is_damaged_after_its_early_link(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("check_name", ["_has_footer", "_has_checksum"])
+def test_output_file_is_damaged_after_its_early_link(
+    seed: int, check_name: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
     """FaultInjector.lose_files replaces only one name, so the link in the staging directory keeps the intact file."""
 
     def flip_last_bit(cluster: Cluster) -> None:
@@ -108,7 +111,9 @@ def test_output_file_is_damaged_after_its_early_link(seed: int, monkeypatch: pyt
             file = entries[name]
             file.data = file.data[:-1] + bytes([file.data[-1] ^ 1])
 
+    if check_name == "_has_footer":
+        monkeypatch.setattr("partita.storage.staged_files._MAX_CHECKSUMMED_OUTPUT_BYTES", 0)
     assert run_at_every_commit(seed, "payload", flip_last_bit)["recomputation"] > 0
-    monkeypatch.setattr("partita.storage.staged_files._has_footer", lambda *arguments: True)
+    monkeypatch.setattr(f"partita.storage.staged_files.{check_name}", lambda *arguments: True)
     with pytest.raises(Violation, match=r"P[12]"):
         run_at_every_commit(seed, "payload", flip_last_bit)

@@ -14,10 +14,12 @@ from partita.storage import layout
 from partita.storage.cleanup import remove_entries
 from partita.storage.commit_directory import create_glob_guard
 from partita.storage.interface import Storage, list_if_present
-from partita.storage.records import read_recomputable_record
+from partita.storage.records import read_recomputable_record, read_unless_lost
 
 _SAMPLE_FILE_COUNT = 64
 """The attempts have verified their files. A sample finds a later loss of 5% of them with a probability of 96%."""
+_MAX_CHECKSUMMED_OUTPUT_BYTES = 16 << 20
+"""Of a larger output, the driver reads only footers (journal/bug-damaged-output-page.md)."""
 
 
 class LostOutputFilesError(PartitaError):
@@ -73,12 +75,14 @@ def complete_directory(
     job_directory.run_parallel(
         lambda path: _create_partition(job_directory, staging_path, path), sorted(partitions), is_latency_bound=True
     )
+    is_small = sum(file.size_bytes for file in files.values()) <= _MAX_CHECKSUMMED_OUTPUT_BYTES
+    has_content = _has_checksum if is_small and len(files) <= _SAMPLE_FILE_COUNT else _has_footer
 
     def find_lost_paths(names: list[str]) -> list[str]:
         def is_intact(name: str) -> bool:
             file, target = files[name], f"{staging_path}/{name}"
             is_linked = name in listed_names or _link_or_move_file(job_directory, file.path, target)
-            return is_linked and _has_footer(job_directory, target, file)
+            return is_linked and has_content(job_directory, target, file)
 
         results = job_directory.run_parallel(is_intact, names, is_latency_bound=True)
         return [files[name].path for name, result in zip(names, results, strict=True) if not result]
@@ -125,6 +129,11 @@ def _link_or_move_file(job_directory: Storage, source: str, target: str) -> bool
     except FileNotFoundError:
         return False
     return True
+
+
+def _has_checksum(job_directory: Storage, path: str, file: OutputFile) -> bool:
+    content = read_unless_lost(job_directory, lambda: job_directory.read_file(path, use_cache=False))
+    return xxhash.xxh3_64_hexdigest(content or b"") == file.checksum
 
 
 def _has_footer(job_directory: Storage, path: str, file: OutputFile) -> bool:
