@@ -1,4 +1,4 @@
-# A cached failed lookup makes a committed task run again (open)
+# A cached failed lookup makes a committed task run again (partly open)
 
 **Found by** the simulator, seed 9021426, which was then exempted.
 
@@ -6,7 +6,12 @@
 daemon, which no system call bypasses. The outcome is unknown, so the driver retries the task, and the same worker executes it.
 That breaks P3. The repetition cannot commit, so it costs only time.
 
-**Not fixed, and no fix was built.** The driver could read the record before each retry, but its mount can have the same cache. A
-worker could remember each `EEXIST` and wait, but would then have to tell a hidden record from a lost one, or the job would hang.
+**Fix.** While its link gives `EEXIST` and its read `ENOENT`, the attempt repeats the commit for 31 s, before the 6 s that any unknown
+outcome gets. Each link reaches the file service, so the attempt wins if the record is lost instead of hidden. The simulator's worker
+calls the same function. It costs a slot for that time, and nothing otherwise.
 
-**Test.** `tests/known_issues/test_saved_tasks.py`. Its control has a kernel cache, which can be revalidated.
+**Open.** An attempt that fails before its link learns nothing, and its retry on that mount finds the cached failed lookup. Only a link
+to the record's name bypasses that cache, and a task needs its result for that. The driver could read the record before each retry,
+but its mount can have the same cache.
+
+**Test.** `tests/known_issues/test_saved_tasks.py`, in which only that case is still an expected failure.

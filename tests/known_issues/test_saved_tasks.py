@@ -2,6 +2,7 @@
 
 import pytest
 
+from partita.model.errors import StorageUnavailableError
 from partita.model.job import TaskManifest
 from partita.storage.job_store import JobStore
 from tests.simulation.client_cache import ClientCache
@@ -13,8 +14,11 @@ from tests.simulation.schedule import create_world
 HIDDEN_RECORD = pytest.mark.xfail(strict=True, raises=Violation, reason="a cached failed lookup hides the task record")
 
 
-@pytest.mark.parametrize("can_revalidate", [True, pytest.param(False, marks=HIDDEN_RECORD)])
-def test_retry_finds_the_record_that_another_mount_committed(monkeypatch, can_revalidate):
+@pytest.mark.parametrize(
+    ("can_revalidate", "does_attempt_fail"),
+    [(True, False), (True, True), (False, False), pytest.param(False, True, marks=HIDDEN_RECORD)],
+)
+def test_retry_finds_the_record_that_another_mount_committed(monkeypatch, can_revalidate, does_attempt_fail):
     with create_world(0) as world:
         cluster, commit_task, winners = Cluster(world, worker_count=1), JobStore.commit_task, []
         cluster.checker.allows_recomputation = False
@@ -29,6 +33,8 @@ def test_retry_finds_the_record_that_another_mount_committed(monkeypatch, can_re
             if isinstance(record, TaskManifest) and not winners:
                 winners.append(record)
                 cluster.checker.check_task_winner(job_id, commit_task(other_store, record).winner)
+                if does_attempt_fail:
+                    raise StorageUnavailableError("injected")
             return commit_task(store, record)
 
         monkeypatch.setattr(JobStore, "commit_task", commit_on_both_mounts)

@@ -277,7 +277,7 @@ class Worker:
         executor = TaskExecutor(plan_workload, store, attempt.attempt_id, random)
         result = executor.execute_task(assignment.task)
         manifest = TaskManifest(attempt.task_id, attempt.generation, attempt.attempt_id, assignment.lineage, result)
-        commit = store.commit_task(manifest)
+        commit = store.commit_task_until_visible(manifest, world.kernel.sleep)
         if self._is_checked(attempt):
             self._checker.check_task_commit(attempt, commit)
         if commit.winner is None:

@@ -2,7 +2,7 @@
 
 import heapq
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, nullcontext, suppress
 from typing import NamedTuple
 
@@ -41,6 +41,9 @@ from partita.storage.reserve import find_reserved_decision, get_reserved_path
 _MIGRATED_JOB_NAME = f"{layout.LISTINGS_NAME}-and-plan-{RESULT_VERSION}"
 """gc removes it with the listings."""
 _MAX_ADAPTIVE_GENERATION_COUNT = 8
+_HIDDEN_RECORD_DELAYS = (0.2, 1.0, 2.0, 4.0, 8.0, 8.0, 8.0)
+"""In seconds. Their sum exceeds a FUSE client's cache timeout of up to 30 s for failed lookups."""
+_HIDDEN_RECORD_COMMIT = TaskCommit("unknown", None, "storage error: the task record exists, but its lookup fails")
 _SORT_RUN_LENGTH = 20_000
 _LARGE_LISTING_BYTES = 256 << 10
 """Stored bytes: 600,000 compressed entries may take less than 2 MB."""
@@ -142,11 +145,24 @@ class JobStore:
         name = self._format_name(record.task_id, record.generation, layout.TASK_SUFFIX)
         try:
             winner = self._commit_recomputable_record(name, data, _TASK_CRASH_POINTS[type(record)])
+        except FileExistsError:
+            return _HIDDEN_RECORD_COMMIT
         except OSError as error:
             return TaskCommit("unknown", None, f"storage error: {error}")
         if winner == data:
             return TaskCommit("won", record)
         return TaskCommit("lost", _decode_task_record(record.task_id, record.generation, winner))
+
+    def commit_task_until_visible(self, manifest: TaskManifest, sleep: Callable[[float], object]) -> TaskCommit:
+        """Repeat commit_task while a cached failed lookup hides the winner, because a retry would execute the task.
+
+        Each link reaches the file service, so manifest wins if the winner's record is lost in the meantime.
+        """
+        for delay in _HIDDEN_RECORD_DELAYS:
+            if (commit := self.commit_task(manifest)) is not _HIDDEN_RECORD_COMMIT:
+                return commit
+            sleep(delay)
+        return self.commit_task(manifest)
 
     @translate_storage_errors()
     def read_task_record(self, task_id: str, generation: int) -> TaskRecord | None:

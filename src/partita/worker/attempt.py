@@ -162,7 +162,7 @@ def _load_plan(storage_directory: str, job_id: str, submission_id: str) -> Plan:
 
 
 def _commit_manifest(store: JobStore, manifest: TaskManifest) -> TaskRecord:
-    commit = store.commit_task(manifest)
+    commit = store.commit_task_until_visible(manifest, time.sleep)
     for delay in _COMMIT_RETRY_DELAYS:
         if commit.winner is None:
             time.sleep(delay)
