@@ -14,6 +14,12 @@ A node that cannot see the file contradicts nothing.
 **Cost.** One lookup for each bad file. A job now fails, where a retry could succeed before, if a file is really bad and
 one of those nodes has a stale copy of it.
 
-**Limit.** If the driver and all workers that take these tasks share the stale copy, nothing contradicts them.
+**If all nodes share the stale copy,** only the client has seen the file. That was reproduced. A removal changes its directory, so a
+missing file is no longer skipped if its listed modification time is over a minute later than the directory's change time. The job
+stalls and names the directory. That costs a few more lookups for each missing file. Where a writer's clock is further ahead, or
+directories have no times, a real removal can stall a job too.
 
-**Test.** `tests/state/test_stale_input_mounts.py`.
+**Open.** If the file's time precedes the copy, as after `rsync -t`, the nodes see exactly what a removal after the listing leaves.
+Only the client could contradict them, and it may have exited.
+
+**Tests.** `tests/state/test_stale_input_mounts.py` and `tests/known_issues/test_stale_mounts.py`.

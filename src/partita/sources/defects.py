@@ -1,7 +1,9 @@
 """The evidence on which a job skips an input file, and by which it notices that the file has been restored."""
 
+import errno
 import os
 import re
+import time
 from collections.abc import Iterable
 from contextlib import ExitStack, suppress
 from pathlib import PurePath
@@ -11,6 +13,7 @@ from partita.model.plan import FileVersion, InputFile
 from partita.storage.revalidation import confirm_absence, revalidate_entry
 
 MISSING_DEFECT = "it is missing"
+_MAX_WRITER_CLOCK_SKEW_NS = 60 * 10**9
 _CHANGE_TIME = re.compile(r" \(ctime \d+\.\d+\)\Z")
 
 
@@ -22,7 +25,12 @@ def append_change_time(path: str, defect: str) -> str:
 def is_defect_current(path: str, defect: str, listed_files: Iterable[InputFile]) -> bool:
     """False if the file has changed since defect was found, or if this machine cannot tell. Raises OSError."""
     if defect == MISSING_DEFECT:
-        return _is_file_removed(path, listed_files)
+        files = {file.path: file for file in listed_files}
+        if not _is_file_removed(path, files.values()):
+            return False
+        if path in files and (version := files[path].planned_version):
+            _check_directory_current(path, version)
+        return True
     return not _CHANGE_TIME.search(defect) or defect.endswith(_format_change_time(path))
 
 
@@ -58,6 +66,16 @@ def _is_file_removed(path: str, listed_files: Iterable[InputFile]) -> bool:
                 if status.st_dev == device and FileVersion(status.st_size, status.st_mtime_ns) == file.planned_version:
                     return confirm_absence(PurePath(path).relative_to(directory).parts[0], descriptor)
     return False
+
+
+def _check_directory_current(path: str, version: FileVersion) -> None:
+    """Raises OSError if the directory that lacks path is older than version. A removal would have changed it."""
+    directory = next(parent for parent in PurePath(os.path.realpath(path)).parents if os.path.lexists(parent))
+    revalidate_entry(str(directory))
+    if os.stat(directory).st_ctime_ns + _MAX_WRITER_CLOCK_SKEW_NS < version.modified_ns <= time.time_ns():
+        reason = f"it is missing, but {directory} has not changed since before the file was written"
+        remedy = "Check for a stale mount, or touch that directory if the file was removed"
+        raise OSError(errno.ESTALE, f"{reason}. {remedy}", path)
 
 
 def _format_change_time(path: str) -> str:
