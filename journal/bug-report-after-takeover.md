@@ -7,11 +7,14 @@
 **Cause.** Both came from the time at which the driver loaded the job. A reload, as for the fallback plan, also set it.
 
 **Fix.** A run starts at its first load by this driver or, if earlier, at the start of its first saved task since the
-latest resumption. The time before that task is not stored, so a takeover still omits it. Failed attempts and the elapsed
-times of stages remain those of the last driver.
+latest resumption. The time before that task is not stored, so a takeover still omits it. Each stage takes its start and
+finish from the same records. Only the status uses them, so a worker's clock cannot affect scheduling.
+
+**Open.** The count of failed attempts is the last driver's (`tests/known_issues/test_takeover_report.py`). A failed attempt leaves
+nothing on storage, and many fail because they cannot write. No record for them was built.
 
 **Rejected.** The time of submission, which would count the hours in which no driver ran.
 
 **Cost.** One pass over the saved task records when a job is loaded.
 
-**Test.** `test_start_time_survives_a_takeover` in `tests/cli/test_report_figures.py`.
+**Test.** `test_start_time_survives_a_takeover` in `tests/cli/test_report_figures.py`, and `tests/scheduler/test_takeover.py`.

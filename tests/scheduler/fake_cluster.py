@@ -52,6 +52,7 @@ class FakeCluster:
         self.is_storage_available = True
         self.held_command_types: tuple[type[commands.StorageCommand], ...] = ()
         self.held_commands: list[commands.StorageCommand] = []
+        self._start_times: dict[str, float] = {}
         self._row_counts: dict[str, int] = {}
         self._epochs = itertools.count(1)
         self.scheduler = Scheduler(f"epoch{next(self._epochs)}", config)
@@ -64,6 +65,7 @@ class FakeCluster:
                 self.commands.append(command)
                 if isinstance(command, StartAttempt):
                     self.running[command.assignment.attempt.attempt_id] = command
+                    self._start_times[command.assignment.attempt.attempt_id] = self.now
                 elif isinstance(command, self.held_command_types) or getattr(command, "path", "") in self.blocked_paths:
                     self.held_commands.append(command)
                 elif isinstance(command, commands.Compute | commands.ContinueWork):
@@ -146,7 +148,15 @@ class FakeCluster:
                 return events.AttemptFailed(start.worker_id, attempt.attempt_id, failure)
             except FileNotFoundError as error:
                 return events.AttemptFailed(start.worker_id, attempt.attempt_id, AttemptFailure("storage", str(error)))
-            manifest = TaskManifest(attempt.task_id, attempt.generation, attempt.attempt_id, assignment.lineage, result)
+            manifest = TaskManifest(
+                attempt.task_id,
+                attempt.generation,
+                attempt.attempt_id,
+                assignment.lineage,
+                result,
+                started_at=self._start_times.get(attempt.attempt_id, self.now),
+                finished_at=self.now,
+            )
             record = store.commit_task(manifest).winner
         assert record is not None
         return events.AttemptFinished(start.worker_id, attempt.attempt_id, record)

@@ -95,6 +95,9 @@ def _run_command(store: JobStore, command: commands.StorageCommand, publish: _Pu
         case commands.CommitFallback():
             store.commit_adaptive_record(FALLBACK_RECORD_NAME, command.reason.encode())
             return events.FallbackCommitted(command)
+        case commands.SaveStall():
+            with suppress(StorageUnavailableError, CorruptRecordError):  # A takeover then delays the stall timeout.
+                store.commit_adaptive_record(command.record_name, b"")
         case commands.SelectRuns(scan=scan, request=request):
             return events.RunsSelected(command, scan.stage_index, commit_selection(store, request, scan.list_files()))
         case commands.PublishRun():

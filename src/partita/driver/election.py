@@ -39,7 +39,7 @@ drivers without workers that reach storage but not each other would otherwise re
 _CONFIRMATION_SECONDS = 10.0
 """How long a driver that answers must be the only one that cannot write, or be unreachable for all workers."""
 _UNREACHABLE_TIMEOUTS_SECONDS = (_CONFIRMATION_SECONDS, 4 * _CONFIRMATION_SECONDS, math.inf)
-"""By the number of this driver's takeovers since workers last reached a driver. They must end, because each restarts
+"""By the number of this driver's takeovers since workers last reached a driver. They must end, because each delays
 the stall timeouts of the jobs."""
 _POLL_SECONDS = 0.5
 _EPOCH_POLL_SECONDS = 1.0

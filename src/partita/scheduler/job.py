@@ -5,14 +5,16 @@ from functools import partial
 
 import msgspec
 
-from partita.model.job import JobHistory, JobSpec, Resumption, StageLedger, TaskManifest
+from partita.model.job import JobHistory, JobSpec, StageLedger
 from partita.model.status import AttemptStatus, JobError, JobState, JobStatus
 from partita.scheduler import commands, events
 from partita.scheduler.context import SchedulerContext
 from partita.scheduler.graph.graph import JobGraph
 from partita.scheduler.graph.task_set import TaskSet
+from partita.scheduler.recovery.saved_stall import SavedStall
 from partita.scheduler.recovery.stall import Stall
 from partita.scheduler.recovery.storage_requests import StorageRequests
+from partita.scheduler.reporting.saved_times import SetTimes, compute_set_times
 from partita.scheduler.reporting.status import build_job_status
 from partita.scheduler.run import JobRun, stop_attempt
 
@@ -97,8 +99,13 @@ class Job:
             run.loss_detector.handle_timer()
         if self._stall and self._spec and self._history and self._history.state == "running":
             timeout_seconds = self._history.apply_run_settings(self._spec).stall_timeout_seconds
-            if self._stall.observed_at - self._stall.since >= timeout_seconds:
+            seconds = self._stall.observed_at - self._stall.since
+            if run is not None:
+                seconds = run.saved_stall.compute_total_seconds(self._stall, run.started_at)
+            if seconds >= timeout_seconds:
                 self._fail(self._history, f"stalled for {timeout_seconds:g} seconds: {self._stall.reason}")
+            elif run is not None and self._can_save_stall() and (command := run.saved_stall.take_due_command(seconds)):
+                self._issue(command)
 
     def advance(self) -> None:
         """Issue whatever the run's state now calls for."""
@@ -195,11 +202,14 @@ class Job:
         history = self._history or JobHistory()
         options = history.get_run_options(event.spec)
         self._requests.is_job_large = sum(map(len, event.listings)) > _LARGE_JOB_FILE_COUNT
-        self._first_started_at = min(self._first_started_at, _find_first_task_start(event, history))
+        spec, task_records = history.apply_run_settings(event.spec), event.saved_work.task_records
         build_graph = partial(
             JobGraph, event.plan, event.listings, event.saved_work, event.skipped_files, options, self._requests
         )
-        self._requests.compute(build_graph, partial(self._start_run, history.apply_run_settings(event.spec)))
+        self._requests.compute(
+            lambda: (compute_set_times(task_records, history), build_graph()),
+            partial(self._start_run, spec, SavedStall(spec, history, event.saved_work)),
+        )
 
     def _reload_job(self) -> None:
         """Recovery keeps the saved tasks whose lineage is unchanged under the new selection or plan."""
@@ -208,9 +218,12 @@ class Job:
         self._drop_run()
         self._issue(commands.LoadJob(self.job_id))
 
-    def _start_run(self, spec: JobSpec, graph: JobGraph) -> None:
-        self.run = JobRun(spec, graph, self._requests, self._context)
-        self.run.first_started_at = self._first_started_at = min(self._first_started_at, self.run.started_at)
+    def _start_run(self, spec: JobSpec, saved_stall: SavedStall, loaded: tuple[SetTimes, JobGraph]) -> None:
+        set_times, graph = loaded
+        self.run = JobRun(spec, graph, self._requests, self._context, saved_stall)
+        start_times = (started_at for started_at, _ in set_times.values())
+        self._first_started_at = min(self._first_started_at, self.run.started_at, *start_times)
+        self.run.first_started_at, self.run.saved_set_times = self._first_started_at, set_times
         self.run.adopt_attempts()
 
     def _drop_run(self) -> None:
@@ -268,6 +281,10 @@ class Job:
         elif not self._requests.is_pending(commands.FailJob):
             self._issue(commands.FailJob(self.job_id, history, message, self._context.now, self.get_status()))
 
+    def _can_save_stall(self) -> bool:
+        has_storage = not (self._context.write_stall or self._requests.find_stall(self._context.now, None))
+        return has_storage and not self._requests.is_pending(commands.SaveStall)
+
     def _find_stall(self) -> Stall | None:
         now = self._context.now
         stalls = [self._requests.find_stall(now, self._context.write_stall)]
@@ -285,13 +302,6 @@ class Job:
 
     def _issue(self, command: commands.StorageCommand) -> None:
         self._requests.issue(command, self._context.now)
-
-
-def _find_first_task_start(event: events.JobLoaded, history: JobHistory) -> float:
-    """Ignores the tasks of runs before the latest resumption."""
-    resumed_at = max((item.decided_at for item in history.decisions if isinstance(item, Resumption)), default=0.0)
-    start_times = (item.started_at for item in event.saved_work.task_records if isinstance(item, TaskManifest))
-    return min((start_time for start_time in start_times if start_time > resumed_at), default=math.inf)
 
 
 def _build_stage_ledger(task_set: TaskSet) -> StageLedger:

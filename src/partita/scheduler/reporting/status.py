@@ -84,8 +84,10 @@ def _build_stage_status(task_set: TaskSet, run: JobRun, work: RemainingWork | No
         state = "complete"
     elif statistics.running_task_count or (task_set.tasks and task_set.has_current_inputs):
         state = "running"
-    finished_at = statistics.finished_at if state == "complete" else None
-    wall_seconds = 0.0 if statistics.started_at is None else (finished_at or now) - statistics.started_at
+    saved_start, saved_finish = run.saved_set_times.get(task_set.name, (None, None))
+    started_at = (saved_start if state != "waiting" else None) or statistics.started_at
+    finished_at = (statistics.finished_at or saved_finish) if state == "complete" else None
+    wall_seconds = 0.0 if started_at is None else max(0.0, (finished_at or now) - started_at)
     off_cpu_seconds = max(0.0, statistics.metrics.wall_seconds - statistics.metrics.cpu_seconds)
     is_waiting_for_slot = state == "running" and not statistics.running_task_count and bool(task_set.queue)
     input_times = (each.statistics.finished_at or 0.0 for each in task_set.list_upstream_sets())
@@ -107,7 +109,7 @@ def _build_stage_status(task_set: TaskSet, run: JobRun, work: RemainingWork | No
         running_task_count=statistics.running_task_count,
         attempt_count=statistics.attempt_count,
         progress=1.0 if state == "complete" else statistics.committed_bytes / max(statistics.total_bytes, 1),
-        started_at=statistics.started_at,
+        started_at=started_at,
         finished_at=finished_at,
         wall_seconds=wall_seconds,
         cpu_seconds=statistics.metrics.cpu_seconds,
