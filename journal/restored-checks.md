@@ -1,7 +1,7 @@
 # Checks that were weakened, or could not fail
 
 A reviewer (a model) who had written none of these changes compared each check with its earlier form, and planted a fault.
-What the reviewer changed is marked *added*, and had no second review.
+What the reviewer changed is marked *added*, and had [a second review](#second-review).
 
 ## The nine known cases
 
@@ -42,11 +42,23 @@ It also searched each commit up to 669774c for removed assertions, limits, timeo
 | The chaos checker allows one recomputation per skipped file; its MooseFS test omits two later scenarios | Accepted: P3 names the first, and all thirteen earlier scenarios run |
 | The tests of the congestion window, forked nodes, prefetching and retained scans were deleted | Their code was removed or replaced, with tests of its own |
 | The nights with retained runs fell from six sequences to four, and were then merged into the night test | Weakened; six sequences and the required compaction are restored (344a391) |
-| Two takeover tests no longer assert the logged cause (318a715) | Weaker, but kept: the job commits only through a takeover, and on a loaded machine 5 s of silence is a valid cause too |
+| Two takeover tests no longer assert the logged cause (318a715) | Weakened; restored. Their drivers now run without the timeout for silence, so a late answer cannot precede the tested cause. |
 | The glob test lost its case of Partita's own checkpoint (cf902c4) | Accepted: every commit now writes the guard, and two cases were added |
 | The tests of the deletion limit (3e62d63) and of enclosing quotes (6c4c3aa) | Their fixes were withdrawn. The limit is stricter again, and the quotes are a known issue. |
 | A wrong offset index of a nested column no longer raises (f8482d1) | As strict: the rows must be right, in more cases and without the value check |
 | *Added:* the fuzzer takes the refusals of nanoseconds and of a rounded integer for `lossy_input` | Seeds 31000068 and 160 of `text` failed on these new, correct refusals: DuckDB changes the values. The value in the message must prove the loss. |
+
+## Second review
+
+Another reviewer (a model), who had written none of these changes, read them.
+
+| Change | Verdict |
+|---|---|
+| 6360356: the fuzzer accepts the refusal of nanoseconds | The message proves a loss, but not that the query reads the column. Wider than needed, and now narrowed: a query that omits the column must not be refused. |
+| 6c1fb91: the chaos history, the simulator's backups and the damaged early link | Stricter: two added cases that must fail, and a narrower exemption |
+| 83c6f3c | Changes only this file. Of the changes that it describes, the dictionary page's test (e29eb7a) only gains an assertion. The rounded integer (a5e2865) is accepted only if the query writes all columns and a `DOUBLE` cannot hold the value. |
+| b02f931: `test_integer_that_the_output_would_round` | As strict for the value, the remedy and the error's class, and it adds the column. It calls the search for the file itself, so only `tests/api/test_failed_casts.py` covers the worker's call. By hand, `partita run` named the file before and after an exchange. |
+| b02f931: `test_file_with_fewer_columns_than_names_is_not_bad` | As strict: the same assertions on an input that still fails. The earlier input now succeeds, and a new test compares its rows. |
 
 ## Flaky tests
 

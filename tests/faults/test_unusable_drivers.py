@@ -18,12 +18,22 @@ asyncio.open_connection = lambda host, port: asyncio.Future() if port == blocked
 sys.argv = sys.argv[3:]
 runpy.run_module(sys.argv[0], run_name="__main__")
 """
+RUN_WITHOUT_SILENCE_TIMEOUT = """
+import math, runpy, sys
+from partita.driver import election
+election.TAKEOVER_SECONDS = election._REACQUIRE_SECONDS = math.inf
+sys.argv = sys.argv[2:]
+runpy.run_module(sys.argv[0], run_name="__main__")
+"""
+"""On a loaded machine, a late answer would otherwise cause the takeover before the tested fault does."""
 
 
 def test_standby_takes_over_from_a_driver_that_cannot_write(cluster: Cluster, job: FaultJob) -> None:
+    cluster.python_command = [sys.executable, "-c", RUN_WITHOUT_SILENCE_TIMEOUT]
     driver = cluster.start_driver()
     driver.wait_for_log("became the active driver")
     standby = cluster.start_driver()
+    cluster.python_command = [sys.executable]
     cluster.start_worker()
     standby.wait_for_log("standing by")
 
@@ -31,10 +41,11 @@ def test_standby_takes_over_from_a_driver_that_cannot_write(cluster: Cluster, jo
 
     assert cluster.wait_for_job(cluster.submit_script(job.script, SETTINGS)).state == "committed"
     job.assert_exact_output()
-    assert standby.read_log("became the active driver")
+    assert len(standby.read_log("the active driver cannot write")) == 1
 
 
 def test_standby_takes_over_from_a_driver_that_no_worker_reaches(cluster: Cluster, job: FaultJob) -> None:
+    cluster.python_command = [sys.executable, "-c", RUN_WITHOUT_SILENCE_TIMEOUT]
     port = cluster.start_driver().wait_for_log("became the active driver")[0]["port"]
     standby = cluster.start_driver()
     cluster.python_command = [sys.executable, "-c", RUN_WITH_BLOCKED_PORT, str(port)]
@@ -42,7 +53,7 @@ def test_standby_takes_over_from_a_driver_that_no_worker_reaches(cluster: Cluste
 
     assert cluster.wait_for_job(cluster.submit_script(job.script, SETTINGS)).state == "committed"
     job.assert_exact_output()
-    assert standby.read_log("became the active driver")
+    assert len(standby.read_log("no worker reaches the active driver")) == 1
 
 
 def test_drivers_start_and_take_over_on_a_full_file_system(small_mount: Path, job: FaultJob, tmp_path: Path) -> None:

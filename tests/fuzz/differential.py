@@ -239,7 +239,7 @@ def _reports_loss(message: str, query: Query) -> bool:
     if match := _ROUNDED_INTEGER.search(message):  # Another query may not write the value.
         return query.sql.startswith("FROM read_") and float(match[1]) != int(match[1])
     if _LOST_NANOSECONDS.search(message):
-        return True
+        return "CAST(#2 AS" not in query.sql  # That query does not read the only column that can hold times.
     return "DuckDB would guess" in message or ("which would be lost" in message and query.may_lose_values)
 
 
