@@ -3,6 +3,7 @@
 import bz2
 import ctypes
 import datetime
+import decimal
 import functools
 import gzip
 import json
@@ -246,6 +247,47 @@ def test_error_before_the_use_of_an_argument_never_becomes_null(session, tmp_pat
     session.create_function("find_label", find_label, ["BIGINT"], "BIGINT", kind=kind, on_error="null")
     with pytest.raises(partita.JobFailedError, match="unable to open database"):
         session.sql("SELECT find_label(range) FROM range(2)").to_arrow()
+
+
+def add_retries(function):
+    def call(*arguments, **keywords):
+        for _ in range(2):
+            try:
+                return function(*arguments, **keywords)
+            except sqlite3.Error as error:
+                last_error = error
+        raise last_error
+
+    return call
+
+
+@pytest.mark.parametrize("decorate", [add_retries, lambda function: lambda key: function(key, default=0)])
+def test_error_before_the_use_of_a_forwarded_argument_never_becomes_null(session, tmp_path, decorate):
+    def find_label(key, default=None):
+        return sqlite3.connect(tmp_path / "absent" / "model.db").execute("SELECT ?", [key or default])
+
+    session.create_function("find_label", decorate(find_label), ["BIGINT"], "BIGINT", on_error="null")
+    with pytest.raises(partita.JobFailedError, match="unable to open database"):
+        session.sql("SELECT find_label(range) FROM range(2)").to_arrow()
+
+
+def test_error_of_a_call_that_the_argument_selects_becomes_null(session):
+    def reject(key):
+        return int("invalid") + key
+
+    function = add_retries(lambda key: reject(key) if key else 7)
+    session.create_function("check_key", function, ["BIGINT"], "BIGINT", on_error="null")
+    assert set(session.sql("SELECT check_key(range) FROM range(2)").to_arrow()[0].to_pylist()) == {7, None}
+
+
+@pytest.mark.parametrize(
+    "set_precision", [lambda: setattr(decimal.getcontext(), "prec", 2), lambda: decimal.setcontext(decimal.Context(2))]
+)
+def test_change_of_the_decimal_context_outlasts_the_call(session, set_precision):
+    set_once = functools.cache(set_precision)
+    with decimal.localcontext(prec=5):
+        session.create_function("divide_one", lambda _: set_once() or str(decimal.Decimal(1) / 3), ["BIGINT"], "TEXT")
+        assert session.sql("SELECT divide_one(range) FROM range(3)").to_arrow()[0].to_pylist() == ["0.33"] * 3
 
 
 def test_error_in_a_loop_that_uses_an_argument_becomes_null(session):

@@ -163,6 +163,15 @@ def test_import_in_a_body_may_repeat_the_assignments_of_the_module(tmp_path, sou
     assert call_twice(store_function(tmp_path, modules, definitions, "call"), tmp_path) == "[5, 5]"
 
 
+def test_import_in_a_body_may_repeat_the_assignment_of_a_package(tmp_path, capfd):
+    modules = {"rules/__init__.py": "from . import limits\nlimits.LIMIT = 5", "rules/limits.py": "LIMIT = 0"}
+    definitions = "import rules\ndef call(): from rules import limits; return limits.LIMIT"
+    assert call_twice(store_function(tmp_path, modules, definitions, "call"), tmp_path) == "[5, 5]"
+    with pytest.raises(subprocess.CalledProcessError):
+        store_function(tmp_path, modules, f"{definitions}\nrules.limits.LIMIT = 6", "call")
+    assert "the program has assigned to rules.limits.LIMIT" in capfd.readouterr().err
+
+
 def test_globals_is_passed_to_another_function_that_calls_eval(tmp_path):
     definitions = "def evaluate(text, variables): return eval(text, variables)"
     code = store_function(tmp_path, {}, definitions, "lambda: evaluate('2 + 3', globals())")

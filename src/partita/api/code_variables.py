@@ -3,7 +3,10 @@
 import dis
 import functools
 import inspect
+import json
 import re
+import subprocess
+import sys
 import types
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -15,6 +18,12 @@ from partita.duckdb_adapter.function_calls import CACHE_WRAPPER_TYPE
 from partita.model.errors import UsageError
 
 _DYNAMIC_ASSIGNMENT_NAMES = ("globals", "locals", "vars", "exec", "modules")
+_IMPORT_TIMEOUT_SECONDS = 120
+_IMPORT_PROGRAM = """
+import importlib, json, os, sys
+sys.path[:], module_name, name, text = json.load(sys.stdin)
+os._exit(repr(getattr(importlib.import_module(module_name), name)) != text)
+"""
 
 
 def list_code_names(code: types.CodeType) -> set[str]:
@@ -84,7 +93,9 @@ def check_assigned_constants(function: types.FunctionType, local_modules: Iterab
         names |= _find_operand_names(_list_reached_code(vars(module), names), "LOAD_GLOBAL")
         names -= _find_assigned_attributes(function.__code__, module.__name__)
         for name, constant in _read_constants(module).items():
-            if name in names and repr(vars(module).get(name, constant)) != repr(constant):
+            if name not in names or (text := repr(vars(module).get(name, constant))) == repr(constant):
+                continue
+            if not _is_assigned_by_import(module.__name__, name, text):
                 raise UsageError(
                     f"{function.__qualname__} imports {module.__name__} in its body, so it would not see the value "
                     f"that the program has assigned to {module.__name__}.{name}. Import it at top level."
@@ -100,6 +111,17 @@ def check_module_lookup(function: types.FunctionType) -> None:
                 f"{function.__qualname__} looks up sys.modules[__name__], which on a worker is not its module. "
                 "Put the values in a dictionary, and name that."
             )
+
+
+def _is_assigned_by_import(module_name: str, name: str, text: str) -> bool:
+    """Whether text is the variable's repr after an import in a new process, as when a package assigns it."""
+    request = json.dumps([sys.path, module_name, name, text], default=str).encode()
+    command = [sys.executable, "-P", "-c", _IMPORT_PROGRAM]
+    try:
+        subprocess.run(command, input=request, capture_output=True, timeout=_IMPORT_TIMEOUT_SECONDS, check=True)
+    except subprocess.SubprocessError:
+        return False
+    return True
 
 
 def _read_constants(module: types.ModuleType) -> dict[str, object]:

@@ -25,6 +25,12 @@ CACHE_WRAPPER_TYPE: Any = type(functools.cache(len))
 
 _RESULT_ERROR_PREFIXES = ("Invalid Input Error: Python Conversion Failure", "Invalid Input Error: Failed to cast value")
 _RAISE_OPCODE = bytes([dis.opmap["RAISE_VARARGS"]])
+_FORWARDING_OPERATIONS = (
+    *("LOAD_FAST", "LOAD_DEREF", "LOAD_GLOBAL", "LOAD_CONST", "LOAD_SMALL_INT", "PUSH_NULL", "KW_NAMES", "PRECALL"),
+    *("BUILD_LIST", "BUILD_TUPLE", "BUILD_MAP", "LIST_EXTEND", "LIST_TO_TUPLE", "DICT_MERGE", "CALL_INTRINSIC_1"),
+)
+"""The prefixes of the instructions that only assemble the arguments of a call."""
+_DECIMAL_CONTEXT_FIELDS = ("prec", "rounding", "Emin", "Emax", "capitals", "clamp", "flags", "traps")
 _ARGUMENT_FORMAT = reprlib.Repr()
 _ARGUMENT_FORMAT.maxstring = _ARGUMENT_FORMAT.maxother = 200
 
@@ -81,9 +87,16 @@ def restore_cache_wrapper(function: Callable[..., Any], maxsize: int | None, typ
 
 
 def call_in_decimal_context(context: decimal.Context, function: Callable[..., Any], *arguments: Any) -> Any:
-    """Stored function code refers to this by name."""
-    with decimal.localcontext(context):
+    """Stored function code refers to this by name. context keeps the changes that function makes to it."""
+    previous_context = decimal.getcontext()
+    decimal.setcontext(context)
+    try:
         return function(*arguments)
+    finally:
+        if (replacement := decimal.getcontext()) is not context:
+            for name in _DECIMAL_CONTEXT_FIELDS:
+                setattr(context, name, getattr(replacement, name))
+        decimal.setcontext(previous_context)
 
 
 def get_file_path(name: str | os.PathLike[str]) -> str:
@@ -255,21 +268,34 @@ def _is_loader_error(error: BaseException) -> bool:
 
 def _precedes_argument_use(error: BaseException) -> bool:
     """Whether the function raised before its first use of an argument, as it does when it loads a model."""
-    entry = error.__traceback__
-    while entry and _is_adapter_frame(entry.tb_frame.f_code.co_filename):
+    entry = None if isinstance(error, FunctionTimeout) else error.__traceback__
+    while entry:
+        code = entry.tb_frame.f_code
+        is_raised_again = entry.tb_next and entry.tb_next.tb_frame is entry.tb_frame
+        if not is_raised_again and not _is_adapter_frame(code.co_filename):
+            dependent_offset, forwarding_offsets = _find_argument_offsets(code)
+            if entry.tb_lasti not in forwarding_offsets:
+                return entry.tb_lasti < dependent_offset
         entry = entry.tb_next
-    if entry is None or isinstance(error, FunctionTimeout):
-        return False
-    return entry.tb_lasti < _find_first_dependent_offset(entry.tb_frame.f_code)
+    return False
 
 
 @functools.cache
-def _find_first_dependent_offset(code: types.CodeType) -> int:
-    """Returns the offset of the first instruction that may follow the use of an argument, or 0 if there is no use."""
+def _find_argument_offsets(code: types.CodeType) -> tuple[int, range]:
+    """Returns the offset of the first instruction that may follow the use of an argument, or 0 if there is no use.
+
+    If the first use only passes arguments on, as a decorator does, the range has the offsets of that call.
+    """
     arguments = inspect.getargs(code)
     names = {*arguments.args, arguments.varargs, arguments.varkw, "locals", "vars", "eval"} - {"self", None}
     instructions = [item for item in dis.get_instructions(code) if item.opname != "MAKE_CELL"]
     # Since Python 3.13, one instruction may load two variables.
     uses = [i.offset for i in instructions if names.intersection(i.argval if type(i.argval) is tuple else [i.argval])]
-    loop_starts = [item.argval for item in instructions if "JUMP_BACKWARD" in item.opname]
-    return min(uses + loop_starts) if uses else 0
+    if not uses:
+        return 0, range(0)
+    dependent_offset = min(uses + [item.argval for item in instructions if "JUMP_BACKWARD" in item.opname])
+    call = next(i for i in instructions if i.offset >= uses[0] and not i.opname.startswith(_FORWARDING_OPERATIONS))
+    # In a loop, a later use precedes the call of the next iteration.
+    if not call.opname.startswith("CALL") or (dependent_offset < uses[0] and uses[-1] > call.offset):
+        return dependent_offset, range(0)
+    return dependent_offset, range(call.offset, next(i.offset for i in instructions if i.offset > call.offset))
