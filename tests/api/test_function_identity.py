@@ -134,3 +134,23 @@ def test_shared_tuples_are_hashed_once():
     for _ in range(100):
         values = [(value, value) for value in values]
     assert len({build_function(value, "1").reuse_identity for value in values}) == 2
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "model.schema = {'ref': f'Model:{id(Model)}[int:{id(int)},list[str]:{id(list[str])}]'}",
+        "exec(compile(f'def __hash__(self): return {hash(__name__)}', '<attrs generated methods>', 'exec'))\n"
+        "Model.__hash__ = __hash__",
+        "model._stop_words_id = id(model)",
+    ],
+    ids=["pydantic", "attrs", "scikit-learn"],
+)
+def test_digests_ignore_the_process_state_that_libraries_store(statement):
+    program = "from partita.api.code_pickle import serialize_code\nclass Model: pass\nmodel = Model()\n"
+    program += f"{statement}\nprint(serialize_code(model)[1:])"
+    first, second = (
+        subprocess.check_output([sys.executable, "-c", program], env=os.environ | {"PYTHONHASHSEED": seed})
+        for seed in "12"
+    )
+    assert first == second

@@ -144,14 +144,19 @@ def test_subclasses_include_those_that_the_job_creates(tmp_path, first_name):
     assert pickle.loads(store_function(tmp_path, {}, definitions, "call"))() == (["Short", "Spam", "Late"], [])
 
 
+DATACLASS = "import dataclasses\n@dataclasses.dataclass(frozen=True)\nclass Tag:\n text: str\n"
 HASHED_CLASSES = {
-    "dataclass": "import dataclasses\n@dataclasses.dataclass(frozen=True)\nclass Tag:\n text: str",
+    "dataclass": DATACLASS,
     "property": "class Tag:\n def __init__(self, text): self.text = text\n"
     " def __hash__(self): return hash(self.key)\n def __eq__(self, other): return self.key == other.key\n"
     " @property\n def key(self): return self.text[: Tag.LENGTH]\n LENGTH = 2",
     "inherited": "class Base:\n def __init__(self, text): self.text = text\n"
     " def __hash__(self): return hash(self.get_key())\n def __eq__(self, other): return self.text == other.text\n"
     "class Tag(Base):\n def get_key(self): return self.text",
+    "str": f"{DATACLASS} def __hash__(self): return hash(str(self))",
+    "astuple": f"{DATACLASS} def __hash__(self): return hash((type(self), dataclasses.astuple(self)))",
+    "container": f"{DATACLASS} def __hash__(self): return hash(self.text or len(TAGS))",
+    "struct": "import msgspec\nclass Tag(msgspec.Struct):\n text: str\n def __hash__(self): return hash(self.text)",
 }
 
 
@@ -164,12 +169,47 @@ def test_container_that_a_method_names_finds_instances_of_its_class(tmp_path, ki
     assert pickle.loads(code)() == [True, False]
 
 
-def test_hash_method_cannot_name_a_set_of_its_instances(tmp_path):
-    definitions = "class Tag:\n def __hash__(self): return int(TAGS is None)\nTAGS = set()\nTAGS.add(Tag())"
-    with pytest.raises(PermanentTaskError, match=r"Tag\.__hash__ refers to a set"):
-        pickle.loads(store_function(tmp_path, {}, definitions, "lambda: Tag"))
+@pytest.mark.parametrize(
+    ("holder", "expression"),
+    [
+        ("class Group(enum.Enum): KNOWN = frozenset({Tag('a')})", "Group.KNOWN.value"),
+        ("class Group(enum.Enum): KNOWN = Tag('a')", "[Group(Tag('a')).value]"),
+        ("class Group(msgspec.Struct): tags: frozenset = frozenset({Tag('a')})", "Group().tags"),
+        ("class Group: tags = (collections.OrderedDict({Tag('a'): 1}),)", "Group.tags[0]"),
+        ("class Group: tag = Tag('a'); tags = weakref.WeakSet([tag])", "Group.tags"),
+    ],
+)
+@pytest.mark.parametrize("first_name", ["Tag", "Group"])
+def test_container_in_another_class_finds_its_keys(tmp_path, holder, expression, first_name):
+    definitions = f"import collections, enum, msgspec, weakref\n{DATACLASS}"
+    definitions += f" def is_known(self): return self in {expression}\n{holder}"
+    code = store_function(tmp_path, {}, definitions, f"lambda first={first_name}: [Tag(t).is_known() for t in 'ab']")
+    assert pickle.loads(code)() == [True, False]
 
 
+def test_hash_may_depend_on_a_base_that_names_the_container(tmp_path):
+    definitions = (
+        "class Base:\n def __str__(self): return 'a'\n def is_known(self): return self in TAGS\n"
+        "class Tag(Base):\n def __hash__(self): return hash(str(self))\n def __eq__(self, other): return True\n"
+        "TAGS = {Tag()}"
+    )
+    assert pickle.loads(store_function(tmp_path, {}, definitions, "lambda: Tag().is_known()"))()
+
+
+def test_key_whose_hash_changes_during_loading_is_reported(tmp_path):
+    definitions = "class Tag:\n key = 0\n def __hash__(self): return self.key\ntag = Tag()\n"
+    with pytest.raises(PermanentTaskError, match="the hash of a Tag changes"):
+        pickle.loads(store_function(tmp_path, {}, f"{definitions}tag.key = 1\ntag.peers = {{tag}}", "lambda: tag"))
+
+
+NAMED_WRAPPER = """
+class Wrapper:
+    def __init__(self, function): functools.update_wrapper(self, function)
+    def __call__(self, value): return self.__wrapped__(value)
+    def __reduce__(self): return self.__qualname__
+@Wrapper
+def sum_range(value): return value and value + sum_range(value - 1)
+"""
 UNIT_ENUM = """
 class Unit(str, enum.Enum):
     def __new__(cls, size, symbol):
@@ -192,6 +232,10 @@ class Unit(str, enum.Enum):
         ),
         ("decimal.getcontext().prec = 3", "str(decimal.Decimal(1) / 3)", "0.333"),
         (UNIT_ENUM, "Unit(1000) == 'kB', Unit.DEFAULT.name, Unit(1000).__doc__", (True, "KILOBYTE", "1000 bytes")),
+        ("class Label(str, enum.Enum): SPAM = 'spam'; __str__ = str.__str__", "f'{Label.SPAM}'", "spam"),
+        ("class Day(datetime.date, enum.Enum): FIRST = 2020, 1, 2", "Day.FIRST.day, Day.FIRST.value.year", (2, 2020)),
+        (NAMED_WRAPPER, "sum_range(3)", 6),
+        ("Size = typing.Annotated[int, msgspec.Meta(ge=2)]", "msgspec.json.schema(Size)['minimum']", 2),
         ("Key = typing.NewType('Key', int)", "Key(1), Key.__supertype__", (1, int)),
         ("class A(typing.TypedDict): a: int\nclass B(A): b: int", "B(a=1), B.__required_keys__", ({"a": 1}, {*"ab"})),
         ("class A:\n @functools.cached_property\n def items(self): return []\na = A()", "a.items is a.items", True),
@@ -205,5 +249,5 @@ class Unit(str, enum.Enum):
     ],
 )
 def test_stored_definition_behaves_as_in_the_program(tmp_path, definitions, expression, expected):
-    definitions = f"import dataclasses, decimal, enum, functools, msgspec, typing\n{definitions}"
+    definitions = f"import dataclasses, datetime, decimal, enum, functools, msgspec, typing\n{definitions}"
     assert pickle.loads(store_function(tmp_path, {}, definitions, f"lambda: ({expression})"))() == expected

@@ -5,7 +5,10 @@ line numbers.
 """
 
 import dataclasses
+import datetime
+import functools
 import inspect
+import re
 import types
 from collections.abc import Iterable, Iterator, Mapping
 from enum import Enum
@@ -15,6 +18,9 @@ import xxhash
 
 _LITERAL_TYPES = {str, bool, float, complex, types.NoneType}
 _IMMUTABLE_TYPES = {tuple, frozenset, types.CodeType}
+_TEMPORAL_TYPES: tuple[Any, ...] = (datetime.datetime, datetime.date, datetime.time, datetime.timedelta)
+_ADDRESS_PATTERN = re.compile(r"(?<=:)[0-9]{7,20}\b")
+"""pydantic's schemas refer to a class as NAME:ID."""
 _CODE_FIELDS = (
     *("co_name", "co_code", "co_consts", "co_names", "co_varnames", "co_freevars", "co_cellvars", "co_flags"),
     *("co_argcount", "co_posonlyargcount", "co_kwonlyargcount", "co_exceptiontable"),
@@ -61,6 +67,26 @@ class CodeHasher:
         for part in node.references:
             yield from self._number_references(part, numbers)
 
+    @functools.cached_property
+    def _class_names(self) -> dict[str, str]:
+        """Of all classes of this process, by their id in decimal notation."""
+        names, pending = {}, [object]
+        while pending:
+            if (key := str(id(cls := pending.pop()))) not in names:
+                names[key] = type.__repr__(cls)
+                pending += type.__subclasses__(cls)
+        return names
+
+    def _remove_addresses(self, value: object) -> object:
+        """Changes only a string that holds the id of a class. Its other ids are those of type arguments."""
+        if (
+            type(value) is str
+            and ":" in value
+            and any(key in self._class_names for key in _ADDRESS_PATTERN.findall(value))
+        ):
+            return _ADDRESS_PATTERN.sub(lambda match: self._class_names.get(match[0], ""), value)
+        return value
+
     def _hash_value(self, value: Any) -> str:
         if type(value) in _LITERAL_TYPES:
             return ascii(value)
@@ -72,7 +98,7 @@ class CodeHasher:
             return f"cycle:{len(self._depths) - self._depths[key]}"
         if key not in self._nodes:
             self._depths[key] = len(self._depths)
-            parts = list(self._list_parts(value))
+            parts = list(map(self._remove_addresses, self._list_parts(value)))
             text = ",".join((type(value).__name__, *map(self._hash_value, parts)))
             references = list(filter(self._has_mutable_object, parts))
             self._nodes[key] = _Node(xxhash.xxh3_128_hexdigest(text.encode()), value, references)
@@ -94,6 +120,9 @@ class CodeHasher:
         if type(value) in (list, tuple):
             return list(value)
         if isinstance(value, types.CodeType):
+            if value.co_name == "__hash__" and value.co_filename.startswith("<attrs generated"):
+                # Its only integer is a salt, which is the hash of a string.
+                value = value.replace(co_consts=tuple(0 if type(item) is int else item for item in value.co_consts))
             return [getattr(value, name) for name in _CODE_FIELDS]
         if isinstance(reduction := self._reduce_object(value), str):
             return getattr(value, "__module__", None), reduction
@@ -105,6 +134,8 @@ class CodeHasher:
             return value.__qualname__, type(value), value.__bases__, _list_members(value), attributes, state[1]
         if isinstance(value, types.ModuleType):
             return value.__name__, *map(_omit_process_attributes, [state] if state else arguments[1:])
+        if type(state) is dict and "_stop_words_id" in state:  # scikit-learn's vectorizers cache an address.
+            state = state | {"_stop_words_id": None}
         if isinstance(value, TypeVar):
             arguments = arguments[:-1]  # cloudpickle's random tracking id.
         if isinstance(value, set | frozenset):
@@ -123,6 +154,8 @@ class CodeHasher:
 
 def get_member_content(member: Enum) -> tuple[object, ...]:
     """Returns the arguments that create member as an instance of its built-in base, if it has one."""
+    if temporal_types := [base for base in _TEMPORAL_TYPES if isinstance(member, base)]:
+        return tuple(temporal_types[0].__reduce__(member)[1])
     bases: list[Any] = [base for base in (str, bytes, int, float) if isinstance(member, base)]
     return tuple(bases[0].__getnewargs__(member)) if bases else ()
 

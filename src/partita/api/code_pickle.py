@@ -8,6 +8,7 @@ import inspect
 import io
 import operator
 import os
+import pickle
 import sys
 import sysconfig
 import types
@@ -30,7 +31,6 @@ from partita.api.code_variables import (
     check_installed_module,
     check_module_lookup,
     list_code_names,
-    list_hash_attributes,
     list_reached_names,
 )
 from partita.api.unordered_digest import JoinedStringHasher, UnorderedHasher
@@ -40,9 +40,7 @@ from partita.duckdb_adapter.function_classes import (
     create_class_without_hooks,
     create_enum_member,
     list_subclasses,
-    refuse_hash,
     register_overloads,
-    replace_early_attributes,
     set_enum_state,
 )
 from partita.duckdb_adapter.function_globals import (
@@ -51,6 +49,7 @@ from partita.duckdb_adapter.function_globals import (
     guard_globals,
     link_installed_modules,
 )
+from partita.duckdb_adapter.function_loader import complete_class, create_class, load_code
 from partita.duckdb_adapter.function_structs import create_struct_class, get_struct_definition
 from partita.model.errors import UsageError
 
@@ -118,11 +117,13 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Those whose functions are all stored, including the ones that the job never calls."""
         self.functions: dict[types.FunctionType, None] = {}
         """Those that are stored by value, as an ordered set."""
+        self._has_hash_methods = False
 
     def serialize_value(self, value: object) -> bytes:
         # Pickle reduces the view after value, when it has all overlays.
         self.dump(_DeferredCall(link_installed_modules, (value, self._overlays.values())))
-        return self._file.getvalue()
+        code = self._file.getvalue()
+        return pickle.dumps(_DeferredCall(load_code, (code,))) if self._has_hash_methods else code
 
     def check_variables(self) -> None:
         """Raises UsageError if the job would assign a variable in one copy of a module and read it in another."""
@@ -176,12 +177,6 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             definition[3] = definition[3] | {"__subclasses__": classmethod(type.__subclasses__)}
             list_method = functools.partial(list_subclasses, cls, type.__subclasses__(cls))
             attributes.setdefault("__subclasses__", classmethod(list_method))
-        if early_names := [name for name in list_hash_attributes(cls) if name in attributes]:
-            # The state may reach a set of instances. Pickle loads the state's setter, and so these calls, before it.
-            calls = {name: _DeferredCall(type.__setattr__, (cls, name, attributes[name])) for name in early_names}
-            rest = *rest[:-1], functools.partial(replace_early_attributes, rest[-1], calls)
-            if "__hash__" in early_names and not issubclass(cls, Enum):
-                definition[3] = definition[3] | {"__hash__": refuse_hash}
         if is_typeddict(cls):  # Its metaclass adds dict, and rejects it as a base.
             definition[2] = tuple(base for base in definition[2] if base is not dict)
         if isinstance(cls, msgspec.StructMeta):
@@ -191,7 +186,11 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             constructor, definition = create_struct_class, [hashed_state, *definition]
         if hooks := [(owner, name) for owner, name in _list_hooks(cls) if self._is_stored_class(owner)]:
             constructor, definition = create_class_without_hooks, [hooks, constructor, *definition]
-        return constructor, (*definition, None, extra), (attributes, hashed_state), *rest
+        inherits_hash = isinstance(cls.__hash__, types.FunctionType) and cls.__hash__ is not Enum.__hash__
+        has_own_hash = inherits_hash or attributes.get("__hash__") is not None
+        self._has_hash_methods |= has_own_hash
+        rest = *rest[:-1], functools.partial(complete_class, rest[-1])
+        return create_class, (has_own_hash, constructor, *definition, None, extra), (attributes, hashed_state), *rest
 
     def _is_stored_class(self, cls: type) -> bool:
         reduction = super().reducer_override(cls)
@@ -233,14 +232,28 @@ def _get_module(function: types.FunctionType) -> types.ModuleType | None:
 
 
 def _reduce_standard_object(item: Any) -> Any:
-    """For the objects of the standard library that pickle would change or reject."""
+    """For the objects of libraries that pickle would change or reject."""
     if item is dataclasses.MISSING:
         return getattr, (dataclasses, "MISSING")
     if type(item) is functools.cached_property:
         return functools.cached_property, (item.func,), {"attrname": item.attrname}
     if type(item) is NewType and _is_stored_module(item.__module__):
         return NewType, (vars(item)["__name__"], object), vars(item)
+    if type(item) is msgspec.Meta:
+        return functools.partial(msgspec.Meta, **dict(item.__rich_repr__())), ()
+    if _is_named_wrapper(item):
+        return object.__new__, (type(item),), item.__getstate__()
     return NotImplemented
+
+
+def _is_named_wrapper(item: Any) -> bool:
+    """Whether item is a decorator's object that pickle would look up in a module that workers do not import."""
+    if not callable(item) or isinstance(item, type | types.FunctionType | types.MethodType | CACHE_WRAPPER_TYPE):
+        return False
+    attributes = vars(item) if type(item).__dictoffset__ else {}
+    if "__wrapped__" not in attributes or not _is_stored_module(attributes.get("__module__", "")):
+        return False
+    return isinstance(item.__reduce_ex__(pickle.DEFAULT_PROTOCOL), str)
 
 
 def _get_redeclared_attributes(cls: type) -> dict[str, object]:
@@ -249,8 +262,13 @@ def _get_redeclared_attributes(cls: type) -> dict[str, object]:
         name: value
         for name, value in vars(cls).items()
         if any(name in vars(base) and vars(base)[name] is value for base in cls.__bases__)
-        if not name[0] == name[-1] == "_" or (name.startswith("__") and isinstance(value, types.FunctionType))
+        if not name[0] == name[-1] == "_" or (name.startswith("__") and _is_method(value))
     }
+
+
+def _is_method(value: object) -> bool:
+    """None disables a method, as in `__hash__ = None`."""
+    return value is None or callable(value) or hasattr(type(value), "__get__")
 
 
 def _build_enum_namespace(cls: type[Enum]) -> dict[str, object]:

@@ -1,7 +1,6 @@
 """Finds the global variables that a job would assign in one copy of a module and read in another."""
 
 import dis
-import functools
 import inspect
 import json
 import re
@@ -34,18 +33,6 @@ def list_reached_names(function: types.FunctionType) -> frozenset[str]:
     """Returns the global names that are read by the top-level code of its module to which function refers."""
     reached = _list_reached_code(function.__globals__, _find_operand_names([function.__code__], "LOAD_GLOBAL"))
     return frozenset(_find_operand_names(reached, "LOAD_GLOBAL"))
-
-
-def list_hash_attributes(cls: type) -> list[str]:
-    """Returns the attribute names that a __hash__ method in Python may read, followed by "__hash__"."""
-    names = ["__hash__"] if isinstance(cls.__hash__, types.FunctionType) else []
-    for name in names:
-        for value in (vars(base)[name] for base in cls.__mro__ if name in vars(base)):
-            if isinstance(value, property | functools.cached_property | classmethod | staticmethod):
-                value = getattr(value, "fget", None) or getattr(value, "func", None) or getattr(value, "__func__", None)
-            if isinstance(value, types.FunctionType):
-                names += sorted(list_code_names(value.__code__).difference(names))
-    return names[::-1]
 
 
 def check_installed_module(module: types.ModuleType, functions: Sequence[types.FunctionType]) -> None:

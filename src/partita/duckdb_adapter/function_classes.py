@@ -1,11 +1,11 @@
 """Restores what cloudpickle changes or omits in a stored class. Stored function code refers to these by name."""
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass
 from typing import Any
 
-from partita.model.errors import PermanentTaskError, UsageError
+from partita.model.errors import UsageError
 
 
 @dataclass(frozen=True)
@@ -52,23 +52,6 @@ def create_enum_member(cls: Any, value: object, content: tuple[object, ...]) -> 
     member = cls._member_type_.__new__(cls, *content)
     member._value_ = value
     return member
-
-
-def refuse_hash(instance: object) -> int:
-    """The __hash__ method of a class until its own is loaded. A set would never find a key with another hash."""
-    raise PermanentTaskError(
-        f"a function cannot be loaded, because {type(instance).__name__}.__hash__ refers to a set or dict of "
-        "instances of that class. Create that container in the function."
-    )
-
-
-def replace_early_attributes(
-    set_class_state: Callable[[Any, Any], object], early_names: Iterable[str], cls: type, state: object
-) -> None:
-    """state also has the attributes that were set before it, in their original order."""
-    for name in early_names:
-        type.__delattr__(cls, name)
-    set_class_state(cls, state)
 
 
 def register_overloads(dispatcher: Any, state: tuple[Mapping[type, Callable[..., Any]]]) -> None:
