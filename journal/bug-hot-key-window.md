@@ -24,6 +24,7 @@ columns. That was not timed. `examples/clean.sql` has no such stage.
 **Order by wide text.** The window's input gets a sort key for each such column. The executor's merge sort replaces it by its
 dense rank, and the text becomes a reference. That costs one sort on local disk per key, only in an oversized range; it was not
 timed. My first version also turned the sort keys into references, and the tests against DuckDB showed the wrong order.
+A tester of that fix (a model) found that it missed a call's own `ORDER BY`, to which the planner appends the window's keys.
 
 **Still open** (`tests/known_issues/test_task_memory.py`).
 
@@ -31,6 +32,7 @@ timed. My first version also turned the sort keys into references, and the tests
 |---|---|
 | A window aggregates wide text | It needs the values themselves. |
 | It orders by wide text beside another exchanged wide column | It runs as a narrow query, which has no divided form. Giving that up would slow jobs without a hot key. |
+| A filter on a rank by wide text | It is a top-k operator, and so a narrow query too. Not attempted. |
 | A compressed CSV file of 8 KB rows, under 400 MiB | It commits under 1 GB. DuckDB's sniffer holds its sample: under 96 MiB, plain DuckDB succeeds with a smaller `buffer_size` or `sample_size`, or without detection. None was adopted, because a task must detect what the planner did. |
 | A dictionary page above the limit | It needs a decoder that spills. Not attempted. |
 

@@ -22,3 +22,7 @@ no later job reuses the NULL (`tests/known_issues/test_function_arguments.py`). 
 rejected, because one file of invalid rows does that too.
 
 **Test.** `tests/api/test_function_results.py`.
+
+**Decorators.** A tester of this fix (a model) got NULL in every row again with a decorator or a lambda around the function, because
+only the outermost frame was inspected. A frame whose first use of its arguments only passes them on is now skipped. A decorator
+that inspects them first still counts as a use. The cost was not measured.

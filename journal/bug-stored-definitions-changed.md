@@ -14,3 +14,15 @@
 **Limit.** Other sentinels of installed packages are still copied if the code names them without their module.
 
 **Cost.** Not measured. **Test.** `test_stored_definition_behaves_as_in_the_program` in `tests/api/test_stored_classes.py`.
+
+**Later finds**, by a tester of these fixes (a model). Their cost was not measured.
+
+| Symptom | Cause and fix |
+|---|---|
+| An enumeration lost `__str__ = str.__str__` | A redeclared special method was kept only if written in Python. Now any is. |
+| A cached loader's change of the decimal context lasted one row | Each call entered a new copy. The function now keeps one context (`tests/api/test_function_results.py`). |
+| A `cachetools.cached` helper was not found | Its `__reduce__` returns its name. Such a wrapper in a stored module is now stored by value. |
+| `msgspec.Meta` and enumerations that inherit `date` failed | They are now created from their arguments. |
+
+Decorators that hold a lock or a module's namespace, or import the function by name, still fail. Each would need code for its
+library, which was not attempted (`tests/known_issues/test_function_arguments.py`).

@@ -50,6 +50,9 @@ def pages_path(tmp_path_factory):
         "SELECT id, rank() OVER (PARTITION BY url ORDER BY text) FROM pages",
         "SELECT id, text, dense_rank() OVER (PARTITION BY url ORDER BY day, text DESC NULLS FIRST) FROM pages",
         "SELECT id, lag(html) OVER (PARTITION BY url ORDER BY text DESC, html, id) FROM pages",
+        "SELECT id, first_value(id ORDER BY id DESC) OVER (PARTITION BY url ORDER BY text, id) FROM pages",
+        f"SELECT id, last_value(html ORDER BY text DESC, id) {BY_ID}, rank(ORDER BY text) {BY_ID} FROM pages",
+        "SELECT id, list(id ORDER BY text, id) OVER (PARTITION BY url ORDER BY id ROWS 2 PRECEDING) FROM pages",
         "SELECT id, count(*) OVER (PARTITION BY url ORDER BY text), cume_dist() OVER (PARTITION BY url ORDER BY html) "
         "FROM pages",
     ],
@@ -72,10 +75,11 @@ def test_comparison_with_previous_value_of_hot_key_spills(value, tmp_path):
     assert sorted(pq.read_table(tmp_path / "output")["id"].to_pylist()) == list(range(0, 30000, 2))
 
 
-def test_window_orders_a_hot_key_by_wide_text(tmp_path):
+@pytest.mark.parametrize("call", ["rank()", "first_value(id % 10000 * 3 + 1 ORDER BY text DESC)"])
+def test_window_orders_a_hot_key_by_wide_text(call, tmp_path):
     rows = "SELECT range AS id, 'hot' AS url, lpad((id % 10000)::VARCHAR, 8000, '0') AS text FROM range(30000)"
     run_in_duckdb(f"COPY ({rows}) TO '{tmp_path}/pages.parquet' (ROW_GROUP_SIZE 2048, COMPRESSION zstd)")
-    query = f"SELECT id, rank() OVER (PARTITION BY url ORDER BY text) AS rank FROM '{tmp_path}/pages.parquet'"
+    query = f"SELECT id, {call} OVER (PARTITION BY url ORDER BY text) AS rank FROM '{tmp_path}/pages.parquet'"
     script = f"COPY ({query}) TO '{{output}}' (FORMAT parquet)"
     run_script(script, JobSettings(), {"output": str(tmp_path / "output")}, memory_limit_bytes=400 << 20)
     ranks = pq.read_table(tmp_path / "output").sort_by("id")["rank"].to_pylist()

@@ -2,11 +2,13 @@
 
 import pickle
 import sqlite3
+import subprocess
 
 import pytest
 
 import partita
 from tests.api.test_local_modules import store_function
+from tests.api.test_shared_variables import call_twice
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check needs a temporal type and runs only in tasks")
@@ -47,3 +49,25 @@ def test_globals_is_passed_to_another_module_that_calls_eval(tmp_path):
     modules = {"rules.py": "def evaluate(text, variables): return eval(text, variables)"}
     code = store_function(tmp_path, modules, "import rules", "lambda: rules.evaluate('2 + 3', globals())")
     assert pickle.loads(code)() == 5
+
+
+@pytest.mark.xfail(strict=True, raises=(subprocess.CalledProcessError, AttributeError), reason="it cannot be pickled")
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "call.lock = threading.RLock()",
+        "call.namespace, LOCK = globals(), threading.RLock()",
+        "Wrapper.__reduce__ = lambda _: (pkgutil.resolve_name, ('__main__:call',))",
+    ],
+    ids=["like_ttl_cache", "like_validate_call", "like_curry"],
+)
+def test_object_of_a_decorator_is_stored(tmp_path, statement):
+    definitions = "import pkgutil, threading\nclass Wrapper:\n def __call__(self): return 5\ncall = Wrapper()\n"
+    assert pickle.loads(store_function(tmp_path, {}, definitions + statement, "lambda: call()"))() == 5
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="the program may have assigned it itself")
+def test_program_may_call_a_function_that_assigns_a_variable_of_an_imported_module(tmp_path):
+    modules = {"state.py": "MODEL = None", "loader.py": "import state\ndef load(): state.MODEL = state.MODEL or 5"}
+    definitions = "def call(): import loader, state; return loader.load() or state.MODEL\ncall()"
+    assert call_twice(store_function(tmp_path, modules, definitions, "call"), tmp_path) == "[5, 5]"

@@ -37,6 +37,13 @@ def test_window_orders_a_hot_key_by_wide_text_beside_another_wide_column(tmp_pat
     assert count_result_rows(query, tmp_path, late_materialization="off") == ROW_COUNT
 
 
+@pytest.mark.xfail(strict=True, raises=TaskMemoryError, reason="a narrow query does not rank its wide order keys")
+def test_top_rows_of_a_hot_key_by_wide_text(tmp_path):
+    run_in_duckdb(f"COPY ({ROWS}) TO '{tmp_path}/pages.parquet' (ROW_GROUP_SIZE 2048, COMPRESSION zstd)")
+    condition = "row_number() OVER (PARTITION BY url ORDER BY text, id) <= 20000"
+    assert count_result_rows(f"SELECT id, text FROM '{tmp_path}/pages.parquet' QUALIFY {condition}", tmp_path) == 20000
+
+
 @pytest.mark.xfail(strict=True, raises=TaskMemoryError, reason="DuckDB's CSV reader exceeds its memory limit")
 def test_compressed_csv_file_of_wide_rows(tmp_path):
     run_in_duckdb(f"COPY ({ROWS}) TO '{tmp_path}/pages.csv.zst'")

@@ -137,9 +137,14 @@ def _replace_values(operator: Operator, replace_value: Callable[[Expression, Win
 
 
 def _replace_wide_orders(operator: Operator, replace_key: Callable[[SortKey], tuple[SortKey, ...]]) -> Operator:
+    def replace_keys(keys: Sequence[SortKey]) -> tuple[SortKey, ...]:
+        groups = (replace_key(key) if is_wide_text(key.attribute) else (key,) for key in keys)
+        return tuple(key for group in groups for key in group)
+
     def replace_orders(call: WindowCall) -> WindowCall:
-        groups = (replace_key(key) if is_wide_text(key.attribute) else (key,) for key in call.orders)
-        return replace(call, orders=tuple(key for group in groups for key in group))
+        # With DISTINCT, DuckDB requires the function's order keys to be among its arguments.
+        orders = call.function.orders if call.function.is_distinct else replace_keys(call.function.orders)
+        return replace(call, function=replace(call.function, orders=orders), orders=replace_keys(call.orders))
 
     if not isinstance(operator, Window):
         return operator
