@@ -16,4 +16,7 @@ failure, an output that cannot be read (here within 20 s) does not block the can
 because no intent may follow a failure. `cancel` and `gc` now record a resumption first. A driver that starts that run
 meanwhile finds the same record in the output.
 
+**Regression.** A tester of that fix (a model) filled the disk. The resumption could not be written, so `gc` stopped before it
+freed anything, and `cancel` ignored the commit that it had found. Now `gc` skips the job, and `cancel` exits with 5.
+
 **Test.** `tests/cli/test_restored_cancellation.py`.

@@ -8,6 +8,7 @@ import time
 import pytest
 
 from partita.client.job import JobClient
+from partita.model.errors import StorageUnavailableError
 from partita.model.job import Failure
 from partita.storage.garbage_collection import collect_garbage
 from partita.storage.mount import initialize_storage
@@ -39,27 +40,47 @@ def test_cancel_reports_the_commit_of_a_restored_job(tmp_path, options):
         assert JobClient.open(cluster.storage, "night").store.read_history().state == "committed"
 
 
-@pytest.mark.parametrize("has_output", [True, False])
-@pytest.mark.parametrize("command", ["cancel", "gc"])
-def test_restored_failed_job_is_released_only_if_it_has_not_committed_since(tmp_path, command, has_output):
+@pytest.fixture
+def restored_store(tmp_path):
+    """Its job has committed, but the restored storage directory holds it as failed."""
     (script_path := tmp_path / "job.sql").write_text(f"COPY (SELECT 1 AS id) TO '{tmp_path}/output' (FORMAT parquet)")
     with Cluster(tmp_path) as cluster:
-        storage_options = ("--storage", cluster.storage.directory)
         driver, _ = cluster.start_driver(), cluster.start_worker()
-        run_command("run", script_path, *storage_options, "--job-id=night")
+        run_command("run", script_path, "--storage", cluster.storage.directory, "--job-id=night")
         driver.kill()
         for path in tmp_path.glob("storage/jobs/night/decision-*"):
             path.unlink()
         store = JobClient.open(cluster.storage, "night").store
         store.commit_latest_decision(Failure("the state of the restored copy", 0.0))
-        if not has_output:
-            shutil.rmtree(tmp_path / "output")
-        if command == "cancel":
-            run_command("cancel", "night", *storage_options, exit_code=int(has_output))
-        else:
-            collect_garbage(cluster.storage, time.time() + 60, 0, force=True)
-        released_state = "cancelled" if command == "cancel" else "expired"
-        assert store.read_history().state == ("committed" if has_output else released_state)
+        yield store
+
+
+@pytest.mark.parametrize("has_output", [True, False])
+@pytest.mark.parametrize("command", ["cancel", "gc"])
+def test_restored_failed_job_is_released_only_if_it_has_not_committed_since(
+    tmp_path, restored_store, command, has_output
+):
+    if not has_output:
+        shutil.rmtree(tmp_path / "output")
+    if command == "cancel":
+        run_command("cancel", "night", "--storage", restored_store.storage.directory, exit_code=int(has_output))
+    else:
+        collect_garbage(restored_store.storage, time.time() + 60, 0, force=True)
+    released_state = "cancelled" if command == "cancel" else "expired"
+    assert restored_store.read_history().state == ("committed" if has_output else released_state)
+
+
+def test_restored_failed_job_is_kept_if_its_commit_cannot_be_recorded(tmp_path, restored_store):
+    def fill_storage():
+        return intercept_once(restored_store.storage, "write_file", "decision-", fail_before(errno.ENOSPC))
+
+    with pytest.raises(StorageUnavailableError):
+        JobClient.open(fill_storage(), "night").cancel()
+    create_job(restored_store.storage, "other", tmp_path / "other").commit_latest_decision(Failure("the cause"))
+    report = collect_garbage(fill_storage(), time.time() + 60, 0, force=True)
+    assert report.expired_job_ids == ["other"]
+    assert "job night" in " ".join(report.problems)
+    assert restored_store.read_history().state == "failed"
 
 
 def test_job_is_found_after_its_mount_was_briefly_missing(tmp_path):

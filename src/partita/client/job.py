@@ -31,7 +31,7 @@ from partita.model.status import FINAL_JOB_STATES, JobState, JobStatus, MemberSt
 from partita.storage import layout
 from partita.storage.acknowledgements import claim_outcome, mark_observed
 from partita.storage.cluster import find_latest_epoch_number, read_activity
-from partita.storage.committer import record_earlier_commit
+from partita.storage.committer import find_earlier_commit, record_earlier_commit
 from partita.storage.hot_key_values import add_hot_key_values
 from partita.storage.interface import is_present, translate_storage_errors
 from partita.storage.job_store import JobStore
@@ -182,9 +182,12 @@ class JobClient:
         """Returns the job's state afterwards, which is not "cancelled" if the commit was decided first."""
         self._check_owner("cancel", force)
         self._check_driver_version()
+        deadline, intent = time.monotonic() + _CANCEL_WRITE_SECONDS, None
         with suppress(PartitaError):  # An unreadable output must not block a cancellation.
-            deadline = time.monotonic() + _CANCEL_WRITE_SECONDS
-            _call_with_deadline(partial(record_earlier_commit, self.store, self.spec), deadline)
+            intent = _call_with_deadline(partial(find_earlier_commit, self.store, self.spec), deadline)
+        if intent:
+            with self._report_unknown_outcome():
+                _call_with_deadline(partial(record_earlier_commit, self.store, self.spec, intent), deadline)
         cancellation = Cancellation(get_user_name(), time.time())
         commit = start_daemon_call(self.store.commit_latest_decision, cancellation)
         with self._report_unknown_outcome():

@@ -173,17 +173,14 @@ def fail_job(store: JobStore, history: JobHistory, failure: Failure) -> JobHisto
 
 
 @translate_storage_errors()
-def record_earlier_commit(store: JobStore, spec: JobSpec) -> None:
-    """Call before a cancellation or an expiration. A job that its output already records is committed instead."""
+def record_earlier_commit(store: JobStore, spec: JobSpec, intent: CommitIntent) -> None:
+    """Takes the place of a cancellation or an expiration. intent is the result of find_earlier_commit."""
     history = store.read_history()
-    if history.state in ("running", "failed") and (intent := _find_earlier_commit(store, spec)):
-        if history.state == "failed":  # No intent may follow a failure.
-            history = store.commit_decision(
-                history, replace(history.get_run_options(spec), user=spec.user, decided_at=time.time())
-            )
-        history = store.commit_decision(history, intent)
-        if intent in history.intents:
-            publish_output(store, spec, history)
+    if history.state == "failed":  # No intent may follow a failure.
+        resumption = replace(history.get_run_options(spec), user=spec.user, decided_at=time.time())
+        history = store.commit_decision(history, resumption)
+    if history.state == "running" and intent in (history := store.commit_decision(history, intent)).intents:
+        publish_output(store, spec, history)
 
 
 def write_table_checkpoint(store: JobStore, history: JobHistory) -> None:
@@ -194,10 +191,10 @@ def write_table_checkpoint(store: JobStore, history: JobHistory) -> None:
 
 def _correct_failure(store: JobStore, spec: JobSpec, decision: RunDecision) -> RunDecision:
     """After a restore of the storage directory, a committed job runs again, and fails on its own or a later write."""
-    return (_find_earlier_commit(store, spec) if isinstance(decision, Failure) else None) or decision
+    return (find_earlier_commit(store, spec) if isinstance(decision, Failure) else None) or decision
 
 
-def _find_earlier_commit(store: JobStore, spec: JobSpec) -> CommitIntent | None:
+def find_earlier_commit(store: JobStore, spec: JobSpec) -> CommitIntent | None:
     """Return an intent without a staging directory, which needs no publication, if the output records the job."""
     write = None
     if spec.request_digest:

@@ -5,11 +5,11 @@ from contextlib import suppress
 
 import msgspec
 
-from partita.model.errors import CorruptRecordError, FormatVersionError, JobNotFoundError
+from partita.model.errors import CorruptRecordError, FormatVersionError, JobNotFoundError, StorageUnavailableError
 from partita.model.job import Expiration
 from partita.storage import layout
 from partita.storage.cleanup import clean_up_job, discard_directory, empty_trash
-from partita.storage.committer import record_earlier_commit
+from partita.storage.committer import find_earlier_commit, record_earlier_commit
 from partita.storage.interface import Storage, list_if_present, skip_inaccessible_job, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.replaced_outputs import remove_replaced_output
@@ -70,7 +70,12 @@ def _collect_job(store: JobStore, now: float, retention_seconds: float, force: b
         is_past_retention = False
     if history.state == "failed" and is_past_retention:
         with suppress(CorruptRecordError):  # A damaged specification must not keep the saved work.
-            record_earlier_commit(store, store.read_spec())  # Its decision then takes the index of the expiration.
+            if intent := find_earlier_commit(store, spec := store.read_spec()):
+                try:
+                    record_earlier_commit(store, spec, intent)  # Its decision takes the index of the expiration.
+                except StorageUnavailableError as error:  # On full storage, the other jobs must still expire.
+                    report.problems.append(f"job {store.job_id} has committed, but that cannot be recorded: {error}")
+                    return
         history = store.commit_decision(history, Expiration(now))
         if history.state == "expired":
             report.expired_job_ids.append(store.job_id)
