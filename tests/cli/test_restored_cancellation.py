@@ -7,8 +7,8 @@ import time
 
 import pytest
 
+from partita.client.errors import OutcomeUnknownError
 from partita.client.job import JobClient
-from partita.model.errors import StorageUnavailableError
 from partita.model.job import Failure
 from partita.storage.garbage_collection import collect_garbage
 from partita.storage.mount import initialize_storage
@@ -74,7 +74,7 @@ def test_restored_failed_job_is_kept_if_its_commit_cannot_be_recorded(tmp_path, 
     def fill_storage():
         return intercept_once(restored_store.storage, "write_file", "decision-", fail_before(errno.ENOSPC))
 
-    with pytest.raises(StorageUnavailableError):
+    with pytest.raises(OutcomeUnknownError):
         JobClient.open(fill_storage(), "night").cancel()
     create_job(restored_store.storage, "other", tmp_path / "other").commit_latest_decision(Failure("the cause"))
     report = collect_garbage(fill_storage(), time.time() + 60, 0, force=True)
