@@ -1,0 +1,22 @@
+"""0.5.0 names the version of a record whose header exceeds 3, and calls one with unknown fields corrupt."""
+
+import msgspec
+import pytest
+
+from partita.model.errors import FormatVersionError
+from partita.model.job import CommitIntent, EpochRecord, Resumption
+from partita.storage.records import decode_record, encode_record, frame_payload, has_earlier_format
+from tests.support.jobs import build_spec
+
+
+@pytest.mark.parametrize(
+    "record", [EpochRecord(1, "driver", "", 0), build_spec("job", "/output"), CommitIntent("commit", ""), Resumption()]
+)
+def test_record_with_new_fields_has_a_later_header_version(record):
+    data = encode_record(record)
+    assert data.startswith(b"partita 4 ")
+    assert not has_earlier_format(data)
+    assert decode_record("name", data, type(record)) == record
+    assert decode_record("name", frame_payload(msgspec.json.encode(record)), type(record)) == record
+    with pytest.raises(FormatVersionError, match="format version 5"):
+        decode_record("name", data.replace(b"4", b"5", 1), type(record))
