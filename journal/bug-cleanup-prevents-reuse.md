@@ -9,11 +9,14 @@ the commit, which sets that time.
 
 **Fix.** The driver empties the trash before it loads a job that reads a Partita output or a Delta table.
 
+**Narrowed.** A tester of that fix (a model) saw a job of ten rows wait 50 s for an unrelated cleanup. A job now waits only if one of
+those input files has a second link.
+
 **Rejected.** Without the change time, the rows of a committed file would be reused after `cp -p` had rewritten it in place.
 
 **Limit.** A job of another storage directory, or one that is loaded before the job directory's rename into the trash, can still
-lose its reuse once. Its rows are right.
+lose its reuse once. Its rows are right (`tests/known_issues/test_late_storage_changes.py`).
 
-**Cost** (not timed). Such a job lists the trash, and starts only after all cleanups in progress, also those of unrelated jobs.
+**Cost** (not timed). Such a job lists the trash. During a cleanup, it also reads the link count of each committed input file.
 
 **Test.** `test_committed_file_is_reused_after_a_late_cleanup_but_not_after_a_rewrite` in `tests/sources/test_replaced_files.py`.

@@ -149,6 +149,15 @@ def test_committed_file_is_reused_after_a_late_cleanup_but_not_after_a_rewrite(c
     assert refresh_table(cluster, relation) == 0
 
 
+def test_job_does_not_wait_for_the_cleanup_of_another_output(cluster, monkeypatch):
+    cluster.run_job(submit_query(cluster, "SELECT 1 AS id"))
+    with monkeypatch.context() as patch:
+        patch.setattr("partita.storage.cleanup.remove_tree", lambda *_: 0)
+        cluster.run_job(submit_query(cluster, "SELECT 2 AS id", "other"))
+    assert read_result(cluster, submit_query(cluster, "FROM 'output/*.parquet'", "copy")) == [1]
+    assert min(Path("other").glob("part-*")).stat().st_nlink > 1
+
+
 def test_replaced_schema_file_prevents_the_reuse_of_other_files(cluster):
     """The first file decides whether 01/02/2026 in the second is a day of January or of February."""
     Path("b.csv").write_text("day\n01/02/2026\n")

@@ -25,7 +25,7 @@ from partita.model.status import JobStatus
 from partita.scheduler import commands, events
 from partita.scheduler.graph.layout import FALLBACK_RECORD_NAME, decode_layout, encode_decision
 from partita.sources.defects import check_defect_unrefuted, is_defect_current
-from partita.storage.cleanup import clean_up_job, empty_trash, remove_intermediate_files
+from partita.storage.cleanup import clean_up_job, empty_trash, list_discarded_paths, remove_intermediate_files
 from partita.storage.commit_directory import create_staging_directory
 from partita.storage.committer import fail_job, link_output_files, publish_output, stage_output, write_table_checkpoint
 from partita.storage.delta.log import DATA_DIRECTORY
@@ -154,9 +154,13 @@ def _run_command(store: JobStore, command: commands.StorageCommand, publish: _Pu
 
 def _finish_input_cleanup(storage: Storage, listings: Iterable[Iterable[InputFile]]) -> None:
     """The trash can hold hard links of committed input files. Their removal sets the change time, so it comes first."""
-    if any(file.footer_hash or (file.table_file and file.planned_version) for files in listings for file in files):
-        with suppress(StorageUnavailableError):  # Only reuse by the next job depends on it.
-            empty_trash(storage)
+    files = (file for listing in listings for file in listing)
+    paths = [file.path for file in files if file.footer_hash or (file.table_file and file.planned_version)]
+    with suppress(OSError, StorageUnavailableError):  # Only reuse by the next job depends on it.
+        if paths and list_discarded_paths(storage):
+            infos = storage.run_parallel(storage.get_info, paths, is_latency_bound=True)
+            if any(info.link_count > 1 for info in infos):
+                empty_trash(storage)
 
 
 def _load_saved_work(store: JobStore, plan: Plan) -> SavedWork:

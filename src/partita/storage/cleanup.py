@@ -70,14 +70,17 @@ def empty_trash(storage: Storage) -> tuple[int, list[str]]:
     Staged output has its submitter's umask, so often only the cluster's user can remove it.
     """
     file_count, kept_paths = 0, []
-    for name in list_if_present(storage, layout.TRASH_DIRECTORY):
-        if layout.TOKEN_PATTERN.fullmatch(name):
-            path = f"{layout.TRASH_DIRECTORY}/{name}"
-            try:
-                file_count += remove_tree(storage, path)
-            except PermissionError:
-                kept_paths.append(path)
+    for path in list_discarded_paths(storage):
+        try:
+            file_count += remove_tree(storage, path)
+        except PermissionError:
+            kept_paths.append(path)
     return file_count, kept_paths
+
+
+def list_discarded_paths(storage: Storage) -> list[str]:
+    names = filter(layout.TOKEN_PATTERN.fullmatch, list_if_present(storage, layout.TRASH_DIRECTORY))
+    return [f"{layout.TRASH_DIRECTORY}/{name}" for name in names]
 
 
 def remove_tree(storage: Storage, path: str, max_retries: int = _MAX_REMOVAL_RETRIES) -> int:
