@@ -10,7 +10,7 @@
 removed. A damaged entry is now named before the intact checkpoint that differs from it.
 
 **Limit.** Restoring an entry after a full refresh can still bring rows back, as can a repair after a rewrite by 0.5.0 or another
-program. The error says so if the table has a later version.
+program. The error says so if the table has a later version (`tests/known_issues/test_late_storage_changes.py`).
 
 **Cost** (not timed). A rewrite reads up to 20 entries and manifests, and replays the log once more.
 
