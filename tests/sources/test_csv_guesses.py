@@ -68,8 +68,6 @@ def test_files_that_differ_harmlessly(first, second, options, expected):
         ("w,n\na,1\nw,n,kind\n" + ROWS.replace("\n", ",x\n"), "", "first 2 lines are a title"),
         (f"a,b\n{ROWS}w,n,kind\n" + ROWS.replace("\n", ",x\n") * 2, "", "first 41 lines are a title"),
         (f"a,b\n{ROWS}\nw,n,kind\n" + ROWS.replace("\n", ",x\n") * 2, "", "lines are a title"),
-        (f"Report\nw,n\n{ROWS}Total\n", "", "as one column"),
-        ("a,b\n" * 200 + " \n", ", header = false", "as one column"),
         (f"  \nw,n\n{ROWS}", ", ignore_errors = true", "has one column"),
         (f"Report\nw,n\n{ROWS}", ", ignore_errors = true", "has one column"),
         (f"Report,\n,\nw,n\n{ROWS}", "", "the title 'Report,' is the header"),
@@ -101,6 +99,13 @@ def test_guess_that_loses_rows_of_one_file(content, options, pattern):
         (f"Report\nw,n\n{ROWS}", ", ignore_errors = true, delim = ',', skip = 1", 40),
         (f"Report,\n,\nw,n\n{ROWS}", ", skip = 2", 40),
         ("w,\na,b\nc,d\n", "", 2),
+        (f"w,\na,-1\n{ROWS}", ", header = true", 41),
+        (f"w,\na,pending\n{ROWS}", "", 41),
+        ("1,5\n-2,25\n3\n" * 9, ", header = false, decimal_separator = ','", 27),
+        ("https://a.test/0,0,9.jpg\n" * 9 + "https://b.test/\n", ", header = false", 10),
+        (URL_ROWS, ", header = false, delim = ''", 40),
+        (f"url\n{URL_ROWS}", ", sep = ''", 40),
+        (f"Report\n# licence\nurl\n{URL_ROWS}# end\n", ", delim = '', skip = 1, comment = '#'", 40),
         ("tags\na|b\nc|d\ne\n", "", 3),
         ('"name, full"\n"a, b"\n"c\nd, e\nf, g\nh, i\nj, k\nl"\n', "", 2),
         ("url\nhttps://a.test/1,2\nhttps://b.test/\n \n", "", 3),
@@ -122,6 +127,33 @@ def test_guess_that_loses_rows_of_one_file(content, options, pattern):
 def test_ordinary_file_is_accepted(content, options, row_count):
     write_files("csv", content)
     assert len(run_query(f"FROM read_csv('0.csv'{options})")) == row_count
+
+
+@pytest.mark.parametrize(
+    ("first_value", "other_value", "options"),
+    [
+        ("Rooms | a.test", "News | Daily", ""),
+        ("size;large", "size;1", ""),
+        (" ", "text/html; charset=utf-8", ""),
+        ("a, b\\", "c, d", ", ignore_errors = true, delim = ',', quote = '\"', escape = '\"'"),
+        ("a, b\\", "c, d", ", ignore_errors = false"),
+        ("a, b\\", "c, d", ", strict_mode = true"),
+    ],
+)
+def test_single_column_export_is_accepted(first_value, other_value, options):
+    values = [first_value, *[other_value, other_value, "plain"] * 20]
+    duckdb.execute("COPY (SELECT unnest(?) AS text) TO '0.csv'", [values])
+    assert run_query(f"FROM read_csv('0.csv', header = true{options})") == [(value,) for value in values]
+
+
+def test_backslash_before_a_closing_quote_is_no_escape():
+    write_files("csv", f'w,n\n"a, b\\",1\n"c, d#e",2\n{ROWS}# end\n')
+    assert run_query("FROM '0.csv'")[:2] == [("a, b\\", 1), ("c, d#e", 2)]
+
+
+def test_single_column_has_a_quote_within_an_unquoted_value():
+    write_files("csv", 'text\n5" disk\n' + '"a, b"\n' * 9)
+    assert run_query("FROM read_csv('0.csv', ignore_errors = true)") == [('5" disk',)] + [("a, b",)] * 9
 
 
 @pytest.mark.parametrize(

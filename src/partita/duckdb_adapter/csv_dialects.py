@@ -36,6 +36,10 @@ class Dialect:
     has_header: bool
     column_types: Mapping[str, str] = field(compare=False)
 
+    def split_line(self, line: str) -> list[str]:
+        """Ignores quotes. Under an empty delimiter, line is one field."""
+        return line.split(self.delimiter) if self.delimiter else [line]
+
 
 class CsvFile:
     """One file under the script's reader options. The job does not read unused_names, which are in lower case."""

@@ -2,7 +2,6 @@
 
 import operator
 import re
-import statistics
 from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
@@ -38,7 +37,7 @@ def check_csv_guesses(file: CsvFile, dialect: Dialect) -> None:
     is_header_guessed = dialect.has_header and "header" not in file.options
     is_title_guessed = dialect.skipped_line_count and "skip" not in file.options
     first_line = file.find_line(offset=file.count_leading_lines(dialect))
-    header = [field.strip("\"'") for field in first_line.split(dialect.delimiter)]
+    header = [field.strip("\"'") for field in dialect.split_line(first_line)]
     # DuckDB takes a line for a header if it has text above another type, or if all columns are text.
     is_header_assumed = is_header_guessed and all(
         sql_type == "VARCHAR" or _MISSING_VALUE.fullmatch(field)
@@ -59,7 +58,7 @@ def check_csv_guesses(file: CsvFile, dialect: Dialect) -> None:
     if "quote" not in file.options:
         _check_quote(file, dialect, first_line)
     if dialect.comment == "#" and "comment" not in file.options:
-        lines = _add_unquoted_text(file.lines_sql, dialect.quote or '"')
+        lines = _add_unquoted_text(file.lines_sql, dialect)
         sql = f"SELECT line FROM {lines} WHERE unquoted_text SIMILAR TO '[^#]*[^#[:space:]]#.*' LIMIT 1"
         for (line,) in file.connection.execute(sql).fetchall():
             raise ValueError(f"DuckDB would guess that a comment starts within {line[:80]!r}. Pass comment and skip.")
@@ -71,7 +70,7 @@ def _check_skipped_comments(file: CsvFile, dialect: Dialect) -> None:
     other_texts = [text for text in texts if not text.lstrip(" ").startswith(dialect.comment)]
     if other_texts == texts or other_texts[-1:] != texts[dialect.skipped_line_count :]:
         return
-    fields = texts[-1].split(dialect.delimiter)
+    fields = dialect.split_line(texts[-1])
     if other_texts and any(fields) and len(fields) == len(dialect.column_types):
         raise ValueError(
             f"DuckDB would skip {dialect.skipped_line_count} lines in addition to its comments, and drop its first "
@@ -92,13 +91,13 @@ def _check_single_column(file: CsvFile, dialect: Dialect) -> None:
         if len(rows) * 2 <= len(texts):
             continue
         literal = quote_string(delimiter.replace("\t", r"\t"))
-        if delimiter == dialect.delimiter and file.options.keys() & {"ignore_errors", "strict_mode"}:
+        if delimiter == dialect.delimiter and _ignores_invalid_rows(file, dialect):
             raise ValueError(
                 "DuckDB would guess from its first line that it has one column, although most lines have more. "
                 f"Pass delim = {literal} and skip. {_LIST_REMEDY}"
             )
-        starts_with_row = texts[0] == delimiter.join(rows[0])
-        if delimiter != dialect.delimiter and _has_table_evidence(file, dialect, rows, starts_with_row):
+        has_delimited_header = dialect.has_header and texts[0] == delimiter.join(rows[0])
+        if delimiter != dialect.delimiter and has_delimited_header:
             raise ValueError(
                 "DuckDB would read it as one column, because a line has only spaces or another number of fields. "
                 f"Correct that line, or pass delim = {literal} with null_padding = true or ignore_errors = true. "
@@ -106,27 +105,19 @@ def _check_single_column(file: CsvFile, dialect: Dialect) -> None:
             )
 
 
-def _has_table_evidence(file: CsvFile, dialect: Dialect, rows: Sequence[Sequence[str]], starts_with_row: bool) -> bool:
-    """Whether rows, the split lines that contain a delimiter, are evidently no values of a single column."""
-    if starts_with_row and dialect.has_header:
-        return True
-    field_count = statistics.mode(map(len, rows))
-    complete_rows = [row for row in rows if len(row) == field_count]
-    if len(complete_rows) * 2 <= len(rows):
+def _ignores_invalid_rows(file: CsvFile, dialect: Dialect) -> bool:
+    """Whether the script states ignore_errors or strict_mode, and a strict read of file fails."""
+    strict_options = {"ignore_errors": "false", "strict_mode": "true"}
+    if not file.options.keys() & strict_options:
         return False
-    numeric_column_count = sum(all(map(str.isdigit, column)) for column in zip(*complete_rows, strict=True))
-    return (
-        (starts_with_row and 0 < numeric_column_count < field_count)
-        or _has_header_evidence(complete_rows[0], complete_rows[1:])
-        or (complete_rows == rows and bool(file.find_line("line SIMILAR TO '[[:blank:]]+'")))
-    )
+    return hash_rows(file.connection, file.format_text_call(dialect, **strict_options), "row(*COLUMNS(*))") is None
 
 
 def _read_unquoted_lines(file: CsvFile, dialect: Dialect, line_count: int) -> list[str]:
     """Returns the first line_count lines, with `_` for each quoted part and `#` for each leading comment."""
     is_leading_comment = "line[1] = '#' AND bool_and(line[1] = '#') OVER (ROWS UNBOUNDED PRECEDING)"
     lines = f"(SELECT if({is_leading_comment}, '#', line) AS line FROM (FROM {file.lines_sql} LIMIT {line_count}))"
-    lines = _add_unquoted_text(lines, dialect.quote or '"', "_")
+    lines = _add_unquoted_text(lines, dialect, "_")
     return [text or "" for (text,) in file.connection.execute(f"SELECT unquoted_text FROM {lines}").fetchall()]
 
 
@@ -137,7 +128,7 @@ def _is_title(file: CsvFile, dialect: Dialect, header: Sequence[str], is_header_
     skipped_lines = f"FROM {file.lines_sql} LIMIT {leading_line_count}"
     sql = f"SELECT line FROM ({skipped_lines}) WHERE {is_text} LIMIT {_MAX_PREAMBLE_LINE_COUNT + 1}"
     lines = [line for (line,) in file.connection.execute(sql).fetchall()]
-    if len(lines) > 1 and {field.strip("\"'") for field in lines[0].split(dialect.delimiter)} <= set(header):
+    if len(lines) > 1 and {field.strip("\"'") for field in dialect.split_line(lines[0])} <= set(header):
         return False
     is_separated = file.find_line(offset=leading_line_count - 1)[:1] in "#"
     if is_separated or (dialect.has_header and not is_header_assumed):
@@ -164,10 +155,13 @@ def _is_row(file: CsvFile, dialect: Dialect, line: str, header: Sequence[str], i
 
 
 def _check_padded_title(file: CsvFile, dialect: Dialect, line: str) -> None:
-    """A spreadsheet pads a title with delimiters, so DuckDB takes it for the header, and the header for a row."""
+    """A spreadsheet pads a title with delimiters, so DuckDB takes it for the header, and the header for a row.
+
+    Only an empty row above the header distinguishes such a title from a header with unnamed columns.
+    """
     rows = _sample_rows(file, dialect)
     index = next((index for index, row in enumerate(rows[:_MAX_TITLE_LINE_COUNT]) if all(row)), None)
-    if index is not None and _has_header_evidence(rows[index], rows[index + 1 :]):
+    if index and not any(rows[index - 1]) and _has_header_evidence(rows[index], rows[index + 1 :]):
         raise ValueError(
             f"DuckDB would guess that the title {line[:80]!r} is the header. "
             "Pass skip with the number of lines above the header."
@@ -188,9 +182,9 @@ def _has_stated_name(header: Sequence[str], names: Sequence[str]) -> bool:
 
 
 def _check_quote(file: CsvFile, dialect: Dialect, first_line: str) -> None:
-    if dialect.quote == "'" and (line := file.find_line(is_odd := f"{_format_count(dialect.quote)} % 2 = 1")):
+    if dialect.quote == "'" and (line := file.find_line(is_odd := f"{_format_count(dialect, dialect.quote)} % 2 = 1")):
         # A quoted line break leaves a line that is no complete row, whereas an apostrophe in a word does not.
-        is_partial_row = f"{is_odd} AND {_format_count(dialect.delimiter)} < {len(dialect.column_types) - 1}"
+        is_partial_row = f"{is_odd} AND {_format_count(dialect, dialect.delimiter)} < {len(dialect.column_types) - 1}"
         if not re.fullmatch("'.*'", first_line) and not file.find_line(is_partial_row):
             raise ValueError(f"DuckDB would guess that the apostrophe in {line[:80]!r} is a quote. Pass quote.")
     has_quoted_field = f"""line[1] = '"' OR contains(line, {quote_string(dialect.delimiter + '"')})"""
@@ -229,16 +223,22 @@ def _has_header_evidence(names: Sequence[str], rows: Sequence[Sequence[str | Non
     return False
 
 
-def _format_count(character: str) -> str:
-    """Returns the SQL for the number of times that character occurs in `line` without a backslash before it."""
-    return rf"(len(string_split(regexp_replace(line, '\\.', '', 'g'), {quote_string(character)})) - 1)"
+def _format_unescaped_line(dialect: Dialect) -> str:
+    """Returns the SQL for `line` without its backslash escapes, if dialect has them."""
+    return r"regexp_replace(line, '\\.', '', 'g')" if dialect.escape == "\\" else "line"
 
 
-def _add_unquoted_text(lines: str, quote: str, placeholder: str = " ") -> str:
+def _format_count(dialect: Dialect, character: str) -> str:
+    """Returns the SQL for the number of times that character occurs in `line` outside backslash escapes."""
+    return f"(len(string_split({_format_unescaped_line(dialect)}, {quote_string(character)})) - 1)"
+
+
+def _add_unquoted_text(lines: str, dialect: Dialect, placeholder: str = " ") -> str:
     """Adds the column unquoted_text, in which placeholder replaces each quoted part, also of a multi-line field."""
-    count = _format_count(quote)
+    quote = dialect.quote or '"'
+    count = _format_count(dialect, quote)
     starts_in_field = f"(sum({count}) OVER (ROWS UNBOUNDED PRECEDING) - {count}) % 2 = 1"
-    text = rf"if({starts_in_field}, {quote_string(quote)}, '') || regexp_replace(line, '\\.', '', 'g')"
+    text = f"if({starts_in_field}, {quote_string(quote)}, '') || {_format_unescaped_line(dialect)}"
     quoted_part = quote_string(f"{quote}[^{quote}]*({quote}|$)")
     unquoted_text = f"regexp_replace({text}, {quoted_part}, {quote_string(placeholder)}, 'g')"
     return f"(SELECT line, {unquoted_text} AS unquoted_text FROM {lines})"
