@@ -181,6 +181,47 @@ def test_irregular_line_makes_a_table_one_column(template, delimiter):
     assert rows == [(f"word{index}", index) for index in range(40)]
 
 
+@pytest.mark.parametrize(
+    ("title", "table"),
+    [
+        ("Report, Monday, final", f"w,n\n{ROWS}"),
+        ("Report of Jan 5, 2026", f"w,n\n{ROWS}".replace("\n", ",x\n")),
+        ("# Ads, trackers", "host\n" + "a.test\n" * 40),
+    ],
+    ids=["wide_title", "narrow_title", "comment"],
+)
+def test_first_line_has_another_field_count_than_most_rows(title, table):
+    write_files("csv", f"{title}\n{table}")
+    check_bad_file("FROM read_csv('0.csv', ignore_errors = true, header = true)", "drop 41 of its 41 rows")
+    assert len(run_query("FROM read_csv('0.csv', ignore_errors = true, delim = ',', skip = 1)")) == 40
+
+
+def test_only_the_first_value_of_a_list_has_a_delimiter():
+    write_files("csv", "https://a.test/;id=1\n" + "https://b.test/\n" * 40)
+    check_bad_file("FROM read_csv('0.csv', ignore_errors = true, header = false)", "drop 40 of its 41 rows")
+    assert len(run_query("FROM read_csv('0.csv', ignore_errors = true, header = false, delim = '')")) == 41
+
+
+@pytest.mark.parametrize(
+    ("content", "options", "row_count"),
+    [
+        (f"w,n\n{ROWS}Total\n", "", 40),
+        ("w,n\n" + '"a\nb\nc\nd",1\n' * 9 + "Total\n", "", 9),
+        (f"w,n,kind\n{ROWS}", ", null_padding = true", 40),
+        ("w,n\n" + ROWS.replace("\n", ",\n"), "", 40),
+        ("w,n\n" + ROWS.replace("\n", ",x\n"), ", strict_mode = false", 40),
+        ("w,n\n" + "invalid\n" * 70 + ROWS * 2, "", 80),
+        ("w,n\na,1\n" + "invalid\n" * 9, ", delim = ',', skip = 0", 1),
+        ("w,n\na,1\n" + "b,invalid\n" * 9, ", types = {n: 'INTEGER'}", 1),
+        ("w,n\na,1\ninvalid\nb,2,3\nc,4,5,6\n", "", 1),
+    ],
+    ids=lambda value: str(value)[:30],
+)
+def test_ignore_errors_drops_only_invalid_rows(content, options, row_count):
+    write_files("csv", content)
+    assert len(run_query(f"FROM read_csv('0.csv', ignore_errors = true{options})")) == row_count
+
+
 def test_invalid_value_in_an_unused_column_with_a_stated_type():
     write_files("csv", "Domain,NA\na.test,1\nb.test,many\n")
     query = "SELECT host FROM read_csv('0.csv', columns = {host: 'VARCHAR', hits: 'INTEGER'})"

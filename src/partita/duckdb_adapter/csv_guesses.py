@@ -2,12 +2,13 @@
 
 import operator
 import re
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
 
 from partita.duckdb_adapter.csv_dialects import DELIMITER_OPTIONS, CsvFile, Dialect, hash_rows
-from partita.duckdb_adapter.reader_sql import CSV_NAME_OPTIONS
+from partita.duckdb_adapter.reader_sql import CSV_NAME_OPTIONS, CSV_TYPE_OPTIONS
 from partita.ir.quoting import quote_string
 
 _DELIMITER_CANDIDATES = ",;|\t"
@@ -62,6 +63,8 @@ def check_csv_guesses(file: CsvFile, dialect: Dialect) -> None:
         sql = f"SELECT line FROM {lines} WHERE unquoted_text SIMILAR TO '[^#]*[^#[:space:]]#.*' LIMIT 1"
         for (line,) in file.connection.execute(sql).fetchall():
             raise ValueError(f"DuckDB would guess that a comment starts within {line[:80]!r}. Pass comment and skip.")
+    if len(dialect.column_types) > 1 and "ignore_errors" in file.options and "columns" not in file.options:
+        _check_field_count(file, dialect)
 
 
 def _check_skipped_comments(file: CsvFile, dialect: Dialect) -> None:
@@ -83,9 +86,7 @@ def _check_single_column(file: CsvFile, dialect: Dialect) -> None:
     is_delimiter_stated = bool(file.options.keys() & DELIMITER_OPTIONS)
     if is_delimiter_stated and "skip" in file.options:
         return
-    start = file.count_leading_lines(dialect)
-    texts = _read_unquoted_lines(file, dialect, start + _SAMPLE_ROW_COUNT)[start:]
-    texts = [text for text in texts if text.strip() and not text.startswith(dialect.comment or "#")]
+    texts = _sample_unquoted_lines(file, dialect)
     for delimiter in filter(None, [dialect.delimiter] if is_delimiter_stated else _DELIMITER_CANDIDATES):
         rows = [fields for text in texts if sum(map(bool, fields := text.split(delimiter))) > 1]
         if len(rows) * 2 <= len(texts):
@@ -111,6 +112,34 @@ def _ignores_invalid_rows(file: CsvFile, dialect: Dialect) -> bool:
     if not file.options.keys() & strict_options:
         return False
     return hash_rows(file.connection, file.format_text_call(dialect, **strict_options), "row(*COLUMNS(*))") is None
+
+
+def _check_field_count(file: CsvFile, dialect: Dialect) -> None:
+    """Under ignore_errors, the sniffer takes the number of columns from the first line, even if that is a title."""
+    if file.options.keys() & DELIMITER_OPTIONS and "skip" in file.options:
+        return
+    field_counts = Counter(len(dialect.split_line(text)) for text in _sample_unquoted_lines(file, dialect))
+    other_counts = field_counts.keys() - {len(dialect.column_types)}
+    if all(field_counts[count] * 2 <= field_counts.total() for count in other_counts):
+        return
+    # A lenient reader of one column accepts a row with any number of fields.
+    options = {name: file.options[name] for name in file.options.keys() - {*CSV_NAME_OPTIONS, *CSV_TYPE_OPTIONS}}
+    options |= {"columns": "{field: 'VARCHAR'}", "auto_detect": "false", "strict_mode": "false"}
+    call = file.format_call(options | file.format_dialect_options(dialect))
+    result = hash_rows(file.connection, f"(FROM {call} WHERE field IS NOT NULL)", "field")  # Omits blank lines.
+    row_count, kept_row_count = result[0][0] if result else 0, _count_rows(file, dialect)
+    if kept_row_count * 2 < row_count and _ignores_invalid_rows(file, dialect):
+        raise ValueError(
+            f"DuckDB would guess that it has {len(dialect.column_types)} columns, and drop "
+            f"{row_count - kept_row_count} of its {row_count} rows. Pass delim and skip. {_LIST_REMEDY}"
+        )
+
+
+def _sample_unquoted_lines(file: CsvFile, dialect: Dialect) -> list[str]:
+    """Starts at the header or first row, and omits blank lines and comments."""
+    start = file.count_leading_lines(dialect)
+    texts = _read_unquoted_lines(file, dialect, start + _SAMPLE_ROW_COUNT)[start:]
+    return [text for text in texts if text.strip() and not text.startswith(dialect.comment or "#")]
 
 
 def _read_unquoted_lines(file: CsvFile, dialect: Dialect, line_count: int) -> list[str]:
