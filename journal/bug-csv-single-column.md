@@ -12,10 +12,11 @@
 or padded titles. The check of quotes gave up at the first invalid row.
 
 **Fix.** Each fails the job, with the options to pass. A single column fails only if most sampled lines have a delimiter, and
-the header, a numeric field or a line of spaces shows a table. The line is not skipped for the user, because DuckDB's options
+the header has it too. The line is not skipped for the user, because DuckDB's options
 for that also accept damaged rows.
 
-**Limits.** A headerless table of text with a footer looks like a list of phrases, and stays one column. Under `ignore_errors`,
+**Limits.** A table that starts with no header and has a footer looks like a list, and stays one column
+([why](bug-csv-intact-lists.md)). Under `ignore_errors`,
 a leading comment with as many fields as the table is still taken for the header, as in DuckDB.
 
 **Cost.** A single-column file is sampled once more, and may be read once more if most lines have a delimiter. Not timed.

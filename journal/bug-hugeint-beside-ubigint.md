@@ -9,6 +9,10 @@ of `BIGINT` and `UBIGINT` is `HUGEINT` too, so no type changed.
 
 **Fix.** It binds with `UINTEGER`, which fits both, and with `FLOAT`, which also shows in a union of all three types.
 
+**Open.** A tester of the fix (a model) found that a bit operator fails the `FLOAT` bind of the whole query, so a union of all
+three types is then rounded. `BIGNUM` has no bit operators either, and `UHUGEINT` can give `HUGEINT` again. Checking every
+`HUGEINT` result would refuse sums. `tests/known_issues/test_rounded_integers.py` shows it.
+
 **Cost.** One more bind of a query whose text source has a `HUGEINT`. Not timed.
 
 **Test.** `test_rounded_integer_beside_an_unsigned_column` in `tests/sources/test_changed_values.py`.
