@@ -10,7 +10,8 @@ the commit, which sets that time.
 **Fix.** The driver empties the trash before it loads a job that reads a Partita output or a Delta table.
 
 **Narrowed.** A tester of that fix (a model) saw a job of ten rows wait 50 s for an unrelated cleanup. A job now waits only if one of
-those input files has a second link.
+those input files has a second link. Another tester (a model) hung that check with a paused input mount, so it omits files on other
+mounts than the storage directory's.
 
 **Rejected.** Without the change time, the rows of a committed file would be reused after `cp -p` had rewritten it in place.
 

@@ -11,7 +11,7 @@ workers reach no driver, a standby takes over once more, after 40 s, and then no
 **First attempt.** The wait grew fourfold without a limit. A tester of the deadlines (a model) measured a failure after 177 s for a
 stall timeout of 55 s, and calculated 3 h for 1 h. With the limit, the takeovers of two drivers end after about two minutes,
 whatever the stall timeout: the same case failed after 182 s and four takeovers, so only longer timeouts gain.
-The restart of the timeout itself was [fixed later](bug-stall-timeout-restarts.md).
+The restart of the timeout itself remains: `tests/known_issues/test_stall_timeout.py`.
 
 **Rejected.** Taking over whenever the driver has no workers: a cluster whose workers are stopped would change drivers for ever.
 Rewriting a file for each report: a thousand workers would write 200 files a second.

@@ -158,6 +158,16 @@ def test_job_does_not_wait_for_the_cleanup_of_another_output(cluster, monkeypatc
     assert min(Path("other").glob("part-*")).stat().st_nlink > 1
 
 
+def test_driver_does_not_read_link_counts_on_another_mount(cluster, monkeypatch, tmp_path):
+    with monkeypatch.context() as patch:
+        patch.setattr("partita.storage.cleanup.remove_tree", lambda *_: 0)
+        cluster.run_job(submit_query(cluster, "SELECT 1 AS id"))
+    mount_table = f"server {tmp_path}/output nfs rw 0 0\n".encode()
+    monkeypatch.setattr("partita.storage.mount_points.read_mount_table", lambda: mount_table)
+    assert read_result(cluster, submit_query(cluster, "FROM 'output/*.parquet'", "copy")) == [1]
+    assert min(Path("output").glob("part-*")).stat().st_nlink > 1
+
+
 def test_replaced_schema_file_prevents_the_reuse_of_other_files(cluster):
     """The first file decides whether 01/02/2026 in the second is a day of January or of February."""
     Path("b.csv").write_text("day\n01/02/2026\n")

@@ -34,6 +34,7 @@ from partita.storage.job_store import JobStore, SavedWork
 from partita.storage.layout import LOCAL_STORAGE_PREFIX
 from partita.storage.lost_files import find_lost_files, probe_job_directory
 from partita.storage.lost_job_directories import restore_job_directory
+from partita.storage.mount_points import select_paths_on_mount
 from partita.storage.output_path import check_parent_writable
 from partita.storage.reports import write_status
 from partita.storage.staged_files import LostOutputFilesError
@@ -95,9 +96,6 @@ def _run_command(store: JobStore, command: commands.StorageCommand, publish: _Pu
         case commands.CommitFallback():
             store.commit_adaptive_record(FALLBACK_RECORD_NAME, command.reason.encode())
             return events.FallbackCommitted(command)
-        case commands.SaveStall():
-            with suppress(StorageUnavailableError, CorruptRecordError):  # A takeover then delays the stall timeout.
-                store.commit_adaptive_record(command.record_name, b"")
         case commands.SelectRuns(scan=scan, request=request):
             return events.RunsSelected(command, scan.stage_index, commit_selection(store, request, scan.list_files()))
         case commands.PublishRun():
@@ -158,6 +156,7 @@ def _finish_input_cleanup(storage: Storage, listings: Iterable[Iterable[InputFil
     paths = [file.path for file in files if file.footer_hash or (file.table_file and file.planned_version)]
     with suppress(OSError, StorageUnavailableError):  # Only reuse by the next job depends on it.
         if paths and list_discarded_paths(storage):
+            paths = select_paths_on_mount(paths, storage.resolve_path(""))
             infos = storage.run_parallel(storage.get_info, paths, is_latency_bound=True)
             if any(info.link_count > 1 for info in infos):
                 empty_trash(storage)

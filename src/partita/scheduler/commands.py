@@ -97,10 +97,6 @@ class CommitFallback(StorageCommand, frozen=True):
     reason: str
 
 
-class SaveStall(StorageCommand, frozen=True):
-    record_name: str
-
-
 class SelectRuns(StorageCommand, frozen=True):
     """Choose the runs that a retained stage reuses, and commit that choice."""
 

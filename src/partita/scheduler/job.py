@@ -11,7 +11,6 @@ from partita.scheduler import commands, events
 from partita.scheduler.context import SchedulerContext
 from partita.scheduler.graph.graph import JobGraph
 from partita.scheduler.graph.task_set import TaskSet
-from partita.scheduler.recovery.saved_stall import SavedStall
 from partita.scheduler.recovery.stall import Stall
 from partita.scheduler.recovery.storage_requests import StorageRequests
 from partita.scheduler.reporting.saved_times import SetTimes, compute_set_times
@@ -99,13 +98,8 @@ class Job:
             run.loss_detector.handle_timer()
         if self._stall and self._spec and self._history and self._history.state == "running":
             timeout_seconds = self._history.apply_run_settings(self._spec).stall_timeout_seconds
-            seconds = self._stall.observed_at - self._stall.since
-            if run is not None:
-                seconds = run.saved_stall.compute_total_seconds(self._stall, run.started_at)
-            if seconds >= timeout_seconds:
+            if self._stall.observed_at - self._stall.since >= timeout_seconds:
                 self._fail(self._history, f"stalled for {timeout_seconds:g} seconds: {self._stall.reason}")
-            elif run is not None and self._can_save_stall() and (command := run.saved_stall.take_due_command(seconds)):
-                self._issue(command)
 
     def advance(self) -> None:
         """Issue whatever the run's state now calls for."""
@@ -208,7 +202,7 @@ class Job:
         )
         self._requests.compute(
             lambda: (compute_set_times(task_records, history), build_graph()),
-            partial(self._start_run, spec, SavedStall(spec, history, event.saved_work)),
+            partial(self._start_run, spec),
         )
 
     def _reload_job(self) -> None:
@@ -218,9 +212,9 @@ class Job:
         self._drop_run()
         self._issue(commands.LoadJob(self.job_id))
 
-    def _start_run(self, spec: JobSpec, saved_stall: SavedStall, loaded: tuple[SetTimes, JobGraph]) -> None:
+    def _start_run(self, spec: JobSpec, loaded: tuple[SetTimes, JobGraph]) -> None:
         set_times, graph = loaded
-        self.run = JobRun(spec, graph, self._requests, self._context, saved_stall)
+        self.run = JobRun(spec, graph, self._requests, self._context)
         start_times = (started_at for started_at, _ in set_times.values())
         self._first_started_at = min(self._first_started_at, self.run.started_at, *start_times)
         self.run.first_started_at, self.run.saved_set_times = self._first_started_at, set_times
@@ -280,10 +274,6 @@ class Job:
             self.run.fail(JobError(message))
         elif not self._requests.is_pending(commands.FailJob):
             self._issue(commands.FailJob(self.job_id, history, message, self._context.now, self.get_status()))
-
-    def _can_save_stall(self) -> bool:
-        has_storage = not (self._context.write_stall or self._requests.find_stall(self._context.now, None))
-        return has_storage and not self._requests.is_pending(commands.SaveStall)
 
     def _find_stall(self) -> Stall | None:
         now = self._context.now

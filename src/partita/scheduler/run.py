@@ -24,7 +24,6 @@ from partita.scheduler.recovery import retry_policy
 from partita.scheduler.recovery.bad_files import BadFileCollector
 from partita.scheduler.recovery.checkpoints import CheckpointBuilder
 from partita.scheduler.recovery.lost_files import LossDetector
-from partita.scheduler.recovery.saved_stall import SavedStall
 from partita.scheduler.recovery.stall import AttemptStallTracker, BlockedTaskTracker, Stall, StorageFailureTracker
 from partita.scheduler.recovery.storage_requests import StorageRequests
 from partita.scheduler.reporting.saved_times import SetTimes
@@ -36,14 +35,7 @@ from partita.storage.state.file_catalog import compute_catalog_key
 
 
 class JobRun:
-    def __init__(
-        self,
-        spec: JobSpec,
-        graph: JobGraph,
-        requests: StorageRequests,
-        context: SchedulerContext,
-        saved_stall: SavedStall,
-    ) -> None:
+    def __init__(self, spec: JobSpec, graph: JobGraph, requests: StorageRequests, context: SchedulerContext) -> None:
         self.spec = spec
         self.submission_id = spec.submission_id
         self.weight = 2.0 ** max(-MAX_PRIORITY, min(spec.priority, MAX_PRIORITY))
@@ -69,7 +61,6 @@ class JobRun:
         self.storage_failures = StorageFailureTracker()
         self.blocked_tasks = BlockedTaskTracker()
         self.attempt_stalls = AttemptStallTracker()
-        self.saved_stall = saved_stall
         self.loss_detector = LossDetector(self.spec.job_id, self.graph, requests, context)
         self._bad_files = BadFileCollector(spec.job_id, graph, requests)
         self.staging = EarlyStaging(spec, graph.plan.sink, requests, context)
@@ -170,7 +161,6 @@ class JobRun:
                     self._context.pool.workers[running.worker_id].record_slow_attempt(now)
                     task.task_set.statistics.duplicate_count = max(task.task_set.statistics.duplicate_count - 1, 0)
         self.progressed_at = task.task_set.statistics.finished_at = now
-        self.saved_stall.count_task_record()
         self.storage_failures.record_progress()
         histogram = next(iter(task.task_set.histograms), None)
         self._checkpoint.add_record(record, task.task_set.name, histogram.bucket_count if histogram else 0)

@@ -1,6 +1,7 @@
 """Recognizes a mount point whose file system is not mounted, which otherwise looks like an empty directory."""
 
 import os
+from collections.abc import Container, Sequence
 from contextlib import suppress
 from pathlib import Path
 from urllib.parse import quote
@@ -13,8 +14,7 @@ _FSTAB_PATH = Path("/etc/fstab")
 
 def record_mount_point(directory: str) -> None:
     """Record the mount point above directory on this machine, so that a later start detects a missing mount."""
-    path, mounted = Path(directory).resolve(), parse_mount_table(read_mount_table())
-    mount_point = next((parent for parent in (path, *path.parents[:-1]) if str(parent) in mounted), None)
+    mount_point = _find_mount_point(Path(directory).resolve(), parse_mount_table(read_mount_table()))
     if mount_point is not None:
         with suppress(OSError):  # A service user may have no home directory.
             _get_marker_path(mount_point).mkdir(parents=True, exist_ok=True)
@@ -32,6 +32,19 @@ def check_mounted(directory: str) -> None:
             raise StorageUnavailableError(
                 f"{parent} is not mounted, but {evidence_path} lists it as a mount point. Mount it or remove the entry."
             )
+
+
+def select_paths_on_mount(paths: Sequence[str], directory: str) -> list[str]:
+    """Return the paths that have the mount point of directory. None is accessed, since another mount may hang."""
+    mounted = parse_mount_table(read_mount_table())
+    parents = {directory, *map(os.path.dirname, paths)}
+    mount_points = {parent: _find_mount_point(Path(parent), mounted) for parent in parents}
+    return [path for path in paths if mount_points[os.path.dirname(path)] == mount_points[directory]]
+
+
+def _find_mount_point(path: Path, mounted: Container[str]) -> Path | None:
+    """Return None for the root file system."""
+    return next((parent for parent in (path, *path.parents[:-1]) if str(parent) in mounted), None)
 
 
 def _get_marker_path(mount_point: Path) -> Path:

@@ -1,0 +1,20 @@
+"""Open bugs of the stall timeout."""
+
+import pytest
+
+from tests.scheduler import plans
+from tests.scheduler.fake_cluster import FakeCluster
+
+STALL_TIMEOUT_SECONDS = 30
+STALL_RESTARTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new driver restarts each stall")
+
+
+@pytest.mark.parametrize("is_driver_restarted", [False, pytest.param(True, marks=STALL_RESTARTS)])
+def test_job_without_workers_fails_after_its_stall_timeout(tmp_path, is_driver_restarted):
+    cluster = FakeCluster(tmp_path)
+    cluster.submit_job(plans.build_scan_plan(), stall_timeout_seconds=STALL_TIMEOUT_SECONDS)
+    for _ in range(10):
+        cluster.advance_time(STALL_TIMEOUT_SECONDS / 2)
+        if is_driver_restarted:
+            cluster.restart_driver()
+    assert cluster.get_store().read_history().state == "failed"
