@@ -1,24 +1,12 @@
-"""MooseFS can advance the modification time of another program's file up to a second after its close."""
+"""Until MooseFS reports a file's last write, the file has the time of an earlier one, which can be arbitrarily old."""
 
-import os
-
-import pyarrow.parquet as pq
 import pytest
 
-from partita.client.request import JobRequest
-from partita.model.errors import PermanentTaskError
-from partita.model.settings import JobSettings
-from tests.support.planting import PAGES, Jobs
-
-LOOKS_REWRITTEN = pytest.mark.xfail(strict=True, raises=PermanentTaskError, reason="a rewrite has the same metadata")
+from tests.sources.test_late_modification_time import NOW, list_times, sleep, write_file  # noqa: F401
 
 
-@pytest.mark.parametrize("delay_seconds", [0, pytest.param(1, marks=LOOKS_REWRITTEN)])
-def test_job_reads_a_file_whose_time_is_reported_after_the_listing(tmp_path, delay_seconds):
-    jobs, path = Jobs(tmp_path), tmp_path / "pages-2.parquet"
-    listed_seconds = int(path.stat().st_mtime) - 1
-    os.utime(path, (listed_seconds, listed_seconds))
-    job = jobs.cluster.submit_request(JobRequest(jobs.format_script(f"FROM {PAGES}"), JobSettings()))
-    os.utime(path, (listed_seconds, listed_seconds + delay_seconds))
-    jobs.cluster.run_job(job)
-    assert sorted(pq.read_table(jobs.output_path)["id"].to_pylist()) == list(range(600))
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file that was closed earlier looks the same")
+def test_listing_has_the_late_time_after_a_long_pause_of_the_writer(sleep):  # noqa: F811
+    write_file("a.csv", NOW - 60)
+    sleep.side_effect = lambda _: write_file("a.csv", NOW)
+    assert list_times() == [NOW]

@@ -16,7 +16,7 @@ from partita.model.plan import Column, InputFile, Source
 from partita.model.table import TableFile
 from partita.sources.errors import translate_duckdb_error, translate_os_error
 from partita.sources.estimates import estimate_source
-from partita.sources.versions import read_file_version
+from partita.sources.versions import read_file_version, wait_for_late_times
 from partita.storage.delta.features import check_readable
 from partita.storage.delta.log import LOG_DIRECTORY, list_versions, resolve_log_path
 from partita.storage.delta.schema import parse_type
@@ -51,6 +51,11 @@ def resolve_delta_scan(
         check_readable(snapshot)
         files = _normalize_partition_values(snapshot)
         listing = tuple(storage.run_parallel(lambda file: _describe_file(snapshot.path, file), files))
+        statuses = wait_for_late_times({file.path: file.planned_version for file in listing if file.planned_version})
+        listing = tuple(
+            replace(file, planned_version=statuses[file.path].version) if file.path in statuses else file
+            for file in listing
+        )
     except OSError as error:
         raise translate_os_error(paths[0], error) from error
     columns = tuple(Column(f["name"], str(connection.sqltype(str(parse_type(f["type"]))))) for f in snapshot.fields)

@@ -18,7 +18,7 @@ from partita.sources.errors import ReplacedInputError, UnstableListingError, tra
 from partita.sources.listing import expand_path
 from partita.sources.manifests import CommittedFile, find_committed_files
 from partita.sources.matched_outputs import expand_matched_outputs
-from partita.sources.versions import get_directory_prefix, read_file_statuses
+from partita.sources.versions import get_directory_prefix, read_file_statuses, wait_for_late_times
 from partita.sources.work_files import refuse_work_files
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
 
@@ -115,9 +115,16 @@ def _build_listing(match_patterns: Callable[[], _Matches], previous: Listing | N
     """The names must still be current after the versions, because tasks accept every earlier change."""
     matches = match_patterns()
     statuses = dict(previous.statuses) if previous else {}
+    final_paths = set(statuses)
     statuses |= matches.read_statuses([path for path in matches.paths if path not in statuses])
-    if matches.has_globs and not previous:
-        matches = _relist_until_stable(match_patterns, matches, statuses)
+    for _ in range(1 + MAX_RELISTING_COUNT):
+        if matches.has_globs and not previous:
+            matches = _relist_until_stable(match_patterns, matches, statuses)
+        versions = {path: statuses[path].version for path in matches.paths if path not in final_paths}
+        if not (late_statuses := wait_for_late_times(versions, matches.max_entry_count)):
+            break
+        statuses |= late_statuses  # A rewrite of equal size looks the same, and may have moved rows to a new file.
+        final_paths.update(versions)
     schema_paths = matches.spelled_paths
     _remove_placeholders(matches, statuses)
     committed_files = list(map(matches.committed_by_path.get, matches.spelled_paths))

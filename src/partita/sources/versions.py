@@ -3,7 +3,8 @@
 import itertools
 import os
 import stat
-from collections.abc import Callable, Iterable, Iterator, Sequence
+import time
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 
@@ -15,6 +16,10 @@ _THREAD_COUNT = 32
 _MIN_LISTED_FILE_COUNT = 3
 _ENTRIES_PER_LOOKUP = 64
 """A metadata server lists about this many entries in the time of one lookup."""
+_TIME_REPORT_SECONDS = 2
+"""A MooseFS mount reports the times of its writes once a second, even after fsync and close."""
+_RECENT_SECONDS = 30
+"""Until that report, a file can have the time of an earlier write. This covers a writer's pause, and clock skew."""
 
 
 def read_file_version(path_or_descriptor: str | int) -> FileVersion:
@@ -41,6 +46,28 @@ def read_file_statuses(
         for directories in _group_ancestors_by_depth(batch[0] for batch in batches if not trusts_directories):
             revalidate_entries(directories, max_entry_count, pool)
         return list(itertools.chain.from_iterable(pool.map(lambda item: _read_batch(item, True, check_file), batches)))
+
+
+def wait_for_late_times(versions: Mapping[str, FileVersion], max_entry_count: int = 0) -> dict[str, FileStatus]:
+    """Returns the new status of each file whose modification time advanced after versions was read, at equal size.
+
+    Waits only for a recently modified file on a network mount that stores whole seconds, as MooseFS does.
+    """
+    now = time.time()
+    paths = [
+        path
+        for path, version in versions.items()
+        if abs(now - version.modified_ns / 1e9) < _RECENT_SECONDS
+        and version.modified_ns % 10**9 == 0
+        and is_on_network_mount(path)
+    ]
+    if paths:
+        time.sleep(_TIME_REPORT_SECONDS)
+    return {
+        path: status
+        for path, status in zip(paths, read_file_statuses(paths, max_entry_count), strict=True)
+        if status and status.size_bytes == versions[path].size_bytes and status.modified_ns > versions[path].modified_ns
+    }
 
 
 def revalidate_entries(paths: Iterable[str], max_entry_count: int, pool: ThreadPoolExecutor) -> None:
