@@ -1,6 +1,7 @@
 """A job can end, and so free its space, on a real file system that has no free block."""
 
 import errno
+import shutil
 import time
 from pathlib import Path
 
@@ -15,6 +16,7 @@ from partita.storage.garbage_collection import collect_garbage
 from partita.storage.job_store import JobStore
 from partita.storage.mount import initialize_storage
 from partita.storage.reserve import write_reserved_decisions
+from tests.storage.test_staged_damage import get_staged_path, publish_intent
 from tests.support.jobs import commit_intent, create_job, read_values
 
 
@@ -47,6 +49,15 @@ def test_publish(store, small_mount):
     clean_up_job(store, publish_output(store, store.read_spec(), history))
     assert read_values(small_mount / "output") == [1]
     assert_has_space(store)
+
+
+@pytest.mark.parametrize("overwrite", [False, True])
+def test_removed_staged_directory_fails_the_job(store, small_mount, overwrite):
+    store = create_job(store.storage, "new", small_mount / "output", overwrite)
+    commit_intent(store, [1])
+    shutil.rmtree(get_staged_path(store))
+    fill_storage(store)
+    assert publish_intent(store).state == "failed"
 
 
 def test_failure_then_gc(store):

@@ -39,7 +39,7 @@ from partita.storage.output_manifest import (
 from partita.storage.output_path import check_replaceable, open_output_parent
 from partita.storage.records import create_exclusively, read_recomputable_record
 from partita.storage.replaced_outputs import create_tombstone
-from partita.storage.reserve import BACKUP_NOTICE, NO_SPACE_ERRNOS, ignore_full_storage
+from partita.storage.reserve import BACKUP_NOTICE, NO_SPACE_ERRNOS, ignore_full_storage, link_reserved_block
 from partita.storage.staged_files import list_directories
 from partita.storage.staging import restage_output
 
@@ -241,7 +241,15 @@ class _Publication:
         if not is_present(self._storage, self._start_path):
             if (manifest := self._find_manifest()) and manifest.commit_id == self._intent.commit_id:
                 return False
-            create_exclusively(self._storage, self._start_path, _LOST_DIRECTORY_REASON.encode())
+            try:
+                create_exclusively(self._storage, self._start_path, _LOST_DIRECTORY_REASON.encode())
+            except OSError as error:
+                if not _is_out_of_space(error):
+                    raise
+                link_reserved_block(self._storage, self._start_path, _LOST_DIRECTORY_REASON.encode())
+                if not is_present(self._storage, self._start_path):
+                    raise
+                self._storage.sync_directory(posixpath.dirname(self._start_path))
         info = self._storage.get_info(self._start_path)
         return not info.is_directory and info.size_bytes > 0
 
