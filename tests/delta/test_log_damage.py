@@ -9,7 +9,7 @@ import uuid
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from deltalake import DeltaTable, write_deltalake
+from deltalake import CommitProperties, DeltaTable, Transaction, write_deltalake
 
 from partita.client.verification import verify_path
 from partita.model.errors import PlanningError, UsageError
@@ -206,6 +206,14 @@ def test_damaged_checkpoint_fails_a_rewrite(path, full_refresh):
     checkpoint_path.unlink()
     checkpoint_path.with_name("_last_checkpoint").unlink()
     TableJob("SELECT 2 AS id", path, full_refresh=full_refresh).commit()
+    assert_table_equals(path, "SELECT 2 AS id")
+
+
+def test_commit_that_repeats_an_app_id_is_no_damage(path):
+    properties = CommitProperties(app_transactions=[Transaction("stream", 1), Transaction("stream", 2)])
+    write_deltalake(path, pa.table({"id": [1]}), commit_properties=properties)
+    DeltaTable(path).create_checkpoint()
+    TableJob("SELECT 2 AS id", path).commit()
     assert_table_equals(path, "SELECT 2 AS id")
 
 

@@ -4,6 +4,7 @@ import dataclasses
 import json
 import posixpath
 import sys
+from collections import Counter
 from collections.abc import Iterator
 from functools import partial
 from operator import attrgetter
@@ -37,6 +38,8 @@ class TableSnapshot:
     """In the order of their paths."""
     transactions: dict[str, int]
     """The version of each txn action, by its appId."""
+    repeated_app_ids: frozenset[str] = frozenset()
+    """Those of which a replayed entry has several txn actions. A checkpoint may keep any of them."""
 
     @property
     def fields(self) -> list[Json]:
@@ -113,11 +116,14 @@ def _replay_log(
     protocol = metadata = None
     files: dict[str, TableFile] = {}
     transactions: dict[str, int] = {}
+    repeated_ids: frozenset[str] = frozenset()
     for content in _read_log_files(table, version, includes_files, max_checkpoint_version):
         for action in content.table_actions:
             protocol, metadata = action.protocol or protocol, action.meta_data or metadata
             if action.txn:
                 transactions[action.txn["appId"]] = action.txn["version"]
+        app_id_counts = Counter(action.txn["appId"] for action in content.table_actions if action.txn)
+        repeated_ids |= {app_id for app_id, count in app_id_counts.items() if count > 1}
         for removed in content.removed_files:  # The actions of one entry have no order.
             file = files.get(path := identify_path(removed.path))
             if file and identify_vector(file.deletion_vector) == identify_vector(removed.deletion_vector):
@@ -128,7 +134,7 @@ def _replay_log(
     protocol |= {name: sorted(protocol.get(name) or ()) for name in ("readerFeatures", "writerFeatures")}
     metadata["configuration"] = metadata.get("configuration") or {}
     ordered_files = tuple(sorted(files.values(), key=attrgetter("log_path")))
-    return TableSnapshot(table_path, version, entry_hash, protocol, metadata, ordered_files, transactions)
+    return TableSnapshot(table_path, version, entry_hash, protocol, metadata, ordered_files, transactions, repeated_ids)
 
 
 def _read_log_files(
