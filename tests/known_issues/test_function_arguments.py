@@ -1,14 +1,16 @@
 """Values that reach a Python function changed, and a fault that looks like an error of each row."""
 
+import importlib
 import pickle
 import sqlite3
 import subprocess
+import sys
 
 import pytest
 
 import partita
 from tests.api.test_local_modules import store_function
-from tests.api.test_shared_variables import call_twice
+from tests.api.test_shared_variables import call_in_job, call_twice
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check needs a temporal type and runs only in tasks")
@@ -71,3 +73,52 @@ def test_program_may_call_a_function_that_assigns_a_variable_of_an_imported_modu
     modules = {"state.py": "MODEL = None", "loader.py": "import state\ndef load(): state.MODEL = state.MODEL or 5"}
     definitions = "def call(): import loader, state; return loader.load() or state.MODEL\ncall()"
     assert call_twice(store_function(tmp_path, modules, definitions, "call"), tmp_path) == "[5, 5]"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pickle copies an object that has no qualified name")
+def test_sentinel_of_an_installed_package_keeps_its_identity(tmp_path):
+    modules = {"site-packages/options.py": "UNSET = object()\ndef get_default(): return UNSET"}
+    definitions = "sys.path.append('site-packages')\nfrom options import UNSET, get_default"
+    code = store_function(tmp_path, modules, definitions, "lambda: get_default() is UNSET")
+    assert call_twice(code, tmp_path / "site-packages") == "[True, True]"
+
+
+INDIRECT_STATE_MODULE = """
+import state_helper
+STATE = {{}}
+class Loader:
+    def fill_state(self): STATE["word"] = "spam"
+LOADER = Loader()
+def build_reader(): return lambda _: {receiver}.fill_state() or STATE.get("word")
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only calls of the module's functions are traced")
+@pytest.mark.parametrize("receiver", ["LOADER", "state_helper"])
+def test_nested_function_sees_an_indirect_change_of_its_module_variable(tmp_path, monkeypatch, receiver):
+    (directory := tmp_path / "site-packages").mkdir()
+    (directory / "indirect_state.py").write_text(INDIRECT_STATE_MODULE.format(receiver=receiver))
+    (directory / "state_helper.py").write_text("def fill_state(): import indirect_state as m; m.LOADER.fill_state()")
+    monkeypatch.syspath_prepend(directory)
+    monkeypatch.setenv("PYTHONPATH", str(directory), prepend=":")
+    module = importlib.import_module("indirect_state")
+    module.STATE["limit"] = 5
+    try:
+        assert call_in_job(module.build_reader()) == ["spam", "spam"]
+    finally:
+        del sys.modules["indirect_state"], sys.modules["state_helper"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the inspection counts as a use of the row")
+def test_model_that_is_missing_below_a_validating_decorator_fails_the_job(tmp_path):
+    def validate_key(function):
+        return lambda key: function(key) if isinstance(key, int) else None
+
+    @validate_key
+    def find_label(key):
+        return sqlite3.connect(tmp_path / "absent" / "model.db").execute("SELECT ?", [key])
+
+    with partita.connect(slots=1) as session:
+        session.create_function("find_label", find_label, ["BIGINT"], "BIGINT", on_error="null")
+        with pytest.raises(partita.JobFailedError):
+            session.sql("SELECT find_label(range) FROM range(2)").to_arrow()
