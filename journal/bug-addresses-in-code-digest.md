@@ -7,6 +7,7 @@ appended its rows twice, while its control without the model was recognized.
 address, attrs salts `__hash__` with the hash of a string, and scikit-learn's text vectorizers keep the address of their stop words.
 
 **Fix.** The digest replaces a class's address in a string by its name, and omits the other two. There is no general rule: another
-number that differs between processes cannot be told from a changed parameter, so it makes another function.
+number that differs between processes cannot be told from a changed parameter, so it makes another function
+(`tests/known_issues/test_unrecognized_retries.py`).
 
 **Cost.** Not measured. **Test.** `tests/api/test_function_identity.py`, with imitations. The libraries were checked by hand.

@@ -19,7 +19,8 @@ object breaks sentinels, so an instance keeps its identity and shares only its a
 **Changed variables** stay copies. Assigning the program's value to the worker's module was rejected: a loader that tests
 one variable and sets two would never run. Instead, if a top-level function that the nested one calls reads the variable,
 each task ends with a comparison, and fails if either copy has changed and the two differ. That also fails a harmless cache
-that both use. Calls through an instance or another module are not traced, and objects without `__dict__` stay copies.
+that both use. Calls through an instance or another module are not traced (`tests/known_issues/test_function_arguments.py`),
+and objects without `__dict__` stay copies.
 
 **Cost.** Loading pickles each such variable once more, to compare it, and each task pickles both copies of a changed one.
 

@@ -13,10 +13,18 @@ a reproduced cause of the message, and not proven to be that run's.
 
 **Fix.** The writer sets an output file's time explicitly before its `fsync`. Then none of 40 files changed in either mode.
 
-**Open.** A file that another program has just written can still fail a job. Of 20 files written with plain `write`, `fsync` and
-`close`, another mount saw both times of 19 advance within 2 s, and none later. A task cannot tell that from a rewrite of equal size,
-so tolerating a second could lose rows. The client could instead wait 2 s whenever it lists such a recent file; that was not built.
+**Other programs' files.** Of 20 files written with plain `write`, `fsync` and `close`, another mount saw both times of 19 advance
+within 2 s. A task cannot tell that from a rewrite of equal size, so tolerating a second could lose rows. Instead, a listing or
+`delta_scan` that finds a file under 30 s old, with a whole-second time on a network mount, waits 2 s and accepts a later time at equal
+size. A glob is then listed again, because a rewrite may have moved rows. The fifth wait is the last, and no listing confirms it.
+Of four jobs submitted on another mount right after the close, four failed before and none after.
 
-**Cost.** One more round trip to the master for each output file. Not timed.
+**Wrong guess.** That a window of 3 s would do. Until the report, the file keeps the time of an earlier write: after a writer's
+pause of 65 s it looked 66 s old.
 
-**Test.** `tests/moosefs/test_modification_times.py`, and `tests/known_issues/test_late_modification_time.py`.
+**Open.** A pause or a clock skew beyond the window still fails the job. Only a wait in every listing would cover that.
+
+**Cost.** One more round trip to the master for each output file, not timed. The wait is paid for each input with a recent file,
+including Partita's own outputs, which cannot be told from fresh copies. A two-row job took 3.2 s instead of 1.8 s.
+
+**Test.** `tests/moosefs/test_modification_times.py`, and `test_late_modification_time.py` in `tests/sources` and `tests/known_issues`.

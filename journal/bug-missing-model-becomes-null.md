@@ -25,4 +25,4 @@ rejected, because one file of invalid rows does that too.
 
 **Decorators.** A tester of this fix (a model) got NULL in every row again with a decorator or a lambda around the function, because
 only the outermost frame was inspected. A frame whose first use of its arguments only passes them on is now skipped. A decorator
-that inspects them first still counts as a use. The cost was not measured.
+that inspects them first still counts as a use (`tests/known_issues/test_function_arguments.py`). The cost was not measured.

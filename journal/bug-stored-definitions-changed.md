@@ -11,7 +11,8 @@
 | `NewType`, a derived `TypedDict`, `cached_property` and `singledispatch` failed | Pickle has no valid reduction | Each has one |
 | A `msgspec.Struct` with string annotations failed | msgspec evaluates them in the worker's module | They are evaluated at submission |
 
-**Limit.** Other sentinels of installed packages are still copied if the code names them without their module.
+**Limit.** Other sentinels of installed packages are still copied if the code names them without their module
+(`tests/known_issues/test_function_arguments.py`).
 
 **Cost.** Not measured. **Test.** `test_stored_definition_behaves_as_in_the_program` in `tests/api/test_stored_classes.py`.
 
