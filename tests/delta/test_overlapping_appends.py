@@ -16,6 +16,7 @@ from tests.delta.test_repeated_writes import (
     session,
 )
 from tests.support.cluster import Cluster
+from tests.support.command import run_command
 
 __all__ = ["cluster", "path", "session"]
 
@@ -100,3 +101,43 @@ def test_append_of_missing_rows_runs_on_a_new_storage_directory(tmp_path):
                 rows = session.sql(f"FROM '{path}-*.parquet' ANTI JOIN delta_scan('{path}') USING (id)")
                 rows.write_delta(path, append=True)
     assert read_ids(path) == [1, 2, 3]
+
+
+def test_overlapping_append_runs_after_a_named_retry_has_reported_the_previous_one(cluster, session, path):
+    write_batches(path, 1, 2)
+    rows = session.sql(f"SELECT max(id) AS id FROM '{path}-*.parquet'")
+    job_id = commit_unreported_write(cluster, rows.write_delta, path, append=True)
+    os.remove(f"{path}-1.parquet")
+    write_batches(path, 3)
+    run_command("wait", job_id, "--storage", cluster.storage.directory)
+    with expect_refusal(job_id, "some of its input"):
+        rows.write_delta(path, append=True)
+    rows.write_delta(path, append=True, job_id=job_id)
+    rows.write_delta(path, append=True)
+    assert read_ids(path) == [2, 3]
+
+
+def refresh_table(session, path, condition, **options):
+    if not os.path.exists(input_path := f"{path}.parquet"):
+        query = "SELECT range AS id, repeat(md5(range::VARCHAR), 30) AS text FROM range(1000)"
+        duckdb.execute(f"COPY ({query}) TO '{input_path}'")
+    return session.sql(f"FROM '{input_path}' WHERE {condition}").write_delta(path, overwrite=True, **options)
+
+
+def test_unreported_append_is_refused_after_a_deletion_from_its_input_table(cluster, session, path):
+    query = "FROM delta_scan('{path}-source')"
+    refresh_table(session, f"{path}-source", "id >= 0")
+    job_id = commit_unreported_write(cluster, append_query, session, path, query)
+    refresh_table(session, f"{path}-source", "id >= 1")
+    with expect_refusal(job_id, "other deleted rows"):
+        append_query(session, path, query)
+    assert read_ids(path) == list(range(1000))
+
+
+def test_unreported_update_is_not_reported_for_a_request_that_adds_a_purge(cluster, session, path):
+    condition = f"id IN (SELECT id FROM delta_scan('{path}')) AND id >= 1"
+    refresh_table(session, path, "id >= 0")
+    job_id = commit_unreported_write(cluster, refresh_table, session, path, condition)
+    with expect_refusal(job_id, "--purge-deleted"):
+        refresh_table(session, path, condition, purge_deleted=True)
+    assert refresh_table(session, path, condition).job_id == job_id

@@ -75,12 +75,16 @@ def check_working_directory(job_id: str, identity: WriteIdentity) -> None:
 
 
 def check_refresh_options(job_id: str, request: JobRequest, recorded_options: Sequence[str]) -> None:
-    """These options change no row, so no digest has them."""
-    if (table := request.settings.table) and (missing_options := set(table.refresh_options) - set(recorded_options)):
+    if missing_options := _find_missing_options(request, recorded_options):
         raise UsageError(
             f"job id {job_id} belongs to a job that has no record of --{min(missing_options)}. Nothing was written. "
             "For a retry, omit that option. To apply it, choose another --job-id."
         )
+
+
+def _find_missing_options(request: JobRequest, recorded_options: Sequence[str]) -> set[str]:
+    """Refresh options change no row, so no digest has them."""
+    return set(table.refresh_options) - set(recorded_options) if (table := request.settings.table) else set()
 
 
 def build_different_write_error(job_id: str, output_path: str) -> UsageError:
@@ -201,6 +205,8 @@ def _check_similar_write(
         difference = "query reads all of its input and more"
     elif request.functions or (job and has_file_variable(script)):
         difference = "Python function or SET VARIABLE may have other values"
+    elif not has_file_variable(script) and any(file.table_file for file in planned.other_inputs):
+        difference = "input table may have other deleted rows"
     else:
         return
     raise AmbiguousWriteError(job_id, f"its submitter may have failed, while this request's {difference}")
@@ -274,6 +280,8 @@ def _explain_ambiguity(job: JobClient | None, request: JobRequest, script: Scrip
         return "the script reads the clock"
     if (job.spec.request_digest, job.spec.input_digest) != (spec.request_digest, spec.input_digest):
         return "its script or input differs in details that may not affect the rows"
+    if (table := job.spec.settings.table) and (options := _find_missing_options(request, table.refresh_options)):
+        return f"it was submitted without --{min(options)}"
     if request.may_accumulate and not job.attach_submitter():
         return "its submitter is still running"
     return ""

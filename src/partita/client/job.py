@@ -58,6 +58,8 @@ class JobClient:
         self.storage = storage
         self.spec = spec
         self.store = JobStore(storage, spec.job_id, spec.submission_id)
+        self.is_named_retry = False
+        """The caller has repeated the job's request with its id."""
         self._driver = DriverClient(storage)
         self._driver_error: str | None = None
         self._has_live_status = False
@@ -262,7 +264,7 @@ class JobClient:
             self._submitter_token = None
             self._release_lock()
         elif self.spec.needs_acknowledgement and self.spec.user == get_user_name():
-            mark_observed(self.store)
+            mark_observed(self.store, self.is_named_retry)
 
     def notify_driver(self) -> None:
         """Saves time only: a driver also finds changed records by itself."""

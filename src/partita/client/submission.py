@@ -248,6 +248,7 @@ def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Su
         and any(function.has_obsolete_digest for function in job.store.read_plan_summary().functions)
     ):
         raise build_unknown_functions_error(spec.job_id, spec.output_path)
+    job.is_named_retry = True
     if state == "committed" or state == "cancelled":
         return Submission(job, state)
     if state == "expired":

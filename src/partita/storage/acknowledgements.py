@@ -13,6 +13,7 @@ from partita.storage.records import create_exclusively
 from partita.storage.reserve import ignore_full_storage
 
 _OBSERVED_NAME = "observed"
+_RETRY_SUFFIX = "-retry"
 
 
 @translate_storage_errors()
@@ -34,11 +35,15 @@ def claim_outcome(store: JobStore, history: JobHistory, token: str) -> bool:
 
 
 @translate_storage_errors()
-def mark_observed(store: JobStore) -> None:
+def mark_observed(store: JobStore, is_retry: bool = False) -> None:
     """For a caller that has named the job. It does not compete with the submitter."""
+    names = [_OBSERVED_NAME]
+    if is_retry:
+        names.append(_format_claim_name(store.read_existing_history()) + _RETRY_SUFFIX)
     with store.open_record_directory() as directory:
-        if read_if_present(directory, _OBSERVED_NAME) is None:
-            create_exclusively(directory, _OBSERVED_NAME, b"")
+        for name in names:
+            if read_if_present(directory, name) is None:
+                create_exclusively(directory, name, b"")
 
 
 @translate_storage_errors()
@@ -50,9 +55,10 @@ def is_acknowledged(store: JobStore, history: JobHistory) -> bool:
 
 @translate_storage_errors()
 def is_claimed(store: JobStore, history: JobHistory) -> bool:
-    """Unlike is_acknowledged, ignore a caller other than the submitter, such as a monitor."""
+    """Unlike is_acknowledged, ignore a caller other than the submitter and its retries, such as a monitor."""
+    name = _format_claim_name(history)
     with store.open_record_directory() as directory:
-        return read_if_present(directory, _format_claim_name(history)) is not None
+        return any(read_if_present(directory, name + suffix) is not None for suffix in ("", _RETRY_SUFFIX))
 
 
 def _format_claim_name(history: JobHistory) -> str:
