@@ -8,7 +8,9 @@
 | A list such as `['/data/a.csv', 'a.csv']` failed | The relative path was matched against every absolute pattern, and a description omits most paths of a long list | Each path is paired with its own pattern |
 
 **Open.** 0.5.0 stored no working directory. If no source of the plan reveals it, a job fails that needs it for an input
-which the plan omits, as under `WHERE false`, or for a relative target beside an absolute one.
+which the plan omits, as under `WHERE false`, or for a relative target beside an absolute one. A tester of retries (a model)
+found a third case, whose fix was not attempted: two long lists with the same absolute first path and length have one
+description, so neither is paired with its stored patterns.
 
 **Cost.** None.
 

@@ -12,6 +12,11 @@
 The digests of Python functions differ from those of 0.5.0, and a Parquet output treats a known id with another digest as
 new. An update in place now refuses such an id, as a table does.
 
+**Open.** A tester of retries (a model) found that an unnamed append of 0.5.0 is applied again if it was detached, which leaves
+no marker, or if an input file is newer than its marker. No fix was written. A detached job looks like a reported one, and
+nothing removes a marker of 0.5.0, so accepting newer input would refuse every later run of the script.
+`tests/known_issues/test_unrecognized_retries.py` shows both.
+
 **Cost.** The unnamed retry of an earlier release's append or update needs `--job-id`; the message names the id.
 
 **Tests.** `tests/storage/test_stored_format.py`, and the last two tests of `tests/cli/test_overwrite_retries.py`.

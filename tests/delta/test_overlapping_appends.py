@@ -26,9 +26,9 @@ def write_batches(path, *values):
         duckdb.execute(f"COPY (SELECT {value}::INTEGER AS id) TO '{path}-{value}.parquet'")
 
 
-def append_query(session, path, query="FROM {new}"):
+def append_query(session, path, query="FROM {new}", **options):
     query = query.format(new=f"'{path}-*.parquet' AS n", own=f"delta_scan('{path}') AS o", path=path)
-    return session.sql(query).write_delta(path, append=True)
+    return session.sql(query).write_delta(path, append=True, **options)
 
 
 def test_unreported_append_is_refused_after_the_removal_of_an_input_file(cluster, session, path):

@@ -15,3 +15,17 @@ def test_relative_input_that_the_plan_omits(tmp_path, monkeypatch):
     with Cluster(tmp_path) as cluster:
         plan = read_or_migrate_plan(submit_earlier_job(cluster, "FROM 'pages.parquet' WHERE false"))
     assert [column.name for column in plan.sink.columns] == ["id"]
+
+
+@pytest.mark.xfail(strict=True, raises=MigrationError, reason="both lists have the same description")
+def test_long_path_lists_with_equal_first_path_and_length(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    for index in range(7):
+        write_file(f"{index}.parquet", f"SELECT {index} AS id")
+    path_lists = [
+        [f"{tmp_path}/0.parquet", *(f"{index}.parquet" for index in indices)] for indices in [(1, 2, 3), (4, 5, 6)]
+    ]
+    query = " UNION ALL ".join(f"FROM read_parquet({paths})" for paths in path_lists)
+    with Cluster(tmp_path) as cluster:
+        plan = read_or_migrate_plan(submit_earlier_job(cluster, query))
+    assert [source.file_count for source in plan.sources] == [4, 4]

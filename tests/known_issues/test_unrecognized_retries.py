@@ -3,14 +3,22 @@
 import os
 import subprocess
 import sys
+import time
 from contextlib import suppress
 
 import duckdb
 import pytest
+import xxhash
+from msgspec.structs import replace
 
 import partita
+from partita.client import submission
+from partita.client.errors import AmbiguousWriteError
 from partita.client.local_storage import LocalStorage
 from partita.model.errors import UsageError
+from partita.storage.job_store import JobStore
+from partita.storage.layout import UNREPORTED_PREFIX
+from partita.storage.submission import submit_job
 from tests.delta.test_overlapping_appends import append_query, write_batches
 from tests.delta.test_repeated_writes import append_row, commit_unreported_write, expire_log, read_ids
 from tests.support.cluster import Cluster
@@ -83,3 +91,28 @@ def test_reported_append_with_a_number_in_a_class_is_applied_once(tmp_path, toke
     for is_first_run in (True, False):
         subprocess.run([sys.executable, "program.py"], cwd=tmp_path, check=is_first_run)
     assert read_ids(tmp_path / "table") == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.5.0 stored no retry digest or query digest")
+@pytest.mark.parametrize("is_detached", [False, True])
+def test_retry_of_an_append_of_release_0_5_is_applied_once(tmp_path, monkeypatch, is_detached):
+    def submit_without_digests(storage, spec, job):
+        return submit_job(storage, replace(spec, retry_digests=(), query_digest=""), job)
+
+    write_batches(path := tmp_path / "table", 1)
+    with Cluster(tmp_path) as cluster:
+        cluster.start_driver()
+        cluster.start_worker()
+        with partita.connect(cluster.storage.directory) as session:
+            with monkeypatch.context() as patch:
+                patch.setattr(submission, "submit_job", submit_without_digests)
+                job_id = commit_unreported_write(cluster, append_query, session, path)
+            if not is_detached:  # An interrupted client left a marker, which an added input file invalidates.
+                spec = JobStore(cluster.storage, job_id).read_spec()
+                name = UNREPORTED_PREFIX + xxhash.xxh3_64_hexdigest(f"{spec.user}:{path.resolve()}".encode())
+                os.makedirs(tmp_path / name / f"{spec.request_digest}-{spec.input_digest}-1-{job_id}")
+                write_batches(path, 2)
+                os.utime(f"{path}-2.parquet", (0, time.time() + 1))
+            with suppress(AmbiguousWriteError):
+                append_query(session, path)
+    assert read_ids(path).count(1) == 1
