@@ -222,6 +222,17 @@ def test_ignore_errors_drops_only_invalid_rows(content, options, row_count):
     assert len(run_query(f"FROM read_csv('0.csv', ignore_errors = true{options})")) == row_count
 
 
+@pytest.mark.parametrize("pattern", ["0.csv", "*.csv"])
+@pytest.mark.parametrize(
+    "options", ["", ", header = true", ", ignore_errors = true", ", ignore_errors = true, union_by_name = true"]
+)
+def test_null_padding_accepts_a_row_that_is_longer_than_the_header(pattern, options):
+    write_files("csv", *[f"w,n\n{ROWS}long,40,extra\n"] * 2)
+    rows = [*((f"word{index}", index, None) for index in range(40)), ("long", 40, "extra")]
+    actual = run_query(f"FROM read_csv('{pattern}', null_padding = true{options})")
+    assert sorted(actual) == sorted(rows * (1 + ("*" in pattern)))
+
+
 def test_invalid_value_in_an_unused_column_with_a_stated_type():
     write_files("csv", "Domain,NA\na.test,1\nb.test,many\n")
     query = "SELECT host FROM read_csv('0.csv', columns = {host: 'VARCHAR', hits: 'INTEGER'})"

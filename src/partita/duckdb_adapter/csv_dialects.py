@@ -75,6 +75,8 @@ class CsvFile:
             characters["delim"] = dialect.delimiter
         options = {name: quote_string(character) for name, character in characters.items()}
         options |= {"skip": str(dialect.skipped_line_count), "header": str(dialect.has_header).lower()}
+        if "null_padding" in self.options and not dialect.skipped_line_count:
+            del options["skip"]  # With a stated skip, the sniffer rejects a row that is longer than the first.
         return {name: value for name, value in options.items() if name not in self.options}
 
     def format_call(self, options: Mapping[str, str]) -> str:
