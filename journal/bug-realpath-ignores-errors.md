@@ -5,9 +5,9 @@
 **Cause.** `os.path.realpath` ignores every error. The output's files counted as other input, so the retry digest differed.
 
 **Fix.** `resolve_real_path` raises during an outage, and the command exits with 5. The client's digests, its search for
-reads of the output, and `Storage.get_real_path` use it.
+reads of the output, `Storage.get_real_path`, the listing, `delta_scan` and the publication use it.
 
-**Limit.** Other calls of `os.path.realpath` remain, as in `sources/listing.py`. They were not examined.
+**Limit.** Other calls of `os.path.realpath` remain, as in `vacuum` and the checks of permissions. They were not examined.
 
 **Cost** (not timed). One more traversal for each absent component of a path.
 

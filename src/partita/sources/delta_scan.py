@@ -22,6 +22,7 @@ from partita.storage.delta.log import LOG_DIRECTORY, list_versions, resolve_log_
 from partita.storage.delta.schema import parse_type
 from partita.storage.delta.snapshot import TableSnapshot, read_snapshot
 from partita.storage.posix import PosixStorage
+from partita.storage.real_paths import resolve_real_path
 
 
 def resolve_delta_scan(
@@ -46,7 +47,7 @@ def resolve_delta_scan(
         if version is not None and version not in versions:
             raise PlanningError(f"{paths[0]} has the versions {versions[0]} to {versions[-1]}, and not {version}")
         if version is None:
-            version = latest_versions.setdefault(os.path.realpath(storage.directory), versions[-1])
+            version = latest_versions.setdefault(resolve_real_path(storage.directory), versions[-1])
         snapshot = read_snapshot(storage, storage.directory, version)
         check_readable(snapshot)
         files = _normalize_partition_values(snapshot)

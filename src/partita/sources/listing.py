@@ -24,6 +24,7 @@ from partita.storage.layout import (
     TOMBSTONE_NAME,
     format_marker_suffix,
 )
+from partita.storage.real_paths import resolve_real_path
 from partita.storage.revalidation import revalidate_entry
 
 _FILE_URL_PREFIX = re.compile(r"\Afile:(//(localhost)?)?(?=/[^/])")
@@ -304,7 +305,7 @@ class _Walker:
                     skipped_names = skipped_names.intersection(entries.directory_names)
                 skipped_paths += [parent + name for name in sorted(skipped_names)]
             parents = self._revalidate_directories(children)
-        covered_paths = {os.path.realpath(root) for root in roots} if skipped_paths else set()
+        covered_paths = {resolve_real_path(root) for root in roots} if skipped_paths else set()
         for path in skipped_paths:
             if self._reaches_other_files(path, covered_paths):
                 raise PlanningError(
@@ -315,7 +316,7 @@ class _Walker:
 
     def _reaches_other_files(self, path: str, covered_paths: set[str]) -> bool:
         """Whether path leads to a matching file outside covered_paths, to which it adds each visited directory."""
-        target = os.path.realpath(path)
+        target = resolve_real_path(path)
         ancestors = itertools.accumulate(target.split("/"), lambda parent, name: f"{parent}/{name}")
         if os.path.islink(path) and not covered_paths.isdisjoint(ancestors):
             return False

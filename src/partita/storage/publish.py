@@ -37,6 +37,7 @@ from partita.storage.output_manifest import (
     read_output_head,
 )
 from partita.storage.output_path import check_replaceable, open_output_parent
+from partita.storage.real_paths import resolve_real_path
 from partita.storage.records import create_exclusively, read_recomputable_record
 from partita.storage.replaced_outputs import create_tombstone
 from partita.storage.reserve import BACKUP_NOTICE, NO_SPACE_ERRNOS, ignore_full_storage, link_reserved_block
@@ -80,9 +81,9 @@ def is_publication_undone(store: JobStore, spec: JobSpec, history: JobHistory) -
 def _find_read_commit_id(store: JobStore, spec: JobSpec) -> str | None:
     """A job of an earlier format has no preconditions, but the names of an output's files contain its commit id."""
     paths = (file.path for _, listing in store.read_submitted_inputs() for file in listing)
-    prefix = f"{posixpath.realpath(spec.output_path)}/"
+    prefix = f"{resolve_real_path(spec.output_path)}/"
     commit_ids = {match[1]: match[2] for match in map(_FORMAT_2_OUTPUT_FILE.fullmatch, paths) if match}
-    return next((commit_ids[path] for path in commit_ids if f"{posixpath.realpath(path)}/".startswith(prefix)), None)
+    return next((commit_ids[path] for path in commit_ids if f"{resolve_real_path(path)}/".startswith(prefix)), None)
 
 
 def _format_marker_names(output_path: str, commit_id: str) -> tuple[str, ...]:
