@@ -196,12 +196,45 @@ def test_hash_may_depend_on_a_base_that_names_the_container(tmp_path):
     assert pickle.loads(store_function(tmp_path, {}, definitions, "lambda: Tag().is_known()"))()
 
 
-def test_key_whose_hash_changes_during_loading_is_reported(tmp_path):
-    definitions = "class Tag:\n key = 0\n def __hash__(self): return self.key\ntag = Tag()\n"
-    with pytest.raises(PermanentTaskError, match="the hash of a Tag changes"):
-        pickle.loads(store_function(tmp_path, {}, f"{definitions}tag.key = 1\ntag.peers = {{tag}}", "lambda: tag"))
+NODES = """
+import collections, dataclasses
+@dataclasses.dataclass(unsafe_hash=True)
+class Node:
+    key: int = 0
+nodes = [Node(key) for key in range(20)]
+"""
 
 
+@pytest.mark.parametrize("container", ["{node}", "{node: 1}", "collections.defaultdict(int, {node: 1})"])
+def test_container_in_a_reference_cycle_finds_its_keys(tmp_path, container):
+    definitions = f"{NODES}for node in nodes: node.peers = {container}"
+    function = "lambda: [[key for key in range(20) if Node(key) in node.peers] for node in nodes]"
+    assert pickle.loads(store_function(tmp_path, {}, definitions, function))() == [[key] for key in range(20)]
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "nodes[1].peers = frozenset({nodes[1]})",
+        "nodes[1].child = nodes[2]; nodes[2].peers = {nodes[1], nodes[2]}",
+        "nodes[1].peers = {nodes[0]: 0, nodes[1]: 1}",
+        "Node.__setstate__ = lambda self, state: vars(self).update(copy=set(state.get('peers', ())), **state)\n"
+        "nodes[1].peers = {nodes[1]}",
+    ],
+    ids=["immutable", "two_incomplete_keys", "equal_to_default", "copied"],
+)
+def test_key_whose_hash_changes_during_loading_is_reported(tmp_path, statements):
+    with pytest.raises(PermanentTaskError, match="the hash of a Node changes"):
+        pickle.loads(store_function(tmp_path, {}, NODES + statements, "lambda: nodes"))
+
+
+NAMED_TUPLE = """
+class Language(typing.NamedTuple):
+    code: str
+    weight: int = 0
+    def is_default(self): return self == DEFAULT
+DEFAULT = Language('en')
+"""
 NAMED_WRAPPER = """
 class Wrapper:
     def __init__(self, function): functools.update_wrapper(self, function)
@@ -234,6 +267,8 @@ class Unit(str, enum.Enum):
         (UNIT_ENUM, "Unit(1000) == 'kB', Unit.DEFAULT.name, Unit(1000).__doc__", (True, "KILOBYTE", "1000 bytes")),
         ("class Label(str, enum.Enum): SPAM = 'spam'; __str__ = str.__str__", "f'{Label.SPAM}'", "spam"),
         ("class Day(datetime.date, enum.Enum): FIRST = 2020, 1, 2", "Day.FIRST.day, Day.FIRST.value.year", (2, 2020)),
+        (NAMED_TUPLE, "Language('en').is_default(), Language(code='de').is_default()", (True, False)),
+        (NAMED_TUPLE.replace("weight: int = 0", ""), "Language('en').is_default(), DEFAULT.code", (True, "en")),
         (NAMED_WRAPPER, "sum_range(3)", 6),
         ("Size = typing.Annotated[int, msgspec.Meta(ge=2)]", "msgspec.json.schema(Size)['minimum']", 2),
         ("Key = typing.NewType('Key', int)", "Key(1), Key.__supertype__", (1, int)),

@@ -39,6 +39,7 @@ from partita.duckdb_adapter.function_classes import (
     UnstoredAttribute,
     create_class_without_hooks,
     create_enum_member,
+    create_named_tuple_class,
     list_subclasses,
     register_overloads,
     set_enum_state,
@@ -49,7 +50,7 @@ from partita.duckdb_adapter.function_globals import (
     guard_globals,
     link_installed_modules,
 )
-from partita.duckdb_adapter.function_loader import complete_class, create_class, load_code
+from partita.duckdb_adapter.function_loader import complete_class, count_container_keys, create_class, load_code
 from partita.duckdb_adapter.function_structs import create_struct_class, get_struct_definition
 from partita.model.errors import UsageError
 
@@ -123,7 +124,9 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         # Pickle reduces the view after value, when it has all overlays.
         self.dump(_DeferredCall(link_installed_modules, (value, self._overlays.values())))
         code = self._file.getvalue()
-        return pickle.dumps(_DeferredCall(load_code, (code,))) if self._has_hash_methods else code
+        if not self._has_hash_methods:
+            return code
+        return pickle.dumps(_DeferredCall(load_code, (code, count_container_keys(self.memo.copy().values()))))
 
     def check_variables(self) -> None:
         """Raises UsageError if the job would assign a variable in one copy of a module and read it in another."""
@@ -177,6 +180,8 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             definition[3] = definition[3] | {"__subclasses__": classmethod(type.__subclasses__)}
             list_method = functools.partial(list_subclasses, cls, type.__subclasses__(cls))
             attributes.setdefault("__subclasses__", classmethod(list_method))
+        if issubclass(cls, tuple) and attributes.keys() >= {"_fields", "__new__", "__getnewargs__"}:
+            constructor, definition = create_named_tuple_class, [constructor, *definition]
         if is_typeddict(cls):  # Its metaclass adds dict, and rejects it as a base.
             definition[2] = tuple(base for base in definition[2] if base is not dict)
         if isinstance(cls, msgspec.StructMeta):

@@ -54,6 +54,13 @@ def create_enum_member(cls: Any, value: object, content: tuple[object, ...]) -> 
     return member
 
 
+def create_named_tuple_class(constructor: Callable[..., type], *arguments: Any) -> type:
+    """Its attributes may reach an instance, so __new__ accepts any number of values until they replace it."""
+    cls = constructor(*arguments)
+    type.__setattr__(cls, "__new__", staticmethod(lambda subclass, *values: tuple.__new__(subclass, values)))
+    return cls
+
+
 def register_overloads(dispatcher: Any, state: tuple[Mapping[type, Callable[..., Any]]]) -> None:
     for argument_type, function in state[0].items():
         dispatcher.register(argument_type, function)
