@@ -24,7 +24,8 @@ pause of 65 s it looked 66 s old.
 
 **Open.** A pause or a clock skew beyond the window still fails the job. Only a wait in every listing would cover that.
 
-**Cost.** One more round trip to the master for each output file, not timed. The wait is paid for each input with a recent file,
-including Partita's own outputs, which cannot be told from fresh copies. A two-row job took 3.2 s instead of 1.8 s.
+**Cost.** One more round trip to the master for each output file, not timed. The wait is paid for each input with a recent file: a
+two-row job took 3.2 s instead of 1.8 s. Partita's own outputs waited too at first, which slowed every chain of jobs. They no longer
+do, so a job over a copy of one that is under a second old can still fail.
 
 **Test.** `tests/moosefs/test_modification_times.py`, and `test_late_modification_time.py` in `tests/sources` and `tests/known_issues`.

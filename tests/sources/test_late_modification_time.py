@@ -13,6 +13,9 @@ from deltalake import write_deltalake
 from partita.sources import versions
 from partita.sources.input_files import MAX_RELISTING_COUNT, list_input_files
 from partita.sources.resolve import resolve_source
+from partita.storage.mount import initialize_storage
+from tests.support.delta import TableJob
+from tests.support.jobs import commit_job, create_job
 
 NOW = 1_700_000_000
 
@@ -85,3 +88,13 @@ def test_table_file_has_the_late_time(sleep, tmp_path):
     sleep.side_effect = lambda _: os.utime(path, (NOW, NOW + 1))
     _, (file,) = resolve_source(duckdb.connect(), "delta_scan", [str(tmp_path)], {})
     assert file.planned_version.modified_ns == (NOW + 1) * 10**9
+
+
+def test_committed_output_causes_no_wait(sleep, tmp_path):
+    commit_job(create_job(initialize_storage(tmp_path / "storage"), "job", tmp_path / "output"), [1])
+    TableJob("SELECT 1 AS id", tmp_path / "table").commit()
+    for path in [*tmp_path.glob("output/part-*"), *tmp_path.glob("table/_data/*/part-*")]:
+        os.utime(path, (NOW, NOW))
+    assert len(list_input_files("parquet", ["output/*.parquet"]).files) == 1
+    assert len(resolve_source(duckdb.connect(), "delta_scan", ["table"], {})[1]) == 1
+    sleep.assert_not_called()

@@ -18,7 +18,7 @@ from partita.sources.errors import translate_duckdb_error, translate_os_error
 from partita.sources.estimates import estimate_source
 from partita.sources.versions import read_file_version, wait_for_late_times
 from partita.storage.delta.features import check_readable
-from partita.storage.delta.log import LOG_DIRECTORY, list_versions, resolve_log_path
+from partita.storage.delta.log import LOG_DIRECTORY, is_own_file, list_versions, resolve_log_path
 from partita.storage.delta.schema import parse_type
 from partita.storage.delta.snapshot import TableSnapshot, read_snapshot
 from partita.storage.posix import PosixStorage
@@ -52,7 +52,8 @@ def resolve_delta_scan(
         check_readable(snapshot)
         files = _normalize_partition_values(snapshot)
         listing = tuple(storage.run_parallel(lambda file: _describe_file(snapshot.path, file), files))
-        statuses = wait_for_late_times({file.path: file.planned_version for file in listing if file.planned_version})
+        foreign_files = [file for file, entry in zip(listing, files, strict=True) if not is_own_file(entry.log_path)]
+        statuses = wait_for_late_times({f.path: f.planned_version for f in foreign_files if f.planned_version})
         listing = tuple(
             replace(file, planned_version=statuses[file.path].version) if file.path in statuses else file
             for file in listing

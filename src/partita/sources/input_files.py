@@ -120,6 +120,10 @@ def _build_listing(match_patterns: Callable[[], _Matches], previous: Listing | N
     for _ in range(1 + MAX_RELISTING_COUNT):
         if matches.has_globs and not previous:
             matches = _relist_until_stable(match_patterns, matches, statuses)
+        pairs = zip(matches.paths, matches.spelled_paths, strict=True)
+        final_paths.update(
+            path for path, name in pairs if name in matches.committed_by_path
+        )  # Its writer set its time.
         versions = {path: statuses[path].version for path in matches.paths if path not in final_paths}
         if not (late_statuses := wait_for_late_times(versions, matches.max_entry_count)):
             break
