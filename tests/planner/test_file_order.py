@@ -77,3 +77,23 @@ def test_constant_rows_keep_their_order(check_rows, rows):
 def test_order_of_a_subquery_breaks_the_ties_of_an_outer_order(check_rows, limit):
     query = f"SELECT id FROM (FROM pages ORDER BY score DESC) ORDER BY host {limit}"
     check_rows(query, f"SELECT id FROM pages ORDER BY host, score DESC, id {limit or 'LIMIT 1200'}")
+
+
+@pytest.mark.parametrize("limit", ["LIMIT 5", "OFFSET 2"])
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT id, (SELECT list(id {order}) FROM {rows}) FROM pages p WHERE id < 9",
+        "SELECT id, (SELECT first(id {order}) FROM {rows} WHERE id % 2 = 0) FROM pages p WHERE id < 9",
+        "SELECT id, (SELECT id FROM {rows} {order} LIMIT 1) FROM pages p WHERE id < 9",
+        "SELECT id, ids FROM pages p, (SELECT string_agg(id, ',' {order}) AS ids FROM {rows}) WHERE id < 9",
+        "SELECT p.id, r.id AS other_id FROM pages p, {rows} r WHERE p.id < 9",
+    ],
+)
+def test_order_of_a_correlated_limit_reaches_the_operators_above_it(check_rows, template, limit):
+    rows = "(SELECT id, score FROM pages q WHERE q.host = p.host {} " + limit + ")"
+    total_order = "ORDER BY score DESC, id"
+    check_rows(
+        template.format(rows=rows.format("ORDER BY score DESC"), order=""),
+        template.format(rows=rows.format(total_order), order=total_order),
+    )

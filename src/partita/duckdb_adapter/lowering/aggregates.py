@@ -71,7 +71,10 @@ def lower_window(node: bound.Window, child: Relation, reader: ExpressionReader, 
     # Rows that are partitioned on some keys are also partitioned on every superset of them.
     for keys in sorted(groups, key=lambda keys: len(keys) or float("inf")):
         operator = Window(operator, tuple(sorted(keys, key=lambda key: key.id)), groups[keys])
-    return Relation(operator, (*child.columns, *results), () if any(groups) else child.orders)
+    orders = () if any(groups) else child.orders
+    if any(groups) and [item.alias for item in node.expressions] == ["limit_rownum"]:
+        orders = call.orders  # DuckDB replaces a correlated LIMIT and its ORDER BY with this row_number().
+    return Relation(operator, (*child.columns, *results), orders)
 
 
 def _lower_grouping_sets(

@@ -17,6 +17,8 @@ def is_order_guaranteed(node: bound.Operator) -> bool:
                 node = definitions[node.cte_index]
             case bound.ComparisonJoin(join_type="SEMI" | "ANTI") | bound.AnyJoin(join_type="SEMI" | "ANTI"):
                 return False
+            case bound.Window() if any(item.partitions for item in node.expressions):
+                return False
             case _:
                 is_joined |= len(node.children) > 1
                 node = next(iter(node.children))
