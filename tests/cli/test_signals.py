@@ -1,4 +1,5 @@
 import signal
+import subprocess
 import sys
 
 import psutil
@@ -15,6 +16,21 @@ COPY (SELECT getvariable('maximum') AS maximum) TO '{output}' (FORMAT parquet);
 LAUNCHER_CODE = "import os, signal, sys; signal.signal(2, signal.SIG_DFL); os.execv(sys.argv[1], sys.argv[1:])"
 QUERY_CPU_SECONDS = 5
 """Far more than the command needs to reach the query."""
+INTERRUPTED_IMPORT_CODE = """
+import os, signal, sys
+from partita.cli.main import main
+
+def interrupt_import(event, arguments, process_id=os.getpid()):
+    if event == "import" and arguments[0] == "_duckdb" and os.getpid() == process_id:
+        try:
+            signal.raise_signal(signal.SIGTERM)
+        except KeyboardInterrupt:
+            os._exit(134)
+
+sys.addaudithook(interrupt_import)
+main()
+"""
+"""Sends SIGTERM during the import of DuckDB's extension module, and aborts on an exception as that module does."""
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
@@ -31,3 +47,11 @@ def test_signal_during_a_planning_query_gives_exit_code_130(workspace, cluster, 
         result = finish_command(process)
     assert result.exit_code == 130, result
     assert ("interrupted" in result.stderr) == (mode != "explain")
+
+
+@pytest.mark.parametrize("name", ["run", "explain"])
+def test_signal_while_duckdb_initializes_gives_exit_code_130(workspace, name):
+    command = [sys.executable, "-c", INTERRUPTED_IMPORT_CODE, name, *map(str, workspace.get_arguments()[1:])]
+    result = subprocess.run(command, capture_output=True, check=False)
+    assert result.returncode == 130, result
+    assert not workspace.output.exists()

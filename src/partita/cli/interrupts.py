@@ -3,10 +3,11 @@
 import signal
 from collections.abc import Iterator
 from contextlib import contextmanager
+from contextvars import ContextVar
 from types import FrameType
-from typing import NoReturn
 
 _received_signals: list[int] = []
+_is_deferring = ContextVar("is_deferring", default=False)
 
 
 def install_interrupt_handlers() -> None:
@@ -29,6 +30,20 @@ def restore_interrupts(*kept_errors: type[Exception]) -> Iterator[None]:
         raise
 
 
-def _raise_interrupt(signal_number: int, _: FrameType | None) -> NoReturn:
+@contextmanager
+def defer_interrupts() -> Iterator[None]:
+    """For imports of DuckDB, whose initialization aborts the process on an exception, or discards the exception."""
+    signal_count = len(_received_signals)
+    token = _is_deferring.set(True)
+    try:
+        yield
+    finally:
+        _is_deferring.reset(token)
+    if len(_received_signals) > signal_count:
+        raise KeyboardInterrupt
+
+
+def _raise_interrupt(signal_number: int, _: FrameType | None) -> None:
     _received_signals.append(signal_number)
-    raise KeyboardInterrupt
+    if not _is_deferring.get():
+        raise KeyboardInterrupt

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from typing import NoReturn
 
 from partita.cli.exit_codes import ExitCode, get_error_exit_code
-from partita.cli.interrupts import install_interrupt_handlers, restore_interrupts
+from partita.cli.interrupts import defer_interrupts, install_interrupt_handlers, restore_interrupts
 from partita.cli.terminal import print_message, reopen_closed_streams
 from partita.model.errors import PartitaError
 from partita.model.version import __version__
@@ -87,7 +87,8 @@ def _build_parser(command_name: str | None) -> argparse.ArgumentParser:
     for name, (module_name, summary) in _COMMANDS.items():
         subparser = subparsers.add_parser(name, help=summary, description=summary, allow_abbrev=False)
         if name == command_name:
-            module = importlib.import_module(module_name)
+            with defer_interrupts():
+                module = importlib.import_module(module_name)
             module.add_arguments(subparser)
             subparser.set_defaults(run_command=module.run_command)
     return parser

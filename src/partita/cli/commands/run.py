@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 
 from partita.cli import options
 from partita.cli.exit_codes import ExitCode
-from partita.cli.interrupts import restore_interrupts
+from partita.cli.interrupts import defer_interrupts, restore_interrupts
 from partita.cli.report_file import remove_earlier_report
 from partita.cli.terminal import print_message
 from partita.cli.watchdog import exit_when_blocked
@@ -62,6 +62,7 @@ def run_command(arguments: argparse.Namespace) -> ExitCode:
         return _run_on_local_cluster(cluster, arguments)
 
 
+@defer_interrupts()
 @freeze_new_objects()
 def _load_planner() -> None:
     from partita.duckdb_adapter.databases import add_idle_database

@@ -6,6 +6,7 @@ from functools import partial
 
 from partita.cli import options
 from partita.cli.exit_codes import ExitCode
+from partita.cli.interrupts import defer_interrupts
 from partita.cli.progress import open_progress_display
 from partita.cli.terminal import format_json, print_message, print_result
 from partita.cli.watchdog import exit_when_blocked
@@ -42,8 +43,9 @@ def run_command(arguments: argparse.Namespace) -> ExitCode:
 
 
 def _verify_on_cluster(arguments: argparse.Namespace) -> VerificationReport:
-    from partita.api.job import JobLauncher  # These import DuckDB.
-    from partita.api.verification import check_files_on_cluster
+    with defer_interrupts():
+        from partita.api.job import JobLauncher  # These import DuckDB.
+        from partita.api.verification import check_files_on_cluster
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # An interrupt cancels the job.
     launcher = JobLauncher(arguments.storage)
