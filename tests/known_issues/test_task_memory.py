@@ -77,3 +77,11 @@ def test_full_join_of_bucketed_outputs_with_null_keys(tmp_path):
         "--task-memory=300MB",
     )
     assert len(pq.read_table(tmp_path / "output", columns=[])) == 1_140_000
+
+
+@pytest.mark.xfail(strict=True, raises=TaskMemoryError, reason="the task that merges a limit holds all its rows")
+def test_limit_of_wide_text_above_an_aggregate(tmp_path):
+    run_in_duckdb(f"COPY (SELECT range AS id FROM range(40000)) TO '{tmp_path}/ids.parquet'")
+    groups = f"SELECT id, count(*) AS row_count FROM '{tmp_path}/ids.parquet' GROUP BY id"
+    query = f"SELECT repeat(md5(id::VARCHAR), 1000) FROM ({groups}) ORDER BY row_count, id DESC LIMIT {ROW_COUNT}"
+    assert count_result_rows(query, tmp_path) == ROW_COUNT
