@@ -5,7 +5,8 @@ the failure after the timeout. No row is at risk.
 
 **Cause.** The start of a stall is only in the driver's memory.
 
-**Tried.** [Limiting the takeovers](bug-driver-unreachable-for-workers.md) bounds the delay that Partita causes itself.
+**Tried.** [Limiting the takeovers](bug-driver-unreachable-for-workers.md) bounds the delay that Partita causes itself. Its price, which a tester (a model) found by reading: if the network later heals only
+toward the standby, that no longer takes over.
 
 **Rejected.** Counting from the last committed task would fail healthy jobs after a long absence of the driver, before their workers
 reconnect. A stored start cannot be written or cleared while storage is the cause, and an outdated one would fail a healthy job too.

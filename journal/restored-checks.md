@@ -80,3 +80,10 @@ with five processes on four cores, beside the campaigns below.
 
 The fuzzer reported two oracle faults, 31000388 and 31011315. In both, DuckDB's semi join on inequalities returned the minimum of a
 type for NULL, and a simpler plan agreed with Partita.
+
+## Later replacements
+
+A tester (a model) who wrote none of them read the test changes of cef0e7c, d438806, 9e29aac, 0597e3e, c4398ae and 2a230e2, and
+found them at least as strict. c4398ae disables the silence timeouts so that only the tested cause remains. 5e4deef is weaker on
+purpose: two refusals of unreleased code became expected failures, because their heuristics rejected intact files. A developer
+(a model) who did not write 2d4aaa8 found its replacement as strict: the refused case now loads, and its lookups are asserted.

@@ -18,10 +18,7 @@ class ReportsEndedError(Exception):
     pass
 
 
-@pytest.mark.parametrize(("has_predecessor_activity", "expected_count"), [(False, 2), (True, 4)])
-def test_standby_takes_over_twice_unless_workers_reach_a_driver(
-    tmp_path, monkeypatch, has_predecessor_activity, expected_count
-):
+def count_takeovers(tmp_path, monkeypatch, has_predecessor_activity):
     """The clock advances by a second at each report."""
     storage, clock = initialize_storage(tmp_path), SimpleNamespace(seconds=0)
     clock.monotonic = lambda: clock.seconds
@@ -51,4 +48,11 @@ def test_standby_takes_over_twice_unless_workers_reach_a_driver(
         for epoch in epochs:
             asyncio.run(standby._wait_as_standby(EpochRecord(epoch, "active", "127.0.0.1", 2)))
             takeover_count += 1
-    assert takeover_count == expected_count
+    return takeover_count
+
+
+@pytest.mark.parametrize(("has_predecessor_activity", "expected_count"), [(False, 2), (True, 4)])
+def test_standby_takes_over_twice_unless_workers_reach_a_driver(
+    tmp_path, monkeypatch, has_predecessor_activity, expected_count
+):
+    assert count_takeovers(tmp_path, monkeypatch, has_predecessor_activity) == expected_count

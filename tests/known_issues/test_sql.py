@@ -34,3 +34,16 @@ def test_map_of_intervals_may_repeat_a_key(tmp_path):
     text = f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)"
     run_script(text, JobSettings(late_materialization="off"))
     assert assert_matches_duckdb(text, tmp_path / "output") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=PermanentTaskError, reason="DuckDB pushes the other side's keys into the scan")
+def test_invalid_value_of_a_row_that_a_join_discards(tmp_path):
+    rows = "SELECT range AS id, id % 9 AS host, if(host = 8, 'n/a', '7') AS code, repeat(md5(id::TEXT), 40) AS text"
+    duckdb.execute(f"COPY ({rows} FROM range(9000)) TO '{tmp_path}/pages.parquet'")
+    duckdb.execute(f"COPY (FROM range(1) t(host)) TO '{tmp_path}/hosts.parquet'")
+    pages = f"SELECT *, code::INTEGER AS status, length(text) AS size FROM '{tmp_path}/pages.parquet'"
+    query = f"SELECT id, status FROM ({pages}) JOIN '{tmp_path}/hosts.parquet' USING (host) WHERE size >= 0"
+    assert len(duckdb.sql(query).fetchall()) == 1000
+    text = f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)"
+    run_script(text, JobSettings(broadcast_limit_bytes=0, bucket_count=3, task_size_bytes=1))
+    assert assert_matches_duckdb(text, tmp_path / "output") == 1000

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.faults.test_takeover_limit import count_takeovers
 from tests.scheduler import plans
 from tests.scheduler.fake_cluster import FakeCluster
 
@@ -18,3 +19,8 @@ def test_job_without_workers_fails_after_its_stall_timeout(tmp_path, is_driver_r
         if is_driver_restarted:
             cluster.restart_driver()
     assert cluster.get_store().read_history().state == "failed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each further takeover would restart the stall timeouts")
+def test_standby_keeps_testing_whether_workers_can_reach_it(tmp_path, monkeypatch):
+    assert count_takeovers(tmp_path, monkeypatch, has_predecessor_activity=False) > 2
