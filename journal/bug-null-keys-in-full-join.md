@@ -15,15 +15,19 @@ of 8 KB its external join fails under 131 and 340 MiB even for distinct keys, so
 **Cost.** Eight bytes per row, mostly zeros, in a full join's exchanges.
 Rows that are equal in every column still share a task.
 
+**Bucketed inputs.** A tester of memory limits (a model) found that two bucketed outputs still failed under 300 MB: a side that was
+already partitioned on the join's keys kept that partitioning. Both sides are now always exchanged, so such a join pays for
+two exchanges, also after a grouping on its key. `test_bucketed_input_skips_its_exchange` expected none, and now expects both.
+
 **Other suspicions, tried with one slot.**
 
 | Suspicion | Result |
 |---|---|
 | One key with 384 MB on both sides of an inner join, or 512 MB in an as-of join; NULL keys on both sides of a left or anti join | Committed under 512 MB |
 | A CSV file of 1.2 MB that decompresses to 800 MB, taken for small by a global window and a join without keys | Committed under 800 MB. Under 512 MB even a plain scan fails, as DuckDB's reader does under the same 131 MiB. |
-| A dictionary page of 480 MB | Fails under 512 MB. Both decoders hold the whole dictionary. Not fixed. |
+| A dictionary page of 480 MB | Fails under 512 MB. See [the later fix](bug-dictionary-page-memory.md). |
 | A fetch from one row group of 800 MB | Committed under 350 MB |
 | A string of 5,000 bytes as a column's minimum or maximum | The bound is omitted. DuckDB, PyArrow, deltalake and Partita find the row. |
 | Seven cross joins of 65,536 rows with one long list, with estimates scaled by 10^9 | Each took under 1 s. The original query was not recorded. |
 
-**Tests.** `tests/optimizer/test_null_join_keys.py`. The two failures are in `tests/known_issues/test_task_memory.py`.
+**Tests.** `tests/optimizer/test_null_join_keys.py`.

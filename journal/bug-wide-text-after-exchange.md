@@ -13,8 +13,3 @@ Cost: a task over an exchange that can never fit makes three more attempts befor
 attempts skip the sampled check of values.
 
 Test: `test_wide_text_computed_after_an_exchange` in tests/execution/test_large_batches.py.
-
-Not fixed: a full join of two bucketed outputs with mostly NULL keys gives all those rows to one task
-(tests/known_issues/test_task_memory.py). With 0.5 GB or 2.6 GB of such rows on each side it fails under 300 MB and
-commits under 1 GB; the same files without their manifest commit under both. Only an exchange spreads the rows, and every
-bucketed full join would pay for it.

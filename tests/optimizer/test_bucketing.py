@@ -56,7 +56,7 @@ def test_each_file_holds_only_its_key_range(directory: Path) -> None:
     ("query", "bucketed_count", "exchange_count"),
     [
         (JOIN, 2, 0),
-        (JOIN.replace("JOIN", "FULL JOIN"), 2, 0),
+        (JOIN.replace("JOIN", "FULL JOIN"), 0, 2),  # One bucket holds all NULL keys.
         ("FROM '{data}/left/*.parquet' QUALIFY row_number() OVER (PARTITION BY k, p ORDER BY left_id) = 1", 1, 0),
         ("SELECT k, count(*) FROM read_parquet('{data}/left') GROUP BY k", 1, 0),
         ("FROM '{data}/left/*.parquet' AS l ANTI JOIN '{data}/right/*.parquet' AS r ON l.left_id::INTEGER = r.k", 1, 1),

@@ -4,6 +4,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from partita.model.settings import JobSettings
+from tests.support.command import run_command
 from tests.support.inline import run_script
 from tests.support.oracle import assert_matches_duckdb, run_in_duckdb
 
@@ -43,3 +44,19 @@ def test_null_keys_on_both_sides_exceed_the_memory_limit(tmp_path):
     assert len(result) == 240_000 - 1199
     for name in ("id", "right_id"):
         assert sorted(result[name].drop_null().to_pylist()) == list(range(120_000))
+
+
+def test_full_join_of_bucketed_outputs_with_null_keys(tmp_path):
+    def run_query(query, name, *options):
+        (tmp_path / "job.sql").write_text(f"COPY ({query}) TO '{tmp_path}/{name}' (FORMAT parquet, COMPRESSION zstd)")
+        run_command("run", tmp_path / "job.sql", "--slots=1", *options)
+
+    rows = "SELECT range AS id, if(id % 10 = 0, id, NULL) AS key, repeat(md5(id::TEXT), 30) AS text FROM range(600000)"
+    run_query(rows, "pages", "--bucket-output-by=key", "--buckets=4")
+    pages = f"'{tmp_path}/pages/*.parquet'"
+    run_query(
+        f"SELECT a.text, b.text AS other FROM {pages} a FULL JOIN {pages} b USING (key)",
+        "output",
+        "--task-memory=300MB",
+    )
+    assert len(pq.read_table(tmp_path / "output", columns=[])) == 1_140_000

@@ -149,8 +149,11 @@ def _place_full_join(join: Join, context: PlanContext) -> Operator:
         return _place_join(join, context)
     left, left_hash = _hash_rows_with_null_keys(join.left, [key.left for key in keys], context)
     right, right_hash = _hash_rows_with_null_keys(join.right, [key.right for key in keys], context)
-    extended = replace(join, left=left, right=right, keys=(*join.keys, JoinKey(left_hash, right_hash, False)))
-    return Project(_place_join(extended, context), join.attributes, {})
+    # A side that is already partitioned on join.keys has all its NULL keys in one task, so it is exchanged too.
+    all_keys = (*join.keys, JoinKey(left_hash, right_hash, False))
+    left = Shuffle(left, "hash", tuple(key.left for key in all_keys))
+    right = Shuffle(right, "hash", tuple(key.right for key in all_keys))
+    return Project(replace(join, left=left, right=right, keys=all_keys), join.attributes, {})
 
 
 def _hash_rows_with_null_keys(
