@@ -1,7 +1,9 @@
 """The reader and writer of long strings agree with PyArrow and DuckDB."""
 
 import itertools
+import json
 import random
+from dataclasses import replace
 
 import duckdb
 import numpy as np
@@ -12,11 +14,15 @@ import pytest
 from partita.execution.arrow import utf8
 from partita.execution.arrow.fingerprint import digest_rows, hash_summaries, summarize_ends
 from partita.execution.arrow.string_views import build_views, validate_string_views
+from partita.execution.context import TaskContext
 from partita.execution.parquet import text_reader, text_writer
 from partita.execution.parquet.pages import ColumnChunk
 from partita.execution.scan.decoder import PYARROW_ERRORS
 from partita.model import thresholds
-from tests.support.inline import run_script
+from partita.model.memory import divide_memory
+from tests.support.command import run_command
+from tests.support.inline import DEFAULT_MEMORY_LIMIT_BYTES, get_spill_directory, run_script
+from tests.support.oracle import assert_matches_duckdb
 
 CODECS = ["zstd", "snappy", "lz4", "gzip", "none"]
 
@@ -38,6 +44,7 @@ def decode_file(content):
         ColumnChunk("text", 0, 4, 4, end, chunk.compression, row_count, row_count, 0, 0, False, True),
         metadata.schema.column(0).max_definition_level > 0,
         ends.put,
+        TaskContext(get_spill_directory(), "0", DEFAULT_MEMORY_LIMIT_BYTES, get_spill_directory()),
     )
     column = pa.chunked_array(list(map(validate_string_views, arrays)))
     column.validate(full=True)
@@ -53,10 +60,15 @@ def encode_with_pyarrow(texts, **options):
 
 @pytest.mark.parametrize("null_fraction", [0, 0.02, 0.97, 1])
 @pytest.mark.parametrize("is_streamed", [False, True])
-def test_reader_decodes_the_pages_of_both_libraries(tmp_path, monkeypatch, null_fraction, is_streamed):
+@pytest.mark.parametrize("spills_dictionary", [False, True])
+def test_reader_decodes_the_pages_of_both_libraries(
+    tmp_path, monkeypatch, null_fraction, is_streamed, spills_dictionary
+):
     if is_streamed:
         monkeypatch.setattr(thresholds, "MAX_WHOLE_PAGE_BYTES", 10)
         monkeypatch.setattr(thresholds, "PAGE_PIECE_BYTES", 37)
+    if spills_dictionary:
+        monkeypatch.setattr(TaskContext, "budget", replace(divide_memory(DEFAULT_MEMORY_LIMIT_BYTES), sort_bytes=0))
     texts = generate_texts(1, null_fraction)
     for codec, version, dictionary_bytes in itertools.product(CODECS, ["1.0", "2.0"], [0, 1000, 1 << 30]):
         options = {"use_dictionary": dictionary_bytes > 0, "dictionary_pagesize_limit": dictionary_bytes}
@@ -114,3 +126,14 @@ def test_utf8_validation_agrees_with_python(monkeypatch, min_non_ascii_share):
         else:
             with pytest.raises(pa.ArrowInvalid):
                 utf8.validate_utf8(np.frombuffer(content, np.uint8))
+
+
+@pytest.mark.parametrize(("row_count", "text_length"), [(30_000, 8000), (1000, 300_000)])
+def test_dictionary_page_larger_than_the_memory_limit(tmp_path, row_count, text_length):
+    table = pa.table({"id": range(row_count), "text": [str(index).ljust(text_length) for index in range(row_count)]})
+    pq.write_table(table, tmp_path / "pages.parquet", dictionary_pagesize_limit=1 << 30, compression="zstd")
+    script = f"COPY (SELECT id, md5(text) FROM '{tmp_path}/pages.parquet') TO '{tmp_path}/output' (FORMAT parquet)"
+    (tmp_path / "job.sql").write_text(script)
+    result = run_command("run", tmp_path / "job.sql", "--slots=1", "--task-memory=300MB", "--json")
+    assert json.loads(result.stdout)["peak_task_memory_bytes"] <= 300_000_000  # The worker's polls may miss the peak.
+    assert assert_matches_duckdb(script, tmp_path / "output") == row_count

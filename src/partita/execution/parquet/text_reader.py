@@ -5,7 +5,7 @@ content, it raises ValueError, LookupError or OSError.
 """
 
 import itertools
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 
 import numpy as np
@@ -14,9 +14,12 @@ from numpy.typing import NDArray
 
 from partita.duckdb_adapter.file_system import RangeReader, VirtualFile
 from partita.execution.arrow.fingerprint import NULL_ENDS, gather_ends
+from partita.execution.arrow.row_sizes import cut_by_size
 from partita.execution.arrow.string_views import build_views, get_unaligned_words, take_views
+from partita.execution.context import TaskContext
 from partita.execution.parquet import pages
 from partita.execution.parquet.pages import LENGTH_BYTES, decode_runs
+from partita.execution.spill import ValueFile, parse_reference_length
 from partita.model import thresholds
 
 ENCODINGS = frozenset({"PLAIN", "PLAIN_DICTIONARY", "RLE_DICTIONARY", "RLE", "BIT_PACKED"})
@@ -24,23 +27,26 @@ _BLOCK_CODECS = ("snappy", "lz4_raw")
 """They cannot decompress a page in pieces."""
 _Values = tuple[pa.Array, np.ndarray]
 """Views, and their gather_ends."""
+_DictionaryReader = Callable[[np.ndarray], Iterator[_Values]]
+"""Yields the dictionary entries with the given indexes."""
 Reporter = Callable[[np.ndarray, np.ndarray], None]
 """Receives row indexes in the chunk, and their ends."""
 
 
 def decode_text_chunk(
-    read_range: RangeReader, chunk: pages.ColumnChunk, is_optional: bool, report: Reporter
+    read_range: RangeReader, chunk: pages.ColumnChunk, is_optional: bool, report: Reporter, context: TaskContext
 ) -> Iterator[pa.Array]:
     """Yields binary views. Zeros separate the values in their buffers, as validate_string_views requires."""
-    dictionary = no_values = pa.array([], pa.binary_view()), NULL_ENDS[:0]
+    dictionary = _load_dictionary([])
     offset, row_count, codec = chunk.start, chunk.row_count, pages.CODECS[chunk.codec]
     while row_count:
         header = pages.read_page_header(read_range, offset, chunk.end)
         offset = header.body.stop
         if header.type == pages.DICTIONARY_PAGE:
             stream = _open_values(read_range, header.body, codec, header.uncompressed_bytes)
-            arrays, ends = zip(no_values, *_decode_plain(stream, header.value_count), strict=True)
-            dictionary = pa.concat_arrays(arrays), np.concatenate(ends)
+            pieces = _decode_plain(stream, header.value_count)
+            is_oversized = header.uncompressed_bytes > context.budget.sort_bytes
+            dictionary = _spill_dictionary(pieces, context) if is_oversized else _load_dictionary(pieces)
         elif 0 <= header.value_count <= row_count:
             first_row, row_count = chunk.row_count - row_count, row_count - header.value_count
             yield from _decode_data_page(read_range, header, codec, is_optional, dictionary, first_row, report)
@@ -48,12 +54,35 @@ def decode_text_chunk(
             raise ValueError("the pages have more values than the row group has rows")
 
 
+def _load_dictionary(pieces: Iterable[_Values]) -> _DictionaryReader:
+    arrays, end_arrays = zip((pa.array([], pa.binary_view()), NULL_ENDS[:0]), *pieces, strict=True)
+    entries, ends = pa.concat_arrays(arrays), np.concatenate(end_arrays)
+    return lambda indexes: iter([(take_views(entries, indexes), ends[indexes])])
+
+
+def _spill_dictionary(pieces: Iterable[_Values], context: TaskContext) -> _DictionaryReader:
+    """Stores each entry on local disk in the plain encoding."""
+    file = ValueFile(context.spill_directory)
+    references: list[bytes | None] = []
+    for array, _ in pieces:
+        entries = (scalar.as_py() for scalar in array)
+        references += file.append_values(len(entry).to_bytes(LENGTH_BYTES, "little") + entry for entry in entries)
+    sizes = np.fromiter(map(parse_reference_length, references), np.int64)
+
+    def read_entries(indexes: np.ndarray) -> Iterator[_Values]:
+        for row_slice in cut_by_size(sizes[indexes], thresholds.PAGE_PIECE_BYTES):
+            values = file.read_values(references[index] for index in indexes[row_slice])
+            yield from _decode_plain(pa.BufferReader(bytearray().join(filter(None, values))), len(values))
+
+    return read_entries
+
+
 def _decode_data_page(
     read_range: RangeReader,
     header: pages.PageHeader,
     codec: str | None,
     is_optional: bool,
-    dictionary: _Values,
+    read_entries: _DictionaryReader,
     first_row: int,
     report: Reporter,
 ) -> Iterator[pa.Array]:
@@ -78,7 +107,7 @@ def _decode_data_page(
     elif header.encoding in pages.DICTIONARY_ENCODINGS:
         bit_width = stream.read(1)[0]
         indexes = decode_runs(stream.read(), bit_width, len(valid_indexes))
-        pieces = iter([(take_views(dictionary[0], indexes), dictionary[1][indexes])])
+        pieces = read_entries(indexes)
     else:
         raise ValueError(f"the page has encoding {header.encoding}")
     start = value_count = 0

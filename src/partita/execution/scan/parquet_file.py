@@ -114,7 +114,8 @@ class ParquetFile(ABC):
         """For a column of list_text_columns that the file stores as a plain string or blob."""
         (chunk,) = (chunk for chunk in self._row_groups[row_group_index] if chunk.column_name == column_name)
         (node,) = (node for node in self.schema.root.children if node.name == column_name)
-        return text_reader.decode_text_chunk(self.read_range, chunk, node.get_integer(REPETITION) == OPTIONAL, report)
+        is_optional = node.get_integer(REPETITION) == OPTIONAL
+        return text_reader.decode_text_chunk(self.read_range, chunk, is_optional, report, self._context)
 
     def read_range(self, start: int, end: int, is_for_duckdb: bool = False) -> pa.Buffer:
         """Verifies the CRC of each page that the range overlaps. For DuckDB, also gzip streams and list levels."""
