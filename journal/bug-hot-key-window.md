@@ -26,14 +26,15 @@ dense rank, and the text becomes a reference. That costs one sort on local disk 
 timed. My first version also turned the sort keys into references, and the tests against DuckDB showed the wrong order.
 A tester of that fix (a model) found that it missed a call's own `ORDER BY`, to which the planner appends the window's keys.
 
-**Still open** (`tests/known_issues/test_task_memory.py`).
+**Narrow queries with wide operands.** A window beside another wide column, and a filter on a rank, ran as narrow queries, which
+have no divided form. An operator that reads a wide value is now no narrow query, except for the first row per key, which
+is a hash aggregate. Wide partition keys are ranked too. Without a hot key, DuckDB now sorts the other columns of such an
+operator as well.
 
-| Case | Finding |
-|---|---|
-| A window aggregates wide text | It needs the values themselves. |
-| It orders by wide text beside another exchanged wide column | It runs as a narrow query, which has no divided form. Giving that up would slow jobs without a hot key. |
-| A filter on a rank by wide text | It is a top-k operator, and so a narrow query too. Not attempted. |
-| A compressed CSV file of 8 KB rows, under 400 MiB | It commits under 1 GB. DuckDB's sniffer holds its sample: under 96 MiB, plain DuckDB succeeds with a smaller `buffer_size` or `sample_size`, or without detection. None was adopted, because a task must detect what the planner did. |
-| A dictionary page above the limit | It needs a decoder that spills. Not attempted. |
+**Aggregates.** `max(text)` becomes `arg_max(reference, rank)`, `count` counts ranks, and `arg_max` and `any_value` select
+references. With the divided SQL forced in inline tasks and every text taken for wide, 700 fuzzer seeds from 91300000 had no failure.
+
+**Still open** (`tests/known_issues/test_task_memory.py`). `string_agg` needs the values themselves. So do `list`, `mode` and
+`median`, unless references in lists are loaded and equal values share one, which was not built.
 
 **Tests.** `tests/execution/test_wide_sorts.py`.

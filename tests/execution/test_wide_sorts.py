@@ -1,5 +1,6 @@
 """A window over a hot key of wide rows gives DuckDB's rows within the memory limit, whatever inspects its values."""
 
+from functools import partial
 from unittest import mock
 
 import pyarrow.parquet as pq
@@ -8,6 +9,7 @@ import pytest
 from partita.execution import stage_query
 from partita.execution.wide_sorts import run_wide_sort
 from partita.model.settings import JobSettings
+from partita.model.task import QueryTask
 from tests.execution.test_wide_rows import BY_ID, COUNTS, PAGES_SQL, check_query
 from tests.fuzz.scaling import shrink_buffers
 from tests.support.command import run_command
@@ -17,7 +19,9 @@ from tests.support.outputs import write_output_with_manifest
 
 IS_CHANGED = f"text[:32] > lag(text) {BY_ID}"
 RANK = "row_number() OVER (PARTITION BY url ORDER BY day * row_count, id)"
+NEARBY = "OVER (PARTITION BY url ORDER BY id ROWS 2 PRECEDING)"
 NESTED_COLUMNS = """
+  repeat(['a', 'a', 'b', '', NULL][id % 17 % 5 + 1], 8000) AS boilerplate,
   reverse(text) AS html,
   CASE WHEN id % 7 > 0 THEN list_transform(range(200), lambda i: if(i = id % 300, NULL, i * id)) END AS tokens,
   CASE WHEN id % 9 > 0 THEN {'body': text, 'age': age, 'flags': [id % 2 = 0, NULL], 'meta': MAP {'id': id}} END AS page
@@ -55,6 +59,16 @@ def pages_path(tmp_path_factory):
         "SELECT id, list(id ORDER BY text, id) OVER (PARTITION BY url ORDER BY id ROWS 2 PRECEDING) FROM pages",
         "SELECT id, count(*) OVER (PARTITION BY url ORDER BY text), cume_dist() OVER (PARTITION BY url ORDER BY html) "
         "FROM pages",
+        "SELECT id, html, rank() OVER (PARTITION BY url ORDER BY text) FROM pages",
+        "SELECT id, html FROM pages QUALIFY row_number() OVER (PARTITION BY url ORDER BY text DESC, id) <= 950",
+        "SELECT id, html, count(*) OVER (PARTITION BY boilerplate) FROM pages",
+        "SELECT id, boilerplate FROM pages QUALIFY row_number() OVER (PARTITION BY boilerplate ORDER BY id) <= 900",
+        f"SELECT id, text, min(text) {NEARBY}, max(DISTINCT text) FILTER (day = 1) {NEARBY} FROM pages",
+        f"SELECT id, min(encode(text)) {BY_ID}, max(text ORDER BY html) {NEARBY} FROM pages",
+        f"SELECT id, count(text) {NEARBY}, count(DISTINCT boilerplate) {NEARBY} FROM pages",
+        f"SELECT id, arg_max(text, id) {NEARBY}, arg_min_null(page, id) {NEARBY} FROM pages",
+        f"SELECT id, max_by(id, text) {NEARBY}, arg_min(tokens, text) {NEARBY}, any_value(text) {NEARBY} FROM pages",
+        f"SELECT id, max(html) {NEARBY}, max(text) {NEARBY}, max(text, 2) {NEARBY} FROM pages",
     ],
 )
 def test_divided_sql_matches_duckdb(query, pages_path, tmp_path):
@@ -94,3 +108,65 @@ def test_retry_sorts_references_to_the_values_of_a_bucketed_input(tmp_path):
     assert "without an exchange" in run_command("explain", tmp_path / "job.sql").stdout
     run_command("run", tmp_path / "job.sql", "--slots=1", "--task-memory=450MB")
     assert sorted(pq.read_table(tmp_path / "output")["id"].to_pylist()) == list(range(0, 20000, 2))
+
+
+@pytest.fixture(scope="module")
+def hot_key_path(tmp_path_factory):
+    """240 MB of text under one key. The text sorts like the id, and every row has the same boilerplate."""
+    path = tmp_path_factory.mktemp("hot") / "pages.parquet"
+    texts = "lpad(id::VARCHAR, 8000, '0') AS text, reverse(text) AS html, repeat('a', 8000) AS boilerplate"
+    rows = f"SELECT range * 7 % 30000 AS id, 'hot' AS url, {texts} FROM range(30000)"
+    run_in_duckdb(f"COPY ({rows}) TO '{path}' (ROW_GROUP_SIZE 2048, COMPRESSION zstd)")
+    return path
+
+
+@pytest.mark.parametrize(
+    ("query", "expected_values"),
+    [
+        (f"SELECT (max(text) {BY_ID})::INTEGER FROM pages", range(30000)),
+        (f"SELECT count(DISTINCT text) {BY_ID} FROM pages", range(1, 30001)),
+        ("SELECT rank() OVER (PARTITION BY url ORDER BY text), html FROM pages", range(1, 30001)),
+        ("SELECT rank() OVER (PARTITION BY boilerplate ORDER BY id) FROM pages", range(1, 30001)),
+        (
+            "SELECT id, text FROM pages QUALIFY row_number() OVER (PARTITION BY url ORDER BY text, id) <= 20000",
+            range(20000),
+        ),
+    ],
+)
+@pytest.mark.parametrize("late_materialization", ["auto", "off"])
+def test_wide_operands_of_a_hot_key_spill(query, expected_values, late_materialization, hot_key_path, tmp_path):
+    script = f"COPY (WITH pages AS (FROM '{hot_key_path}') {query}) TO '{tmp_path}/output' (FORMAT parquet)"
+    run_script(script, JobSettings(late_materialization=late_materialization), memory_limit_bytes=400 << 20)
+    assert sorted(pq.read_table(tmp_path / "output")[0].to_pylist()) == list(expected_values)
+
+
+@pytest.mark.parametrize(
+    "grouping", ["count(*) AS row_count FROM '{}' GROUP BY id", "id // 40000 AS row_count FROM '{}'"]
+)
+def test_large_limit_of_computed_text_spills(grouping, tmp_path):
+    run_in_duckdb(f"COPY (SELECT range AS id FROM range(40000)) TO '{tmp_path}/ids.parquet'")
+    rows = f"SELECT id, {grouping.format(tmp_path / 'ids.parquet')}"
+    query = f"SELECT repeat(lpad(id::VARCHAR, 32, '0'), 1000) FROM ({rows}) ORDER BY row_count, id DESC LIMIT 30000"
+    (tmp_path / "job.sql").write_text(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet, COMPRESSION zstd)")
+    run_command("run", tmp_path / "job.sql", "--slots=1", "--task-memory=400MiB")
+    paths = sorted(tmp_path.glob("output/*.parquet"))
+    texts = (
+        text for path in paths for batch in pq.ParquetFile(path).iter_batches(256) for text in batch[0].to_pylist()
+    )
+    assert all(text == f"{index:032}" * 1000 for text, index in zip(texts, range(39999, 9999, -1), strict=True))
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT url, page, tokens FROM pages ORDER BY text DESC NULLS FIRST, id LIMIT 2500 OFFSET 100",
+        "SELECT url, text FROM pages ORDER BY age, url, [day], id LIMIT 2500",
+        f"SELECT id, lag(text) {BY_ID} FROM pages ORDER BY url, id LIMIT 2500",
+        "SELECT DISTINCT ON (url) id, html FROM pages ORDER BY age, text NULLS FIRST, id",
+    ],
+)
+def test_retry_with_divided_sql_matches_duckdb(query, pages_path, tmp_path, monkeypatch):
+    monkeypatch.setattr("tests.support.inline.QueryTask", partial(QueryTask, memory_failure_count=1))
+    with mock.patch.object(stage_query, "run_wide_sort", wraps=run_wide_sort) as sort:
+        check_query(query, pages_path, tmp_path)
+    assert sort.called

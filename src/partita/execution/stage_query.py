@@ -147,8 +147,8 @@ class StageQuery:
         else:
             for source in self._sources:
                 source.define_view(self._cursor, key_range)
-            # No index tells a bucket's key sizes.
-            if self._stage.divided_sql and self._sources and self._context.memory_failure_count:
+            # No index tells a bucket's key sizes, or the width of computed values.
+            if self._stage.divided_sql and self._context.memory_failure_count:
                 return self._run_divided_sql(self._stage.divided_sql)
             batches = self._run_query(self._stage.sql)
         range_bytes = sum(rows.size_bytes for rows in (slices or broadcast_slices).values())

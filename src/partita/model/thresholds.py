@@ -18,6 +18,8 @@ MIN_FALLBACK_BYTES = 256 << 20
 """A smaller exchange is no reason to change plans, however wrong its estimate."""
 UNION_BATCH_FILE_COUNT = 128
 """The files that one binding of a union_by_name reader adds to those that determine the schema."""
+MAX_SMALL_LIMIT_ROW_COUNT = 2048
+"""A larger ordered limit can keep its variable-width values on local disk."""
 SINGLE_SORT_BYTES = 32 << 20
 SORT_RANGE_BYTES = 1 << 20
 NEGLIGIBLE_BROADCAST_BYTES = 1 << 20

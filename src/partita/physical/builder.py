@@ -68,6 +68,7 @@ from partita.physical.narrow_queries import (
     find_wide_window_input,
     format_top_query,
     format_window_query,
+    is_aggregated_top,
     is_top_of_exchange,
     list_window_results,
 )
@@ -77,7 +78,13 @@ from partita.physical.retention import describe_retention, find_retained_derivat
 from partita.physical.scan_limits import drop_limits_of_shared_sources, plan_scan_limit
 from partita.physical.steps import StepPlanner, add_write_steps, name_operator
 from partita.physical.streamed_scans import should_stream_text, stream_scan
-from partita.physical.wide_sorts import find_carried_attributes, find_selected_attributes, plan_wide_sorts, walk_stage
+from partita.physical.wide_sorts import (
+    find_carried_attributes,
+    find_sorted_operands,
+    is_large_limit,
+    plan_wide_sorts,
+    walk_stage,
+)
 
 _STALE_ROWS_DESCRIPTION = "all stale positions, with earlier deletions and rejected rows"
 _BUCKET_COUNTS = (256, 8192)
@@ -365,29 +372,36 @@ def _is_input(operator: Operator) -> bool:
 
 
 def _needs_divided_sql(root: Operator, output_keys: set[Attribute]) -> bool:
-    """Whether a stage over exchanges or buckets sorts wide values that ExchangeInput.opaque_columns cannot replace."""
+    """Whether a stage sorts wide values that ExchangeInput.opaque_columns cannot replace."""
     operators = list(walk_stage(root, _is_input))
     leaves = [child for operator in operators for child in operator.children if _is_input(child)]
+    if any(is_large_limit(operator) and find_carried_attributes(operator) for operator in operators):
+        return True
     if not leaves or any(
         isinstance(leaf, Fetch) or (isinstance(leaf, Scan) and not leaf.bucket_keys) for leaf in leaves
     ):
         return False
     inputs = {operator for operator, _ in _find_inputs(root, is_divisible=False, is_divided=False)}
     sorted_attributes = set[Attribute]().union(
-        *map(find_selected_attributes, operators), *map(find_carried_attributes, walk_stage(root, inputs.__contains__))
+        *map(_find_wide_operands, inputs), *map(find_carried_attributes, walk_stage(root, inputs.__contains__))
     )
     return bool(sorted_attributes.difference(*(find_opaque_attributes(root, leaf, output_keys) for leaf in leaves)))
+
+
+def _find_wide_operands(stage_input: Operator) -> set[Attribute]:
+    """Returns the wide attributes that the narrow query of stage_input sorts, and that a WideSort would not."""
+    if isinstance(stage_input, TopK) and is_aggregated_top(stage_input):
+        return set()
+    return find_sorted_operands(walk_stage(stage_input, _is_input))
 
 
 def _find_inputs(operator: Operator, is_divisible: bool, is_divided: bool) -> Iterator[tuple[Operator, bool]]:
     """Yields the stage's inputs, and whether every operator above each one treats its rows independently.
 
-    With is_divided, a window that returns wide values is no narrow query, because it becomes a WideSort.
+    With is_divided, an operator with wide operands is no narrow query, because it becomes a WideSort.
     """
-    is_narrow_window = find_wide_window_input(operator) is not None and not (
-        is_divided and any(map(find_selected_attributes, walk_stage(operator, _is_input)))
-    )
-    if _is_input(operator) or is_top_of_exchange(operator) or is_narrow_window:
+    is_narrow = is_top_of_exchange(operator) or find_wide_window_input(operator) is not None
+    if _is_input(operator) or (is_narrow and not (is_divided and _find_wide_operands(operator))):
         yield operator, is_divisible
         return
     for index, child in enumerate(operator.children):

@@ -5,7 +5,15 @@ from dataclasses import replace
 
 from partita.duckdb_adapter.function_properties import has_exact_sort_key
 from partita.duckdb_adapter.printer import Select, build_select
-from partita.ir.expressions import AggregateCall, Attribute, WindowCall, build_sort_key, find_attributes, format_list
+from partita.ir.expressions import (
+    AggregateCall,
+    Attribute,
+    SortKey,
+    WindowCall,
+    build_sort_key,
+    find_attributes,
+    format_list,
+)
 from partita.ir.operators import Operator, Project, Shuffle, TopK, Window
 from partita.ir.types import BIGINT, ScalarType, contains_type
 from partita.model import thresholds
@@ -58,18 +66,25 @@ def is_top_of_exchange(operator: Operator) -> bool:
     )
 
 
+def is_aggregated_top(top: TopK) -> bool:
+    """Whether its narrow query is a hash aggregate, which sorts nothing."""
+    orders = _list_effective_orders(top)
+    return top.count == 1 and bool(orders) and all(has_exact_sort_key(key.attribute.type) for key in orders)
+
+
 def format_top_query(top: TopK, relation: str, step_index: int) -> str:
-    orders, rows = (
-        tuple(key for key in top.orders if key.attribute not in top.keys),
-        format_probe(relation, step_index - 1),
-    )
+    orders, rows = _list_effective_orders(top), format_probe(relation, step_index - 1)
     rank = WindowCall(AggregateCall("row_number", (), BIGINT), orders).format_over(top.keys)
     sql = f"SELECT {ROW_INDEX_COLUMN} FROM ({rows}) QUALIFY {rank} <= {top.count}"
-    if top.count == 1 and orders and all(has_exact_sort_key(key.attribute.type) for key in orders):
+    if is_aggregated_top(top):
         # Hashing costs half as much as the window's sort, and needs no memory for the rows of a hot key.
         first_index = f"arg_min({ROW_INDEX_COLUMN}, {build_sort_key(orders).sql}) AS {ROW_INDEX_COLUMN}"
         sql = f"SELECT {first_index} FROM ({rows}) GROUP BY {format_list(top.keys)}"
     return format_probe(f"({sql})", step_index)
+
+
+def _list_effective_orders(top: TopK) -> tuple[SortKey, ...]:
+    return tuple(key for key in top.orders if key.attribute not in top.keys)
 
 
 def _carry_row_index(operator: Operator, leaf: Operator) -> Operator:

@@ -1,24 +1,29 @@
-"""Divides a stage's SQL at its windows, so that a task can sort references in place of wide values."""
+"""Divides a stage's SQL at its windows and limits, so that a task can sort references in place of wide values."""
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
+from typing import TypeGuard
 
 from partita.duckdb_adapter.function_properties import is_volatile
+from partita.duckdb_adapter.function_registry import get_properties
 from partita.duckdb_adapter.printer import Select, build_select
 from partita.ir.context import PlanContext
 from partita.ir.expressions import (
     NULL,
+    AggregateCall,
     Attribute,
     Expression,
     SortKey,
     WindowCall,
+    build_case,
     build_cast,
+    build_null_test,
     build_sort_key,
     contains_python_call,
     find_attributes,
 )
 from partita.ir.operators import Operator, Project, TopK, Window
-from partita.ir.types import ScalarType, contains_type
+from partita.ir.types import BLOB, VARCHAR, DataType, ScalarType, contains_type, get_fixed_width
 from partita.ir.widths import is_wide_text
 from partita.model import thresholds
 from partita.model.plan import Column, WideSort
@@ -26,6 +31,7 @@ from partita.physical.opaque_columns import is_value_selection
 
 _VALUE_ARGUMENT_INDEXES = (0, 2)
 """The arguments that a call may return: its value, and the default of lag or lead."""
+_RANK_PLACEHOLDER = Attribute(0, "rank", BLOB, 8)
 
 
 def walk_stage(operator: Operator, is_input: Callable[[Operator], bool]) -> Iterator[Operator]:
@@ -36,20 +42,31 @@ def walk_stage(operator: Operator, is_input: Callable[[Operator], bool]) -> Iter
         yield operator
 
 
-def find_selected_attributes(operator: Operator) -> set[Attribute]:
-    """Returns the wide attributes whose values the calls of a window return."""
-    calls = _find_selecting_calls(operator).values()
-    return find_attributes(*(call.function.arguments[0] for call in calls))
+def is_large_limit(operator: Operator) -> bool:
+    """Whether operator is an ordered LIMIT of many rows, which DuckDB holds in a heap that cannot spill."""
+    if not isinstance(operator, TopK) or operator.keys or not operator.orders:
+        return False
+    return operator.count + operator.offset > thresholds.MAX_SMALL_LIMIT_ROW_COUNT
+
+
+def find_sorted_operands(steps: Iterable[Operator]) -> set[Attribute]:
+    """Returns the wide attributes that a narrow query would sort, because one of steps (children first) reads them."""
+    carried, operands = set[Attribute](), set[Attribute]()
+    for step in steps:
+        carried |= find_carried_attributes(step)
+        values = step.definitions.values() if isinstance(step, Project) else step.operands
+        operands |= carried & find_attributes(*values)
+    return operands
 
 
 def find_carried_attributes(operator: Operator) -> set[Attribute]:
     """Returns the wide attributes that operator sorts without inspecting more than the order of their values."""
-    is_sort = isinstance(operator, Window) or (isinstance(operator, TopK) and operator.keys)
+    is_sort = isinstance(operator, Window) or (isinstance(operator, TopK) and operator.keys) or is_large_limit(operator)
     if not is_sort or any(contains_type(attribute.type, ScalarType.VARIANT) for attribute in operator.attributes):
         return set()
-    wide_attributes = {a for a in operator.children[0].attributes if a.width >= thresholds.WIDE_VALUE_BYTES}
-    operator = _replace_wide_orders(operator, lambda _: ())
-    return wide_attributes - find_attributes(*_replace_values(operator, lambda _, call: NULL).operands)
+    wide_attributes = {attribute for attribute in operator.children[0].attributes if _is_wide(attribute, operator)}
+    sort = _replace_wide_operands(operator, lambda *_: NULL, lambda _: _RANK_PLACEHOLDER)
+    return wide_attributes - find_attributes(*sort.operands)
 
 
 def plan_wide_sorts(
@@ -73,24 +90,25 @@ def _describe_sort(
     ranks: dict[SortKey, Attribute] = {}
     input_relation = f"{relation}_input"
 
-    def define_reference(value: Expression, call: WindowCall) -> Expression:
-        if value in carried and value.type == call.type:
+    def define_reference(value: Expression, data_type: DataType) -> Expression:
+        if value in carried and value.type == data_type:
             return value
-        attribute = context.create_attribute("value", cast := build_cast(value, call.type))
+        attribute = context.create_attribute("value", cast := build_cast(value, data_type))
         definitions[attribute] = cast
         return attribute
 
-    def define_rank(key: SortKey) -> tuple[SortKey, ...]:
+    def define_rank(key: SortKey) -> Attribute:
         if key not in ranks:
             ranks[key] = context.create_attribute("rank", sort_key := build_sort_key([key]))
             definitions[ranks[key]] = sort_key
-        return (SortKey(ranks[key]),)
+        return ranks[key]
 
-    sort = _replace_wide_orders(_replace_values(operator, define_reference), define_rank)
+    sort = _replace_wide_operands(operator, define_reference, define_rank)
     rows = Project(child, (*child.attributes, *definitions), definitions)
     sort = sort.replace_children([rows])
     input_references = {*carried, *definitions}.difference(ranks.values())
-    references = {*carried, *_find_selecting_calls(operator)}
+    calls = operator.calls if isinstance(operator, Window) else {}
+    references = {*carried, *(result for result, call in calls.items() if _selects_wide_value(call))}
     select = build_select(sort, lambda child: _select_attributes(rows, input_relation) if child is rows else None)
     return WideSort(
         relation,
@@ -105,50 +123,76 @@ def _describe_sort(
     )
 
 
-def _find_selecting_calls(operator: Operator) -> dict[Attribute, WindowCall]:
-    """Returns the calls whose result is one of their wide arguments. A task evaluates those for every row."""
+def _is_wide(attribute: Attribute, operator: Operator) -> bool:
+    """A limit ignores the estimate, which can be far too low for computed values."""
+    if is_large_limit(operator):
+        return not get_fixed_width(attribute.type)
+    return attribute.width >= thresholds.WIDE_VALUE_BYTES
+
+
+def _is_text_extremum(function: AggregateCall) -> bool:
+    return function.name in ("min", "max") and len(function.arguments) == 1 and _is_wide_text(function.arguments[0])
+
+
+def _is_wide_text(value: Expression) -> TypeGuard[Attribute]:
+    return isinstance(value, Attribute) and is_wide_text(value)
+
+
+def _selects_wide_value(call: WindowCall) -> bool:
+    """Whether the result of call is one of its wide arguments. A task evaluates those for every row."""
 
     def is_stored(value: Expression) -> bool:
         is_constant = not find_attributes(value) and not is_volatile(value) and not contains_python_call(value)
         return is_constant or isinstance(value, Attribute)
 
-    return {
-        result: call
-        for result, call in (operator.calls if isinstance(operator, Window) else {}).items()
-        if is_value_selection(call)
-        and not any(call.function.enclosure)
-        and isinstance(value := call.function.arguments[0], Attribute)
-        and value.width >= thresholds.WIDE_VALUE_BYTES
-        and all(map(is_stored, call.function.arguments[2:]))
-    }
+    function, value = call.function, next(iter(call.function.arguments), None)
+    if any(function.enclosure) or not isinstance(value, Attribute) or value.width < thresholds.WIDE_VALUE_BYTES:
+        return False
+    if is_value_selection(call):
+        return all(map(is_stored, function.arguments[2:]))
+    is_selection = get_properties(function).selection is not None and not function.is_distinct
+    return value.type == call.type and (is_selection or _is_text_extremum(function))
 
 
-def _replace_values(operator: Operator, replace_value: Callable[[Expression, WindowCall], Expression]) -> Operator:
-    if not isinstance(operator, Window):
-        return operator
-    calls = dict(operator.calls)
-    for result, call in _find_selecting_calls(operator).items():
-        arguments = tuple(
-            replace_value(argument, call) if index in _VALUE_ARGUMENT_INDEXES else argument
-            for index, argument in enumerate(call.function.arguments)
-        )
-        calls[result] = replace(call, function=replace(call.function, arguments=arguments))
-    return replace(operator, calls=calls)
+def _replace_wide_operands(
+    operator: Operator,
+    define_reference: Callable[[Expression, DataType], Expression],
+    define_rank: Callable[[SortKey], Attribute],
+) -> Operator:
+    """Replaces the wide values that operator returns by references, and the wide text that it compares by ranks."""
 
+    def replace_key(key: SortKey) -> SortKey:
+        is_ranked = key.attribute.type in (VARCHAR, BLOB) and _is_wide(key.attribute, operator)
+        return SortKey(define_rank(key)) if is_ranked else key
 
-def _replace_wide_orders(operator: Operator, replace_key: Callable[[SortKey], tuple[SortKey, ...]]) -> Operator:
-    def replace_keys(keys: Sequence[SortKey]) -> tuple[SortKey, ...]:
-        groups = (replace_key(key) if is_wide_text(key.attribute) else (key,) for key in keys)
-        return tuple(key for group in groups for key in group)
+    def replace_compared_value(value: Expression) -> Expression:
+        if not _is_wide_text(value):
+            return value
+        reference = define_reference(value, value.type)
+        return build_case([(build_null_test(reference, is_null=True), NULL)], define_rank(SortKey(value)))
 
-    def replace_orders(call: WindowCall) -> WindowCall:
+    def replace_call(call: WindowCall) -> WindowCall:
+        function, arguments = call.function, list(call.function.arguments)
+        if _selects_wide_value(call):
+            if _is_text_extremum(function):
+                function, arguments = replace(function, name=f"arg_{function.name}", is_distinct=False), arguments * 2
+            arguments = [
+                define_reference(argument, call.type) if index in _VALUE_ARGUMENT_INDEXES else argument
+                for index, argument in enumerate(arguments)
+            ]
         # With DISTINCT, DuckDB requires the function's order keys to be among its arguments.
-        orders = call.function.orders if call.function.is_distinct else replace_keys(call.function.orders)
-        return replace(call, function=replace(call.function, orders=orders), orders=replace_keys(call.orders))
+        if not (function.is_distinct and function.orders):
+            if (function.name == "count" and arguments) or (get_properties(function).selection and len(arguments) == 2):
+                arguments[-1] = replace_compared_value(arguments[-1])
+            function = replace(function, orders=tuple(map(replace_key, function.orders)))
+        function = replace(function, arguments=tuple(arguments))
+        return replace(call, function=function, orders=tuple(map(replace_key, call.orders)))
 
-    if not isinstance(operator, Window):
-        return operator
-    return replace(operator, calls={result: replace_orders(call) for result, call in operator.calls.items()})
+    assert isinstance(operator, Window | TopK)
+    keys = tuple(replace_key(SortKey(key)).attribute for key in operator.keys)
+    if isinstance(operator, TopK):
+        return replace(operator, keys=keys, orders=tuple(map(replace_key, operator.orders)))
+    return replace(operator, keys=keys, calls={result: replace_call(call) for result, call in operator.calls.items()})
 
 
 def _select_attributes(operator: Operator, relation: str) -> Select:
