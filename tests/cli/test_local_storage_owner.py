@@ -2,11 +2,19 @@
 
 import fcntl
 import os
+import shutil
+from pathlib import Path
 
 import pytest
 
+import partita
 from partita.client.local_storage import LocalStorage
-from tests.support.command import run_command
+from partita.storage.crash_points import CrashPoint
+from partita.storage.posix import PosixStorage
+from tests.cli.test_storage_copies import copy_directory
+from tests.support.cluster import wait_until
+from tests.support.command import Workspace, finish_command, run_command
+from tests.support.local_job import interrupt_job, start_paused_job
 
 
 def create_storage_directory(workspace):
@@ -46,3 +54,60 @@ def test_lock_file_of_another_host_refuses_a_run_only_while_it_is_locked(workspa
         assert f"remove {file.name}" in run_command(*workspace.get_arguments("--slots", 1), exit_code=3).stderr
     run_command(*workspace.get_arguments("--slots", 1))
     assert workspace.output.exists()
+
+
+def test_local_run_ignores_a_directory_that_replaces_its_storage_directory(tmp_path):
+    for name in ("own", "other"):
+        (tmp_path / name).mkdir()
+    own, other = Workspace(tmp_path / "own"), Workspace(tmp_path / "other")
+    interrupt_job(other, CrashPoint.DECISION_AFTER_LINK)
+    command, driver = start_paused_job(own, CrashPoint.DECISION_BEFORE_LINK)
+    (own_directory,), (other_directory,) = own.list_local_storage(), other.list_local_storage()
+    copy_directory(own_directory, substitute := tmp_path / "substitute")
+    (job_directory,) = other_directory.glob("jobs/*")
+    copy_directory(job_directory, substitute / "jobs")
+    copy_directory(other_directory / f"work-{job_directory.name}", substitute)
+    own_directory.rename(tmp_path / "moved")
+    substitute.rename(own_directory)
+    driver.kill()
+    result = finish_command(command)
+    assert (result.exit_code, own.output.exists(), other.output.exists()) == (5, False, False)
+    assert "another directory has replaced the storage directory" in result.stderr
+
+
+def test_running_function_reads_no_file_of_a_replacing_directory(tmp_path):
+    def replace_storage(value: int) -> int:
+        (directory,) = tmp_path.glob(".partita-local-????????")
+        (model_path,) = directory.rglob("model.txt")
+        (other_path := tmp_path / "substitute" / model_path.relative_to(directory)).parent.mkdir(parents=True)
+        other_path.write_text("other")
+        directory.rename(tmp_path / "moved")
+        shutil.move(tmp_path / "substitute", directory)
+        (tmp_path / "content").write_text(Path(partita.get_file_path("model.txt")).read_text())
+        return value
+
+    (tmp_path / "model.txt").write_text("own")
+    (content_path := tmp_path / "content").touch()
+    with partita.connect() as session:
+        session.create_function("replace_storage", replace_storage, files=[tmp_path / "model.txt"])
+        job = session.sql("SELECT replace_storage(range) FROM range(1)").write_parquet(tmp_path / "output", wait=False)
+        assert wait_until(content_path.read_text, "the function has read its file") == "own"
+        with pytest.raises(partita.OutcomeUnknownError, match="has replaced the storage directory"):
+            job.wait()
+
+
+def test_own_directory_that_others_may_write_to_is_refused(workspace):
+    """Another user can rename any such directory of the parent to the storage directory's name."""
+    create_storage_directory(workspace).chmod(0o775)
+    assert "other users may write" in run_command(*workspace.get_arguments("--slots", 1), exit_code=3).stderr
+    assert not workspace.output.exists()
+
+
+def test_remounted_directory_is_accepted_only_while_it_is_private(workspace):
+    local_storage = LocalStorage(str(workspace.output))
+    local_storage.release_lock()
+    storage = PosixStorage(local_storage.storage.directory, local_storage.identity._replace(device=0, inode=0))
+    assert storage.list_directory("jobs") == []
+    os.chmod(storage.directory, 0o777)
+    with pytest.raises(OSError, match="has replaced the storage directory"):
+        storage.list_directory("jobs")

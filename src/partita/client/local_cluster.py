@@ -14,6 +14,7 @@ from typing import NamedTuple, Self
 from partita.client.errors import ClusterStartError
 from partita.control.spawn import start_module
 from partita.control.threads import start_daemon_call
+from partita.storage.directory_identity import DirectoryIdentity
 from partita.worker.resources import choose_slots
 
 _MAX_RESTART_COUNT = 3
@@ -44,7 +45,7 @@ class LocalCluster:
 
     def __init__(self, size: ClusterSize) -> None:
         self.size = size
-        self._storage_directory: str | None = None
+        self._storage_line: bytes | None = None
         self._restart_count = 0
         # Workers come first, because their executors take the longest to start.
         self._nodes = [_Node("worker", size.format_worker_arguments()) for _ in range(size.worker_count)]
@@ -56,14 +57,14 @@ class LocalCluster:
     def __exit__(self, *_: object) -> None:
         self.stop()
 
-    def serve_storage(self, storage_directory: str) -> None:
-        if self._storage_directory is None:
-            self._storage_directory = storage_directory
+    def serve_storage(self, storage_directory: str, identity: DirectoryIdentity) -> None:
+        if self._storage_line is None:
+            self._storage_line = os.fsencode(f"{storage_directory}\0{identity.format_text()}\n")
             for node in self._nodes:
-                node.send_storage_directory(storage_directory)
+                node.send_storage_directory(self._storage_line)
 
     def restart_exited_nodes(self) -> None:
-        assert self._storage_directory is not None
+        assert self._storage_line is not None
         for index, node in enumerate(self._nodes):
             if node.process.poll() is None:
                 continue
@@ -76,7 +77,7 @@ class LocalCluster:
             node.close_input()
             node.wait_for_exit()
             self._nodes[index] = _Node(node.role, node.arguments)
-            self._nodes[index].send_storage_directory(self._storage_directory)
+            self._nodes[index].send_storage_directory(self._storage_line)
 
     def stop(self) -> None:
         for node in self._nodes:
@@ -102,10 +103,10 @@ class _Node:
             start_new_session=True,
         )
 
-    def send_storage_directory(self, storage_directory: str) -> None:
+    def send_storage_directory(self, line: bytes) -> None:
         assert self.process.stdin is not None
         with suppress(BrokenPipeError):  # restart_exited_nodes reports the exit.
-            self.process.stdin.write(os.fsencode(storage_directory) + b"\n")
+            self.process.stdin.write(line)
 
     def close_input(self) -> None:
         assert self.process.stdin is not None

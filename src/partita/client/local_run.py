@@ -16,6 +16,7 @@ from partita.model.errors import JobNotFoundError
 from partita.model.job import Failure
 from partita.model.status import FINAL_JOB_STATES, JobStatus
 from partita.storage.commit_directory import prepare_commit_directory
+from partita.storage.directory_identity import REPLACED_DIRECTORY_REASON
 from partita.storage.job_store import JobStore
 
 
@@ -41,7 +42,7 @@ class LocalRun:
         if request.job_id in earlier_job_ids:
             request.check_named_job_may_resume()
         if not earlier_job_ids:  # Otherwise the driver would continue a job that this run may replace.
-            self._cluster.serve_storage(storage.directory)
+            self._cluster.serve_storage(storage.directory, local_storage.identity)
         prepare_commit_directory(storage)
         try:
             submission = submit_request(storage, request, script)
@@ -57,7 +58,7 @@ class LocalRun:
         self._job = submission.job
         for job_id in set(earlier_job_ids) - {self._job.spec.job_id}:
             local_storage.discard_job(job_id)
-        self._cluster.serve_storage(storage.directory)
+        self._cluster.serve_storage(storage.directory, local_storage.identity)
         self._job.notify_driver()
         return submission
 
@@ -73,6 +74,8 @@ class LocalRun:
         def handle_status(status: JobStatus) -> None:
             on_status(status)
             self._supervise_cluster()
+            if REPLACED_DIRECTORY_REASON in (status.stall_reason or ""):  # Unlike an outage, this does not end.
+                raise OutcomeUnknownError(f"the outcome of job {status.job_id} is unknown: {status.stall_reason}")
 
         try:
             status = self._job.wait(handle_status, interval_seconds=interval_seconds, timeout_seconds=timeout_seconds)

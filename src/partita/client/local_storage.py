@@ -3,10 +3,12 @@
 import fcntl
 import os
 import socket
+import stat
 import tempfile
 import time
 import zlib
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import PurePath
 
 from msgspec.structs import replace
@@ -18,6 +20,7 @@ from partita.storage.acknowledgements import is_acknowledged
 from partita.storage.cleanup import clean_up_job, empty_trash, remove_entries
 from partita.storage.commit_directory import remove_commit_directory
 from partita.storage.committer import publish_output, write_table_checkpoint
+from partita.storage.directory_identity import DirectoryIdentity
 from partita.storage.interface import OUTAGE_ERRNOS, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.mount import create_directories, initialize_storage
@@ -52,14 +55,21 @@ class LocalStorage:
                     f"cannot create output {output_path}: its storage directory {directory} belongs to another user. "
                     "Have that user remove it, or choose another output path."
                 )
+            if not _is_private_directory(descriptor, parent):
+                raise PlanningError(
+                    f"cannot create output {output_path}: other users may write to its storage directory {directory}. "
+                    "Remove it, or run chmod 700 on it if you trust its content."
+                )
             if not _acquire_lock(descriptor):
                 raise PlanningError(
                     f"another local run is writing {output_path}. Wait for it, or choose another output path."
                 )
             self._host_lock_name = _HOST_LOCK_PREFIX + socket.gethostname()
-            self._host_lock = locks.enter_context(open(f"{directory}/{self._host_lock_name}", "ab"))
+            opener = partial(os.open, mode=0o666, dir_fd=descriptor)
+            self._host_lock = locks.enter_context(open(self._host_lock_name, "ab", opener=opener))
             self._exclude_other_hosts(directory, output_path)
-            self.storage = initialize_storage(directory)
+            self.identity = DirectoryIdentity.read_from_descriptor(descriptor)
+            self.storage = initialize_storage(directory, identity=self.identity)
             self._locks = locks.pop_all()
 
     def finish_commits(self, excluded_script: str | None = None) -> list[str]:
@@ -146,7 +156,7 @@ class LocalStorage:
         remove_entries(storage, "", sorted(set(storage.list_directory("")) - {self._host_lock_name}))
         self._host_lock.close()  # NFS renames an open file instead of removing it.
         storage.remove_file(self._host_lock_name)
-        storage.remove_directory("")
+        os.rmdir(storage.directory)
 
     def _finish_commit(self, job_id: str, excluded_script: str | None) -> JobHistory:
         store = JobStore(self.storage, job_id)
@@ -178,9 +188,22 @@ def _is_own_directory(descriptor: int, parent: str) -> bool:
     """A mount may map user ids, as NFS does for root, so a new file in parent shows the id that this user has there."""
     if (owner_id := os.fstat(descriptor).st_uid) == os.geteuid():
         return True
+    status = _stat_new_private_file(parent)
+    return status is not None and status.st_uid == owner_id
+
+
+def _is_private_directory(descriptor: int, parent: str) -> bool:
+    """On a mount that stores no modes, a new private file has the same write bits."""
+    if not (write_bits := os.fstat(descriptor).st_mode & (stat.S_IWGRP | stat.S_IWOTH)):
+        return True
+    status = _stat_new_private_file(parent)
+    return status is not None and status.st_mode & write_bits == write_bits
+
+
+def _stat_new_private_file(parent: str) -> os.stat_result | None:
     with suppress(PermissionError), tempfile.TemporaryFile(dir=parent, prefix=layout.LOCAL_STORAGE_PREFIX) as file:
-        return os.fstat(file.fileno()).st_uid == owner_id
-    return False
+        return os.fstat(file.fileno())
+    return None
 
 
 def _find_directory(output_path: str) -> str:

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from typing import NoReturn
 
 from partita.model.errors import PartitaError, UsageError
+from partita.storage.directory_identity import DirectoryIdentity
 
 STORAGE_VARIABLE = "PARTITA_STORAGE"
 FROM_PARENT = "-"
@@ -28,13 +29,14 @@ def add_node_arguments(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def read_storage_directory(argument: str) -> str:
-    """Returns an absolute path without touching the mount."""
-    if argument == FROM_PARENT:
-        argument = os.fsdecode(sys.stdin.buffer.readline().removesuffix(b"\n"))
-        if not argument:
-            raise SystemExit(0)
-    return os.path.abspath(argument)
+def read_storage_directory(argument: str) -> tuple[str, DirectoryIdentity | None]:
+    """Returns an absolute path and, for a local run, the directory's identity. Does not touch the mount."""
+    if argument != FROM_PARENT:
+        return os.path.abspath(argument), None
+    if not (line := os.fsdecode(sys.stdin.buffer.readline().removesuffix(b"\n"))):
+        raise SystemExit(0)
+    path, _, identity_text = line.partition("\0")
+    return os.path.abspath(path), DirectoryIdentity.parse_text(identity_text) if identity_text else None
 
 
 def parse_storage_directory(text: str) -> str:

@@ -62,7 +62,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, 1 << 20)  # Each thread's arena would keep its largest arrays.
     host, port = arguments.listen
     with create_listener(host, port) as listener:
-        storage = PosixStorage(read_storage_directory(arguments.storage))
+        storage = PosixStorage(*read_storage_directory(arguments.storage))
         node = DriverNode(
             storage, listener, _choose_advertised_host(host, arguments.advertise), convert_size(arguments.state_limit)
         )

@@ -21,6 +21,8 @@ def read_or_migrate_plan(store: JobStore) -> Plan:
         return store.read_plan()
     assert isinstance(store.storage, PosixStorage)
     command = build_module_command("partita.planner.migration", [store.storage.directory, store.job_id])
+    if store.storage.identity is not None:
+        command.append(store.storage.identity.format_text())
     spec = store.read_history().apply_run_settings(store.read_spec())
     timeout_seconds = min(max(spec.stall_timeout_seconds, _MIN_TIMEOUT_SECONDS), _MAX_TIMEOUT_SECONDS)
     for _ in range(_MAX_ATTEMPT_COUNT):  # A service manager that stops the driver signals its children too.

@@ -90,7 +90,7 @@ class DriverNode:
     async def _serve_epochs(self) -> None:
         # While a failed mount is replaced, a retry would create the directory on the disk below the mount point.
         is_mounted = await run_in_thread(is_network_mounted, self._storage.directory)
-        await retry_storage_call(initialize_storage, self._storage.directory, is_mounted)
+        await retry_storage_call(initialize_storage, self._storage.directory, is_mounted, self._storage.identity)
         await retry_storage_call(_probe_unless_full, self._storage)
         await run_in_thread(record_mount_point, self._storage.directory)
         lookup_seconds = await retry_storage_call(measure_lookup_seconds, self._storage)

@@ -170,7 +170,9 @@ class EpochRecord(Record, frozen=True):
     started_at: float = 0.0
     storage_path: str = ""
     storage_inode: int = 0
-    """The directory that the driver serves, and the inode of its epochs directory. A copy differs in both."""
+    """The directory that the driver serves, and the inode of its epochs directory."""
+    marker_changed_ns: int = 0
+    """The change time of that directory's copy marker, or 0 if it has none."""
 
 
 class TaskManifest(Record, frozen=True, tag="manifest"):

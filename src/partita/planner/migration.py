@@ -25,6 +25,7 @@ from partita.sources.changes import ChangedInputError, find_changed_paths, has_l
 from partita.sources.listing import match_glob
 from partita.sources.resolve import describe_paths, resolve_source
 from partita.sources.versions import read_file_statuses
+from partita.storage.directory_identity import DirectoryIdentity
 from partita.storage.interface import translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.posix import PosixStorage
@@ -250,9 +251,10 @@ def _match_pattern(pattern: str, path: str) -> bool:
 
 
 def main() -> None:
-    storage_directory, job_id = sys.argv[1:]
+    storage_directory, job_id, *identity_texts = sys.argv[1:]
+    storage = PosixStorage(storage_directory, *map(DirectoryIdentity.parse_text, identity_texts))
     try:
-        migrate_job(JobStore(PosixStorage(storage_directory), job_id))
+        migrate_job(JobStore(storage, job_id))
     except PartitaError as error:
         print(error, file=sys.stderr)
         sys.exit(os.EX_TEMPFAIL if isinstance(error, StorageUnavailableError) else 1)

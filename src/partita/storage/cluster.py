@@ -11,7 +11,7 @@ from partita.storage import layout
 from partita.storage.crash_points import CrashPoint
 from partita.storage.interface import Storage, is_present, list_if_present, read_if_present, translate_storage_errors
 from partita.storage.records import create_exclusively, decode_record, encode_record, replace_file
-from partita.storage.reserve import NO_SPACE_ERRNOS, link_reserved_block
+from partita.storage.reserve import NO_SPACE_ERRNOS, ignore_full_storage, link_reserved_block
 
 
 @translate_storage_errors()
@@ -34,15 +34,32 @@ def read_epoch(storage: Storage, epoch: int) -> EpochRecord | None:
     if data is None:
         return None
     record: EpochRecord = decode_record(path, data, EpochRecord)
-    # Machines may mount one directory at different paths, and some mounts generate their own inode numbers.
-    is_copy = record.storage_path not in ("", storage.resolve_path("")) and record.storage_inode != _read_inode(storage)
-    return replace(record, host="", port=NO_PORT) if is_copy else record
+    return replace(record, host="", port=NO_PORT) if _is_copy(storage, record) else record
+
+
+def _is_copy(storage: Storage, record: EpochRecord) -> bool:
+    """Machines may mount one directory at different paths, and some mounts generate their own inode numbers."""
+    if not record.storage_path or record.storage_inode == _read_inode(storage):
+        return False
+    if record.storage_path != storage.resolve_path(""):
+        return True
+    return record.marker_changed_ns not in (0, _read_marker_change_time(storage))
 
 
 @translate_storage_errors()
 def identify_storage(storage: Storage, record: EpochRecord) -> EpochRecord:
     """Return record with the identity of the directory, so that no node or client of a copy contacts its driver."""
-    return replace(record, storage_path=storage.resolve_path(""), storage_inode=_read_inode(storage))
+    if not is_present(storage, layout.COPY_MARKER_PATH):
+        with ignore_full_storage():
+            storage.create_directory(layout.COPY_MARKER_PATH)
+    record = replace(record, storage_path=storage.resolve_path(""), storage_inode=_read_inode(storage))
+    return replace(record, marker_changed_ns=_read_marker_change_time(storage))
+
+
+def _read_marker_change_time(storage: Storage) -> int:
+    with suppress(FileNotFoundError):
+        return storage.get_info(layout.COPY_MARKER_PATH).changed_ns
+    return 0
 
 
 def _read_inode(storage: Storage) -> int:

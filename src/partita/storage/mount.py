@@ -11,6 +11,7 @@ from pathlib import Path
 from partita.model.errors import StorageUnavailableError, UsageError
 from partita.storage import layout
 from partita.storage.cleanup import remove_tree
+from partita.storage.directory_identity import DirectoryIdentity
 from partita.storage.file_systems import find_mount_hazard, is_network_mounted, read_mount_table
 from partita.storage.interface import Storage, is_present, translate_storage_errors
 from partita.storage.mount_points import check_mounted
@@ -20,15 +21,18 @@ _UNSUPPORTED_ERRNOS = (errno.EPERM, errno.EACCES, errno.EROFS, errno.ENOTSUP, er
 
 
 @translate_storage_errors()
-def initialize_storage(directory: str | os.PathLike[str], requires_network_mount: bool = False) -> PosixStorage:
+def initialize_storage(
+    directory: str | os.PathLike[str], requires_network_mount: bool = False, identity: DirectoryIdentity | None = None
+) -> PosixStorage:
     """Create the storage directory and its subdirectories if they are absent. Readers use PosixStorage directly."""
-    storage = PosixStorage(directory)
+    storage = PosixStorage(directory, identity)
     if requires_network_mount and not is_network_mounted(storage.directory):
         raise StorageUnavailableError(f"the file system of {storage.directory} is not mounted")
     try:
         if not is_present(storage, layout.JOBS_DIRECTORY):
             check_mounted(storage.directory)
-            create_directories(storage.directory)
+            if identity is None:
+                create_directories(storage.directory)
         _check_adoptable(storage)
         create_layout(storage)
     except OSError as error:

@@ -13,6 +13,7 @@ from contextlib import contextmanager, suppress
 from functools import cached_property
 from typing import Any, Self
 
+from partita.storage.directory_identity import DirectoryIdentity
 from partita.storage.file_modes import StorageWriters
 from partita.storage.file_systems import is_on_network_mount
 from partita.storage.interface import FileInfo, Item, Result
@@ -32,11 +33,13 @@ _blocking_pool = ThreadPoolExecutor(_BLOCKING_THREAD_COUNT, "storage")  # Starts
 class PosixStorage:
     """If the storage directory is group-writable, everything created here is writable by that group.
 
-    The constructor does not touch the mount.
+    The constructor does not touch the mount. With identity, each call on a path in the directory opens and checks the
+    directory first, and uses that descriptor.
     """
 
-    def __init__(self, directory: str | os.PathLike[str]) -> None:
+    def __init__(self, directory: str | os.PathLike[str], identity: DirectoryIdentity | None = None) -> None:
         self.directory = os.path.abspath(directory)
+        self.identity = identity
         self._root = self
         self._descriptor: int | None = None
 
@@ -72,6 +75,14 @@ class PosixStorage:
             directory = copy.copy(self)
             directory.directory, directory._descriptor = self.resolve_path(path), descriptor
             yield directory
+
+    @contextmanager
+    def open_identified_root(self) -> Iterator[int]:
+        """Yield a descriptor of the storage directory. Raises OSError if its path leads to another directory."""
+        assert self.identity is not None
+        with PosixStorage("/")._open(self._root.directory, os.O_PATH | os.O_NOFOLLOW) as descriptor:
+            self.identity.check_descriptor(descriptor, self._root.directory)
+            yield descriptor
 
     def write_file(self, path: str, data: bytes, *, is_secret: bool = False) -> None:
         # No O_EXCL: the name is unique, and a resent create can report EEXIST for the caller's own file.
@@ -110,7 +121,14 @@ class PosixStorage:
 
     def get_info(self, path: str) -> FileInfo:
         status = self._call(os.lstat, path)
-        return FileInfo(stat.S_ISDIR(status.st_mode), status.st_size, status.st_mtime, status.st_nlink, status.st_ino)
+        return FileInfo(
+            stat.S_ISDIR(status.st_mode),
+            status.st_size,
+            status.st_mtime,
+            status.st_nlink,
+            status.st_ino,
+            status.st_ctime_ns,
+        )
 
     def list_directory(self, path: str) -> list[str]:
         with self._open(path, os.O_RDONLY | os.O_DIRECTORY) as descriptor:
@@ -211,7 +229,10 @@ class PosixStorage:
         """Yield the dir_fd and path arguments of a system call. An intent of format version 1 can exceed PATH_MAX."""
         path = self.resolve_path(path) if self._descriptor is None else path or "."
         split_index = path.find("/", len(path) // 2) if len(os.fsencode(path)) >= _PATH_MAX else -1
-        if split_index < 0:
+        if self.identity is not None and f"{path}/".startswith(root_prefix := f"{self._root.directory}/"):
+            with self.open_identified_root() as descriptor:
+                yield descriptor, path[len(root_prefix) :] or "."
+        elif split_index < 0:
             yield self._descriptor, path
         else:
             with self.open_directory(path[:split_index]) as parent, parent._locate(path[split_index + 1 :]) as location:

@@ -43,6 +43,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         from partita.worker.supervisor import run_supervisor
 
         configure_logging(arguments.log_level)
-        storage_directory = read_storage_directory(arguments.storage)
-        run_supervisor(launcher, storage_directory, slot_count, task_memory_bytes, arguments.storage == FROM_PARENT)
+        storage_directory, identity = read_storage_directory(arguments.storage)
+        exits_with_parent = arguments.storage == FROM_PARENT
+        run_supervisor(launcher, storage_directory, slot_count, task_memory_bytes, exits_with_parent, identity)
     return 0

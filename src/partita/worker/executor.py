@@ -9,14 +9,20 @@ import threading
 import time
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from partita.duckdb_adapter.function_calls import call_state, interrupt_expired_call
 from partita.execution.read_errors import list_blocked_reads
+from partita.model.assignment import AttemptFailure
 from partita.model.call_record import RECORD_BYTES, STACK_SIGNAL, TIMEOUT_SIGNAL
+from partita.storage.posix import PosixStorage
 from partita.worker.attempt import AttemptRunner
 from partita.worker.pipe import (
     ExecutorReport,
     ExecutorStarted,
+    FailureRaised,
     ProgressMade,
+    RunAttempt,
     StartPrefetch,
     encode_message,
     receive_request,
@@ -32,6 +38,8 @@ class _Executor:
         self._runner = AttemptRunner(spill_directory)
         self._prefetcher = InputPrefetcher(spill_directory)
         self._send_lock = threading.Lock()
+        self._storage_descriptor = os.open("/", os.O_PATH)
+        """Its number is constant, because a loaded function keeps the paths of its files."""
 
     def serve_requests(self) -> None:
         self._send_report(ExecutorStarted(os.getpid()))
@@ -43,7 +51,23 @@ class _Executor:
                 if request.assignment.cache_mode != "bypass":
                     self._prefetcher.stop_reads()  # The tasks for which it was started have begun.
                 with self._prefetcher.pause_reads():
-                    self._send_report(self._runner.run_attempt(request))
+                    self._send_report(self._run_attempt(request))
+
+    def _run_attempt(self, request: RunAttempt) -> ExecutorReport:
+        """Tasks and functions open files by path, so in a local run that path leads through a checked descriptor."""
+        if request.storage_identity is None:
+            return self._runner.run_attempt(request)
+        try:
+            with PosixStorage(request.storage_directory, request.storage_identity).open_identified_root() as descriptor:
+                os.dup2(descriptor, self._storage_descriptor, inheritable=False)
+        except OSError as error:
+            return FailureRaised(AttemptFailure("storage", f"storage error: {error}"))
+        descriptor_path = f"{os.path.realpath('/proc/self')}/fd/{self._storage_descriptor}"
+        report = self._runner.run_attempt(replace(request, storage_directory=descriptor_path))
+        if isinstance(report, FailureRaised):
+            message = report.failure.message.replace(f"{descriptor_path}/", f"{request.storage_directory}/")
+            return FailureRaised(replace(report.failure, message=message))
+        return report
 
     def _report_progress(self) -> None:
         while True:

@@ -9,6 +9,7 @@ from partita.model.assignment import Assignment, AttemptFailure, BlockedRead
 from partita.model.job import TaskRecord
 from partita.model.record import Record
 from partita.model.task import FileSplit
+from partita.storage.directory_identity import DirectoryIdentity
 
 SIZE_PREFIX = struct.Struct("<I")
 
@@ -19,6 +20,7 @@ class RunAttempt(Record, frozen=True, tag=True):
     assignment: Assignment
     memory_limit_bytes: int
     cache_generation: int = 0
+    storage_identity: DirectoryIdentity | None = None
 
 
 class StartPrefetch(Record, frozen=True, tag=True):

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from partita.control.messages import AttemptReport, PrefetchOrder
 from partita.model.assignment import PREFETCH_MEMORY_SHARE, Assignment, Attempt, AttemptFailure, AttemptStall
 from partita.model.errors import PartitaError
+from partita.storage.directory_identity import DirectoryIdentity
 from partita.worker.attempt_monitor import AttemptMonitor
 from partita.worker.blocked_reads import BlockedReads
 from partita.worker.executor_handle import ExecutorHandle
@@ -53,12 +54,14 @@ class ExecutorPool:
         launcher: ExecutorLauncher,
         slot_count: int,
         task_memory_bytes: int,
+        storage_identity: DirectoryIdentity | None,
         report_attempt: Callable[[AttemptReport], None],
     ) -> None:
         self.blocked_reads = BlockedReads()
         self._launcher = launcher
         self._slot_count = slot_count
         self._task_memory_bytes = task_memory_bytes
+        self._storage_identity = storage_identity
         self._report_attempt = report_attempt
         self._idle: list[ExecutorHandle] = []
         self._finished_at: dict[ExecutorHandle, float] = {}
@@ -116,7 +119,9 @@ class ExecutorPool:
         self._running[executor] = _RunningAttempt(assignment.attempt, memory_limit_bytes, max_idle_bytes, monitor)
         cache_generation = self._launcher.cache_generation
         executor.send_request(
-            RunAttempt(storage_directory, worker_id, assignment, memory_limit_bytes, cache_generation)
+            RunAttempt(
+                storage_directory, worker_id, assignment, memory_limit_bytes, cache_generation, self._storage_identity
+            )
         )
 
     def start_prefetch(self, order: PrefetchOrder) -> None:

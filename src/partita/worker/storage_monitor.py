@@ -4,6 +4,7 @@ from partita.control.storage_health import TimedCall, WriteProbe
 from partita.model.errors import StorageUnavailableError
 from partita.model.job import EpochRecord
 from partita.storage.cluster import load_secret, read_latest_epoch
+from partita.storage.directory_identity import DirectoryIdentity
 from partita.storage.mount import probe_mount
 from partita.storage.posix import PosixStorage
 
@@ -13,8 +14,8 @@ _READ_TIMEOUT_SECONDS = 10.0
 class StorageMonitor:
     """Never creates the storage directory: on a machine where it is not mounted, that would hide the fault."""
 
-    def __init__(self, directory: str) -> None:
-        self.storage = PosixStorage(directory)
+    def __init__(self, directory: str, identity: DirectoryIdentity | None) -> None:
+        self.storage = PosixStorage(directory, identity)
         self.epoch: EpochRecord | None = None
         self.secret = b""
         self._read = TimedCall(self._read_epoch, f"a read of {directory}", _READ_TIMEOUT_SECONDS)

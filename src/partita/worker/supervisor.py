@@ -37,6 +37,7 @@ from partita.model.errors import StorageUnavailableError
 from partita.model.job import NO_PORT, EpochRecord
 from partita.model.version import __version__
 from partita.storage.cluster import report_unreachable_driver
+from partita.storage.directory_identity import DirectoryIdentity
 from partita.worker.launcher import ExecutorLauncher
 from partita.worker.pool import ExecutorPool
 from partita.worker.storage_monitor import StorageMonitor
@@ -58,14 +59,19 @@ class Supervisor:
     """Attempts keep running, and commit, while no driver is reachable."""
 
     def __init__(
-        self, launcher: ExecutorLauncher, storage_directory: str, slot_count: int, task_memory_bytes: int
+        self,
+        launcher: ExecutorLauncher,
+        storage_directory: str,
+        slot_count: int,
+        task_memory_bytes: int,
+        storage_identity: DirectoryIdentity | None = None,
     ) -> None:
         self._storage_directory = storage_directory
         self._hello = WorkerHello(
             __version__, read_engine_version(), generate_node_id(), socket.gethostname(), slot_count, task_memory_bytes
         )
-        self._pool = ExecutorPool(launcher, slot_count, task_memory_bytes, self._report_attempt)
-        self._monitor = StorageMonitor(storage_directory)
+        self._pool = ExecutorPool(launcher, slot_count, task_memory_bytes, storage_identity, self._report_attempt)
+        self._monitor = StorageMonitor(storage_directory, storage_identity)
         self._channel: Channel | None = None
         self._unsent_reports: list[AttemptReport] = []
         self._last_contact_at = time.monotonic()
@@ -216,10 +222,15 @@ class Supervisor:
 
 
 def run_supervisor(
-    launcher: ExecutorLauncher, storage_directory: str, slot_count: int, task_memory_bytes: int, exits_with_parent: bool
+    launcher: ExecutorLauncher,
+    storage_directory: str,
+    slot_count: int,
+    task_memory_bytes: int,
+    exits_with_parent: bool,
+    storage_identity: DirectoryIdentity | None,
 ) -> None:
     async def supervise() -> None:
-        supervisor = Supervisor(launcher, storage_directory, slot_count, task_memory_bytes)
+        supervisor = Supervisor(launcher, storage_directory, slot_count, task_memory_bytes, storage_identity)
         handle_stop_signals(supervisor.drain)
         if exits_with_parent:
             handle_parent_exit(supervisor.stop)

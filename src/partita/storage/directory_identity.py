@@ -1,0 +1,33 @@
+"""Recognizes a local run's storage directory, which whoever may write to the output's parent can replace."""
+
+import errno
+import os
+from typing import NamedTuple, Self
+
+REPLACED_DIRECTORY_REASON = "another directory has replaced the storage directory"
+
+
+class DirectoryIdentity(NamedTuple):
+    device: int
+    inode: int
+    owner_id: int
+    mode: int
+
+    @classmethod
+    def read_from_descriptor(cls, descriptor: int) -> Self:
+        status = os.fstat(descriptor)
+        return cls(status.st_dev, status.st_ino, status.st_uid, status.st_mode)
+
+    @classmethod
+    def parse_text(cls, text: str) -> Self:
+        return cls(*map(int, text.split(":")))
+
+    def format_text(self) -> str:
+        return ":".join(map(str, self))
+
+    def check_descriptor(self, descriptor: int, path: str) -> None:
+        """Raise OSError for another directory. A remount can change the inode, so the private mode then decides."""
+        actual = self.read_from_descriptor(descriptor)
+        is_same = actual.inode == self.inode if actual.device == self.device else actual.mode == self.mode
+        if not is_same or actual.owner_id != self.owner_id:
+            raise OSError(errno.ESTALE, REPLACED_DIRECTORY_REASON, path)
