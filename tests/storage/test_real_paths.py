@@ -1,5 +1,7 @@
 import errno
 import os
+from functools import partial
+from pathlib import Path
 
 import duckdb
 import pyarrow as pa
@@ -7,9 +9,12 @@ import pytest
 from deltalake import write_deltalake
 
 from partita.client.output_reads import select_output_directories
+from partita.duckdb_adapter.script import parse_script
 from partita.model.errors import StorageUnavailableError
+from partita.sources.listing import expand_path
 from partita.sources.resolve import resolve_source
 from partita.storage.real_paths import resolve_real_path
+from partita.storage.revalidation import revalidate_entry
 
 
 @pytest.fixture(autouse=True)
@@ -47,3 +52,41 @@ def test_io_error_does_not_hide_that_two_paths_name_one_table(monkeypatch):
     with monkeypatch.context() as patch, pytest.raises(StorageUnavailableError):
         patch.setattr(os, "lstat", fail_for_link)
         resolve_source(duckdb.connect(), "delta_scan", ["link/table"], {})
+
+
+def fail_status_calls(patch, suffix):
+    def read_status(read_real_status, path, **options):
+        if str(path).endswith(suffix):
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return read_real_status(path, **options)
+
+    for name in ("stat", "lstat"):
+        patch.setattr(os, name, partial(read_status, getattr(os, name)))
+
+
+def test_io_error_does_not_redirect_an_output(monkeypatch):
+    os.symlink("real/output", "current")
+    script = "COPY (SELECT 1) TO 'current/../clean' (FORMAT parquet)"
+    assert parse_script(script).output_path == os.path.abspath("real/clean")
+    with monkeypatch.context() as patch, pytest.raises(StorageUnavailableError):
+        fail_status_calls(patch, "current")
+        parse_script(script)
+
+
+@pytest.mark.parametrize(
+    ("pattern", "failing_suffix"),
+    [("table/**/*.parquet", "_delta_log"), ("real/a[1].parquet", "].parquet")],
+)
+def test_io_error_hides_no_table_and_no_file_from_a_listing(monkeypatch, pattern, failing_suffix):
+    for directory in ("table/_delta_log", "table/_data"):
+        os.makedirs(directory)
+    Path("real/a[1].parquet").touch()
+    with monkeypatch.context() as patch, pytest.raises(StorageUnavailableError):
+        fail_status_calls(patch, failing_suffix)
+        expand_path(pattern, "parquet", "_manifest.json")
+
+
+def test_io_error_is_no_absence_in_a_revalidation(monkeypatch):
+    with monkeypatch.context() as patch, pytest.raises(OSError, match=os.strerror(errno.EIO)):
+        fail_status_calls(patch, "absent")
+        revalidate_entry("absent")

@@ -12,6 +12,7 @@ from partita.storage.commit_directory import read_commit_directory
 from partita.storage.file_systems import is_on_network_mount
 from partita.storage.interface import translate_storage_errors
 from partita.storage.posix import PosixStorage
+from partita.storage.real_paths import resolve_real_path
 
 _MAX_REMOTE_FILE_COUNT = 128
 _MAX_LOCAL_FILE_COUNT = 50_000
@@ -51,7 +52,7 @@ def check_permissions(storage: PosixStorage, planned_job: PlannedJob) -> Credent
 
 def _is_readable_by_mode(access: ReadAccess, path: str) -> bool:
     with suppress(InputFileError, PermissionError, FileNotFoundError), open(path, "rb", buffering=0) as file:
-        access.check_readable(os.path.realpath(path), os.fstat(file.fileno()))
+        access.check_readable(resolve_real_path(path), os.fstat(file.fileno()))
         return True
     return False
 

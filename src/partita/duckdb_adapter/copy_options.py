@@ -7,10 +7,11 @@ from typing import Any
 import duckdb
 
 from partita.duckdb_adapter.databases import borrow_database
+from partita.duckdb_adapter.error_texts import PATH_ERRNOS
 from partita.duckdb_adapter.tokens import Token, get_text, split_tokens, strip_parentheses
 from partita.duckdb_adapter.variables import PLACEHOLDER
 from partita.ir.quoting import quote_identifier, quote_string
-from partita.model.errors import PlanningError, UnsupportedQueryError
+from partita.model.errors import PlanningError, StorageUnavailableError, UnsupportedQueryError
 from partita.model.plan import ParquetOptions
 
 _OPTION_ALIASES = {"CODEC": "COMPRESSION", "CHUNK_SIZE": "ROW_GROUP_SIZE"}
@@ -41,7 +42,13 @@ def parse_output_path(text: str, tokens: Sequence[Token]) -> str:
     # abspath alone would cancel "link/..", which names the parent of the link's target.
     head, separator, tail = f"{os.path.expanduser(path)}/".rpartition("/../")
     if separator:
-        tail = os.path.join(os.path.realpath(head + separator), tail.lstrip("/"))
+        try:
+            directory = os.path.realpath(head + separator, strict=True)
+        except OSError as error:
+            if error.errno not in PATH_ERRNOS:
+                raise StorageUnavailableError(f"cannot resolve the output path {path}: {error}") from error
+            directory = os.path.realpath(head + separator)
+        tail = os.path.join(directory, tail.lstrip("/"))
     return os.path.abspath(tail)
 
 

@@ -24,7 +24,7 @@ from partita.storage.layout import (
     TOMBSTONE_NAME,
     format_marker_suffix,
 )
-from partita.storage.real_paths import resolve_real_path
+from partita.storage.real_paths import read_file_mode, resolve_real_path
 from partita.storage.revalidation import revalidate_entry
 
 _FILE_URL_PREFIX = re.compile(r"\Afile:(//(localhost)?)?(?=/[^/])")
@@ -78,12 +78,12 @@ def expand_path(pattern: str, file_format: str, marker_name: str) -> Expansion:
     try:
         if GLOB_CHARACTER.search(pattern):
             expansion = _expand_glob(pattern, marker_name, matches_outputs=file_format == "parquet")
-            if expansion.paths or not os.path.isfile(pattern):
+            if expansion.paths or not stat.S_ISREG(read_file_mode(pattern)):
                 return expansion
         try:
             mode = os.stat(pattern).st_mode
         except FileNotFoundError:
-            _refuse_dangling_symlinks(filter(os.path.islink, [pattern]))
+            _refuse_dangling_symlinks(filter(_is_link, [pattern]))
             return Expansion([], {})
         if stat.S_ISDIR(mode):
             return _expand_directory(pattern, file_format, marker_name)
@@ -201,7 +201,11 @@ def _refuse_absent_outputs(glob: str, directory: str, entries: _DirectoryEntries
 def _is_partita_table(directory: str) -> bool:
     """Another program's vacuum may have removed the guard file."""
     own_paths = (directory + log.GUARD_NAME, directory + log.DATA_DIRECTORY)
-    return os.path.isdir(directory + log.LOG_DIRECTORY) and any(map(os.path.exists, own_paths))
+    return stat.S_ISDIR(read_file_mode(directory + log.LOG_DIRECTORY)) and any(map(read_file_mode, own_paths))
+
+
+def _is_link(path: str) -> bool:
+    return stat.S_ISLNK(read_file_mode(path, follow_symlinks=False))
 
 
 def has_parquet_name(path: str) -> bool:
@@ -318,9 +322,9 @@ class _Walker:
         """Whether path leads to a matching file outside covered_paths, to which it adds each visited directory."""
         target = resolve_real_path(path)
         ancestors = itertools.accumulate(target.split("/"), lambda parent, name: f"{parent}/{name}")
-        if os.path.islink(path) and not covered_paths.isdisjoint(ancestors):
+        if _is_link(path) and not covered_paths.isdisjoint(ancestors):
             return False
-        if not os.path.isdir(target):
+        if not stat.S_ISDIR(read_file_mode(target)):
             return True
         if target in covered_paths:
             return False

@@ -6,6 +6,7 @@ import os
 from partita.model.errors import InputFileError
 from partita.model.plan import Credentials
 from partita.storage.acl import ACL_GROUP, ACL_OWNING_GROUP, ACL_USER, AclEntry, read_acl
+from partita.storage.real_paths import resolve_real_path
 
 _READ, _SEARCH = 4, 1
 
@@ -16,7 +17,7 @@ class ReadAccess:
     def __init__(self, user: Credentials) -> None:
         self._user = user
         self._may_search = functools.cache(self._is_searchable)
-        self._resolve_directory = functools.cache(os.path.realpath)
+        self._resolve_directory = functools.cache(resolve_real_path)
 
     def check_readable(self, path: str, status: os.stat_result) -> None:
         """Raises InputFileError. path is absolute, and its last component is no symbolic link."""

@@ -10,6 +10,7 @@ from contextlib import ExitStack, contextmanager, suppress
 
 from partita.model.plan import FileStatus, FileVersion, InputFile
 from partita.storage.file_systems import is_on_network_mount
+from partita.storage.real_paths import resolve_real_path
 from partita.storage.revalidation import revalidate_entry, revalidate_path
 
 _THREAD_COUNT = 32
@@ -144,7 +145,7 @@ def _read_batch(
                 revalidate_entry(name, descriptor)
                 status = link_status = os.lstat(name, dir_fd=descriptor)
                 if stat.S_ISLNK(status.st_mode):
-                    revalidate_path(target := os.path.realpath(path))
+                    revalidate_path(target := resolve_real_path(path))
                     status = os.stat(target)
                 if check_file:
                     check_file(path if status is link_status else target, status)

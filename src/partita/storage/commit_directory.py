@@ -50,7 +50,7 @@ def prepare_commit_directory(storage: PosixStorage) -> None:
     """Create the commit directory, unless an interrupted run left one."""
     if _find_own_commit_directory(storage) is not None:
         return
-    storage_path = Path(storage.directory).resolve()
+    storage_path = Path(storage.get_real_path(""))
     device = storage_path.stat().st_dev
     ancestors = [path for path in reversed(storage_path.parents[:-1]) if path.stat().st_dev == device]
     for parent in ancestors:
@@ -138,7 +138,7 @@ def _has_same_owner(storage: PosixStorage, path: str) -> bool:
 def _create_commit_directory(storage: PosixStorage, parent: Path) -> None:
     """Bind mounts and quota trees refuse a rename within one device, so only a trial shows that a parent is usable."""
     # With a repeatable name, the next run removes a directory whose record was deleted after a crash.
-    digest = xxhash.xxh3_64_hexdigest(bytes(Path(storage.directory).resolve().relative_to(parent)))
+    digest = xxhash.xxh3_64_hexdigest(bytes(Path(storage.get_real_path("")).relative_to(parent)))
     path = str(parent / f"{layout.COMMIT_DIRECTORY_PREFIX}{digest}")
     create_directories(path, 0o700)
     if not _has_same_owner(storage, path):

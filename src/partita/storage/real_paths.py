@@ -1,9 +1,19 @@
-"""Resolves symbolic links. After an I/O error, os.path.realpath would return a link as if it were a directory."""
+"""Replaces the functions of os.path that ignore I/O errors, and so take a link for a directory or a file for absent."""
 
 import errno
 import os
 
 from partita.storage.interface import OUTAGE_ERRNOS
+
+
+def read_file_mode(path: str, *, dir_fd: int | None = None, follow_symlinks: bool = True) -> int:
+    """Returns 0 for an absent or inaccessible path. Raises OSError during an outage."""
+    try:
+        return os.stat(path, dir_fd=dir_fd, follow_symlinks=follow_symlinks).st_mode
+    except OSError as error:
+        if error.errno in OUTAGE_ERRNOS:
+            raise
+        return 0
 
 
 def resolve_real_path(path: str) -> str:

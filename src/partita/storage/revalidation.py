@@ -4,12 +4,14 @@ import errno
 import os
 from pathlib import PurePath
 
+from partita.storage.real_paths import read_file_mode
+
 _NEGATIVE_ERRNOS = (errno.ENOENT, errno.EXDEV, errno.EPERM, errno.EROFS, errno.EACCES, errno.ENOTDIR)
 
 
 def revalidate_entry(path: str, dir_fd: int | None = None) -> bool:
     """Refresh the cached entry and attributes of the last component of path, and return whether it exists."""
-    return _look_up_exclusively(path, dir_fd) == errno.EEXIST or os.access(path, os.F_OK, dir_fd=dir_fd)
+    return _look_up_exclusively(path, dir_fd) == errno.EEXIST or bool(read_file_mode(path, dir_fd=dir_fd))
 
 
 def revalidate_path(path: str, dir_fd: int | None = None) -> bool:
