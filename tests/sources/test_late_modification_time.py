@@ -14,6 +14,7 @@ from partita.sources import versions
 from partita.sources.input_files import MAX_RELISTING_COUNT, list_input_files
 from partita.sources.resolve import resolve_source
 from partita.storage.mount import initialize_storage
+from tests.sources.test_concurrent_listings import write_at_later_time
 from tests.support.delta import TableJob
 from tests.support.jobs import commit_job, create_job
 
@@ -79,6 +80,19 @@ def test_crawler_does_not_starve_the_listing(sleep):
     write_file("0.csv", NOW)
     sleep.side_effect = add_file
     assert list_times() == [NOW + 1] * (1 + MAX_RELISTING_COUNT)
+
+
+def test_rewrite_during_the_last_wait_loses_no_rows(sleep):
+    def add_file(_):
+        if sleep.call_count <= 1 + MAX_RELISTING_COUNT:
+            write_file(f"{sleep.call_count}.csv", NOW)
+            write_file(f"{sleep.call_count - 1}.csv", NOW + 1, "id\n2\n")
+        if sleep.call_count == 1 + MAX_RELISTING_COUNT:
+            write_at_later_time(Path(f"{MAX_RELISTING_COUNT}.csv"), "id\n2\n")
+
+    write_file("0.csv", NOW)
+    sleep.side_effect = add_file
+    assert [Path(file.path).read_text() for file in list_input_files("csv", ["*.csv"]).files].count("id\n1\n") == 1
 
 
 def test_table_file_has_the_late_time(sleep, tmp_path):

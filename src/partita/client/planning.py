@@ -26,6 +26,7 @@ from partita.model.job import JobSpec, OutputManifest, Preconditions
 from partita.model.plan import InputFile, PlannedJob, Source, TableSink
 from partita.model.version import __version__
 from partita.planner.planner import plan_job
+from partita.sources.directories import add_directory_statuses
 from partita.sources.output_patterns import may_match_output
 from partita.sources.resolve import resolve_source
 from partita.sources.resolved_inputs import ResolvedInputs
@@ -90,7 +91,7 @@ def plan_request(storage: PosixStorage, request: JobRequest, script: Script, hea
     if depends_on_output:
         spec = replace(spec, query_digest=compute_query_digest(request, script))
     if request.job_id is not None or not depends_on_output:
-        return PlannedRequest(spec, job, [])
+        return PlannedRequest(spec, add_directory_statuses(job), [])
     other_inputs = _list_other_inputs(list(map(_ResolvedSource, job.plan.sources, job.listings)), own_paths)
     variable_inputs = []
     if has_file_variable(script):
@@ -107,7 +108,7 @@ def plan_request(storage: PosixStorage, request: JobRequest, script: Script, hea
         retry_digests=tuple(sorted(retry_digests)),
         is_local=read_commit_directory(storage) is not None,
     )
-    return PlannedRequest(spec, job, other_inputs, frozenset(own_paths))
+    return PlannedRequest(spec, add_directory_statuses(job), other_inputs, frozenset(own_paths))
 
 
 def _plan_sources(
@@ -155,7 +156,8 @@ def _find_own_paths(
 
 
 def _list_other_inputs(sources: Sequence[_ResolvedSource], own_paths: set[str]) -> list[InputFile]:
-    files = (file for source, listing, _ in sources if source.format != "table" for file in listing)
+    """Omits the sources without columns, such as glob(): a further match must not make a retry a new write."""
+    files = (file for source, listing, _ in sources if source.format != "table" and source.columns for file in listing)
     return [file for file in files if file.path not in own_paths and os.path.dirname(file.path) not in own_paths]
 
 

@@ -3,7 +3,7 @@
 import re
 from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import nullcontext
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import pairwise
 
@@ -20,13 +20,13 @@ from partita.duckdb_adapter.function_registry import list_function_names
 from partita.duckdb_adapter.functions import apply_time_zone, register_functions
 from partita.duckdb_adapter.large_integers import find_large_integer_columns
 from partita.duckdb_adapter.reader_calls import ReaderCall
-from partita.duckdb_adapter.reader_options import READER_FORMATS, infer_reader_name
+from partita.duckdb_adapter.reader_options import PATH_FUNCTION_NAMES, READER_FORMATS, infer_reader_name
 from partita.duckdb_adapter.readers import SOURCE_TABLE_PREFIX, ReaderReplacer
 from partita.duckdb_adapter.script import Script, SetupStatement
 from partita.duckdb_adapter.session_settings import capture_settings, is_semantic_setting
 from partita.duckdb_adapter.tokens import TABLE_KEYWORDS, tokenize
 from partita.duckdb_adapter.utc_offsets import check_time_columns
-from partita.duckdb_adapter.variable_inputs import check_variable_input, ignore_float_bounds
+from partita.duckdb_adapter.variable_inputs import check_unchanged, check_variable_input, ignore_float_bounds
 from partita.duckdb_adapter.variable_readers import create_reader_view, inline_csv_readers, is_excluded_file
 from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, refuse_virtual_column
 from partita.ir.quoting import quote_identifier
@@ -82,6 +82,9 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
     view_names = {statement.name.lower() for statement in script.setup_statements if statement.kind == "view"}
     macro_names = {statement.name.lower() for statement in script.setup_statements if statement.kind == "macro"}
     replacer = ReaderReplacer(binder, READER_FORMATS.keys() - macro_names, tables.create_table, view_names)
+    path_replacer = replace(
+        replacer, list_paths=tables.list_paths, path_function_names=PATH_FUNCTION_NAMES - macro_names
+    )
     settings = [statement.name for statement in script.setup_statements if statement.kind == "setting"]
     ignored_settings = [name for name in settings if not is_semantic_setting(name)]
     _check_variables(script.setup_statements)
@@ -96,7 +99,7 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
                     "write the value as a subquery of the main query",
                 )
             # DuckDB reads these files itself, but resolve must check them and record a read of the job's output.
-            query = replacer.replace_readers(f"SELECT {statement.body}")
+            query = path_replacer.replace_readers(f"SELECT {statement.body}")
             tables.check_variable_inputs(query, script)
             tables.set_variable(statement, query)
         elif statement.kind == "variable":
@@ -159,6 +162,13 @@ class _SourceTables:
         self._table_names: dict[ReaderCall, str] = {}
         self.sources: list[Source] = []
         self.listings: list[tuple[InputFile, ...]] = []
+        self._path_function_files: list[InputFile] = []
+
+    def list_paths(self, call: ReaderCall) -> Sequence[str]:
+        """call is one of PATH_FUNCTION_NAMES."""
+        source, listing = self._resolve(self._binder.connection, str(call.function_name), call.paths, {})
+        self._path_function_files += listing if call.function_name != "glob" else ()
+        return source.spelled_paths
 
     def create_table(self, call: ReaderCall) -> str:
         if call not in self._table_names:
@@ -201,9 +211,9 @@ class _SourceTables:
             for name, source, listing in zip(self._table_names.values(), self.sources, self.listings, strict=True):
                 if name in names:
                     create_reader_view(self._binder, name, source, [file.path for file in listing])
-            if not names.isdisjoint(self._table_names.values()):
-                query = inline_csv_readers(query, self.sources, self.listings)
-                sql = f"SET VARIABLE {quote_identifier(statement.name)} = ({query}\n)"
+            if query not in ("", f"SELECT {statement.body}"):
+                value = inline_csv_readers(query, self.sources, self.listings)
+                sql = f"SET VARIABLE {quote_identifier(statement.name)} = ({value}\n)"
             with ignore_float_bounds(self._binder.connection) if _is_file_variable(statement) else nullcontext():
                 self._binder.run_statement(sql)
         except PlanningError as error:
@@ -211,6 +221,12 @@ class _SourceTables:
                 raise _refuse_reading_variable() from error
             raise
         self._binder.run_statement("ROLLBACK")  # It restores the tables and keeps the variable.
+        check_unchanged(self._binder.connection, self._path_function_files, lambda _: False)
+        self._path_function_files.clear()
+        for name, source, listing in zip(self._table_names.values(), self.sources, self.listings, strict=True):
+            if name in names:
+                is_excluded = partial(is_excluded_file, self._binder, query, name, source, [f.path for f in listing])
+                check_unchanged(self._binder.connection, listing, is_excluded)
 
 
 def _remove_unused_views(script: Script) -> Script:

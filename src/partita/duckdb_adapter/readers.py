@@ -1,5 +1,6 @@
 """Replaces the file readers in a query by references to empty tables, so that DuckDB can serialize its bound plan."""
 
+import json
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import PurePosixPath
@@ -8,6 +9,7 @@ from typing import Any
 from partita.duckdb_adapter.binder import Binder, find_expressions
 from partita.duckdb_adapter.query_edits import QueryEdits
 from partita.duckdb_adapter.reader_calls import ReaderCall, evaluate_reader_call
+from partita.duckdb_adapter.reader_sql import format_path_list
 from partita.duckdb_adapter.script import SetupStatement
 from partita.duckdb_adapter.tokens import (
     TABLE_KEYWORDS,
@@ -20,7 +22,7 @@ from partita.duckdb_adapter.tokens import (
 )
 from partita.duckdb_adapter.types import Json
 from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, check_virtual_columns
-from partita.ir.quoting import quote_identifier
+from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.errors import UnsupportedQueryError
 
 SOURCE_TABLE_PREFIX = "__partita_source_"
@@ -36,6 +38,9 @@ class ReaderReplacer:
     """Lower-case names that are not paths, even if they contain a dot."""
     parameter_names: Collection[str] = ()
     """Of the macro that is being visited, in lower case."""
+    list_paths: Callable[[ReaderCall], Sequence[str]] | None = None
+    path_function_names: Collection[str] = ()
+    """The calls of these functions stay, but with the result of list_paths as their argument."""
     _calls: list[tuple[Json, ReaderCall]] = field(default_factory=list)
     """Each replaced reader, with its arguments at that time."""
     _ctes: list[Json] = field(default_factory=list)
@@ -95,6 +100,9 @@ class ReaderReplacer:
             call = evaluate_reader_call(function, self.binder, self.parameter_names)
             self._calls.append((function, call))
             return self._build_reference(node, edits, call, function["function_name"])
+        is_function = node.get("type") == "TABLE_FUNCTION"
+        if is_function and node["function"]["function_name"].lower() in self.path_function_names:
+            return self._replace_paths(node, edits)
         if node.get("type") == "BASE_TABLE":
             path = ".".join(node["qualified_name"]["path"])
             if ("." in path or "/" in path) and node["table_name"].lower() not in table_names:
@@ -121,14 +129,30 @@ class ReaderReplacer:
         del self._ctes[outer_cte_count:]
         return result
 
+    def _replace_paths(self, node: Json, edits: QueryEdits) -> Json:
+        """DuckDB's own expansion skips a directory that it cannot list."""
+        assert self.list_paths is not None
+        call = evaluate_reader_call(node["function"], self.binder)
+        name, paths = str(call.function_name), self.list_paths(call)
+        ordinality = " WITH ORDINALITY" * (node.get("with_ordinality") == "WITH_ORDINALITY")
+        if name == "glob":  # One string keeps the syntax tree of a large listing small.
+            text = quote_string(json.dumps(paths))
+            table = f"system.main.unnest({text}::JSON::VARCHAR[]){ordinality} AS paths(file)"
+            return self._replace_table(node, edits, f"(FROM {table})", name)
+        arguments = [format_path_list(paths) if paths else "[]::VARCHAR[]"]
+        arguments += [f"{quote_identifier(option)} = {value}" for option, value in call.options]
+        return self._replace_table(node, edits, f"{name}({', '.join(arguments)}){ordinality}", name)
+
     def _build_reference(self, node: Json, edits: QueryEdits, call: ReaderCall, default_alias: str) -> Json:
         if node.get("with_ordinality") == "WITH_ORDINALITY":
             raise UnsupportedQueryError("A reader WITH ORDINALITY", "files are read in parallel", "use file_row_number")
         # The subquery hides the table's rowid.
-        subquery = f"(FROM {quote_identifier(self.create_table(call))})"
-        edits.replace_table(node, subquery if node["alias"] else f"{subquery} AS {quote_identifier(default_alias)}")
+        return self._replace_table(node, edits, f"(FROM {quote_identifier(self.create_table(call))})", default_alias)
+
+    def _replace_table(self, node: Json, edits: QueryEdits, sql: str, default_alias: str) -> Json:
+        edits.replace_table(node, sql if node["alias"] else f"{sql} AS {quote_identifier(default_alias)}")
         return {
-            **self.binder.parse_query(f"FROM {subquery}")["node"]["from_table"],
+            **self.binder.parse_query(f"FROM {sql}")["node"]["from_table"],
             "alias": node["alias"] or default_alias,
             "column_name_alias": node["column_name_alias"],
             "sample": node["sample"],

@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import duckdb
 import pyarrow as pa
@@ -13,7 +13,7 @@ from partita.duckdb_adapter.reader_options import evaluate_option, infer_codec
 from partita.duckdb_adapter.schema_drift import DriftFinder
 from partita.duckdb_adapter.text_streams import decompress_chunks, has_content
 from partita.model.errors import PlanningError, StorageUnavailableError
-from partita.model.plan import Source
+from partita.model.plan import FileVersion, InputFile, Source
 
 _BATCH_ROW_COUNT = 1024
 
@@ -46,6 +46,22 @@ def check_variable_input(
                     continue
             message = shorten_message(error) if isinstance(error, duckdb.Error) else str(error)
             raise PlanningError(f"input file {path} of SET VARIABLE is unusable: {message}") from error
+
+
+def check_unchanged(
+    connection: duckdb.DuckDBPyConnection, files: Sequence[InputFile], is_excluded: Callable[[str], bool]
+) -> None:
+    """Called after the evaluation. With another version than the listed one, rows may have moved to another file."""
+    for file in files:
+        with suppress(OSError):
+            status = os.stat(file.path)
+            if FileVersion(status.st_size, status.st_mtime_ns) == file.planned_version:
+                continue
+        with ignore_float_bounds(connection):
+            if not is_excluded(file.path):
+                raise StorageUnavailableError(
+                    f"input file {file.path} changed or became unreadable while SET VARIABLE was evaluated"
+                )
 
 
 @contextmanager

@@ -84,6 +84,8 @@ class InputFile(Record, frozen=True, omit_defaults=True):
     table_file: TableFile | None = None
     occurrence: int = 0
     """The number of earlier entries of the listing that have this path."""
+    directories: dict[str, FileStatus] | None = None
+    """The ancestors that no earlier file of the job has, at the submission. They tell a removal from a stale mount."""
 
 
 def estimate_listing_bytes(files: Sequence[InputFile]) -> int:
@@ -170,6 +172,8 @@ class Source(Record, frozen=True):
     """False if the script states the types, and so asks for the casts."""
     field_usage: FieldUsage = FieldUsage()
     call: SourceCall | None = None
+    spelled_paths: tuple[str, ...] = ()
+    """The listing as DuckDB spells it. Only for glob() and the like in SET VARIABLE, whose sources are in no plan."""
     table_path: str = ""
     """The Delta table that the files belong to."""
     table_version: int = 0

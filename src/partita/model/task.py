@@ -186,6 +186,8 @@ class SnapshotTask(Record, frozen=True, tag="snapshot"):
     """The files for which a task has reported that."""
     previous_snapshots: tuple[FileSnapshot, ...] = ()
     """After a revision: the result of the task's previous generation."""
+    directories: dict[str, FileStatus] = {}
+    """The ancestors of the files of defects, from InputFile.directories."""
 
 
 class SupersededResult(Record, frozen=True):

@@ -4,12 +4,13 @@ import errno
 import os
 import re
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from contextlib import ExitStack, suppress
 from pathlib import PurePath
 
 from partita.model.errors import PermanentTaskError
-from partita.model.plan import FileVersion, InputFile
+from partita.model.plan import FileStatus, FileVersion, InputFile
+from partita.storage.real_paths import read_file_mode, resolve_real_path
 from partita.storage.revalidation import confirm_absence, revalidate_entry
 
 MISSING_DEFECT = "it is missing"
@@ -48,13 +49,28 @@ def check_defect_unrefuted(path: str, defect: str) -> None:
             )
 
 
+def check_directory_submitted(path: str, directories: Mapping[str, FileStatus]) -> None:
+    """Raises OSError if the directory that lacks path is another or an older one than its entry in directories."""
+    directory = str(_find_existing_ancestor(path))
+    revalidate_entry(directory)
+    status, expected = os.stat(directory), directories.get(directory)
+    if expected and (status.st_ino != expected.inode or status.st_ctime_ns < expected.changed_ns):
+        reason = f"it is missing, but {directory} is another or an older directory than at the submission"
+        remedy = "Check for a stale mount, or run the script as a new job if the file was removed"
+        raise OSError(errno.ESTALE, f"{reason}. {remedy}", path)
+
+
+def _find_existing_ancestor(path: str) -> PurePath:
+    return next(parent for parent in PurePath(path).parents if read_file_mode(str(parent), follow_symlinks=False))
+
+
 def _is_file_removed(path: str, listed_files: Iterable[InputFile]) -> bool:
     """Tells a removed file from one whose file system is not mounted.
 
     The directory that lacks the name must still lead to another listed file on its own device. One descriptor serves
     both lookups, so a mount between them cannot mix two file systems.
     """
-    directory = next(parent for parent in PurePath(path).parents if os.path.lexists(parent))
+    directory = _find_existing_ancestor(path)
     with suppress(FileNotFoundError, NotADirectoryError), ExitStack() as stack:
         descriptor = os.open(directory, os.O_PATH | os.O_DIRECTORY)  # Fails for a dangling symbolic link.
         stack.callback(os.close, descriptor)
@@ -70,7 +86,7 @@ def _is_file_removed(path: str, listed_files: Iterable[InputFile]) -> bool:
 
 def _check_directory_current(path: str, version: FileVersion) -> None:
     """Raises OSError if the directory that lacks path is older than version. A removal would have changed it."""
-    directory = next(parent for parent in PurePath(os.path.realpath(path)).parents if os.path.lexists(parent))
+    directory = _find_existing_ancestor(resolve_real_path(path))
     revalidate_entry(str(directory))
     if os.stat(directory).st_ctime_ns + _MAX_WRITER_CLOCK_SKEW_NS < version.modified_ns <= time.time_ns():
         reason = f"it is missing, but {directory} has not changed since before the file was written"

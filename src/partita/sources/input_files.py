@@ -24,6 +24,8 @@ from partita.storage.layout import OUTPUT_MANIFEST_NAME
 
 _RETRY_DELAYS_SECONDS = (0.1, 0.5, 1.5)
 MAX_RELISTING_COUNT = 4
+ANY_FORMAT = "any"
+"""Accepts files of every name, and no directory."""
 
 
 @dataclass(frozen=True)
@@ -90,7 +92,7 @@ def list_input_files(
 def _match_patterns(file_format: str, patterns: Sequence[str], allows_empty_pattern: bool) -> _Matches:
     matches, directory = _Matches(max_entry_count=len(patterns)), os.path.join(os.getcwd(), "")
     expansions = [expand_path(pattern, file_format, OUTPUT_MANIFEST_NAME) for pattern in patterns]
-    for expansion in expansions:
+    for expansion in expansions if file_format != ANY_FORMAT else ():
         refuse_work_files(expansion)
         matches.committed_by_path |= find_committed_files(expansion) if file_format == "parquet" else {}
     outputs = expand_matched_outputs(expansions)
@@ -98,14 +100,12 @@ def _match_patterns(file_format: str, patterns: Sequence[str], allows_empty_patt
         matches.committed_by_path |= output
     for pattern, expansion in zip(patterns, expansions, strict=True):
         if not expansion.paths and not allows_empty_pattern:
-            raise _build_no_match_error(pattern)
+            raise build_no_match_error(pattern)
         for path in expansion.paths:
             matches.spelled_paths += outputs[path] if path in expansion.output_directories else [path]
         matches.has_globs |= expansion.glob is not None
         matches.has_only_globs &= expansion.glob is not None
         matches.max_entry_count = max(matches.max_entry_count, expansion.max_entry_count)
-    if not matches.spelled_paths:
-        raise _build_no_match_error(patterns[0])
     _refuse_undecodable_names(matches.spelled_paths)
     matches.paths = [path if path.startswith("/") else directory + path for path in matches.spelled_paths]
     return matches
@@ -129,6 +129,10 @@ def _build_listing(match_patterns: Callable[[], _Matches], previous: Listing | N
             break
         statuses |= late_statuses  # A rewrite of equal size looks the same, and may have moved rows to a new file.
         final_paths.update(versions)
+    else:
+        # The files of a further listing would need a further wait, so it only confirms that files were merely added.
+        if error := _find_instability(matches, match_patterns(), late_statuses):
+            raise error
     schema_paths = matches.spelled_paths
     _remove_placeholders(matches, statuses)
     committed_files = list(map(matches.committed_by_path.get, matches.spelled_paths))
@@ -161,19 +165,24 @@ def _relist_until_stable(
     new_paths: list[str] = []
     for _ in range(MAX_RELISTING_COUNT):
         unconfirmed_statuses = {path: statuses[path] for path in new_paths}
-        earlier_paths, matches = set(matches.paths), match_patterns()
-        new_paths = [path for path in matches.paths if path not in earlier_paths]
-        removed_paths = earlier_paths.difference(matches.paths)
-        if not new_paths and not removed_paths:
+        earlier_matches, earlier_paths, matches = matches, set(matches.paths), match_patterns()
+        if earlier_paths == set(matches.paths):
             return matches
-        if removed_paths:
-            error = UnstableListingError(min(removed_paths), "disappeared")
-        elif rewritten_path := _find_rewritten_path(new_paths, unconfirmed_statuses):
-            error = UnstableListingError(rewritten_path, "was rewritten")
+        new_paths = [path for path in matches.paths if path not in earlier_paths]
+        error = _find_instability(earlier_matches, matches, unconfirmed_statuses) or error
         statuses.update(matches.read_statuses(new_paths))
     if error:
         raise error
     return matches
+
+
+def _find_instability(
+    earlier: _Matches, later: _Matches, unconfirmed_statuses: Mapping[str, FileStatus]
+) -> UnstableListingError | None:
+    if removed_paths := set(earlier.paths).difference(later.paths):
+        return UnstableListingError(min(removed_paths), "disappeared")
+    rewritten_path = _find_rewritten_path(list(set(later.paths).difference(earlier.paths)), unconfirmed_statuses)
+    return UnstableListingError(rewritten_path, "was rewritten") if rewritten_path else None
 
 
 def _find_rewritten_path(new_paths: Sequence[str], statuses: Mapping[str, FileStatus]) -> str | None:
@@ -198,7 +207,7 @@ def _remove_placeholders(matches: _Matches, statuses: Mapping[str, FileStatus]) 
         matches.spelled_paths, matches.paths = map(list, zip(*kept, strict=True))
 
 
-def _build_no_match_error(pattern: str) -> PlanningError:
+def build_no_match_error(pattern: str) -> PlanningError:
     placeholder = PLACEHOLDER.search(pattern)
     remedy = f"pass --var {placeholder[1]}=VALUE" if placeholder else "check the path"
     return PlanningError(f"no files match {pattern}: {remedy}")

@@ -9,15 +9,20 @@ import duckdb
 import msgspec
 import xxhash
 
-from partita.duckdb_adapter.reader_options import READER_FORMATS, evaluate_option, normalize_options
+from partita.duckdb_adapter.reader_options import (
+    PATH_FUNCTION_NAMES,
+    READER_FORMATS,
+    evaluate_option,
+    normalize_options,
+)
 from partita.duckdb_adapter.reader_sql import format_schema_map
 from partita.model.errors import PlanningError
 from partita.model.plan import InputFile, Source, SourceCall, estimate_listing_bytes
 from partita.sources.delta_scan import resolve_delta_scan
 from partita.sources.errors import translate_duckdb_error
 from partita.sources.estimates import estimate_source
-from partita.sources.input_files import list_input_files
-from partita.sources.listing import make_absolute
+from partita.sources.input_files import ANY_FORMAT, Listing, build_no_match_error, list_input_files
+from partita.sources.listing import has_parquet_name, make_absolute
 from partita.sources.manifests import find_common_bucketing
 from partita.sources.resolved_inputs import ResolvedInputs
 from partita.sources.schema import ResolvedSchema, resolve_schema
@@ -34,14 +39,17 @@ def resolve_source(
     resolved_inputs = resolved_inputs or ResolvedInputs()
     if function_name == "delta_scan":
         return resolve_delta_scan(connection, paths, options, resolved_inputs.table_versions)
+    if function_name in PATH_FUNCTION_NAMES:
+        return _resolve_paths(function_name, paths, resolved_inputs)
     file_format = READER_FORMATS[function_name]
     options = normalize_options(function_name, options)
     if not paths:
         raise PlanningError(f"{function_name} needs at least one path")
     try:
         arguments = (file_format, tuple(paths), bool(evaluate_option(connection, options, "allow_empty", "BOOLEAN")))
-        listing = resolved_inputs.listings.get(arguments) or list_input_files(*arguments)
-        resolved_inputs.listings[arguments] = listing
+        listing = _list_once(arguments, resolved_inputs)
+        if not listing.files:
+            raise build_no_match_error(paths[0])
         schema = resolve_schema(connection, file_format, listing.spelled_paths, options)
         if len(listing.schema_paths) > len(listing.files):
             schema = _add_placeholder_columns(connection, schema, listing.schema_paths, options)
@@ -78,6 +86,25 @@ def resolve_source(
         max_directory_entry_count=listing.max_directory_entry_count,
     )
     return source, listing.files
+
+
+def _list_once(arguments: tuple[str, tuple[str, ...], bool], resolved_inputs: ResolvedInputs) -> Listing:
+    if arguments not in resolved_inputs.listings:
+        resolved_inputs.listings[arguments] = list_input_files(*arguments)
+    return resolved_inputs.listings[arguments]
+
+
+def _resolve_paths(
+    function_name: str, paths: Sequence[str], resolved_inputs: ResolvedInputs
+) -> tuple[Source, tuple[InputFile, ...]]:
+    """The source has no columns. Patterns of Parquet files get the checks of read_parquet's."""
+    is_parquet = function_name.startswith("parquet") or all(map(has_parquet_name, paths))
+    file_format = "parquet" if is_parquet else "json" if "json" in function_name else ANY_FORMAT
+    allows_empty_pattern = function_name in ("glob", "read_text", "read_blob")
+    listing = _list_once((file_format, tuple(paths), allows_empty_pattern), resolved_inputs)
+    call = SourceCall(function_name, tuple(map(make_absolute, paths)), {}, "")
+    source = Source("parquet", describe_paths(paths), {}, (), len(listing.files), 0, 0, {}, call=call)
+    return msgspec.structs.replace(source, spelled_paths=tuple(listing.spelled_paths)), listing.files
 
 
 def _add_placeholder_columns(

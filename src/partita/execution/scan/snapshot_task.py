@@ -27,7 +27,7 @@ from partita.model import thresholds
 from partita.model.errors import BadFileError, InputFileError
 from partita.model.plan import FileStatus, FileVersion, InputFile, Plan
 from partita.model.task import CatalogBlock, FileSnapshot, RowGroups, SnapshotTask
-from partita.sources.defects import check_defect_unrefuted, is_defect_current
+from partita.sources.defects import MISSING_DEFECT, check_defect_unrefuted, check_directory_submitted, is_defect_current
 from partita.sources.read_access import ReadAccess
 from partita.sources.versions import find_changes, read_file_statuses
 from partita.storage.file_systems import is_on_same_mount
@@ -211,8 +211,12 @@ def _confirm_defects(task: SnapshotTask, found_defects: dict[str, str], context:
     """A file is skipped once this task commits, so the evidence of an earlier task must still hold."""
     skipped_files = {file.path: file.defect for file in task.previous_snapshots if file.path in task.defects}
     for path, defect in (task.defects | found_defects).items():
+        if skipped_files.get(path):
+            continue
         with translate_input_errors(path, context):
-            if skipped_files.get(path) or is_defect_current(path, defect, task.adjacent_files + task.files):
+            if is_defect_current(path, defect, task.adjacent_files + task.files):
+                if defect == MISSING_DEFECT:
+                    check_directory_submitted(path, task.directories)
                 continue
         if path not in found_defects:
             check_defect_unrefuted(path, defect)

@@ -65,6 +65,8 @@ class JobGraph:
         plan, prefix = (plan.apply_fallback(), FALLBACK_PREFIX) if self.fallback_reason else (plan, "")
         self.plan = plan
         self.listings = [[_replace_version(file, options) for file in listing] for listing in listings]
+        files = (file for listing in self.listings for file in listing)
+        self._directories = dict(item for file in files if file.directories for item in file.directories.items())
         self.max_bad_files = options.max_bad_files
         # Under a lower limit than that of an earlier run, tasks check all files again.
         self.skipped_files = skipped_files if len(skipped_files) <= options.max_bad_files else {}
@@ -357,8 +359,14 @@ class JobGraph:
                 task_set.name, task_set.kind, task_set.plan_index, inputs, sinks, self.plan
             )
             if task_set.kind == "snapshot":
-                resolved = replace(resolved, listing=self.listings[task_set.plan_index], skipped_files=skipped_files)
-                resolved = replace(resolved, revision=revision, changed_paths=changed_paths)
+                resolved = replace(
+                    resolved,
+                    listing=self.listings[task_set.plan_index],
+                    skipped_files=skipped_files,
+                    directories=self._directories,
+                    revision=revision,
+                    changed_paths=changed_paths,
+                )
             items = manifests.items()
             outdated = [item for task, item in items if item.lineage_digest != resolved.get_lineage(task.spec)]
             return resolved, outdated, resolved.digest_sink_layout()

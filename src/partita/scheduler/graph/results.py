@@ -3,6 +3,7 @@
 import sys
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from pathlib import PurePath
 from typing import Any, Literal, NamedTuple
 
 import msgspec
@@ -11,7 +12,7 @@ from msgspec.structs import replace
 
 from partita.model.job import TaskManifest
 from partita.model.ledger import StepStatus, Tally
-from partita.model.plan import ALL_KEYS, BucketedInput, ExchangeInput, InputFile, KeyRange, StageInput
+from partita.model.plan import ALL_KEYS, BucketedInput, ExchangeInput, FileStatus, InputFile, KeyRange, StageInput
 from partita.model.status import HotKey, LedgerEntry
 from partita.model.task import ExchangeFile, FileSnapshot, OutputFile, SnapshotTask
 from partita.scheduler.graph.indexes import ExchangeIndex, SourceIndex
@@ -88,6 +89,7 @@ class ResolvedSet:
     listing: Sequence[InputFile] = ()
     """The input of a snapshot set."""
     skipped_files: Mapping[str, str] = field(default_factory=dict)
+    directories: Mapping[str, FileStatus] = field(default_factory=dict)
     revision: int = 0
     changed_paths: frozenset[str] = frozenset()
 
@@ -119,7 +121,16 @@ class ResolvedSet:
         start, end = key_range.start, key_range.end
         adjacent_files = (*self.listing[max(start - 1, 0) : start], *self.listing[end : end + 1])
         changed_paths = self.changed_paths.intersection(file.path for file in files)
-        return SnapshotTask(self.plan_index, files, defects, {}, adjacent_files, self.revision, changed_paths)
+        ancestors = (str(parent) for path in defects for parent in PurePath(path).parents)
+        return SnapshotTask(
+            self.plan_index,
+            files,
+            defects,
+            adjacent_files=adjacent_files,
+            revision=self.revision,
+            changed_paths=changed_paths,
+            directories={path: self.directories[path] for path in ancestors if path in self.directories},
+        )
 
 
 def compute_digest(items: Iterable[object]) -> str:

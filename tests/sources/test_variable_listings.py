@@ -1,0 +1,125 @@
+"""Every glob of SET VARIABLE is listed like the input of a query."""
+
+import errno
+import os
+from pathlib import Path
+
+import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from partita.client.request import JobRequest
+from partita.duckdb_adapter import front_end
+from partita.model.errors import PermanentTaskError, StorageUnavailableError
+from partita.model.settings import JobSettings
+from tests.support.in_process_cluster import InProcessCluster
+from tests.support.text_input import run_query
+
+
+@pytest.fixture(autouse=True)
+def cluster(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    for index, name in enumerate(["a", "it's \U0001f600[1]"]):
+        Path(f"in/day={index}").mkdir(parents=True)
+        write_ids(f"in/day={index}/{name}.parquet", index, 10 + index)
+        Path(f"in/day={index}/{name}.json").write_text(f'{{"id": {index}}}')
+        Path(f"in/day={index}/.hidden").write_text("text")
+    return InProcessCluster(tmp_path / "storage")
+
+
+def write_ids(path, *ids):
+    pq.write_table(pa.table({"id": ids}), path)
+
+
+def evaluate_variable(query):
+    return run_query("SELECT getvariable('v') AS v", f"SET VARIABLE v = ({query});")[0][0]
+
+
+def submit_query(cluster, value, query):
+    script = f"SET VARIABLE v = ({value}); COPY ({query}) TO '{os.path.abspath('clean')}' (FORMAT parquet)"
+    return cluster.submit_request(JobRequest(script, JobSettings(), overwrite=True))
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT list(file) FROM glob('in/**')",
+        "SELECT list(\"glob\".file) FROM glob(['in/day=1/*.parquet', 'absent/*', 'in/' || 'day=0/*'])",
+        "SELECT list(g.path) FROM glob('./in/*/*.parquet') g(path)",
+        "SELECT list(file || ordinality) FROM glob('in/*/*') WITH ORDINALITY",
+        "SELECT count(*) FROM glob('absent/*.parquet')",
+        "SELECT count(*) FROM glob('in')",
+        "SELECT count(*) FROM glob('in/day=0/a.parquet')",
+        "SELECT count(*) FROM read_text('absent.txt')",
+        "SELECT list_sort(list(filename || content || size || last_modified)) FROM read_text('in/*/*.json')",
+        "SELECT sum(read_blob.size)::INT FROM read_blob('in/*/*')",
+        "SELECT list_sort(list(json || filename || day)) FROM read_json_objects('in/*/*.json', filename = true)",
+        "SELECT list_sort(list(file_name || stats_max)) FROM parquet_metadata('in/*/*.parquet')",
+        "SELECT list_sort(list(file_name)) FROM parquet_file_metadata('in')",
+        "SELECT count(*) FROM read_json_objects('in')",
+        "SELECT list_sort(list(name)) FROM parquet_schema('in/*/*.parquet')",
+        "SELECT count(*) FROM parquet_kv_metadata('in/*/*.parquet')",
+        "SELECT count(*) FROM parquet_full_metadata('in/*/*.parquet')",
+        "SELECT count(*) FROM parquet_page_index('in/*/*.parquet')",
+    ],
+)
+def test_variable_equals_duckdbs(query):
+    assert evaluate_variable(query) == duckdb.sql(query).fetchall()[0][0]
+
+
+@pytest.mark.parametrize("function_name", ["glob", "read_blob", "parquet_metadata"])
+def test_directory_that_cannot_be_listed_is_not_skipped(monkeypatch, function_name):
+    def open_directory(path, open_real_directory=os.scandir):
+        if "day=1" in str(path):
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return open_real_directory(path)
+
+    with monkeypatch.context() as patch, pytest.raises(StorageUnavailableError):
+        patch.setattr(os, "scandir", open_directory)
+        evaluate_variable(f"SELECT count(*) FROM {function_name}('in/*/*.parquet')")
+
+
+@pytest.mark.parametrize("call", ["glob('clean/*')", "parquet_metadata('clean/*.parquet')"])
+def test_variable_from_the_output_does_not_overwrite_a_later_output(cluster, call):
+    cluster.run_job(submit_query(cluster, "0", "SELECT 1 AS id"))
+    job = submit_query(cluster, f"SELECT count(*) FROM {call}", "SELECT getvariable('v') AS id")
+    cluster.run_job(submit_query(cluster, "0", "SELECT 7 AS id"))
+    with pytest.raises(PermanentTaskError, match="clean"):
+        cluster.run_job(job)
+    assert duckdb.sql("FROM 'clean/*.parquet'").fetchall() == [(7,)]
+
+
+def split_file():
+    write_ids("in/day=0/b.parquet", 10)
+    write_ids("in/day=0/a.parquet", 0)
+
+
+def call_after(monkeypatch, method_name, change_input):
+    """Only after the first call of the method."""
+
+    def call_and_change(*arguments):
+        method(*arguments)
+        monkeypatch.setattr(front_end._SourceTables, method_name, method)
+        change_input()
+
+    method = getattr(front_end._SourceTables, method_name)
+    monkeypatch.setattr(front_end._SourceTables, method_name, call_and_change)
+
+
+def test_split_between_glob_and_the_reader_loses_no_rows(cluster, monkeypatch):
+    call_after(monkeypatch, "set_variable", split_file)
+    value = "SELECT list(file) FROM glob('in/day=0/*.parquet')"
+    cluster.run_job(submit_query(cluster, value, "SELECT id FROM read_parquet(getvariable('v'))"))
+    assert duckdb.sql("FROM 'clean/*.parquet' ORDER BY id").fetchall() == [(0,), (10,)]
+
+
+def test_split_between_the_listing_and_the_evaluation_is_refused(monkeypatch):
+    call_after(monkeypatch, "check_variable_inputs", split_file)
+    with pytest.raises(StorageUnavailableError, match=r"a\.parquet changed"):
+        evaluate_variable("SELECT list(id) FROM 'in/*/*.parquet'")
+
+
+def test_file_of_an_excluded_partition_may_change(monkeypatch):
+    call_after(monkeypatch, "check_variable_inputs", split_file)
+    assert evaluate_variable("SELECT list(id) FROM 'in/*/*.parquet' WHERE day = 1") == [1, 11]
