@@ -1,6 +1,5 @@
 """Decides between creating, appending to, refreshing and rewriting a table."""
 
-import os
 import re
 
 from msgspec.structs import asdict, replace
@@ -38,6 +37,7 @@ from partita.storage.delta.schema import build_fields, check_partition_type
 from partita.storage.delta.snapshot import add_missing_row_counts, read_latest_snapshot
 from partita.storage.interface import translate_storage_errors
 from partita.storage.posix import PosixStorage
+from partita.storage.real_paths import resolve_real_path
 
 _FILE_SIZES = (32 << 20, 1 << 30)
 _MIN_FILE_COUNT = 256
@@ -56,7 +56,9 @@ class TablePlanner:
     def __init__(self, script: Script, context: PlanContext) -> None:
         assert context.settings.table is not None
         self._options: TableOptions = context.settings.table
-        if not _PLAIN_PATH.fullmatch(os.path.realpath(script.output_path)):
+        with translate_storage_errors():
+            real_path = resolve_real_path(script.output_path)
+        if not _PLAIN_PATH.fullmatch(real_path):
             self._options = replace(self._options, purge_deleted=True)
             context.notes.append("Deleted rows are purged, because Polars would ignore deletion vectors at this path")
         self._script = script
