@@ -16,7 +16,8 @@ a reproduced cause of the message, and not proven to be that run's.
 **Other programs' files.** Of 20 files written with plain `write`, `fsync` and `close`, another mount saw both times of 19 advance
 within 2 s. A task cannot tell that from a rewrite of equal size, so tolerating a second could lose rows. Instead, a listing or
 `delta_scan` that finds a file under 30 s old, with a whole-second time on a network mount, waits 2 s and accepts a later time at equal
-size. A glob is then listed again, because a rewrite may have moved rows. The fifth wait is the last, and no listing confirms it.
+size. A glob is then listed again, because a rewrite may have moved rows. The fifth wait is the last. A further listing must then show that files were
+only added, or the listing starts again. Its new files are not read, since they would need a sixth wait.
 Of four jobs submitted on another mount right after the close, four failed before and none after.
 
 **Wrong guess.** That a window of 3 s would do. Until the report, the file keeps the time of an earlier write: after a writer's

@@ -11,6 +11,11 @@ ports.
 check would prove nothing. A refusal would also stop every existing cluster with default settings, until its operator
 accepts severalfold slower commits.
 
+**Why no client can make a write durable.** In MooseFS's source, the master syncs a change to its log only under `CHANGELOG_SAVE_MODE = 2`
+(`changelog_mr`), and a chunkserver syncs a written chunk only under `HDD_FSYNC_BEFORE_CLOSE`, in a background thread (`hdd_delayed_ops`).
+Neither condition depends on the request. Reading back is answered from the servers' memory, and a wait for their kernels' writeback would
+be a guess. Only a refusal remains, so no fix keeps clusters with default settings running.
+
 **Staged files.** `pyarrow.dataset(..., exclude_invalid_files=True)` over a tree that contains a storage directory skips the
 guard and returns unpublished rows. A name that PyArrow ignores for the staged directory would not help, because the tasks'
 files in `work-ID` are valid Parquet too. Hiding them needs another layout of the storage directory, which was not

@@ -11,13 +11,7 @@ no reuse. The files that decide a CSV or JSON dialect counted by size and modifi
 **Fix.** `FileSnapshot.version_id` and `Source.schema_digest` cover both. Neither fails a job. A snapshot also waits out
 the second of a whole-second change time, since a later write in that second would keep it.
 
-**Still open.** The job that is running reads such a replacement, which 0.5.0 refused above 5,000 files, along with every
-`chmod`. A rewrite with equal size and time leaves the status that a restore by `cp -p` leaves, and a replacement by
-rename that of `rsync -a`. Only the content differs, and the submission would have to read all of it, since text has no
-footer (`tests/known_issues/test_input_listings.py`).
-
-A review considered a content hash in the snapshot stage, and did not build it. A replacement between the submission and
-that stage would still go unnoticed, since nothing has read the earlier content.
+**The running job** is the subject of `bug-running-job-mixes-contents.md`.
 
 **Cost.** After `chmod`, `chown`, a new or removed hard link, or a restore, the next job scans that file again, and a
 refresh deletes and writes its rows again. A backup by `cp -al` does so for all files. Not timed.

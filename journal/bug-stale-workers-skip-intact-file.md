@@ -19,7 +19,9 @@ missing file is no longer skipped if its listed modification time is over a minu
 stalls and names the directory. That costs a few more lookups for each missing file. Where a writer's clock is further ahead, or
 directories have no times, a real removal can stall a job too.
 
-**Open.** If the file's time precedes the copy, as after `rsync -t`, the nodes see exactly what a removal after the listing leaves.
-Only the client could contradict them, and it may have exited.
+**If the file's time precedes the copy,** as after `rsync -t`, that rule passes. The client therefore stores the status of each
+directory above its input files. A file is skipped only if the directory that lacks it has that inode number and no earlier change time.
+That costs the submission one `stat` call for each directory, not timed. A job now stalls if a file's directory was really exchanged for one
+without it, or if the machines see different inode numbers. A migrated job has no such statuses.
 
-**Tests.** `tests/state/test_stale_input_mounts.py` and `tests/known_issues/test_stale_mounts.py`.
+**Test.** `tests/state/test_stale_input_mounts.py`.

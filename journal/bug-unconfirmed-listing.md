@@ -21,6 +21,11 @@ A comparison with the client's clock was rejected unbuilt, because any skew woul
 A review considered comparing a file's modification time with those of the new files, instead of the directory's, and did not
 build it. Two crawlers that finish their files in another order than they began them leave the same times, and would be refused.
 
+A rule that loses no rows was then tried in a script: list until no new file has a change time from after the start of its listing. On
+MooseFS, beside a crawler that only renamed complete files into the directory, about 60 a second, 0 of 20 listings passed it. No rule can do
+better there. A program that keeps moving the rest of the newest file into a new one, each time before the `stat` call, leaves the
+names, sizes and whole-second times that a crawler of the same pieces leaves.
+
 **Cost.** One `stat` call for each directory with new files, and more listings beside a program that removes files. Not timed.
 
 **Tests.** `tests/sources/test_concurrent_listings.py`; the open case is in `tests/known_issues/test_input_listings.py`.

@@ -1,16 +1,18 @@
 """Inputs that are not yet read as they should be."""
 
 import itertools
-import os
+from contextlib import suppress
 from pathlib import Path
 
 import duckdb
 import pytest
 
 from partita.client.request import JobRequest
+from partita.execution import runner
 from partita.model.errors import PermanentTaskError
 from partita.model.settings import JobSettings
 from partita.sources import input_files
+from tests.state.test_snapshot_revisions import change_before_reads, read_rows, submit_query, write_file
 from tests.support.in_process_cluster import InProcessCluster
 
 
@@ -36,16 +38,32 @@ def test_split_after_each_of_five_listings_beside_a_crawler_loses_no_rows(monkey
     assert "".join(Path(file.path).read_text() for file in files) == "content"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The status equals that after a restore in place")
-def test_rewrite_with_equal_size_and_modification_time_fails_the_job(tmp_path):
-    cluster, path = InProcessCluster(tmp_path / "storage"), Path("a.csv")
-    path.write_text("id\n1\n")
-    job = cluster.submit_request(JobRequest(f"COPY (FROM 'a.csv') TO '{tmp_path}/output.parquet'", JobSettings()))
-    status = path.stat()
-    path.write_text("id\n9\n")
-    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
-    with pytest.raises(PermanentTaskError, match="changed after the job started"):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The status equals that after a restore in place")
+def test_rewrite_with_equal_size_and_modification_time_before_the_snapshot_loses_no_rows(tmp_path):
+    cluster = InProcessCluster(tmp_path / "storage")
+    write_file("a.csv", 100)
+    job = submit_query(cluster, "SELECT id FROM '*.csv'")
+    write_file("b.csv", 100)
+    write_file("a.csv", 101)
+    with suppress(PermanentTaskError):
         cluster.run_job(job)
+        assert (100,) in read_rows()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The status and the content equal those after a chmod")
+def test_rewrite_that_is_undone_within_one_task_is_not_read(tmp_path, monkeypatch):
+    def restore_and_verify(*arguments):
+        write_file("a.csv", 100)
+        verify_input_files(*arguments)
+
+    cluster, verify_input_files = InProcessCluster(tmp_path / "storage"), runner._verify_input_files
+    write_file("a.csv", 100)
+    job = submit_query(cluster, "SELECT id FROM '*.csv'")
+    change_before_reads(monkeypatch, cluster, lambda: write_file("a.csv", 101), [1])
+    monkeypatch.setattr(runner, "_verify_input_files", restore_and_verify)
+    with suppress(PermanentTaskError):
+        cluster.run_job(job)
+        assert read_rows() == [(100,)]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The file of an empty output has no hive directory")

@@ -50,6 +50,10 @@ def submit_query(cluster, value, query):
         "SELECT list(file || ordinality) FROM glob('in/*/*') WITH ORDINALITY",
         "SELECT count(*) FROM glob('absent/*.parquet')",
         "SELECT count(*) FROM glob('in')",
+        "SELECT max(id) FROM query('FROM ''in/*/*.parquet'';')",
+        "SELECT max(t.id) FROM query_table(['in/day=0/*.parquet', 'in/day=1/*.parquet'], true) t",
+        "WITH t AS (SELECT 1) FROM query_table('t')",
+        "WITH t AS (SELECT 1) FROM query_table(t)",
         "SELECT count(*) FROM glob('in/day=0/a.parquet')",
         "SELECT count(*) FROM read_text('absent.txt')",
         "SELECT list_sort(list(filename || content || size || last_modified)) FROM read_text('in/*/*.json')",
@@ -114,10 +118,13 @@ def test_split_between_glob_and_the_reader_loses_no_rows(cluster, monkeypatch):
     assert duckdb.sql("FROM 'clean/*.parquet' ORDER BY id").fetchall() == [(0,), (10,)]
 
 
-def test_split_between_the_listing_and_the_evaluation_is_refused(monkeypatch):
+@pytest.mark.parametrize(
+    "table", ["'in/*/*.parquet'", "query_table('in/*/*.parquet')", "query($$FROM 'in/*/*.parquet'$$)"]
+)
+def test_split_between_the_listing_and_the_evaluation_is_refused(monkeypatch, table):
     call_after(monkeypatch, "check_variable_inputs", split_file)
     with pytest.raises(StorageUnavailableError, match=r"a\.parquet changed"):
-        evaluate_variable("SELECT list(id) FROM 'in/*/*.parquet'")
+        evaluate_variable(f"SELECT list(id) FROM {table}")
 
 
 def test_file_of_an_excluded_partition_may_change(monkeypatch):

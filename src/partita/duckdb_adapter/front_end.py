@@ -83,7 +83,10 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
     macro_names = {statement.name.lower() for statement in script.setup_statements if statement.kind == "macro"}
     replacer = ReaderReplacer(binder, READER_FORMATS.keys() - macro_names, tables.create_table, view_names)
     path_replacer = replace(
-        replacer, list_paths=tables.list_paths, path_function_names=PATH_FUNCTION_NAMES - macro_names
+        replacer,
+        list_paths=tables.list_paths,
+        path_function_names=PATH_FUNCTION_NAMES - macro_names,
+        query_function_names={"query", "query_table"} - macro_names,
     )
     settings = [statement.name for statement in script.setup_statements if statement.kind == "setting"]
     ignored_settings = [name for name in settings if not is_semantic_setting(name)]

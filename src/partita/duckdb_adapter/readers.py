@@ -41,6 +41,8 @@ class ReaderReplacer:
     list_paths: Callable[[ReaderCall], Sequence[str]] | None = None
     path_function_names: Collection[str] = ()
     """The calls of these functions stay, but with the result of list_paths as their argument."""
+    query_function_names: Collection[str] = ()
+    """A call of query or query_table that reads files becomes a subquery, if its name is among these."""
     _calls: list[tuple[Json, ReaderCall]] = field(default_factory=list)
     """Each replaced reader, with its arguments at that time."""
     _ctes: list[Json] = field(default_factory=list)
@@ -100,9 +102,11 @@ class ReaderReplacer:
             call = evaluate_reader_call(function, self.binder, self.parameter_names)
             self._calls.append((function, call))
             return self._build_reference(node, edits, call, function["function_name"])
-        is_function = node.get("type") == "TABLE_FUNCTION"
-        if is_function and node["function"]["function_name"].lower() in self.path_function_names:
+        name = node["function"]["function_name"].lower() if node.get("type") == "TABLE_FUNCTION" else ""
+        if name in self.path_function_names:
             return self._replace_paths(node, edits)
+        if name in self.query_function_names and (sql := self._expand_query_call(name, node["function"])):
+            return self._replace_table(node, edits, f"({sql})", name)
         if node.get("type") == "BASE_TABLE":
             path = ".".join(node["qualified_name"]["path"])
             if ("." in path or "/" in path) and node["table_name"].lower() not in table_names:
@@ -128,6 +132,24 @@ class ReaderReplacer:
             check_virtual_columns(result, node["from_table"], has_outer_query, self._ctes, self.binder)
         del self._ctes[outer_cte_count:]
         return result
+
+    def _expand_query_call(self, name: str, function: Json) -> str:
+        """Returns "" if the call reads no files."""
+        if any(item["expression"]["class"] == "COLUMN_REF" for item in function["arguments"]):  # A table's bare name.
+            return ""
+        values = [
+            self.binder.evaluate_expression(self.binder.print_expression(item["expression"]))
+            for item in function["arguments"]
+        ]
+        if not values or not values[0]:
+            return ""
+        sql = str(values[0])
+        if name == "query_table":
+            union = " UNION ALL BY NAME " if any(values[1:]) else " UNION ALL "
+            tables = values[0] if isinstance(values[0], list) else values[:1]
+            sql = union.join(f"FROM {quote_string(str(table))}" for table in tables)
+        replaced = self.replace_readers(sql)
+        return self.binder.print_query(self.binder.parse_query(replaced)) if replaced != sql else ""
 
     def _replace_paths(self, node: Json, edits: QueryEdits) -> Json:
         """DuckDB's own expansion skips a directory that it cannot list."""

@@ -1,0 +1,22 @@
+# glob() in SET VARIABLE bypassed the listing
+
+**Found by** reading the code (a model), and then reproduced in tests.
+
+**Symptom.** A file was split between `glob()` and the reader of its result, and the job lacked the moved rows. So did a variable whose
+own reader's file was split after the listing. A job that read its output through `glob` or `parquet_metadata` replaced a later output.
+DuckDB's listing also skips a directory after an I/O error (`bug-variable-lists-input-again.md`).
+
+**Cause.** Only the readers that tasks support were resolved, and not inside `query()`. No version was compared after the evaluation.
+
+**Fix.** These functions get their paths from the job's listing, which the joint listing and the preconditions cover. The client compares
+the versions afterwards, and exits with 5 unless a filter excludes the changed file.
+
+**Wrong guess.** That retries and resumption were affected too. They already distrust every variable with a `FROM` clause. The new listings
+stay out of the retry digest, where a further match would make a retry a new write.
+
+**Limit.** `sniff_csv`, `parquet_bloom_probe` and `query_table` with an unquoted argument still run as written.
+
+**Cost.** Over 20,000 local files, `explain` took 1.7 s instead of 0.5.0's 0.7 s with `glob`, and 8.6 s instead of 1.6 s with
+`parquet_file_metadata` (single runs, busy machine).
+
+**Test.** `tests/sources/test_variable_listings.py`.
