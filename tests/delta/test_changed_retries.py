@@ -1,10 +1,12 @@
 """A request that resembles an earlier write, after its input, its output or its program has changed."""
 
+import operator
 import os
 import shutil
 import subprocess
 import sys
 from contextlib import nullcontext
+from functools import partial
 
 import duckdb
 import msgspec
@@ -54,6 +56,15 @@ CUMULATIVE_QUERIES = [
     "FROM {own} WHERE id < year(current_date) ORDER BY id LIMIT 2",
 ]
 UNKNOWN_FUNCTION_PATTERN = "If this request is its retry, .* choose another --job-id"
+CLASS_PROGRAM = """
+import os, sys, partita
+class Scorer:
+    token = {token}
+    weight = 1
+with partita.connect(sys.argv[1]) as session:
+    session.create_function("compute_score", lambda _: Scorer.weight, ["BIGINT"], "BIGINT")
+    session.sql("SELECT compute_score(range) AS id FROM range(1)").write_delta(sys.argv[2], append=True)
+"""
 SET_PROGRAM = """
 import os, sys, partita
 from partita.client.job import JobClient
@@ -157,7 +168,7 @@ def test_unreported_update_is_refused_after_the_removal_of_its_listings(cluster,
     output.add_ids([4])
     cluster.wait_for_cleanup(store := JobStore(cluster.storage, job_id))
     os.remove(cluster.storage.resolve_path(f"{store.record_directory}/{LISTINGS_NAME}"))
-    with expect_refusal(job_id, "no record of its input"):
+    with expect_refusal(job_id, "has not reported"):
         output.write_query(query)
     assert output.read_ids() == [1, 2, 4]
 
@@ -203,7 +214,7 @@ def test_local_append_of_more_input_is_refused_after_a_job_on_a_cluster(cluster,
             append_files(local_session, 1)
         else:
             commit_unreported_write(cluster, append_files, session, 1)
-        with nullcontext() if is_first_local else expect_refusal(reason="all of its input"):
+        with nullcontext() if is_first_local else expect_refusal(reason="another storage directory"):
             append_files(local_session, 2)
     assert read_ids(path) == ([1, 1, 2] if is_first_local else [1])
 
@@ -270,17 +281,55 @@ def test_changed_function_is_not_reported_as_the_overwrite_of_release_0_5(path):
 
 @pytest.mark.parametrize(("template", "separator"), [("{}", "|"), (r"\b(?:{})\b", "|"), ("{}", ", ")])
 def test_reported_append_is_not_repeated_with_a_string_built_from_a_set(cluster, path, template, separator):
-    def append_words(*words):
+    def append_words(*words, **options):
         text = template.format(separator.join(words))
         with partita.connect(cluster.storage.directory) as target:
             target.create_function("f", lambda _: text.count("x"), ["INTEGER"], "INTEGER")
-            target.sql("SELECT f(1) AS id").write_delta(path, append=True)
+            target.sql("SELECT f(1) AS id").write_delta(path, append=True, **options)
 
     append_words("x", "y")
     with expect_refusal():
         append_words("y", "x")
-    append_words("xx", "y")
+    with expect_refusal():
+        append_words("xx", "y")
+    append_words("xx", "y", job_id=path.parent.name)
     assert read_ids(path) == [1, 2]
+
+
+@pytest.mark.parametrize("token", ["7", "os.getpid()", "os.urandom(8).hex()"])
+def test_reported_append_with_a_process_value_in_a_class_is_applied_once(cluster, path, token):
+    command = [sys.executable, "-c", CLASS_PROGRAM.format(token=token), cluster.storage.directory, path]
+    subprocess.run(command, check=True)
+    assert "is an identical write" in subprocess.run(command, capture_output=True, text=True).stderr
+    assert read_ids(path) == [1]
+
+
+def test_append_with_other_code_or_another_function_version_is_another_write(cluster, path):
+    functions = [
+        (lambda value: value + 1, None),
+        (lambda value: value + 2, None),
+        (partial(operator.add, 10), None),
+        (partial(operator.mul, 10), None),
+        (partial(operator.mul, 20), "2"),
+    ]
+    for function, version in functions:
+        with partita.connect(cluster.storage.directory) as target:
+            target.create_function("f", function, ["INTEGER"], "INTEGER", version=version)
+            target.sql("SELECT f(1) AS id").write_delta(path, append=True)
+    assert read_ids(path) == [2, 3, 10, 11, 20]
+
+
+def test_job_id_of_a_refusal_is_accepted_after_the_input_and_the_session_have_changed(cluster, session, path):
+    duckdb.execute(f"COPY (SELECT 1 AS id) TO '{path}.parquet'")
+    rows = session.sql(f"FROM '{path}.parquet'")
+    job_id = commit_unreported_write(cluster, rows.write_delta, path, append=True)
+    os.utime(f"{path}.parquet", (1, 1))
+    session.execute("CREATE MACRO unused(x) AS x")
+    rows = session.sql(f"FROM '{path}.parquet'")
+    with expect_refusal(job_id):
+        rows.write_delta(path, append=True)
+    rows.write_delta(path, append=True, job_id=job_id)
+    assert read_ids(path) == [1]
 
 
 @pytest.mark.parametrize("option", ["purge_deleted", "full_refresh"])

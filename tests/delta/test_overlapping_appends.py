@@ -1,11 +1,15 @@
 """Appends without a job id that read files of their previous run."""
 
 import os
+from contextlib import nullcontext
+from unittest import mock
 
 import duckdb
 import pytest
 
 import partita
+from partita.client.job import JobClient
+from partita.storage.job_store import JobStore
 from tests.delta.test_repeated_writes import (
     append_row,
     cluster,
@@ -17,6 +21,7 @@ from tests.delta.test_repeated_writes import (
 )
 from tests.support.cluster import Cluster
 from tests.support.command import run_command
+from tests.support.delta import SimulatedCrash
 
 __all__ = ["cluster", "path", "session"]
 
@@ -35,19 +40,104 @@ def test_unreported_append_is_refused_after_the_removal_of_an_input_file(cluster
     write_batches(path, 1, 2)
     job_id = commit_unreported_write(cluster, append_query, session, path)
     os.remove(f"{path}-1.parquet")
-    with expect_refusal(job_id, "some of its input"):
+    with expect_refusal(job_id, "has not reported"):
         append_query(session, path)
+    with partita.connect(slots=1) as local_session, expect_refusal(job_id, "another storage directory"):
+        append_query(local_session, path)
+    assert read_ids(path) == [1, 2]
+
+
+@pytest.mark.parametrize(("name", "is_rewritten"), [("a", True), ("renamed", False), ("part-0-7f3a", True)])
+def test_unreported_append_is_refused_after_all_of_its_input_was_replaced(cluster, session, path, name, is_rewritten):
+    (directory := path.with_name("input")).mkdir()
+    duckdb.execute(f"COPY (SELECT 1 AS id) TO '{directory}/a.parquet'")
+    query = f"FROM '{directory}/*.parquet'"
+    job_id = commit_unreported_write(cluster, append_query, session, path, query)
+    file_path = (directory / "a.parquet").rename(directory / f"{name}.parquet")
+    if is_rewritten:
+        os.utime(file_path, (1, 1))
+    with expect_refusal(job_id, "has not reported"):
+        append_query(session, path, query)
+    with partita.connect(slots=1) as local_session, expect_refusal(job_id, "another storage directory"):
+        append_query(local_session, path, query)
+    assert read_ids(path) == [1]
+
+
+@pytest.mark.parametrize("join", ["SEMI JOIN", "LEFT JOIN", "JOIN"])
+def test_unreported_append_is_refused_after_the_replacement_of_its_lookup_file(cluster, session, path, join):
+    duckdb.execute(f"COPY (SELECT 1 AS id) TO '{path}.batch.parquet'")
+    query = f"SELECT b.id FROM '{{path}}.batch.parquet' b {join} {{new}} ON b.id = n.id % 2"
+    write_batches(path, 1)
+    job_id = commit_unreported_write(cluster, append_query, session, path, query)
+    os.remove(f"{path}-1.parquet")
+    write_batches(path, 3)
+    with expect_refusal(job_id, "has not reported"):
+        append_query(session, path, query)
+    assert read_ids(path) == [1]
+
+
+@pytest.mark.parametrize("ending", ["no wait", "status", "wait", "interrupted wait"])
+def test_submitted_append_is_unreported_only_after_an_interrupted_wait(cluster, session, path, ending):
+    write_batches(path, 1)
+    query = "SELECT max(id) AS id FROM {new}"
+    job = append_query(session, path, query, wait=False)
+    if ending == "status":
+        job.get_status()
+    elif ending == "wait":
+        job.wait()
+    if is_interrupted := ending == "interrupted wait":
+        with mock.patch.object(JobClient, "get_status", side_effect=SimulatedCrash), pytest.raises(SimulatedCrash):
+            job.wait()
+    cluster.wait_for_job(JobStore(cluster.storage, job.job_id))
+    write_batches(path, 2)
+    with expect_refusal(job.job_id, "has not reported") if is_interrupted else nullcontext():
+        append_query(session, path, query)
+    assert read_ids(path) == ([1] if is_interrupted else [1, 2])
+
+
+def append_maximum(session, path, value, **options):
+    """Adds a batch, and aggregates it with all earlier ones."""
+    write_batches(path, value)
+    return append_query(session, path, "SELECT max(id) AS id FROM {new}", **options)
+
+
+def append_next_batch(session, path, value, **options):
+    """Replaces the previous batch, and joins the new one with an unchanged lookup file."""
+    if not os.path.exists(f"{path}.lookup.parquet"):
+        duckdb.execute(f"COPY (FROM range(9) t(id)) TO '{path}.lookup.parquet'")
+    for batch_path in path.parent.glob(f"{path.name}-*.parquet"):
+        batch_path.unlink()
+    write_batches(path, value)
+    return append_query(session, path, "FROM {new} SEMI JOIN '{path}.lookup.parquet' USING (id)", **options)
+
+
+@pytest.mark.parametrize("is_local", [False, True])
+@pytest.mark.parametrize("wait", [False, True])
+def test_new_batch_with_an_unchanged_lookup_file_runs(cluster, path, is_local, wait):
+    for value in (1, 2):
+        with partita.connect(slots=1) if is_local else partita.connect(cluster.storage.directory) as session:
+            append_next_batch(session, path, value, wait=wait).wait()
     assert read_ids(path) == [1, 2]
 
 
 def test_new_batch_with_the_lookup_file_of_an_unreported_append_runs(cluster, session, path):
-    duckdb.execute(f"COPY (FROM range(9) t(id)) TO '{path}.lookup.parquet'")
-    query = "FROM {new} SEMI JOIN '{path}.lookup.parquet' USING (id)"
-    write_batches(path, 1)
-    commit_unreported_write(cluster, append_query, session, path, query)
-    os.remove(f"{path}-1.parquet")
-    write_batches(path, 2)
-    append_query(session, path, query)
+    commit_unreported_write(cluster, append_next_batch, session, path, 1)
+    append_next_batch(session, path, 2)
+    assert read_ids(path) == [1, 2]
+
+
+def test_overlapping_append_runs_after_resume_has_reported_the_previous_one(cluster, session, path, monkeypatch):
+    def block_output_and_submit(*arguments):
+        monkeypatch.undo()
+        (path / "other").mkdir(parents=True)
+        return partita.client.submission.submit_job(*arguments)
+
+    monkeypatch.setattr("partita.client.submission.submit_job", block_output_and_submit)
+    with pytest.raises(partita.JobFailedError) as error:
+        append_maximum(session, path, 1)
+    (path / "other").rmdir()
+    run_command("resume", error.value.status.job_id, "--storage", cluster.storage.directory)
+    append_maximum(session, path, 2)
     assert read_ids(path) == [1, 2]
 
 
@@ -77,6 +167,10 @@ def test_append_of_missing_rows_runs_again(session, path, query):
         (2, "FROM {new} ANTI JOIN (FROM {own} WHERE id < 2) USING (id)"),
         (2, "FROM {new} ANTI JOIN (SELECT -id AS id FROM {own}) USING (id)"),
         (2, "FROM {new} ANTI JOIN {own} USING (id) ORDER BY id LIMIT 1"),
+        (2, "SELECT DISTINCT ON (id % 2) id FROM {new} ANTI JOIN {own} USING (id)"),
+        (2, "SELECT min(id) AS id FROM {new} ANTI JOIN {own} USING (id)"),
+        (2, "SELECT id FROM {new} ANTI JOIN {own} USING (id) GROUP BY ROLLUP (id)"),
+        (2, "FROM {new} ANTI JOIN (FROM {new} ANTI JOIN {own} USING (id)) USING (id)"),
     ],
 )
 def test_anti_join_that_may_add_further_rows_is_refused(session, path, value, query):
@@ -103,6 +197,36 @@ def test_append_of_missing_rows_runs_on_a_new_storage_directory(tmp_path):
     assert read_ids(path) == [1, 2, 3]
 
 
+@pytest.mark.parametrize(
+    ("query", "options"),
+    [
+        ("SELECT id, 0 AS value FROM {new} ANTI JOIN {own} USING (id)", {"partition_by": ["id"]}),
+        ("SELECT DISTINCT id, 0 AS value FROM {new} ANTI JOIN {own} USING (id)", {}),
+        ("SELECT DISTINCT ON (id) id, 0 AS value FROM {new} ANTI JOIN {own} USING (id)", {}),
+        ("SELECT id, count(*)::INTEGER AS value FROM {new} ANTI JOIN {own} USING (id) GROUP BY id", {}),
+        ("SELECT id, 0 AS value FROM {new} ANTI JOIN {own} USING (id) ANTI JOIN '{path}.parquet' USING (id)", {}),
+    ],
+)
+def test_append_of_missing_rows_runs_after_a_local_run(session, path, query, options):
+    duckdb.execute(f"COPY (SELECT 9 AS id) TO '{path}.parquet'")
+    write_batches(path, 2)
+    with partita.connect(slots=1) as local_session:
+        append_query(local_session, path, "SELECT 1 AS id, 0 AS value", **options)
+        append_query(local_session, path, query, **options)
+    write_batches(path, 3)
+    append_query(session, path, query, **options)
+    assert read_ids(path) == [1, 2, 3]
+
+
+def test_anti_join_on_a_null_partition_value_is_refused(session, path):
+    query = "SELECT id, 0 AS value FROM {new} ANTI JOIN {own} USING (id)"
+    write_batches(path, "NULL")
+    append_query(session, path, "SELECT 1 AS id, 0 AS value", partition_by=["id"])
+    append_query(session, path, query, partition_by=["id"])
+    with expect_refusal():
+        append_query(session, path, query, partition_by=["id"])
+
+
 def test_overlapping_append_runs_after_a_named_retry_has_reported_the_previous_one(cluster, session, path):
     write_batches(path, 1, 2)
     rows = session.sql(f"SELECT max(id) AS id FROM '{path}-*.parquet'")
@@ -110,7 +234,7 @@ def test_overlapping_append_runs_after_a_named_retry_has_reported_the_previous_o
     os.remove(f"{path}-1.parquet")
     write_batches(path, 3)
     run_command("wait", job_id, "--storage", cluster.storage.directory)
-    with expect_refusal(job_id, "some of its input"):
+    with expect_refusal(job_id, "has not reported"):
         rows.write_delta(path, append=True)
     rows.write_delta(path, append=True, job_id=job_id)
     rows.write_delta(path, append=True)
@@ -129,8 +253,10 @@ def test_unreported_append_is_refused_after_a_deletion_from_its_input_table(clus
     refresh_table(session, f"{path}-source", "id >= 0")
     job_id = commit_unreported_write(cluster, append_query, session, path, query)
     refresh_table(session, f"{path}-source", "id >= 1")
-    with expect_refusal(job_id, "other deleted rows"):
+    with expect_refusal(job_id, "has not reported"):
         append_query(session, path, query)
+    with partita.connect(slots=1) as local_session, expect_refusal(job_id, "another storage directory"):
+        append_query(local_session, path, query)
     assert read_ids(path) == list(range(1000))
 
 

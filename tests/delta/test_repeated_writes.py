@@ -308,7 +308,7 @@ def test_unreported_append_whose_variable_reads_a_file_is_not_taken_for_a_retry(
     duckdb.execute(f"COPY (SELECT 1) TO '{path}.parquet'")
     assert run_patched_command("partita.client.job.JobClient.acknowledge_outcome", KILL_CALL, arguments) == -9
     duckdb.execute(f"COPY (SELECT 2) TO '{path}.parquet'")
-    assert "SET VARIABLE" in run_command(*arguments, exit_code=2).stderr
+    assert "has not reported" in run_command(*arguments, exit_code=2).stderr
     run_command(*arguments, "--job-id=second-day")
     assert read_ids(path) == [1, 2]
 
@@ -374,7 +374,7 @@ def test_unreported_append_is_not_repeated_after_another_file_has_arrived(cluste
     job_id = append_files(1) if is_reported else commit_unreported_write(cluster, append_files, 1)
     if reporter == "monitor":
         session.get_job(job_id).wait()
-    with nullcontext() if is_reported else expect_refusal(job_id, "all of its input"):
+    with nullcontext() if is_reported else expect_refusal(job_id, "has not reported"):
         append_files(2)
     assert read_ids(path) == ([1, 1, 2] if is_reported else [1])
 

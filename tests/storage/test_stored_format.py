@@ -315,6 +315,10 @@ def test_append_of_newer_input_is_a_new_write_after_gc(scenario_cluster, name):
             os.utime(file.path, (0, max(time.time(), store.read_spec().submitted_at) + 10))
     os.remove(f"storage/{store.record_directory}/listings")
     with connect_session(scenario_cluster) as session:
+        if not store.has_earlier_format():  # The marker of 0.5.0 shows an interruption, until a retry names the job.
+            with pytest.raises(UsageError, match=f"pass --job-id {job_id} "):
+                session.submit(scenario.script, **scenario.options, force=True)
+            session.submit(scenario.script, **scenario.options, force=True, job_id=job_id).wait()
         assert session.submit(scenario.script, **scenario.options, force=True).wait().job_id != job_id
     assert len(read_scenario_rows(name)) > row_count
 

@@ -164,14 +164,14 @@ class JobLauncher:
         if not isinstance(self._target, ClusterSize):
             result = submit_to_cluster(self._target.directory, request)
             if not (will_wait or isinstance(result, JobStatus)):
-                result.job.acknowledge_outcome()
+                result.job.detach_submitter()
             return Job(result if isinstance(result, JobStatus) else result.job)
         run = LocalRun(self._idle_cluster or LocalCluster(self._target))
         self._idle_cluster = None
         try:
             submission = run.submit(request)
             if submission is not None and not will_wait:
-                submission.job.acknowledge_outcome()
+                submission.job.detach_submitter()
         except BaseException:
             run.close()
             raise

@@ -1,31 +1,24 @@
 """Finds out whether a request has already been applied. Only the output's own record answers that."""
 
-import os
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
-from msgspec.structs import replace
-
 from partita.client.errors import AmbiguousWriteError
 from partita.client.job import JobClient, add_output_size
-from partita.client.output_reads import select_output_directories
-from partita.client.planning import PlannedRequest, plan_request
+from partita.client.new_batches import is_new_batch
+from partita.client.planning import PlannedRequest
 from partita.client.request import JobRequest
-from partita.client.write_digests import compute_directory_digest
+from partita.client.write_digests import compute_directory_digest, compute_query_digest
 from partita.duckdb_adapter.front_end import has_clock_call, has_file_variable
 from partita.duckdb_adapter.script import Script
 from partita.model.errors import CorruptRecordError, FormatVersionError, JobNotFoundError, UsageError
 from partita.model.job import AppliedWrite, JobSpec, WriteIdentity
 from partita.model.plan import TableSink
-from partita.model.plan_summary import ListedFile, ListedVersion
 from partita.model.status import JobStatus
 from partita.storage.acknowledgements import is_acknowledged, is_claimed
 from partita.storage.committer import get_committer
 from partita.storage.delta.log import get_commit_directory
 from partita.storage.delta.snapshot import read_latest_snapshot
-from partita.storage.interface import is_present, translate_storage_errors
-from partita.storage.layout import LISTINGS_NAME
-from partita.storage.output_manifest import read_output_manifest
 from partita.storage.output_path import open_mount
 from partita.storage.posix import PosixStorage
 from partita.storage.submission import list_open_job_ids
@@ -38,7 +31,7 @@ def find_applied_request(storage: PosixStorage, request: JobRequest, script: Scr
         write = committer.find_write(*location, job_id)
     if write is None:
         return None
-    if not (_is_same_write(write, request) or is_equivalent_write(storage, request, script, write.identity)):
+    if not (_is_same_write(write, request) or is_equivalent_write(request, script, write.identity)):
         if _has_incomparable_functions(write, request):
             raise build_unknown_functions_error(job_id, output_path)
         # The digest of a job with functions can change with the release, or with the earlier calls of its session.
@@ -58,11 +51,9 @@ def find_applied_request(storage: PosixStorage, request: JobRequest, script: Scr
     return add_output_size(JobStatus(job_id, "committed", output_path, finished_at=manifest.created_at), manifest)
 
 
-def is_equivalent_write(storage: PosixStorage, request: JobRequest, script: Script, identity: WriteIdentity) -> bool:
-    """Whether request, without its job id, would be refused as a possible retry of the write with identity."""
-    if not identity.retry_digests:
-        return False
-    return identity.may_be_repeated_by(plan_request(storage, replace(request, job_id=None), script, head="").spec)
+def is_equivalent_write(request: JobRequest, script: Script, identity: WriteIdentity) -> bool:
+    """Whether request, without its job id, could be refused as a possible retry of the unnamed write with identity."""
+    return bool(identity.retry_digests) and identity.query_digest == compute_query_digest(request, script)
 
 
 def check_working_directory(job_id: str, identity: WriteIdentity) -> None:
@@ -125,7 +116,7 @@ def find_retried_job(
         job_ids = [job_id for job_id, write in writes.items() if write.may_be_repeated_by(spec)]
         if not job_ids:
             if request.may_accumulate:
-                _check_similar_write(storage, request, script, planned, writes)
+                _check_similar_write(storage, script, planned, writes)
             return None
         job = JobClient.find(storage, job_id := job_ids[-1])
         if job and job.store.read_existing_history().job_state in ("failed", "cancelled"):
@@ -175,85 +166,18 @@ def _is_superseded(job: JobClient, planned: PlannedRequest, writes: Mapping[str,
 
 
 def _check_similar_write(
-    storage: PosixStorage,
-    request: JobRequest,
-    script: Script,
-    planned: PlannedRequest,
-    writes: Mapping[str, WriteIdentity],
+    storage: PosixStorage, script: Script, planned: PlannedRequest, writes: Mapping[str, WriteIdentity]
 ) -> None:
-    """Raises AmbiguousWriteError if request may retry the last write of its queries with more input or other code."""
+    """Raises AmbiguousWriteError if planned may retry the last write of its queries with other input or other code."""
     spec = planned.spec
     job_id = next((key for key in reversed(list(writes)) if writes[key].query_digest == spec.query_digest), None)
     if job_id is None or not writes[job_id].retry_digests:
         return
-    job = JobClient.find(storage, job_id)
-    if job is None and writes[job_id].is_local and spec.is_local:  # A local run keeps the record until its cleanup.
-        return
-    if job and is_claimed(job.store, job.store.read_history()):
-        return
-    if (listings := _read_listings(storage, request, job, job_id, spec.output_path)) is None:
-        if job:
-            raise AmbiguousWriteError(job_id, "its submitter may have failed, while no record of its input remains")
-        return
-    flags = _compare_listings(listings, planned, (job.spec if job else spec).submitted_at)
-    if not all(all(listing.values()) for listing in flags):
-        # A new batch beside an unchanged lookup file leaves one reader without any earlier file.
-        if not (job and all(any(listing.values()) for listing in flags if listing)):
-            return
-        difference = "query reads some of its input again"
-    elif len(set().union(*flags)) < len({file.path for file in planned.other_inputs}):
-        difference = "query reads all of its input and more"
-    elif request.functions or (job and has_file_variable(script)):
-        difference = "Python function or SET VARIABLE may have other values"
-    elif not has_file_variable(script) and any(file.table_file for file in planned.other_inputs):
-        difference = "input table may have other deleted rows"
-    else:
-        return
-    raise AmbiguousWriteError(job_id, f"its submitter may have failed, while this request's {difference}")
-
-
-def _compare_listings(
-    listings: list[list[ListedFile]], planned: PlannedRequest, submitted_at: float
-) -> list[dict[str, bool]]:
-    """Returns for each listing, by path, whether planned reads that version of the file. Omits the output's files."""
-    directories = {os.path.dirname(file.path) for listing in listings for file in listing}
-    own_directories = select_output_directories(directories, planned.spec.output_path)
-    versions = {file.path: file.planned_version for file in planned.other_inputs}
-    return [
-        {
-            file.path: file.is_unchanged(versions.get(file.path), submitted_at)
-            for file in listing
-            if os.path.dirname(file.path) not in own_directories
-        }
-        for listing in listings
-    ]
-
-
-def _read_listings(
-    storage: PosixStorage, request: JobRequest, job: JobClient | None, job_id: str, output_path: str
-) -> list[list[ListedFile]] | None:
-    """Returns the files of each reader of job_id, or None if neither its records nor its manifest remain."""
-    if job and has_listings(job):
-        return [list(listing) for _, listing in job.store.read_submitted_inputs()]
-    with open_mount(storage, output_path) as location:
-        if request.settings.table is None:
-            manifest = read_output_manifest(*location)
-        else:
-            write = get_committer(request.settings).find_write(*location, job_id)
-            manifest = write.manifest if write else None
-    if manifest is None or manifest.job_id != job_id:
-        return None
-    return [
-        [ListedFile(file.path, ListedVersion(file.size_bytes, file.modified_ns)) for file in item.files]
-        for item in manifest.inputs
-    ]
-
-
-@translate_storage_errors()
-def has_listings(job: JobClient) -> bool:
-    """gc removes the listings of a finished job."""
-    with job.store.open_record_directory() as directory:
-        return is_present(directory, LISTINGS_NAME)
+    if job := JobClient.find(storage, job_id):
+        if not (is_claimed(job.store, job.store.read_history()) or is_new_batch(job, script, planned)):
+            raise AmbiguousWriteError(job_id, "its submitter has not reported it, while only its input or code differs")
+    elif not (writes[job_id].is_local and spec.is_local):  # A local run removes the record when it reports the commit.
+        raise AmbiguousWriteError(job_id, "it used another storage directory, while only its input or code differs")
 
 
 def _find_active_job(storage: PosixStorage, spec: JobSpec) -> JobClient | None:

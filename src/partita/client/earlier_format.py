@@ -4,19 +4,31 @@ import os
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import PurePath
+from typing import NamedTuple
 
 import xxhash
 
-from partita.client.applied_writes import has_listings
+from partita.client.applied_writes import list_applied_writes
 from partita.client.job import JobClient
-from partita.model.job import JobSpec
+from partita.client.new_batches import has_listings, is_new_batch
+from partita.client.planning import PlannedRequest
+from partita.client.request import JobRequest
+from partita.duckdb_adapter.script import Script
 from partita.model.plan import InputFile, PlannedJob
 from partita.sources.changes import find_changed_paths
 from partita.storage.commit_directory import read_commit_directory
 from partita.storage.interface import list_if_present, translate_storage_errors
 from partita.storage.layout import FORMAT_2_UNREPORTED_PREFIX, SCRATCH_DIRECTORY, UNREPORTED_PREFIX
 from partita.storage.posix import PosixStorage
-from partita.storage.submission import list_job_ids, list_open_job_ids
+from partita.storage.submission import get_user_name, list_job_ids, list_open_job_ids
+
+
+class _Marker(NamedTuple):
+    """An empty directory that 0.5.0 kept until it had reported an unnamed write."""
+
+    path: str
+    input_digest: str
+    job_id: str
 
 
 @translate_storage_errors()
@@ -32,18 +44,46 @@ def list_unreported_job_ids(storage: PosixStorage) -> list[str]:
 
 
 @translate_storage_errors()
-def find_marked_job_ids(
-    storage: PosixStorage, spec: JobSpec, other_inputs: Sequence[InputFile], has_functions: bool
-) -> list[str]:
-    """Returns the unreported jobs of 0.5.0 that spec may repeat. The digests of functions have changed since."""
-    job_ids = []
-    for path in _list_marker_paths(storage, spec):
-        request_digest, input_digest, _, job_id = os.path.basename(path).split("-", 3)
-        if (has_functions or request_digest == spec.request_digest) and (
-            input_digest == spec.input_digest or _is_input_older(other_inputs, storage.get_info(path).modified_at)
-        ):
-            job_ids.append(job_id)
-    return job_ids
+def find_repeated_write(
+    storage: PosixStorage, request: JobRequest, script: Script, planned: PlannedRequest
+) -> str | None:
+    """Returns the id of a committed unnamed job of 0.5.0 that request may repeat."""
+    spec = planned.spec
+    markers = {marker.job_id: marker for marker in _list_markers(storage, spec.output_path)}
+    is_latest = True
+    for job_id, write in reversed(list_applied_writes(storage, request, spec.output_path).items()):
+        is_latest &= write.query_digest != spec.query_digest
+        if write.query_digest or write.is_replaced or not write.request_digest:
+            continue
+        is_same_request = write.request_digest == spec.request_digest
+        if not (is_same_request or request.functions):  # The digests of functions have changed since 0.5.0.
+            continue
+        job = JobClient.find(storage, job_id) if is_latest else None
+        if marker := markers.get(job_id):
+            if (
+                (is_latest and not (job and is_new_batch(job, script, planned)))
+                or marker.input_digest == spec.input_digest
+                or _is_input_older(planned.other_inputs, storage.get_info(marker.path).modified_at)
+            ):
+                return job_id
+        elif job:
+            if job.spec.script == request.script:
+                if job.spec.input_digest and may_have_same_input(job, planned.other_inputs):
+                    return job_id
+                is_latest = False
+        elif is_same_request:
+            is_latest = False
+    return None
+
+
+@translate_storage_errors()
+def remove_markers(storage: PosixStorage, output_path: str, job_id: str) -> None:
+    """Call once a request has named job_id, so that later unnamed requests are no longer taken for its retry."""
+    for marker in _list_markers(storage, output_path):
+        if marker.job_id == job_id:
+            with suppress(OSError):  # A remaining marker only causes a refusal.
+                storage.remove_directory(marker.path)
+                storage.remove_directory(os.path.dirname(marker.path))
 
 
 def may_have_same_input(job: JobClient, other_inputs: Sequence[InputFile]) -> bool:
@@ -78,11 +118,13 @@ def _is_input_older(files: Sequence[InputFile], timestamp: float) -> bool:
     return all(file.planned_version is None or file.planned_version.modified_ns <= timestamp * 1e9 for file in files)
 
 
-def _list_marker_paths(storage: PosixStorage, spec: JobSpec) -> Iterator[str]:
+def _list_markers(storage: PosixStorage, output_path: str) -> Iterator[_Marker]:
     """0.5.0 kept a directory of markers in the nearest ancestor of the output that existed at the submission."""
-    real_path = storage.get_real_path(spec.output_path)
-    name = UNREPORTED_PREFIX + xxhash.xxh3_64_hexdigest(os.fsencode(f"{spec.user}:{real_path}"))
+    real_path = storage.get_real_path(output_path)
+    name = UNREPORTED_PREFIX + xxhash.xxh3_64_hexdigest(os.fsencode(f"{get_user_name()}:{real_path}"))
     for ancestor in PurePath(real_path).parents:
         with suppress(NotADirectoryError, PermissionError):
-            entries = list_if_present(storage, directory := str(ancestor / name))
-            yield from (f"{directory}/{entry}" for entry in entries if not entry.startswith("probe-"))
+            for entry in list_if_present(storage, directory := str(ancestor / name)):
+                if not entry.startswith("probe-"):
+                    _, input_digest, _, job_id = entry.split("-", 3)
+                    yield _Marker(f"{directory}/{entry}", input_digest, job_id)

@@ -29,7 +29,7 @@ from partita.model.job import Cancellation, JobHistory, JobSpec, OutputManifest,
 from partita.model.plan import FileVersion, PlannedJob
 from partita.model.status import FINAL_JOB_STATES, JobState, JobStatus, MemberStatus, SampleStatus
 from partita.storage import layout
-from partita.storage.acknowledgements import claim_outcome, mark_observed
+from partita.storage.acknowledgements import claim_outcome, mark_awaited, mark_observed
 from partita.storage.cluster import find_latest_epoch_number, read_activity
 from partita.storage.committer import find_earlier_commit, record_earlier_commit
 from partita.storage.hot_key_values import add_hot_key_values
@@ -59,7 +59,8 @@ class JobClient:
         self.spec = spec
         self.store = JobStore(storage, spec.job_id, spec.submission_id)
         self.is_named_retry = False
-        """The caller has repeated the job's request with its id."""
+        """The caller has repeated the job's request with its id, resumed the job, or waits after detach_submitter."""
+        self.is_detached = False
         self._driver = DriverClient(storage)
         self._driver_error: str | None = None
         self._has_live_status = False
@@ -145,6 +146,10 @@ class JobClient:
             deadline = max(deadline, requested_at + wait_seconds + _MAX_DRIVER_DELAY_SECONDS)
             previous_count, is_running = status.committed_task_count, False
             try:
+                if self.is_detached and timeout_seconds:
+                    if self.spec.retry_digests and self.spec.user == get_user_name():
+                        _call_with_deadline(partial(mark_awaited, self.store), deadline)
+                    self.is_detached, self.is_named_retry = False, True
                 status = _call_with_deadline(partial(self.get_status, wait_seconds), deadline)
                 if status.state == "committed":
                     _call_with_deadline(self.acknowledge_outcome, deadline)
@@ -223,6 +228,7 @@ class JobClient:
             reason = "it was cancelled" if history.state == "cancelled" else "its saved work was removed"
             raise UsageError(f"job {self.spec.job_id} cannot be resumed because {reason}. Run it as a new job.")
         self.spec = history.apply_run_settings(self.spec)
+        self.is_named_retry = True
         self.notify_driver()
 
     def find_replaced_files(self) -> dict[str, FileVersion]:
@@ -265,6 +271,11 @@ class JobClient:
             self._release_lock()
         elif self.spec.needs_acknowledgement and self.spec.user == get_user_name():
             mark_observed(self.store, self.is_named_retry)
+
+    def detach_submitter(self) -> None:
+        """The submitter may succeed without the outcome, unless it calls wait with a positive timeout."""
+        self.acknowledge_outcome()
+        self.is_detached = True
 
     def notify_driver(self) -> None:
         """Saves time only: a driver also finds changed records by itself."""

@@ -20,11 +20,12 @@ from partita.client.applied_writes import (
 )
 from partita.client.discovery import wait_for_cluster
 from partita.client.earlier_format import (
-    find_marked_job_ids,
+    find_repeated_write,
     has_same_paths,
     is_continued_by,
     list_unreported_job_ids,
     may_have_same_input,
+    remove_markers,
 )
 from partita.client.errors import AmbiguousWriteError, ChangedJobInputError
 from partita.client.idempotent_appends import is_idempotent_append
@@ -143,10 +144,14 @@ def _find_named_job(storage: PosixStorage, request: JobRequest, script: Script) 
     if request.job_id is None:
         return None
     job = JobClient.find(storage, request.job_id)
-    # A job fails if a run with its id in another storage directory commits first.
-    if (job is None or _is_stopped(job)) and (status := find_applied_request(storage, request, script, request.job_id)):
-        return status
-    return _repeat_named_job(job, request, script) if job else None
+    result: Submission | JobStatus | None = None
+    if job is None or _is_stopped(job):  # A job fails if a run with its id in another storage directory commits first.
+        result = find_applied_request(storage, request, script, request.job_id)
+    if result is None and job:
+        result = _repeat_named_job(job, request, script)
+    if result:
+        remove_markers(storage, script.output_path, request.job_id)
+    return result
 
 
 def _is_stopped(job: JobClient) -> bool:
@@ -190,10 +195,8 @@ def _find_earlier_release_job(
     """Returns the running job that request continues. Raises AmbiguousWriteError if request may apply a write twice."""
     reason = "an earlier release did not record whether its submitter succeeded"
     may_apply_twice = bool(planned.spec.retry_digests) and request.may_accumulate
-    if may_apply_twice:
-        job_ids = find_marked_job_ids(storage, planned.spec, planned.other_inputs, bool(request.functions))
-        for job_id in list_applied_writes(storage, request, script.output_path).keys() & job_ids if job_ids else ():
-            raise AmbiguousWriteError(job_id, reason)
+    if may_apply_twice and (job_id := find_repeated_write(storage, request, script, planned)):
+        raise AmbiguousWriteError(job_id, reason)
     for job_id in list_unreported_job_ids(storage):
         with suppress(CorruptRecordError, FormatVersionError, JobNotFoundError):
             job = JobClient.open(storage, job_id)
@@ -226,10 +229,7 @@ def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Su
     spec = job.spec
     if not (
         _is_same_request(job, request, script)
-        or (
-            spec.output_path == script.output_path
-            and is_equivalent_write(job.storage, request, script, spec.write_identity)
-        )
+        or (spec.output_path == script.output_path and is_equivalent_write(request, script, spec.write_identity))
     ):
         raise _build_job_id_error(spec, f"belongs to a job of {spec.user} with a different script or settings")
     check_working_directory(spec.job_id, spec.write_identity)

@@ -14,6 +14,7 @@ from partita.storage.reserve import ignore_full_storage
 
 _OBSERVED_NAME = "observed"
 _RETRY_SUFFIX = "-retry"
+_AWAITED_SUFFIX = "-awaited"
 
 
 @translate_storage_errors()
@@ -47,6 +48,14 @@ def mark_observed(store: JobStore, is_retry: bool = False) -> None:
 
 
 @translate_storage_errors()
+def mark_awaited(store: JobStore) -> None:
+    """For a submitter that waits after its claim, which therefore no longer shows that it has succeeded."""
+    name = _format_claim_name(store.read_existing_history()) + _AWAITED_SUFFIX
+    with store.open_record_directory() as directory:
+        create_exclusively(directory, name, b"")
+
+
+@translate_storage_errors()
 def is_acknowledged(store: JobStore, history: JobHistory) -> bool:
     names = (_OBSERVED_NAME, _format_claim_name(history))
     with store.open_record_directory() as directory:
@@ -58,7 +67,10 @@ def is_claimed(store: JobStore, history: JobHistory) -> bool:
     """Unlike is_acknowledged, ignore a caller other than the submitter and its retries, such as a monitor."""
     name = _format_claim_name(history)
     with store.open_record_directory() as directory:
-        return any(read_if_present(directory, name + suffix) is not None for suffix in ("", _RETRY_SUFFIX))
+        has_claim, is_awaited, is_reported = (
+            read_if_present(directory, name + suffix) is not None for suffix in ("", _AWAITED_SUFFIX, _RETRY_SUFFIX)
+        )
+    return is_reported or (has_claim and not is_awaited)
 
 
 def _format_claim_name(history: JobHistory) -> str:

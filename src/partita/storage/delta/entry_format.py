@@ -11,9 +11,7 @@ from partita.model.table import TableFile, TableOutput
 from partita.storage.delta import log
 from partita.storage.delta.actions import Json
 from partita.storage.delta.identity import format_write_id
-
-_TXN_TIMESTAMP_MILLISECONDS = 253_402_214_400_000
-"""9999-12-31. Under delta.setTransactionRetentionDuration, a checkpoint drops a txn action by this time."""
+from partita.storage.delta.snapshot import TXN_TIMESTAMP_MILLISECONDS
 
 
 def format_entry(
@@ -33,7 +31,7 @@ def format_entry(
         "engineInfo": f"Partita/{spec.partita_version}",
         "partita": log.CommitMarker(commit_id, spec.job_id, spec.user),
     }
-    transaction = {"appId": format_write_id(spec), "version": table.version, "lastUpdated": _TXN_TIMESTAMP_MILLISECONDS}
+    transaction = {"appId": format_write_id(spec), "version": table.version, "lastUpdated": TXN_TIMESTAMP_MILLISECONDS}
     entry.write(encode({"commitInfo": commit_info}) + b"\n" + table.definition_actions.encode())
     entry.write(encode({"txn": transaction}) + b"\n")
     for file in removed_files:

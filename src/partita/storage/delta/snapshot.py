@@ -18,6 +18,8 @@ from partita.storage.delta import log
 from partita.storage.delta.actions import Json, LogFileContent, decode_checkpoint, decode_entry
 from partita.storage.interface import Storage, translate_storage_errors
 
+TXN_TIMESTAMP_MILLISECONDS = 253_402_214_400_000
+"""9999-12-31. Under delta.setTransactionRetentionDuration, a checkpoint drops a txn action by this time."""
 _CONCURRENT_READ_COUNT = 5
 """Overlaps round trips, and bounds the memory of large entries."""
 
@@ -40,6 +42,8 @@ class TableSnapshot:
     """The version of each txn action, by its appId."""
     repeated_app_ids: frozenset[str] = frozenset()
     """Those of which a replayed entry has several txn actions. A checkpoint may keep any of them."""
+    permanent_txn_versions: frozenset[int] = frozenset()
+    """The versions whose txn action never expires. Partita writes one since 0.6.0."""
 
     @property
     def fields(self) -> list[Json]:
@@ -117,11 +121,14 @@ def _replay_log(
     files: dict[str, TableFile] = {}
     transactions: dict[str, int] = {}
     repeated_ids: frozenset[str] = frozenset()
+    permanent_versions = set()
     for content in _read_log_files(table, version, includes_files, max_checkpoint_version):
         for action in content.table_actions:
             protocol, metadata = action.protocol or protocol, action.meta_data or metadata
             if action.txn:
                 transactions[action.txn["appId"]] = action.txn["version"]
+                if action.txn.get("lastUpdated") == TXN_TIMESTAMP_MILLISECONDS:
+                    permanent_versions.add(action.txn["version"])
         app_id_counts = Counter(action.txn["appId"] for action in content.table_actions if action.txn)
         repeated_ids |= {app_id for app_id, count in app_id_counts.items() if count > 1}
         for removed in content.removed_files:  # The actions of one entry have no order.
@@ -134,7 +141,17 @@ def _replay_log(
     protocol |= {name: sorted(protocol.get(name) or ()) for name in ("readerFeatures", "writerFeatures")}
     metadata["configuration"] = metadata.get("configuration") or {}
     ordered_files = tuple(sorted(files.values(), key=attrgetter("log_path")))
-    return TableSnapshot(table_path, version, entry_hash, protocol, metadata, ordered_files, transactions, repeated_ids)
+    return TableSnapshot(
+        table_path,
+        version,
+        entry_hash,
+        protocol,
+        metadata,
+        ordered_files,
+        transactions,
+        repeated_ids,
+        frozenset(permanent_versions),
+    )
 
 
 def _read_log_files(

@@ -25,6 +25,7 @@ from partita.storage.delta.snapshot import DamagedLogError, TableSnapshot, read_
 from partita.storage.interface import Storage, is_present, list_if_present, translate_storage_errors
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
 from partita.storage.posix import PosixStorage
+from partita.storage.real_paths import resolve_real_path
 
 _DEFAULT_RETENTION_SECONDS = 7 * 24 * 3600.0
 _RETENTION_PROPERTY = "delta.deletedFileRetentionDuration"
@@ -49,7 +50,7 @@ def vacuum_table(
 
     The default is the table's delta.deletedFileRetentionDuration, or else 7 days. Less than that property needs force.
     """
-    storage = PosixStorage(os.path.realpath(path))
+    storage = PosixStorage(resolve_real_path(os.fspath(path)))
     if (snapshot := read_latest_snapshot(storage, storage.directory, includes_files=False)) is None:
         raise UsageError(f"{path} is not a Delta table: it has no {log.LOG_DIRECTORY}")
     interval = snapshot.get_property(_RETENTION_PROPERTY)
@@ -104,6 +105,12 @@ def remove_unneeded_files(table: Storage, cutoff_time: float) -> VacuumReport:
     kept_directories = {path.rpartition("/")[0] for path in needed_paths}
     for commit_id, state in states.items():
         kept_directories.add(f"{table_path}/{log.get_commit_directory(state.change.version, commit_id)}")
+    # After log cleanup, only the manifest names the job of such a version, which its retry must not apply again.
+    kept_directories.update(
+        f"{table_path}/{log.get_commit_directory(version, commit_id)}"
+        for version, commit_id in log.parse_commit_directories(directory_names, latest.version)
+        if version not in latest.permanent_txn_versions
+    )
     needed_paths |= {f"{directory}/{OUTPUT_MANIFEST_NAME}" for directory in kept_directories}
     paths = {
         f"{directory}/{name}"

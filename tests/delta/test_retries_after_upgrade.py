@@ -1,0 +1,85 @@
+"""Retries of writes that an earlier release committed."""
+
+import os
+from unittest import mock
+
+import pytest
+import xxhash
+from msgspec.structs import replace
+
+import partita
+from partita.model.errors import UsageError
+from partita.storage.delta.snapshot import TXN_TIMESTAMP_MILLISECONDS
+from partita.storage.job_store import JobStore
+from partita.storage.layout import UNREPORTED_PREFIX
+from partita.storage.submission import submit_job
+from tests.delta.test_overlapping_appends import append_maximum, append_next_batch, append_query, write_batches
+from tests.delta.test_repeated_writes import (
+    append_row,
+    cluster,
+    commit_unreported_write,
+    expect_refusal,
+    expire_log,
+    path,
+    read_ids,
+    session,
+)
+
+__all__ = ["cluster", "path", "session"]
+
+
+def commit_as_release_0_5(cluster, write, *arguments, is_interrupted):
+    def submit_without_digests(storage, spec, job):
+        return submit_job(storage, replace(spec, retry_digests=(), query_digest=""), job)
+
+    with mock.patch("partita.client.submission.submit_job", submit_without_digests):
+        job_id = commit_unreported_write(cluster, write, *arguments)
+    if is_interrupted:
+        spec = JobStore(cluster.storage, job_id).read_spec()
+        output_path = os.path.realpath(spec.output_path)
+        name = UNREPORTED_PREFIX + xxhash.xxh3_64_hexdigest(f"{spec.user}:{output_path}".encode())
+        os.makedirs(f"{os.path.dirname(output_path)}/{name}/{spec.request_digest}-{spec.input_digest}-1-{job_id}")
+    return job_id
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_retry_of_an_interrupted_or_detached_append_is_refused(cluster, session, path, is_interrupted):
+    write_batches(path, 1)
+    job_id = commit_as_release_0_5(cluster, append_query, session, path, is_interrupted=is_interrupted)
+    if is_interrupted:
+        write_batches(path, 2)
+    with expect_refusal(job_id, "an earlier release"):
+        append_query(session, path)
+    append_query(session, path, job_id=job_id)
+    assert read_ids(path) == [1]
+
+
+@pytest.mark.parametrize("resolution", ["reported", "retry", "new job id"])
+def test_append_of_more_input_runs_after_an_append_of_release_0_5(cluster, session, path, resolution):
+    job_id = commit_as_release_0_5(cluster, append_maximum, session, path, 1, is_interrupted=resolution != "reported")
+    if resolution == "retry":
+        append_maximum(session, path, 1, job_id=job_id)
+    append_maximum(session, path, 2, job_id=path.parent.name if resolution == "new job id" else None)
+    append_maximum(session, path, 3)
+    assert read_ids(path) == [1, 2, 3]
+
+
+def test_new_batch_runs_after_an_interrupted_append_of_release_0_5(cluster, session, path):
+    commit_as_release_0_5(cluster, append_next_batch, session, path, 1, is_interrupted=True)
+    os.utime(next(path.parent.glob(f"{UNREPORTED_PREFIX}*/*")), (1, 1))
+    append_next_batch(session, path, 2)
+    assert read_ids(path) == [1, 2]
+
+
+def test_job_id_with_an_expiring_txn_action_outlives_vacuum_and_log_cleanup(path):
+    with partita.connect(slots=1) as session:
+        append_row(session, path, job_id="old")
+        entry_path = path / f"_delta_log/{0:020}.json"
+        entry_path.write_text(entry_path.read_text().replace(str(TXN_TIMESTAMP_MILLISECONDS), "1"))
+        session.sql(f"FROM delta_scan('{path}')").write_delta(path, overwrite=True, full_refresh=True)
+        partita.vacuum_table(path, 0)
+        entry_path.write_text("".join(line for line in entry_path.read_text().splitlines(True) if '"txn"' not in line))
+        expire_log(path)
+        with pytest.raises(UsageError, match="job id old wrote files for version 0"):
+            append_row(session, path, job_id="old")
+    assert read_ids(path) == [1]
