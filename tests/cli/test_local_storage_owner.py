@@ -3,12 +3,14 @@
 import fcntl
 import os
 import shutil
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
 
 import partita
 from partita.client.local_storage import LocalStorage
+from partita.storage.cluster import write_activity
 from partita.storage.crash_points import CrashPoint
 from partita.storage.posix import PosixStorage
 from tests.cli.test_storage_copies import copy_directory
@@ -54,6 +56,17 @@ def test_lock_file_of_another_host_refuses_a_run_only_while_it_is_locked(workspa
         assert f"remove {file.name}" in run_command(*workspace.get_arguments("--slots", 1), exit_code=3).stderr
     run_command(*workspace.get_arguments("--slots", 1))
     assert workspace.output.exists()
+
+
+@pytest.mark.parametrize("is_active", [False, True])
+def test_lock_with_this_host_name_refuses_a_run_only_if_its_driver_is_active(workspace, monkeypatch, is_active):
+    directory = create_storage_directory(workspace)
+    if is_active:
+        monkeypatch.setattr("time.sleep", lambda _: write_activity(PosixStorage(str(directory)), 1))
+    with next(directory.glob("lock-*")).open("ab") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)  # Of another machine's two locks, only this one is visible.
+        with pytest.raises(partita.PlanningError, match="the same host name") if is_active else nullcontext():
+            LocalStorage(str(workspace.output)).release_lock()
 
 
 def test_local_run_ignores_a_directory_that_replaces_its_storage_directory(tmp_path):

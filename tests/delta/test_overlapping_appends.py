@@ -9,6 +9,7 @@ import pytest
 
 import partita
 from partita.client.job import JobClient
+from partita.client.local_storage import LocalStorage
 from partita.storage.job_store import JobStore
 from tests.delta.test_repeated_writes import (
     append_row,
@@ -93,6 +94,29 @@ def test_submitted_append_is_unreported_only_after_an_interrupted_wait(cluster, 
     with expect_refusal(job.job_id, "has not reported") if is_interrupted else nullcontext():
         append_query(session, path, query)
     assert read_ids(path) == ([1] if is_interrupted else [1, 2])
+
+
+@pytest.mark.parametrize(("owner", "method_name"), [(JobClient, "wait"), (LocalStorage, "close")])
+def test_interrupted_local_append_refuses_each_retry_with_more_input(path, owner, method_name):
+    def interrupt_run(instance, *arguments, **options):
+        if owner is JobClient:
+            wait(instance, *arguments, **options)
+        else:
+            instance.release_lock()
+        raise KeyboardInterrupt
+
+    wait = JobClient.wait
+    write_batches(path, 1)
+    with partita.connect(slots=1) as session:
+        with mock.patch.object(owner, method_name, interrupt_run), pytest.raises(KeyboardInterrupt):
+            append_query(session, path)
+        write_batches(path, 2)
+        for _ in range(2):
+            with expect_refusal(reason="has not reported") as error:
+                append_query(session, path)
+        append_query(session, path, job_id=error.value.job_id)
+    assert read_ids(path) == [1]
+    assert not list(path.parent.glob(".partita-*"))
 
 
 def append_maximum(session, path, value, **options):

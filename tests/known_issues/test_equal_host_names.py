@@ -12,7 +12,7 @@ from partita.model.errors import PlanningError
 @pytest.mark.xfail(
     strict=True, raises=pytest.fail.Exception, reason="this machine's lock from before a crash looks the same"
 )
-def test_second_local_run_is_refused(tmp_path):
+def test_second_local_run_is_refused_while_the_first_is_paused(tmp_path):
     (storage := LocalStorage(str(tmp_path / "output"))).release_lock()
     (lock_path,) = Path(storage.storage.directory).glob("lock-*")
     with lock_path.open("ab") as file:

@@ -119,7 +119,7 @@ def find_retried_job(
                 _check_similar_write(storage, script, planned, writes)
             return None
         job = JobClient.find(storage, job_id := job_ids[-1])
-        if job and job.store.read_existing_history().job_state in ("failed", "cancelled"):
+        if job and job.store.read_existing_history().state in ("failed", "expired", "cancelled"):
             job = None  # As after a restore of storage.
     reason = ""
     if job and job_id in writes and _is_superseded(job, planned, writes):

@@ -86,13 +86,19 @@ class LocalRun:
         self.final_status = status
         return status
 
-    def close(self) -> None:
-        """Stops the cluster. A commit that was already decided is completed, unless storage is unreachable."""
+    def close(self, *, will_report: bool = False) -> None:
+        """Stops the cluster. A commit that was already decided is completed, unless storage is unreachable.
+
+        will_report states that the caller reports final_status, also if wait has not returned it.
+        """
         self._cluster.stop()
         local_storage, self._local_storage = self._local_storage, None
         if local_storage is None:
             return
+        reported_job_id = None
         if self._job is not None:
+            if will_report or self._job.is_detached or self.final_status is not None:
+                reported_job_id = self._job.spec.job_id
             self._job.close()
             if not self._is_storage_reachable:  # Another call to storage could block without end.
                 local_storage.release_lock()
@@ -105,7 +111,7 @@ class LocalRun:
                     self._job.acknowledge_outcome()
             if self.final_status is not None and _has_failed_without_saved_work(self.final_status):
                 local_storage.discard_job(self.final_status.job_id)
-        if local_storage.close():
+        if local_storage.close(reported_job_id):
             self.kept_directory = local_storage.storage.directory
 
     def discard_saved_work(self) -> None:

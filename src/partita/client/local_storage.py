@@ -21,13 +21,17 @@ from partita.storage.cleanup import clean_up_job, empty_trash, remove_entries
 from partita.storage.commit_directory import remove_commit_directory
 from partita.storage.committer import publish_output, write_table_checkpoint
 from partita.storage.directory_identity import DirectoryIdentity
-from partita.storage.interface import OUTAGE_ERRNOS, translate_storage_errors
+from partita.storage.interface import OUTAGE_ERRNOS, read_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.mount import create_directories, initialize_storage
+from partita.storage.posix import PosixStorage
 from partita.storage.publish import is_publication_undone
 from partita.storage.submission import get_user_name, list_job_ids, list_open_job_ids
 
 _HOST_LOCK_PREFIX = "lock-"
+_ACTIVITY_TIMEOUT_SECONDS = 6.0
+"""Three of the periods in which a driver rewrites its activity file."""
+_ACTIVITY_POLL_SECONDS = 0.2
 
 
 class LocalStorage:
@@ -98,10 +102,10 @@ class LocalStorage:
             if JobStore(self.storage, job_id).read_history().state == "cancelled":
                 self._remove_job(job_id)
 
-    def close(self) -> bool:
+    def close(self, reported_job_id: str | None = None) -> bool:
         """Returns whether an unfinished job remains. The cluster must have stopped.
 
-        Keeps only such jobs, and the record of an unnamed write whose commit nobody has seen.
+        Keeps only such jobs, and the record of an unnamed write until its run passes reported_job_id.
         """
         try:
             unfinished_job_ids = self.finish_commits()
@@ -110,7 +114,9 @@ class LocalStorage:
             for store, history in histories.items():
                 write_table_checkpoint(store, history)
             remove_commit_directory(self.storage, {history.published_commit_id for history in histories.values()})
-            kept_stores = [store for store, history in histories.items() if _is_needed_by_retry(store, history)]
+            kept_stores = [
+                store for store, history in histories.items() if _is_needed_by_retry(store, history, reported_job_id)
+            ]
             with suppress(OSError, StorageUnavailableError):  # The next run removes what remains.
                 for store, history in histories.items():
                     if store in kept_stores:
@@ -135,7 +141,11 @@ class LocalStorage:
         Each host has its own lock file, because MooseFS keeps the locks of a crashed machine for a day.
         """
         with suppress(OSError):  # Locks that span machines are not among the requirements on the file system.
-            _acquire_lock(self._host_lock.fileno())
+            if not _acquire_lock(self._host_lock.fileno()) and self._is_lock_holder_active(directory):
+                raise PlanningError(
+                    f"another local run is writing {output_path} on a machine with the same host name. "
+                    "Wait for it, or choose another output path."
+                )
         for name in os.listdir(directory):
             if name.startswith(_HOST_LOCK_PREFIX) and name != self._host_lock_name:
                 with suppress(OSError), open(f"{directory}/{name}", "r+b") as file:
@@ -144,6 +154,16 @@ class LocalStorage:
                             f"another local run is writing {output_path} on {name.removeprefix(_HOST_LOCK_PREFIX)}. "
                             f"Wait for it, or remove {file.name} if that machine has crashed."
                         )
+
+    def _is_lock_holder_active(self, directory: str) -> bool:
+        """The holder of this host's lock is either this machine before a crash, or another one with its name."""
+        storage, deadline = PosixStorage(directory), time.monotonic() + _ACTIVITY_TIMEOUT_SECONDS
+        activity = read_if_present(storage, layout.ACTIVITY_PATH)
+        while time.monotonic() < deadline and not _acquire_lock(self._host_lock.fileno()):
+            time.sleep(_ACTIVITY_POLL_SECONDS)
+            if read_if_present(storage, layout.ACTIVITY_PATH) != activity:
+                return True
+        return read_if_present(storage, self._host_lock_name) is None  # A run that has finished removes it.
 
     def _remove_job(self, job_id: str) -> None:
         """The records go last, and at once: a later job with this id must find neither part of them nor saved work."""
@@ -170,10 +190,13 @@ class LocalStorage:
         return publish_output(store, replace(spec, preconditions=preconditions), history)
 
 
-def _is_needed_by_retry(store: JobStore, history: JobHistory) -> bool:
-    if history.state == "committed":
-        return store.read_spec().needs_acknowledgement and not is_acknowledged(store, history)
-    return not history.is_final
+def _is_needed_by_retry(store: JobStore, history: JobHistory, reported_job_id: str | None) -> bool:
+    if history.state != "committed":
+        return not history.is_final
+    spec = store.read_spec()
+    if spec.retry_digests and (spec.overwrite or (spec.settings.table and spec.settings.table.append)):
+        return store.job_id != reported_job_id  # A run can be interrupted after its acknowledgement.
+    return spec.needs_acknowledgement and not is_acknowledged(store, history)
 
 
 def _acquire_lock(descriptor: int) -> bool:

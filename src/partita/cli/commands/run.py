@@ -117,7 +117,7 @@ def _run_on_local_cluster(cluster: LocalCluster, arguments: argparse.Namespace) 
     finally:
         ignore_interrupts()
         with exit_when_blocked():
-            run.close()
+            run.close(will_report=True)
     if run.final_status is None:
         exit_code = ExitCode.INTERRUPTED
         print_message("interrupted: the local cluster has stopped, and the job wrote no output.")
