@@ -6,6 +6,10 @@
 
 **Cause.** A run ignores a held lock with its own host name, because MooseFS keeps a crashed machine's locks for a day.
 
-**Why it is open.** A refusal would also refuse the retry after every reboot. No fix was built.
+**Partial fix.** A run that finds its own lock held watches the driver's activity file for 6 s, and is refused if it changes.
+The retry after a crash takes those 6 s longer.
 
-**Test.** `tests/known_issues/test_equal_host_names.py`.
+**Why the rest is open.** A paused run holds the lock and writes nothing, exactly as a crashed machine does. A boot id differs
+in both cases, and cloned machines share a machine id. A refusal would also refuse the retry after every crash, for a day.
+
+**Tests.** `tests/cli/test_local_storage_owner.py`; `tests/known_issues/test_equal_host_names.py` for the paused run.

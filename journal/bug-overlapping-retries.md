@@ -15,8 +15,7 @@
 retry with one more file is a new write. Refusing every append that only filters and projects a superset of its last
 input also refused the append after a successful one, which two tests require to run. It was undone.
 
-**Open.** A retry whose reader has only rewritten files equals the next night's batch. A table that forgets an old job id
-would need `vacuum` to leave a marker with the id; that was not written.
+`bug-retries-with-changed-input.md` replaces the first two fixes.
 
 **Cost** (not timed). Python code is hashed three times. Before a refusal, the anti join reads all the table's footers.
 The unchanged retry of a 0.5.0 job with functions exits with 2, as does one with either option away from its cluster.

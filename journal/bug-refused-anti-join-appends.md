@@ -8,6 +8,7 @@ directory, and its key is a partition column, or `DISTINCT` or a second anti joi
 **Cause.** `is_idempotent_append` accepts only projections and filters above the join. It proves the absence of NULL keys from
 the footers, which have no partition column.
 
-**Open.** No fix was attempted. A job id avoids the refusal.
+**Fix.** It also accepts semi and anti joins, and grouping or deduplication by columns that include the keys: the rows of
+one key then depend on no other key. A partition column's NULLs are read from the log. Cost: not measured.
 
-**Test.** `tests/known_issues/test_refused_appends.py`.
+**Test.** `test_append_of_missing_rows_runs_after_a_local_run` in tests/delta/test_overlapping_appends.py.

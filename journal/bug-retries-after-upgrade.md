@@ -12,10 +12,13 @@
 The digests of Python functions differ from those of 0.5.0, and a Parquet output treats a known id with another digest as
 new. An update in place now refuses such an id, as a table does.
 
-**Open.** A tester of retries (a model) found that an unnamed append of 0.5.0 is applied again if it was detached, which leaves
-no marker, or if an input file is newer than its marker. No fix was written. A detached job looks like a reported one, and
-nothing removes a marker of 0.5.0, so accepting newer input would refuse every later run of the script.
-`tests/known_issues/test_unrecognized_retries.py` shows both.
+A tester of retries (a model) found that an unnamed append of 0.5.0 was applied again if it was detached, which leaves
+no marker, or if an input file was newer than its marker. The job's record now refuses the same script over the same files.
+A marker refuses all but a batch of new files, until a retry with its id removes it or the query is written under a new id.
+
+A table forgot an earlier release's job id after `txn` expiry, vacuum and log cleanup. `vacuum` now keeps the manifest of
+each version without a permanent `txn` action, so the id is refused. One that 0.5.0 has removed cannot be recovered.
+`tests/delta/test_retries_after_upgrade.py` covers these three.
 
 **Cost.** The unnamed retry of an earlier release's append or update needs `--job-id`; the message names the id.
 
