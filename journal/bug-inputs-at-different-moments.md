@@ -10,6 +10,13 @@ file that was renamed from the second reader's directory into the first's betwee
 **Fix.** Calls share the version of a table by its real path, and the listing of equal patterns. After planning, a job
 with several inputs lists them all again until none changes, and is planned again if one did.
 
+**Two later finds** by a tester of recorded histories (a model) lay in the last pass, which counts although inputs changed. The wait for late
+modification times separated two inputs by 2 s, so a writer of one file a second made jobs lose rows. It now follows the last pass. And only
+globs were checked for removals. The job is now also refused (exit 5) if a table has lost or rewritten rows while another input changed.
+
+**Still open.** Two inputs that both gain files in every pass are read one listing apart. A refusal would stop any job over two crawlers' large
+directories (`tests/known_issues/test_input_listings.py`).
+
 **Attempts.** Two limits remain. One concerns the last of five listings (`bug-unconfirmed-listing.md`).
 And Lustre reports a partly read striped directory only from the first
 `close` (`ll_dir_flush`), which Python makes itself and whose error it discards. No Lustre was available to reproduce
@@ -18,4 +25,4 @@ that or to test a listing through the C library.
 **Cost.** One more listing of the names for a job with several inputs. Beside a crawler, up to four more and a second
 planning. Not timed.
 
-**Tests.** `tests/sources/test_repeated_inputs.py`.
+**Tests.** `tests/sources/test_repeated_inputs.py` and `tests/sources/test_late_modification_time.py`.

@@ -11,7 +11,7 @@ from partita.client.request import JobRequest
 from partita.execution import runner
 from partita.model.errors import PermanentTaskError
 from partita.model.settings import JobSettings
-from partita.sources import input_files
+from partita.sources import input_files, resolved_inputs
 from tests.state.test_snapshot_revisions import change_before_reads, read_rows, submit_query, write_file
 from tests.support.in_process_cluster import InProcessCluster
 
@@ -36,6 +36,22 @@ def test_split_after_each_of_five_listings_beside_a_crawler_loses_no_rows(monkey
     monkeypatch.setattr(input_files._Matches, "read_statuses", split_and_read_statuses)
     files = input_files.list_input_files("csv", ["*.csv"]).files
     assert "".join(Path(file.path).read_text() for file in files) == "content"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Two independent crawlers leave the same listings")
+def test_two_inputs_that_grow_during_every_listing_are_read_at_one_moment(monkeypatch):
+    def add_and_list_files(*arguments):
+        index = next(indexes)
+        for name in names:
+            Path(f"{name}{index}.csv").touch()
+        return input_files.list_input_files(*arguments)
+
+    inputs, indexes, names = resolved_inputs.ResolvedInputs(), itertools.count(), ("blocked", "pages")
+    for arguments in (("csv", (f"{name}*",), False) for name in names):
+        inputs.listings[arguments] = add_and_list_files(*arguments)
+    monkeypatch.setattr(resolved_inputs, "list_input_files", add_and_list_files)
+    inputs.synchronize()
+    assert len({len(listing.files) for listing in inputs.listings.values()}) == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The status equals that after a restore in place")

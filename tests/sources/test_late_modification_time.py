@@ -13,6 +13,7 @@ from deltalake import write_deltalake
 from partita.sources import versions
 from partita.sources.input_files import MAX_RELISTING_COUNT, list_input_files
 from partita.sources.resolve import resolve_source
+from partita.sources.resolved_inputs import ResolvedInputs
 from partita.storage.mount import initialize_storage
 from tests.sources.test_concurrent_listings import write_at_later_time
 from tests.support.delta import TableJob
@@ -93,6 +94,23 @@ def test_rewrite_during_the_last_wait_loses_no_rows(sleep):
     write_file("0.csv", NOW)
     sleep.side_effect = add_file
     assert [Path(file.path).read_text() for file in list_input_files("csv", ["*.csv"]).files].count("id\n1\n") == 1
+
+
+def test_wait_does_not_separate_the_listings_of_two_inputs(sleep):
+    def add_files(_):
+        for name in ("blocked", "pages"):
+            write_file(f"{name}{sleep.call_count - 1}.csv", NOW + 1)
+            write_file(f"{name}{sleep.call_count}.csv", NOW)
+
+    inputs = ResolvedInputs()
+    for name in ("blocked", "pages"):
+        write_file(f"{name}.csv", 0)
+        inputs.listings["csv", (f"{name}*",), False] = list_input_files("csv", [f"{name}*"])
+    sleep.side_effect = add_files
+    sleep(0)
+    assert inputs.synchronize()
+    for listing in inputs.listings.values():
+        assert [file.planned_version.modified_ns / 10**9 for file in listing.files] == [0, NOW + 1, NOW + 1]
 
 
 def test_table_file_has_the_late_time(sleep, tmp_path):

@@ -1,17 +1,20 @@
 """Reader calls of one input agree on its state, although a writer commits between them."""
 
+import itertools
 import os
+from contextlib import nullcontext
 
 import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from deltalake import write_deltalake
+from deltalake import DeltaTable, write_deltalake
 
 from partita.client import planning
 from partita.client.request import JobRequest
 from partita.model.settings import JobSettings
-from partita.sources import resolve
+from partita.sources import resolve, resolved_inputs
+from partita.sources.errors import UnstableListingError
 from tests.support.in_process_cluster import InProcessCluster
 
 
@@ -77,3 +80,29 @@ def test_row_that_moves_to_an_input_that_was_listed_earlier_is_read(tmp_path, mo
     script = f"COPY (FROM {reader} UNION ALL FROM 'recent/*.parquet') TO '{tmp_path}/output' (FORMAT parquet)"
     InProcessCluster(tmp_path / "storage").run_request(JobRequest(script, JobSettings()))
     assert duckdb.sql("FROM 'output/*.parquet' ORDER BY id").fetchall() == [(0,), (1,), (2,)]
+
+
+@pytest.mark.parametrize(("deletes_rows", "adds_files"), [(True, True), (True, False), (False, True)])
+def test_table_that_keeps_losing_rows_is_refused_beside_a_growing_input(
+    tmp_path, monkeypatch, deletes_rows, adds_files
+):
+    def change_inputs_and_list_versions(*arguments, list_versions=resolved_inputs.list_versions):
+        value = next(values)
+        if adds_files:
+            pq.write_table(pa.table({"id": [value]}), f"{value}.parquet")
+        if deletes_rows:
+            DeltaTable("pages").delete(f"id = {value}")
+        else:
+            append_to_table(value)
+        return list_versions(*arguments)
+
+    monkeypatch.chdir(tmp_path)
+    write_deltalake("pages", pa.table({"id": range(1, 10)}))
+    pq.write_table(pa.table({"id": [0]}), "0.parquet")
+    values = itertools.count(1)
+    monkeypatch.setattr(resolved_inputs, "list_versions", change_inputs_and_list_versions)
+    script = f"COPY (FROM '*.parquet' UNION FROM delta_scan('pages')) TO '{tmp_path}/output' (FORMAT parquet)"
+    with pytest.raises(UnstableListingError, match="were removed") if deletes_rows and adds_files else nullcontext():
+        InProcessCluster(tmp_path / "storage").run_request(JobRequest(script, JobSettings()))
+        first_id = 1 + resolved_inputs.MAX_RELISTING_COUNT * deletes_rows
+        assert sorted(pq.read_table("output")["id"].to_pylist()) == [0, *range(first_id, 10)]

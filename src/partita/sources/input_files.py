@@ -1,10 +1,11 @@
 """Lists the files of one reader call, with the versions by which tasks notice that one has changed since."""
 
+import dataclasses
 import itertools
 import math
 import os
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -43,6 +44,15 @@ class Listing:
     schema_paths: list[str]
     """spelled_paths, and the omitted files of empty partitioned outputs."""
 
+    @property
+    def paths(self) -> list[str]:
+        return [file.path for file in self.files]
+
+    def replace_statuses(self, new_statuses: Mapping[str, FileStatus]) -> "Listing":
+        statuses = {path: new_statuses.get(path, status) for path, status in self.statuses.items()}
+        files = tuple(replace(file, planned_version=statuses[file.path].version) for file in self.files)
+        return dataclasses.replace(self, files=files, statuses=statuses)
+
 
 @dataclass
 class _Matches:
@@ -68,7 +78,7 @@ def list_input_files(
 ) -> Listing:
     """Starts again if a directory or file disappears meanwhile.
 
-    With a previous listing of the same patterns, it lists once, and the files of previous keep their versions.
+    With a previous listing of the same patterns, it lists once without waiting, and keeps the earlier versions.
     """
     match_patterns = partial(_match_patterns, file_format, patterns, allows_empty_pattern)
 
@@ -115,24 +125,9 @@ def _build_listing(match_patterns: Callable[[], _Matches], previous: Listing | N
     """The names must still be current after the versions, because tasks accept every earlier change."""
     matches = match_patterns()
     statuses = dict(previous.statuses) if previous else {}
-    final_paths = set(statuses)
     statuses |= matches.read_statuses([path for path in matches.paths if path not in statuses])
-    for _ in range(1 + MAX_RELISTING_COUNT):
-        if matches.has_globs and not previous:
-            matches = _relist_until_stable(match_patterns, matches, statuses)
-        pairs = zip(matches.paths, matches.spelled_paths, strict=True)
-        final_paths.update(
-            path for path, name in pairs if name in matches.committed_by_path
-        )  # Its writer set its time.
-        versions = {path: statuses[path].version for path in matches.paths if path not in final_paths}
-        if not (late_statuses := wait_for_late_times(versions, matches.max_entry_count)):
-            break
-        statuses |= late_statuses  # A rewrite of equal size looks the same, and may have moved rows to a new file.
-        final_paths.update(versions)
-    else:
-        # The files of a further listing would need a further wait, so it only confirms that files were merely added.
-        if error := _find_instability(matches, match_patterns(), late_statuses):
-            raise error
+    if not previous:
+        matches = _relist_until_final(match_patterns, matches, statuses)
     schema_paths = matches.spelled_paths
     _remove_placeholders(matches, statuses)
     committed_files = list(map(matches.committed_by_path.get, matches.spelled_paths))
@@ -152,6 +147,28 @@ def _build_listing(match_patterns: Callable[[], _Matches], previous: Listing | N
     )
 
 
+def _relist_until_final(
+    match_patterns: Callable[[], _Matches], matches: _Matches, statuses: dict[str, FileStatus]
+) -> _Matches:
+    """Like _relist_until_stable, and also waits for late modification times."""
+    final_paths: set[str] = set()
+    for _ in range(1 + MAX_RELISTING_COUNT):
+        if matches.has_globs:
+            matches = _relist_until_stable(match_patterns, matches, statuses)
+        # The writer of a committed file has set its time.
+        pairs = zip(matches.paths, matches.spelled_paths, strict=True)
+        final_paths.update(path for path, name in pairs if name in matches.committed_by_path)
+        versions = {path: statuses[path].version for path in matches.paths if path not in final_paths}
+        if not (late_statuses := wait_for_late_times(versions, matches.max_entry_count)):
+            return matches
+        statuses |= late_statuses  # A rewrite of equal size looks the same, and may have moved rows to a new file.
+        final_paths.update(versions)
+    # The files of a further listing would need a further wait, so it only confirms that files were merely added.
+    if error := find_instability(matches.paths, match_patterns().paths, late_statuses):
+        raise error
+    return matches
+
+
 def _relist_until_stable(
     match_patterns: Callable[[], _Matches], matches: _Matches, statuses: dict[str, FileStatus]
 ) -> _Matches:
@@ -165,23 +182,23 @@ def _relist_until_stable(
     new_paths: list[str] = []
     for _ in range(MAX_RELISTING_COUNT):
         unconfirmed_statuses = {path: statuses[path] for path in new_paths}
-        earlier_matches, earlier_paths, matches = matches, set(matches.paths), match_patterns()
+        earlier_paths, matches = set(matches.paths), match_patterns()
         if earlier_paths == set(matches.paths):
             return matches
         new_paths = [path for path in matches.paths if path not in earlier_paths]
-        error = _find_instability(earlier_matches, matches, unconfirmed_statuses) or error
+        error = find_instability(earlier_paths, matches.paths, unconfirmed_statuses) or error
         statuses.update(matches.read_statuses(new_paths))
     if error:
         raise error
     return matches
 
 
-def _find_instability(
-    earlier: _Matches, later: _Matches, unconfirmed_statuses: Mapping[str, FileStatus]
+def find_instability(
+    earlier_paths: Collection[str], later_paths: Collection[str], unconfirmed_statuses: Mapping[str, FileStatus]
 ) -> UnstableListingError | None:
-    if removed_paths := set(earlier.paths).difference(later.paths):
+    if removed_paths := set(earlier_paths).difference(later_paths):
         return UnstableListingError(min(removed_paths), "disappeared")
-    rewritten_path = _find_rewritten_path(list(set(later.paths).difference(earlier.paths)), unconfirmed_statuses)
+    rewritten_path = _find_rewritten_path(list(set(later_paths).difference(earlier_paths)), unconfirmed_statuses)
     return UnstableListingError(rewritten_path, "was rewritten") if rewritten_path else None
 
 
