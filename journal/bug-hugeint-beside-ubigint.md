@@ -9,9 +9,10 @@ of `BIGINT` and `UBIGINT` is `HUGEINT` too, so no type changed.
 
 **Fix.** It binds with `UINTEGER`, which fits both, and with `FLOAT`, which also shows in a union of all three types.
 
-**Open.** A tester of the fix (a model) found that a bit operator fails the `FLOAT` bind of the whole query, so a union of all
-three types is then rounded. `BIGNUM` has no bit operators either, and `UHUGEINT` can give `HUGEINT` again. Checking every
-`HUGEINT` result would refuse sums. `tests/known_issues/test_rounded_integers.py` shows it.
+**Bit operators.** A tester of the fix (a model) found that a bit operator fails the `FLOAT` bind of the whole query, so a union of
+all three types was rounded. If that bind fails, every `HUGEINT` result is now checked. In such a query, a `sum` that the output
+would round therefore fails too. `BIGNUM` has no bit operators either, `UHUGEINT` can give `HUGEINT` again, and a macro that
+defines `>>` for `FLOAT` also captures the calls on other integers.
 
 **Cost.** One more bind of a query whose text source has a `HUGEINT`. Not timed.
 

@@ -127,6 +127,7 @@ def test_exact_result_of_a_large_integer_is_written(query, expected):
         "SELECT v FROM '0.json' FULL JOIN 'old.parquet' USING (v)",
         "SELECT v | 1 FROM '0.json' UNION ALL FROM 'old.parquet'",
         "SELECT v FROM '0.json' UNION ALL FROM 'old.parquet' UNION ALL SELECT -1::BIGINT",
+        "SELECT coalesce(v, id::UBIGINT, -1), v >> 60 FROM '0.json'",
     ],
 )
 def test_rounded_integer_beside_an_unsigned_column(query):
@@ -134,6 +135,11 @@ def test_rounded_integer_beside_an_unsigned_column(query):
     pq.write_table(pa.table({"v": pa.array([7], pa.uint64())}), "old.parquet")
     with pytest.raises(PermanentTaskError, match=f"round the value {2**63 + 1}"):
         run_query(query)
+
+
+def test_exact_sum_beside_a_bit_operator_is_written():
+    write_values("json", [2**63 + 1, 2**63 + 3])
+    assert run_query("SELECT v >> 60, sum(v % 10) FROM '0.json' GROUP BY ALL") == [(8, 10)]
 
 
 def test_large_partition_key_fails_only_if_it_is_stored_as_double():

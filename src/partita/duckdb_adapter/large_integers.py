@@ -61,14 +61,18 @@ def find_large_integer_columns(query: str, tables: Mapping[str, Source], binder:
             binder.run_statement("ROLLBACK")
 
     # UINTEGER fits both BIGINT and UBIGINT. FLOAT prevails where those two make a HUGEINT anyway, but has no bit
-    # operators. Its sum is DOUBLE.
+    # operators. Its sum is DOUBLE. If its probe fails, nothing tells a sum from a source's value, so both are checked.
     types = list_result_types("HUGEINT")
-    narrowed_types, float_types = (list_result_types(probe_type) or types for probe_type in ("UINTEGER", "FLOAT"))
+    narrowed_types, float_types = list_result_types("UINTEGER") or types, list_result_types("FLOAT")
     return [
         index
         for index, sql_type in enumerate(types)
-        if len(HUGEINT_NAME.findall(narrowed_types[index])) < len(HUGEINT_NAME.findall(sql_type))
-        or (HUGEINT_NAME.search(sql_type) and float_types[index].count("FLOAT") > sql_type.count("FLOAT"))
+        if HUGEINT_NAME.search(sql_type)
+        and (
+            len(HUGEINT_NAME.findall(narrowed_types[index])) < len(HUGEINT_NAME.findall(sql_type))
+            or not float_types
+            or float_types[index].count("FLOAT") > sql_type.count("FLOAT")
+        )
     ]
 
 
