@@ -22,6 +22,11 @@ Adding the rule to `TABLE_RULES` passes the known issue's test. But the scan tha
 every refresh with a cast in a join key would scan its whole input, valid or not. That was not kept: the bug only fails a job,
 with a clear error, on a value that fails DuckDB too as soon as the other side has a row.
 
+A second prototype kept the retention: the scan computed the key under `TRY` with a flag, and the join's stage raised the error if
+the other side had a row. It passed the known issue's query, also as a broadcast join, but not with a threshold on the key's side,
+whose derivation raises its own deferred error. It was not kept either. Every such table got one more stage, and the usual failure,
+an invalid key beside a side with rows, no longer named the value and the file.
+
 **Cost.** Such a join has one more stage, or two if it is a broadcast join, and its sides run one after the other. The
 exchange of the guarded side is not retained for later jobs. A tester (a model) measured up to 11 times the CPU time
 for the second run of such a job. The rule changes neither example's plan.

@@ -21,6 +21,9 @@ Parquet's own `INTERVAL`, which PyArrow cannot write and which has only millisec
 A later attempt found no other way either: a list of entries has no cast to a map, `map_concat` removes the repeated key,
 `list_concat` rejects maps, and SQL has no inverse of `create_sort_key`.
 
+DuckDB also rejects an Arrow map of native intervals. It does read the map from a PyArrow file of 12-byte values whose footer was
+edited to say `INTERVAL`. That was only tried by hand: it cannot hold the microseconds or negative parts of other rows in the column.
+
 **Limit.** A map whose own keys or values need a transport encoding, such as `INTERVAL`, still fails the job if it repeats a key.
 
 **Cost.** None for tasks without a repeated key.
