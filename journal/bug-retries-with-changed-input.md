@@ -6,6 +6,7 @@
 | An append was applied twice | Cause | Fix |
 |---|---|---|
 | After all files of one reader were rewritten, renamed or replaced | A request was new unless it overlapped the interrupted job in each reader | It is refused unless all files that supply its rows are new |
+| After a later batch had been reported | Only the query's latest write was inspected | So are earlier ones, back to a named one or one whose listing `gc` has removed |
 | If a class held a process id | The retry digest included captured values | It covers only the reachable code. The hasher for joined strings is gone. |
 | After an interrupt in `Session.submit(...).wait()` | The claim at submission counted as success | A wait suspends the claim until it ends |
 | After an interrupted local `write_delta`, or by the second retry of a killed local run | Any cleanup removed an acknowledged record | Only the run that reports the job removes it |
@@ -32,3 +33,4 @@ which is what that code means.
 
 **Cost** (not timed). A loop that appends one query over the same files with other captured values needs a job id or a
 `version` for each. After an interruption, the next request is bound twice. Python code is hashed twice instead of three times.
+An unnamed write reads a few records of each earlier one that `gc` has not reached.

@@ -150,6 +150,15 @@ def test_new_batch_with_the_lookup_file_of_an_unreported_append_runs(cluster, se
     assert read_ids(path) == [1, 2]
 
 
+def test_retry_is_refused_after_a_later_batch_was_reported(cluster, session, path):
+    job_id = commit_unreported_write(cluster, append_next_batch, session, path, 1)
+    for value in (2, 3):
+        append_next_batch(session, path, value)
+    with expect_refusal(job_id, "has not reported"):
+        append_next_batch(session, path, 1)
+    assert read_ids(path) == [1, 2, 3]
+
+
 def test_overlapping_append_runs_after_resume_has_reported_the_previous_one(cluster, session, path, monkeypatch):
     def block_output_and_submit(*arguments):
         monkeypatch.undo()

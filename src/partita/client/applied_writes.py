@@ -2,10 +2,11 @@
 
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
+from itertools import takewhile
 
 from partita.client.errors import AmbiguousWriteError
 from partita.client.job import JobClient, add_output_size
-from partita.client.new_batches import is_new_batch
+from partita.client.new_batches import has_listings, is_new_batch
 from partita.client.planning import PlannedRequest
 from partita.client.request import JobRequest
 from partita.client.write_digests import compute_directory_digest, compute_query_digest
@@ -22,6 +23,8 @@ from partita.storage.delta.snapshot import read_latest_snapshot
 from partita.storage.output_path import open_mount
 from partita.storage.posix import PosixStorage
 from partita.storage.submission import list_open_job_ids
+
+_CHANGED_REQUEST_REASON = "while only its input or code differs"
 
 
 def find_applied_request(storage: PosixStorage, request: JobRequest, script: Script, job_id: str) -> JobStatus | None:
@@ -168,16 +171,20 @@ def _is_superseded(job: JobClient, planned: PlannedRequest, writes: Mapping[str,
 def _check_similar_write(
     storage: PosixStorage, script: Script, planned: PlannedRequest, writes: Mapping[str, WriteIdentity]
 ) -> None:
-    """Raises AmbiguousWriteError if planned may retry the last write of its queries with other input or other code."""
+    """Raises AmbiguousWriteError if planned may retry a write of its queries with other input or other code.
+
+    Inspects the latest one, and earlier ones back to a named write or to one whose listings gc has removed.
+    """
     spec = planned.spec
-    job_id = next((key for key in reversed(list(writes)) if writes[key].query_digest == spec.query_digest), None)
-    if job_id is None or not writes[job_id].retry_digests:
-        return
-    if job := JobClient.find(storage, job_id):
-        if not (is_claimed(job.store, job.store.read_history()) or is_new_batch(job, script, planned)):
-            raise AmbiguousWriteError(job_id, "its submitter has not reported it, while only its input or code differs")
-    elif not (writes[job_id].is_local and spec.is_local):  # A local run removes the record when it reports the commit.
-        raise AmbiguousWriteError(job_id, "it used another storage directory, while only its input or code differs")
+    job_ids = (key for key in reversed(list(writes)) if writes[key].query_digest == spec.query_digest)
+    for index, job_id in enumerate(takewhile(lambda key: writes[key].retry_digests, job_ids)):
+        if (job := JobClient.find(storage, job_id)) is None:
+            if index == 0 and not (writes[job_id].is_local and spec.is_local):  # A local report removes the record.
+                raise AmbiguousWriteError(job_id, f"it used another storage directory, {_CHANGED_REQUEST_REASON}")
+        elif index > 0 and not has_listings(job):
+            return
+        elif not (is_claimed(job.store, job.store.read_history()) or is_new_batch(job, script, planned)):
+            raise AmbiguousWriteError(job_id, f"its submitter has not reported it, {_CHANGED_REQUEST_REASON}")
 
 
 def _find_active_job(storage: PosixStorage, spec: JobSpec) -> JobClient | None:
