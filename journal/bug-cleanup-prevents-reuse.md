@@ -21,3 +21,6 @@ lose its reuse once. Its rows are right (`tests/known_issues/test_late_storage_c
 **Cost** (not timed). Such a job lists the trash. During a cleanup, it also reads the link count of each committed input file.
 
 **Test.** `test_committed_file_is_reused_after_a_late_cleanup_but_not_after_a_rewrite` in `tests/sources/test_replaced_files.py`.
+
+**Regression.** A tester of recorded histories (a model) reached the output through a symbolic link to the mount, and the driver took it for
+one on another mount. It now follows links, but enters no other network mount (`tests/sources/test_replaced_files.py`).

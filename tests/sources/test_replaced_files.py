@@ -168,6 +168,17 @@ def test_driver_does_not_read_link_counts_on_another_mount(cluster, monkeypatch,
     assert min(Path("output").glob("part-*")).stat().st_nlink > 1
 
 
+def test_driver_finishes_the_cleanup_of_an_input_behind_a_link_to_its_mount(cluster, monkeypatch, tmp_path_factory):
+    with monkeypatch.context() as patch:
+        patch.setattr("partita.storage.cleanup.remove_tree", lambda *_: 0)
+        cluster.run_job(submit_query(cluster, "SELECT 1 AS id"))
+    (link := tmp_path_factory.mktemp("links") / "data").symlink_to(Path.cwd())
+    mount_table = f"server {Path.cwd()} nfs rw 0 0\n".encode()
+    monkeypatch.setattr("partita.storage.mount_points.read_mount_table", lambda: mount_table)
+    assert read_result(cluster, submit_query(cluster, f"FROM '{link}/output/*.parquet'", "copy")) == [1]
+    assert min(Path("output").glob("part-*")).stat().st_nlink == 1
+
+
 def test_replaced_schema_file_prevents_the_reuse_of_other_files(cluster):
     """The first file decides whether 01/02/2026 in the second is a day of January or of February."""
     Path("b.csv").write_text("day\n01/02/2026\n")

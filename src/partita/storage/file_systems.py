@@ -15,6 +15,10 @@ class Mount(NamedTuple):
     file_system: str
     options: list[str]
 
+    @property
+    def is_local(self) -> bool:
+        return self.file_system in _LOCAL_FILE_SYSTEMS
+
 
 def is_on_network_mount(path: str) -> bool:
     """An unknown file system counts as a network mount. The result is that of the parent directory, and is cached."""

@@ -1,5 +1,6 @@
 """Recognizes a mount point whose file system is not mounted, which otherwise looks like an empty directory."""
 
+import functools
 import os
 from collections.abc import Container, Sequence
 from contextlib import suppress
@@ -8,8 +9,10 @@ from urllib.parse import quote
 
 from partita.model.errors import StorageUnavailableError
 from partita.storage.file_systems import parse_mount_table, read_mount_table
+from partita.storage.real_paths import resolve_real_path
 
 _FSTAB_PATH = Path("/etc/fstab")
+_MAX_LINK_COUNT = 40
 
 
 def record_mount_point(directory: str) -> None:
@@ -35,11 +38,22 @@ def check_mounted(directory: str) -> None:
 
 
 def select_paths_on_mount(paths: Sequence[str], directory: str) -> list[str]:
-    """Return the paths that have the mount point of directory. None is accessed, since another mount may hang."""
+    """Return the paths that have the mount point of directory. Another network mount may hang, so none is accessed."""
     mounted = parse_mount_table(read_mount_table())
-    parents = {directory, *map(os.path.dirname, paths)}
-    mount_points = {parent: _find_mount_point(Path(parent), mounted) for parent in parents}
-    return [path for path in paths if mount_points[os.path.dirname(path)] == mount_points[directory]]
+    mount_point = _find_mount_point(Path(resolve_real_path(directory)), mounted)
+
+    @functools.cache
+    def resolve_links(path: Path, link_count: int = 0) -> Path:
+        if path == path.parent or link_count > _MAX_LINK_COUNT:
+            return path
+        path = Path(os.path.normpath(resolve_links(path.parent, link_count) / path.name))
+        if (found := _find_mount_point(path, mounted)) in (None, mount_point) or mounted[str(found)].is_local:
+            return resolve_links(path.parent / path.readlink(), link_count + 1) if path.is_symlink() else path
+        return path
+
+    parents = set(map(os.path.dirname, paths))
+    parents = {parent for parent in parents if _find_mount_point(resolve_links(Path(parent)), mounted) == mount_point}
+    return [path for path in paths if os.path.dirname(path) in parents]
 
 
 def _find_mount_point(path: Path, mounted: Container[str]) -> Path | None:
