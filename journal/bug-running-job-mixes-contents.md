@@ -26,4 +26,6 @@ what depends on it is recomputed. After a further one, each task that uses the f
 times a second, a job on MooseFS took 14.0 s instead of 10.4 and 11.0 s (single runs, busy machine). Machines that see different inode numbers
 pay this in every job. The next job opens the files again, because the revised catalog lacks the unchanged ones.
 
+**The chaos scenarios** hard-linked the input of running jobs, which now recompute. They use symbolic links instead, and the checker is unchanged.
+
 **Test.** `tests/state/test_snapshot_revisions.py`.

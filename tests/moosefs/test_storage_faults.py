@@ -97,7 +97,7 @@ def test_job_stalls_without_chunkservers_and_continues(cluster: MooseFsCluster, 
     local_copy = shutil.copytree(cluster.storage_directory, tmp_path / "records", ignore=ignored_names)
     for path in local_copy.glob("epochs/[0-9]*"):  # A client of a copy would not contact the original's driver.
         epoch = decode_record(path.name, path.read_bytes(), EpochRecord)
-        path.write_bytes(encode_record(replace(epoch, storage_path=f"{local_copy}/")))
+        path.write_bytes(encode_record(replace(epoch, storage_path=f"{local_copy}/", marker_changed_ns=0)))
     for index in range(3):
         cluster.service.send_signal(f"chunkserver{index}", signal.SIGKILL)
     cluster.signal_workers(signal.SIGCONT)
