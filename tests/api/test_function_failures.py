@@ -173,3 +173,71 @@ def test_paused_executor_does_not_turn_a_row_into_null(session, input_glob, tmp_
 
     rows = define_checked_ids(session, input_glob, pause_once, on_error="null", timeout=2).to_arrow()
     assert sorted(rows["result"].drop_null().to_pylist()) == list(range(3000))
+
+
+@pytest.mark.parametrize("kind", ["scalar", "arrow"])
+@pytest.mark.parametrize(
+    ("cause_fault", "message"),
+    [
+        (lambda: __import__("absent_model"), "No module named"),
+        (lambda: os.stat("absent_model"), "No such file"),
+        (backtrack_forever, "exceeded its timeout"),
+    ],
+)
+def test_try_does_not_suppress_a_worker_fault(session, input_glob, kind, cause_fault, message):
+    define_checked_ids(session, input_glob, cause_fault, kind, timeout=2 if "timeout" in message else None)
+    with pytest.raises(partita.JobFailedError, match=f"(?s){BAD_ROW}.*{message}"):
+        session.sql(f"SELECT TRY(check_id(id)::INTEGER) FROM '{input_glob}' WHERE id = {BAD_ID}").to_arrow()
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id FROM {0} WHERE TRY(result::INTEGER) > 0",
+        "SELECT TRY(result::INTEGER) FROM {0}",
+        "SELECT max(TRY(result::INTEGER)) FROM {0}",
+        f"SELECT id, TRY(check_id({BAD_ID})) FROM {{0}}",
+    ],
+)
+def test_try_does_not_suppress_a_fault_of_a_subquery_or_constant(session, input_glob, query):
+    rows = define_checked_ids(session, input_glob, lambda: __import__("absent_model"))
+    with pytest.raises(partita.JobFailedError, match="No module named"):
+        session.sql(query, rows).to_arrow()
+
+
+@pytest.mark.parametrize("kind", ["scalar", "arrow"])
+def test_try_suppresses_a_row_error(session, input_glob, kind):
+    define_checked_ids(session, input_glob, raise_key_error, kind)
+    rows = session.sql(f"SELECT id FROM '{input_glob}' WHERE TRY(check_id(id)) IS NULL")
+    assert rows.to_arrow()[0].to_pylist() == [BAD_ID]
+
+
+@pytest.mark.parametrize(("day", "message"), [("2026-01-01", "its result is invalid"), ("infinity", "cannot receive")])
+def test_try_does_not_suppress_an_inexact_conversion(session, day, message):
+    session.create_function("halve_day", lambda day: day.day / 2, ["DATE"], "BIGINT")
+    with pytest.raises(partita.JobFailedError, match=message):
+        session.sql(f"SELECT TRY(halve_day(DATE '{day}' + range::INTEGER)) FROM range(1)").to_arrow()
+
+
+@pytest.mark.parametrize("method_name", ["write_delta", "write_parquet"])
+@pytest.mark.parametrize("column", ["count(*) OVER (PARTITION BY id)", "score(id)"])
+def test_next_job_repeats_a_call_that_raised_under_try(session, input_glob, tmp_path, method_name, column):
+    def compute_score(page_id: int) -> int:
+        if page_id == 7 and not (tmp_path / "available").exists():
+            raise ValueError("the service is unavailable")
+        return page_id
+
+    session.create_function("score", compute_score, version="1")
+    rows = session.sql(f"SELECT id, {column} AS n FROM '{input_glob}' WHERE TRY(score(id)) < 10")
+    write_rows = functools.partial(getattr(rows, method_name), tmp_path / "scores", overwrite=True)
+    assert write_rows().get_status().output_row_count == 9
+    (tmp_path / "available").touch()
+    assert write_rows().get_status().output_row_count == 10
+
+
+def test_fault_on_a_row_that_a_join_removes_fails_no_job(session, input_glob):
+    """The planner copies the filter below the join under TRY, because it may guard the cast."""
+    define_checked_ids(session, input_glob, lambda: os.stat("absent_page"))
+    query = f"SELECT id FROM '{input_glob}' JOIN range(2) ON id::SMALLINT = range WHERE check_id(id) > 0"
+    assert "TRY(" in session.sql(query).explain()
+    assert session.sql(query).to_arrow()[0].to_pylist() == [1]

@@ -65,8 +65,7 @@ def call_with_exact_arguments(
         position, remedy = values[0][index].as_py() if has_positions else NO_POSITION, _ARROW_REMEDY
         inexact_text = inexact_text[index]
     details = f"it cannot receive the value {inexact_text} unchanged: {remedy}"
-    call_state.last_error = FunctionError(function.name, (position, position), details, False)
-    raise call_state.last_error
+    raise call_state.record_error(FunctionError(function.name, (position, position), details, False), is_fatal=True)
 
 
 def _format_inexact_text(values: Sequence[tuple[str, DuckDBPyType]], conditions: dict[str, str]) -> str | None:

@@ -14,7 +14,7 @@ import types
 import zoneinfo
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from partita.model.call_record import RECORD_BYTES, CallRecord
@@ -59,10 +59,23 @@ class CallState:
     nulled_row_count: int = 0
     last_error: FunctionError | None = None
     """DuckDB reports it only as text."""
+    fatal_errors: dict[str, FunctionError] = field(default_factory=dict)
+    """By lower-case function name, the last error that a TRY of the user's query must not turn into NULL."""
 
     def begin_task(self) -> None:
         self.record.begin_task()
-        self.nulled_row_count, self.last_error = 0, None
+        self.nulled_row_count, self.last_error, self.fatal_errors = 0, None, {}
+
+    def record_error(self, error: FunctionError, *, is_fatal: bool) -> FunctionError:
+        self.last_error = error
+        if is_fatal:
+            self.fatal_errors[error.function_name.lower()] = error
+        return error
+
+    def raise_fatal_error(self, function_names: Sequence[str]) -> None:
+        for name in function_names:
+            if name in self.fatal_errors:
+                raise self.fatal_errors[name]
 
     def find_error(self, message: str) -> FunctionError | None:
         """Returns the function's error that an error message of DuckDB stands for."""
@@ -170,7 +183,7 @@ class FunctionCaller:
             for half in (slice(len(positions) // 2), slice(len(positions) // 2, None)):
                 parts += self._call_on_slices(positions[half], [array[half] for array in arrays])
         if not parts or self.function.on_error == "raise":
-            raise self._build_error(cause, bounds, f"a batch of {len(positions)} rows")
+            raise self._build_error(cause, bounds, f"a batch of {len(positions)} rows", is_fatal=not parts)
         return parts
 
     def _call(self, arguments: Sequence[Any], first_position: int, last_position: int) -> Any:
@@ -188,18 +201,23 @@ class FunctionCaller:
         return result
 
     def _handle_failed_row(self, cause: BaseException, position: int, values: Sequence[Any]) -> None:
-        if self.function.on_error == "raise" or not _can_depend_on_row(cause) or _has_system_message(cause, values):
-            raise self._build_error(cause, (position, position), ", ".join(map(_ARGUMENT_FORMAT.repr, values)))
+        is_row_error = _can_depend_on_row(cause) and not _has_system_message(cause, values)
+        if self.function.on_error == "raise" or not is_row_error:
+            arguments = ", ".join(map(_ARGUMENT_FORMAT.repr, values))
+            is_fatal = not is_row_error or isinstance(cause, FunctionTimeout)
+            raise self._build_error(cause, (position, position), arguments, is_fatal=is_fatal)
         call_state.nulled_row_count += 1
 
-    def _build_error(self, cause: BaseException, positions: tuple[int, int], arguments: str) -> FunctionError:
+    def _build_error(
+        self, cause: BaseException, positions: tuple[int, int], arguments: str, *, is_fatal: bool
+    ) -> FunctionError:
         details = traceback.TracebackException.from_exception(cause)
         details.stack[:] = [frame for frame in details.stack if not _is_adapter_frame(frame.filename)]
         text = f"arguments: {arguments}\n{''.join(details.format())}".rstrip()
         if isinstance(cause, ResultTypeError):
             text = f"its result is invalid: {cause}\narguments: {arguments}"
-        call_state.last_error = FunctionError(self.function.name, positions, text, isinstance(cause, MemoryError))
-        return call_state.last_error
+        error = FunctionError(self.function.name, positions, text, isinstance(cause, MemoryError))
+        return call_state.record_error(error, is_fatal=is_fatal)
 
 
 def _is_adapter_frame(file_name: str) -> bool:

@@ -6,6 +6,7 @@ from dataclasses import asdict
 from msgspec.structs import replace
 
 from partita.duckdb_adapter.error_texts import REPEATED_MAP_KEY_MESSAGE
+from partita.duckdb_adapter.function_calls import call_state
 from partita.execution.arrow.allocator import release_freed_memory
 from partita.execution.context import TaskContext
 from partita.execution.diagnosis import check_suspect_file, diagnose_failure
@@ -43,6 +44,7 @@ def execute_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
     release_freed_memory(context.memory_limit_bytes)
     try:
         result = _run_task(task, plan, context)
+        call_state.raise_fatal_error(plan.try_function_names)
     except Exception as error:
         if REPEATED_MAP_KEY_MESSAGE in str(error) and not context.has_repeated_map_keys:
             context.has_repeated_map_keys = True

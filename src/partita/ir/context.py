@@ -21,6 +21,8 @@ class PlanContext:
     """In lower case."""
     function_identities: dict[str, str] = field(default_factory=dict)
     """For each Python function that maps a row to a value, by lower-case name: what changes with its results."""
+    try_function_names: tuple[str, ...] = ()
+    """See Plan. A TRY that the planner adds is not included, because the query repeats its calls outside it."""
     setting_statements: tuple[str, ...] = ()
     sources: list[Source] = field(default_factory=list)
     listings: list[tuple[InputFile, ...]] = field(default_factory=list)

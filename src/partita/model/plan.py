@@ -536,6 +536,8 @@ class Plan(Record, frozen=True):
     notes: tuple[str, ...] = ()
     """Optimizer decisions that explain prints."""
     functions: tuple[PythonFunction, ...] = ()
+    try_function_names: tuple[str, ...] = ()
+    """The Python functions that the user's query calls under TRY, in lower case."""
     submitter: Credentials | None = None
     """If set, the snapshot tasks check that this user may read each input file."""
     state_policy: StatePolicy = "off"

@@ -21,6 +21,7 @@ from partita.duckdb_adapter.workarounds.propagate_nulls import propagate_nulls
 from partita.duckdb_adapter.workarounds.simplify_text_calls import simplify_text_calls
 from partita.duckdb_adapter.workarounds.wrap_last_values import wrap_last_values
 from partita.ir.context import PlanContext
+from partita.ir.expressions import Call, Expression, walk_expression
 from partita.ir.members import build_member_root, list_member_branches
 from partita.ir.operators import Operator, Output
 from partita.ir.sharing import list_shared_ids
@@ -219,11 +220,6 @@ def open_logical_plan(
         batch_names = frozenset(function.name.lower() for function in script.functions if function.kind == "batch")
         function_names |= {name + SINGLE_ROW_SUFFIX for name in batch_names}
         context = PlanContext(settings, binder, batch_names, reserved_ids=_find_numeric_suffixes(bound))
-        context.function_identities = {
-            item.name.lower(): identity
-            for item in script.functions
-            if item.kind != "batch" and (identity := item.reuse_identity)
-        }
         context.setting_statements = bound.setting_statements
         context.sources += bound.sources
         context.listings += bound.listings
@@ -233,10 +229,23 @@ def open_logical_plan(
             replace(lower_query(_omit_key_checks(query, output), reader, context), member_index=index)
             for index, (query, output) in enumerate(zip(bound.queries, script.outputs, strict=True))
         ]
+        context.try_function_names = _list_try_function_names(reader.scalars)
+        context.function_identities = {
+            item.name.lower(): identity
+            for item in script.functions
+            if item.kind != "batch" and (identity := item.reuse_identity)
+            if item.name.lower() not in context.try_function_names  # A suppressed error may be transient.
+        }
         refuse_reading_earlier_members(script, outputs, context)
         root = build_member_root(outputs) if script.members else outputs[0]
         check_round_trip(reader, binder)
         yield _apply_rules(NORMALIZING_RULES, root, context), bound, context
+
+
+def _list_try_function_names(values: Iterable[Expression]) -> tuple[str, ...]:
+    calls = (node for value in values for node in walk_expression(value) if isinstance(node, Call))
+    nodes = (node for call in calls if call.name == "TRY" for node in walk_expression(call))
+    return tuple(sorted({node.name.lower() for node in nodes if isinstance(node, Call) and node.is_python}))
 
 
 def _omit_key_checks(query: BoundQuery, output: Script) -> BoundQuery:
@@ -305,6 +314,7 @@ class _Assembler:
             engine_version=duckdb.__version__,
             pins_clock=self.bound.pins_clock,
             functions=self.script.functions,
+            try_function_names=context.try_function_names,
             notes=tuple(context.notes),
             state_policy=self.state_policy,
         )

@@ -58,6 +58,11 @@ def divide_query(
 
     Returns the reason if the rows should get no identities.
     """
+    if context.try_function_names:
+        return (
+            f"TRY suppresses errors of the Python function {context.try_function_names[0]}, which may be transient. "
+            "Use TRY_CAST for its result, and return None for the errors that depend on the row"
+        )
     if context.settings.late_materialization == "off":
         return "late materialization is off"
     if context.settings.late_materialization == "auto" and _has_unordered_limit(output):
