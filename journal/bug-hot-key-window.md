@@ -29,7 +29,7 @@ A tester of that fix (a model) found that it missed a call's own `ORDER BY`, to 
 **Narrow queries with wide operands.** A window beside another wide column, and a filter on a rank, ran as narrow queries, which
 have no divided form. An operator that reads a wide value is now no narrow query, except for the first row per key, which
 is a hash aggregate. Wide partition keys are ranked too. Without a hot key, DuckDB now sorts the other columns of such an
-operator as well.
+operator as well. Over 580 MB, such a rank and such a filter each took 3.1 to 3.2 s before and after (medians of three on four cores).
 
 **Aggregates.** `max(text)` becomes `arg_max(reference, rank)`, `count` counts ranks, and `arg_max` and `any_value` select
 references. With the divided SQL forced in inline tasks and every text taken for wide, 700 fuzzer seeds from 91300000 had no failure.

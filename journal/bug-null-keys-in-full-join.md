@@ -17,7 +17,8 @@ Rows that are equal in every column still share a task.
 
 **Bucketed inputs.** A tester of memory limits (a model) found that two bucketed outputs still failed under 300 MB: a side that was
 already partitioned on the join's keys kept that partitioning. Both sides are now always exchanged, so such a join pays for
-two exchanges, also after a grouping on its key. `test_bucketed_input_skips_its_exchange` expected none, and now expects both.
+two exchanges, also after a grouping on its key. Over 580 MB it took 3.0 s instead of 2.1 s (medians of three on four cores).
+`test_bucketed_input_skips_its_exchange` expected none, and now expects both.
 
 **Other suspicions, tried with one slot.**
 
