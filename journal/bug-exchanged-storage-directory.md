@@ -7,14 +7,21 @@ append to a cluster. A local client that is killed just before its exit leaves e
 command would double that client's retry. `test_restored_job_is_not_applied_again` in tests/cli/test_storage_copies.py covers
 both parts on real processes: a restored overwrite leaves the later output, and a restored append exits with 0 and has its rows once.
 
-Two bugs reproduce and are open. tests/known_issues/test_replaced_storage.py shows both.
+Three bugs reproduced, and another fixer (a model) fixed them.
 
-**A backup that is no snapshot.** If it copies the output's parent before the publishing rename and the storage directory
-after it, the restored job is committed without an output. Its records equal those of a job whose output was published and
-removed, and a failure there would deny a commit that readers saw. Inode numbers could reveal the copy, but not every mount
-keeps them stable. No fix was written.
+**A backup that is no snapshot.** If it copied the output's parent before the publishing rename and the storage directory
+after it, the restored job was committed without an output. Its [outcome is now unknown](bug-unknown-outcome.md). If the backup
+also has the outcome's record, the job stays committed, as it was; repeating its id reports the missing output.
 
-**A local run's directory is exchanged.** Whoever may rename entries of the output's parent can substitute a directory
-during the run, and the run then publishes that directory's jobs. The test does so as one user. A second owner check only
-narrows the window. A fix needs every access, including DuckDB's, to be relative to one descriptor, and was not attempted.
-A parent with the sticky bit prevents the rename.
+**A local run's directory is exchanged.** Whoever could rename entries of the output's parent could substitute a directory,
+whose jobs the run then executed and published. A second owner check would only narrow the window. The client now sends the directory's
+inode and owner to its nodes, and each storage call opens the directory, compares them and uses that descriptor. An executor reaches it
+through `/proc/PID/fd`, because tasks and functions open files by path. One descriptor for the whole run was rejected: it would not
+survive a remount. So was a secret symbolic link in every path, which an argument list or a message would reveal. A directory that others
+may write to is refused too, because they can rename one of the user's own to that name before the run.
+That costs an `open` and an `fstat` for each call by path (not timed). The commit directory is still reached by path; whoever may rename
+it can also rename an ancestor of the output. Tests: `tests/cli/test_local_storage_owner.py`.
+
+**A copy at the same path reached the original's driver.** It looked like a mount that generates inode numbers. No copy of files
+keeps a change time, so the epoch now records that of an empty directory. A clone of the file system keeps it, and is not recognized.
+Tests: the last two in `tests/cli/test_storage_copies.py`.

@@ -12,8 +12,7 @@ user, but fell back to one of any owner, and nothing checked the owner afterward
 is the current user. A comparison with the effective user id alone would refuse every local run on a mount that maps ids,
 such as NFS for root. If the ids differ, the owner of a new temporary file in the parent therefore decides.
 
-**Limit.** The nodes reach the directory by its path. In a parent that others may write and that has no sticky bit, another
-user can rename it during the run, as they can the output.
+**Later.** Another user could still [replace the directory during the run](bug-exchanged-storage-directory.md).
 
 **Cost.** Another user's leftover directory blocks local runs for that output path until it is removed.
 

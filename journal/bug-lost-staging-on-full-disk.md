@@ -8,7 +8,6 @@
 
 **Fix.** The driver links one of the reserved blocks there, as it does for an epoch record.
 
-**Open.** A job that 0.5.0 submitted without `--overwrite` still counts as committed. A driver of 0.5.0 occupies no start path, so the
-state equals that of an output that was published and then removed (`tests/known_issues/test_removed_staging.py`).
+**Later.** A driver of 0.5.0 occupies no start path, so its job without `--overwrite` has an [unknown outcome](bug-unknown-outcome.md).
 
 **Cost.** One of the four reserved blocks, only in this case. **Test.** `tests/storage/test_full_storage.py`.

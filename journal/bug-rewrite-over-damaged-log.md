@@ -9,8 +9,12 @@
 **Fix.** Every overwrite checks the log. `--full-refresh` still supersedes a damaged entry, but not a checkpoint, which can be
 removed. A damaged entry is now named before the intact checkpoint that differs from it.
 
-**Limit.** Restoring an entry after a full refresh can still bring rows back, as can a repair after a rewrite by 0.5.0 or another
-program. The error says so if the table has a later version (`tests/known_issues/test_late_storage_changes.py`).
+**Later.** Restoring an entry after a full refresh brought rows back too. The full refresh now also removes the data files that the damaged
+version's manifest lists, for which it reads all entries and their manifests. A checkpoint at the full refresh was rejected: it follows
+the commit, and would differ from the replay after the repair.
+
+**Limit.** Only the entry identifies a deletion vector that it attaches to an earlier file, so damage there still brings rows back, as can a repair after a
+rewrite by 0.5.0 or another program. The error says so if the table has a later version (`tests/known_issues/test_late_storage_changes.py`).
 
 **Cost** (not timed). A rewrite reads up to 20 entries and manifests, and replays the log once more.
 

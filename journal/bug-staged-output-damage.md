@@ -13,9 +13,8 @@ The job then fails and can be resumed.
 
 **Rejected.** Failing whenever the output does not record the job would report a commit as a failure if its output was removed.
 
-**Open.** A directory that is removed after the start path was occupied leaves exactly the state of an output that is removed after
-the rename (`tests/known_issues/test_removed_staging.py`). The check reads no data file, so it misses a truncated one
-(`tests/known_issues/test_late_storage_changes.py`).
+**Later.** A directory that is removed after the start path was occupied gives an [unknown outcome](bug-unknown-outcome.md). A truncated
+file was still published, so the check now compares sizes, with one `stat` for each file. Damage that keeps the size, or follows the check, is missed.
 
 **Cost** (not timed). Each commit reads its manifest and lists each staged directory. One without `--overwrite`, or to a table,
 also makes a link and a directory fsync.

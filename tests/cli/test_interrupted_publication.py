@@ -43,4 +43,7 @@ def test_retry_writes_an_output_that_was_removed_after_its_rename(workspace):
 def test_named_retry_does_not_report_an_output_that_was_removed_after_its_rename(workspace):
     interrupt_job(workspace, CrashPoint.PUBLISH_AFTER_RENAME, "--job-id=night")
     shutil.rmtree(workspace.output)
-    assert "was removed" in run_command(*workspace.get_arguments(*SMALL_CLUSTER, "--job-id=night"), exit_code=2).stderr
+    assert "was removed" in run_command(*workspace.get_arguments(*SMALL_CLUSTER, "--job-id=night"), exit_code=5).stderr
+    assert not workspace.output.exists()
+    run_command(*workspace.get_arguments(*SMALL_CLUSTER, "--job-id=second"))
+    workspace.assert_output_is_exact()

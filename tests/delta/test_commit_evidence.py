@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import time
+from contextlib import suppress
 
 import duckdb
 import polars as pl
@@ -14,7 +15,7 @@ from deltalake import DeltaTable, write_deltalake
 from msgspec.structs import replace
 
 from partita.model.errors import PlanningError, StorageUnavailableError
-from partita.storage.committer import check_output_path
+from partita.storage.committer import check_output_path, publish_output
 from partita.storage.delta.vacuum import vacuum_table
 from partita.storage.job_store import JobStore
 from partita.storage.posix import PosixStorage
@@ -170,3 +171,18 @@ def test_recursive_glob_reads_no_parquet_file_of_a_table(path, source):
     with pytest.raises(pl.exceptions.PolarsError):
         pl.read_parquet(f"{path}/**/*.parquet")
     assert_table_equals(path, "SELECT 1 AS id")
+
+
+def test_job_whose_table_moves_to_another_file_system_has_an_unknown_outcome(tmp_path):
+    job = TableJob("SELECT 1 AS id", tmp_path / "table")
+    store, job.store = (
+        job.store,
+        JobStore(
+            intercept_once(job.store.storage, "write_file", "decision-1", fail_before(errno.EIO)), job.spec.job_id
+        ),
+    )
+    with suppress(StorageUnavailableError):
+        job.publish()
+    shutil.copytree(tmp_path / "table", tmp_path / "other/mount/copy")
+    shutil.rmtree(tmp_path / "table")
+    assert publish_output(store, job.spec, store.read_history()).job_state == "unknown"

@@ -317,3 +317,19 @@ def test_type_change_is_read_only_if_it_keeps_every_value(path, arrow_type, from
     else:
         with pytest.raises(PlanningError, match="typeWidening"):
             TableJob(f"FROM delta_scan('{path}')", path.with_name("copy"))
+
+
+@pytest.mark.parametrize(("intact", "damaged"), [(b"part-", b"pars-"), (b'"add"', b'"ade"')])
+@pytest.mark.parametrize("options", ["", ", PARTITION_BY day"])
+def test_entry_that_is_restored_after_a_full_refresh_adds_no_rows(path, intact, damaged, options):
+    TableJob("SELECT 1 AS id, 'first' AS day", path, options=options).commit()
+    change_entry(path, 0, lambda entry: entry.replace(intact, damaged))
+    query = "SELECT 2 AS id, 'second' AS day"
+    assert TableJob(query, path, options=options, full_refresh=True).commit().row_count == 1
+    assert_table_equals(path, query)
+    change_entry(path, 0, lambda entry: entry.replace(damaged, intact))
+    assert_table_equals(path, query)
+    assert verify_path(path, None).problems == ()
+    DeltaTable(path).create_checkpoint()
+    vacuum_table(path, 0)
+    assert_table_equals(path, query)

@@ -33,6 +33,11 @@ def test_file_that_was_damaged_before_fsync_returned_is_rejected(tmp_path, monke
         write_numbers(create_context(tmp_path))
 
 
+def test_damaged_file_on_a_local_disk_is_rejected(tmp_path, monkeypatch):
+    monkeypatch.setattr("partita.execution.write_verifier.is_on_network_mount", lambda path: False)
+    test_file_that_was_damaged_before_fsync_returned_is_rejected(tmp_path, monkeypatch, 9 << 20)
+
+
 @pytest.mark.parametrize(
     "script",
     [

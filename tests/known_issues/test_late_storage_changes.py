@@ -1,34 +1,25 @@
 """Files that change after the last check of them."""
 
-import os
-
 import pytest
 
 from partita.storage.cleanup import empty_trash
-from partita.storage.mount import initialize_storage
+from tests.delta.conftest import Crawl
 from tests.delta.test_log_damage import change_entry
 from tests.sources.test_replaced_files import refresh_table, submit_query
-from tests.storage.test_staged_damage import get_staged_path, publish_intent
-from tests.support.delta import TableJob, assert_table_equals
+from tests.support.delta import assert_table_equals
 from tests.support.in_process_cluster import InProcessCluster
-from tests.support.jobs import commit_intent, create_job
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a publication checks the names of files, not sizes")
-def test_file_that_is_truncated_after_the_commit_intent_fails_the_job(tmp_path):
-    store = create_job(initialize_storage(tmp_path / "storage"), "job", tmp_path / "clean")
-    commit_intent(store, [1])
-    os.truncate(min(get_staged_path(store).glob("*.parquet")), 50)
-    assert publish_intent(store).state == "failed"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the full refresh could remove only the damaged path")
-def test_entry_that_is_restored_after_a_full_refresh_adds_no_rows(tmp_path):
-    TableJob("SELECT 1 AS id", path := tmp_path / "table").commit()
-    change_entry(path, 0, lambda entry: entry.replace(b"part-", b"pars-"))
-    TableJob("SELECT 2 AS id", path, full_refresh=True).commit()
-    change_entry(path, 0, lambda entry: entry.replace(b"pars-", b"part-"))
-    assert_table_equals(path, "SELECT 2 AS id")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the damaged entry identifies the deletion vector")
+def test_deletion_vector_that_is_restored_after_a_full_refresh_adds_no_rows(tmp_path):
+    crawl = Crawl(tmp_path)
+    crawl.refresh_with_deletions()
+    entry_path = crawl.table_path / f"_delta_log/{1:020}.json"
+    intact_entry = entry_path.read_bytes()
+    change_entry(crawl.table_path, 1, lambda entry: entry.replace(b'"offset":1', b'"offset":3'))
+    crawl.run_job(full_refresh=True)
+    entry_path.write_bytes(intact_entry)
+    assert_table_equals(crawl.table_path, crawl.query)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="removing a hard link sets the file's change time")

@@ -47,8 +47,8 @@ def test_reader_that_skips_invalid_files_finds_no_unpublished_row(tmp_path):
     assert pyarrow.dataset.dataset(tmp_path, exclude_invalid_files=True).count_rows() == 0
 
 
-@expect_failure("a move to another file system copies and deletes the table, which leaves no evidence of the commit")
-def test_job_whose_table_moves_to_another_file_system_does_not_fail(tmp_path):
+@expect_failure("the new table equals one in which another writer has won the version")
+def test_job_whose_table_moves_to_another_file_system_and_is_created_again_does_not_fail(tmp_path):
     job = TableJob("SELECT 1 AS id", tmp_path / "table")
     store, job.store = (
         job.store,
@@ -60,7 +60,8 @@ def test_job_whose_table_moves_to_another_file_system_does_not_fail(tmp_path):
         job.publish()
     shutil.copytree(tmp_path / "table", tmp_path / "other/mount/copy")
     shutil.rmtree(tmp_path / "table")
-    assert publish_output(store, job.spec, store.read_history()).state != "failed"
+    TableJob("SELECT 2 AS id", tmp_path / "table").commit()
+    assert publish_output(store, job.spec, store.read_history()).job_state != "failed"
 
 
 @expect_failure("deltalake's full vacuum deletes every file that PyArrow would list")

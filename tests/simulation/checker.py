@@ -18,7 +18,8 @@ from tests.simulation.world import OUTPUT_DIRECTORY, World
 FINAL_DECISIONS = ("published", "cancel", "gc")
 _NEXT_DECISIONS = {
     "resume": ("commit", "fail", "cancel"),
-    "commit": ("published", "fail", "commit"),
+    "commit": ("published", "fail", "unknown", "commit"),
+    "unknown": ("resume", "cancel", "gc"),
     "fail": ("resume", "cancel", "gc"),
 }
 
@@ -39,6 +40,8 @@ class Checker:
         self._cached_outputs: list[tuple[Directory, set[str], float]] = []
         """Replaced outputs with their file names, and until when a reader's cached entry can lead to them."""
         self._visible_commit_ids: set[str] = set()
+        self.unverifiable_paths: set[str] = set()
+        """Paths whose output a user has removed or made unreadable. Only their jobs may have an unknown outcome."""
         self._backups: list[tuple[str, str, Directory]] = []
         """For each moved output: the id of the commit that replaces it, its backup path and its directory."""
         self._task_winners: dict[str, TaskRecord] = {}
@@ -162,6 +165,7 @@ class Checker:
         """Delete the job's records and output, as an operator might, and forget them."""
         self._file_system.sync_all()
         paths = [path for path, occupant in self._occupants.items() if occupant[0] == job_id]
+        self.unverifiable_paths.update(paths)
         for path in (*paths, f"{STORAGE_DIRECTORY}/jobs/{job_id}"):
             parent, name = self._file_system.resolve(path)
             directory = parent.entries.pop(name)
@@ -242,6 +246,7 @@ class Checker:
         """Only a user, or an overwriting job that is about to publish, may move a committed output."""
         target = changed_paths[-1] if changed_paths else ""
         if target.startswith(f"{OUTPUT_DIRECTORY}/removed-"):
+            self.unverifiable_paths.add(path)
             return
         if "/replaced-" in target:
             job_id = target.split("/")[-2]
@@ -269,7 +274,11 @@ class Checker:
                 raise Violation(f"P5: {job_id} has the impossible decisions {kinds}")
             if "integrity" in decision.get("message", "") or "corrupt" in decision.get("message", ""):
                 raise Violation(f"P2: {job_id} failed its own check: {decision['message']}")
-            if previous["type"] == "commit" and decision["type"] != "commit":
+            if decision["type"] == "unknown":
+                self._world.counters["unknown outcome"] = 1
+                if self._world.jobs[job_id].spec.output_path not in self.unverifiable_paths:
+                    raise Violation(f"P5: {job_id} has an unknown outcome, although no user has touched its output")
+            elif previous["type"] == "commit" and decision["type"] != "commit":
                 was_visible = previous["commit_id"] in self._visible_commit_ids
                 if was_visible != (decision["type"] == "published"):
                     raise Violation(f"P5: {job_id} ended with {decision}, but its output was_visible={was_visible}")

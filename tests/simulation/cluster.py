@@ -101,7 +101,7 @@ class Cluster:
                     self.clients.submit_job(job_id)
                 elif decision["type"] == "fail" and _TAKEN_PATH.search(decision["message"]):
                     self.clients.cancel_job(job_id)
-                elif decision["type"] == "fail":
+                elif decision["type"] in ("fail", "unknown"):
                     if len(self.checker.read_decisions(job_id)) > decision_counts[job_id] + _MAX_LATE_DECISION_COUNT:
                         raise Violation(f"liveness: {job_id} keeps failing without faults: {decision['message']}")
                     self.clients.resume_job(job_id)

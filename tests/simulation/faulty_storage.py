@@ -98,6 +98,9 @@ class FaultyStorage:
         path = posixpath.normpath(self.resolve_path(path)) if "../" in path else path
         return self._call("read", self._file_system.read_file, path)[offset:][:max_bytes]
 
+    def may_cache_entries(self) -> bool:
+        return self.mount.cache is not None
+
     def get_info(self, path: str) -> FileInfo:
         node = self._call("stat", self._file_system.get_node, path)
         is_directory = isinstance(node, Directory)

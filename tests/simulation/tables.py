@@ -6,6 +6,7 @@ and random file changes for the tasks.
 
 import itertools
 import math
+import re
 from contextlib import ExitStack, suppress
 from functools import partial
 from types import SimpleNamespace
@@ -127,6 +128,12 @@ class _User:
             self._job_id = f"{self._script.split()[1]}-second" if is_new_write else error.job_id
             self._checker.ambiguous_job_ids.add(self._job_id)
             return None
+        except OutcomeUnknownError as error:
+            if "needs another --job-id" in str(error):
+                if not self._world.counters["renamed table"]:
+                    raise Violation(f"P5: {error}") from None
+                self._job_id += "x"
+            raise
         except UsageError as error:
             if "failed job whose input has changed" in str(error):
                 self._job_id += "x"
@@ -267,7 +274,7 @@ class TableSchedule:
 
     def _list_unfinished_job_ids(self) -> list[str]:
         decisions = self._list_last_decisions().items()
-        return [job_id for job_id, data in decisions if b'"published"' not in data and b'"fail"' not in data]
+        return [job_id for job_id, data in decisions if not re.search(rb'"type":"(published|fail|unknown)"', data)]
 
     def _start_drivers(self) -> None:
         for job_id in self._list_unfinished_job_ids():

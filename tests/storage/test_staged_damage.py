@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from partita.model.errors import StorageUnavailableError
-from partita.model.job import Resumption
+from partita.model.job import Cancellation, Failure, Resumption
 from partita.storage.committer import publish_output
 from partita.storage.job_store import JobStore
 from tests.support.intercepted_storage import fail_before, intercept_once, run_before
@@ -48,6 +48,8 @@ def publishing_store(storage, output_path, old_values):
     [
         (shutil.rmtree, "staged directory was removed"),
         (lambda path: min(path.glob("*.parquet")).unlink(), "staged file part-00000"),
+        (lambda path: os.truncate(min(path.glob("*.parquet")), 50), "has changed its size"),
+        (lambda path: os.truncate(min(path.glob("*.parquet")), 50_000), "has changed its size"),
         (lambda path: (path / "_manifest.json").unlink(), "staged _manifest.json"),
         (lambda path: os.truncate(path / "_manifest.json", 50), "staged _manifest.json"),
     ],
@@ -61,10 +63,46 @@ def test_damage_fails_the_job_and_keeps_the_old_output(publishing_store, output_
     assert (commit_job(publishing_store, [2, 3]).state, read_values(output_path)) == ("committed", [2, 3])
 
 
-def test_output_that_is_removed_after_its_rename_was_published(publishing_store, output_path):
+def test_output_that_is_removed_after_its_rename_has_an_unknown_outcome(publishing_store, output_path):
     interrupt_publication(publishing_store, "link", "decision-1")
     shutil.rmtree(output_path)
+    assert publish_intent(publishing_store).job_state == "unknown"
+    assert publishing_store.commit_latest_decision(Resumption()).job_state == "pending"
+    assert publishing_store.commit_latest_decision(Failure("another cause")).job_state == "unknown"
+    history = publishing_store.commit_latest_decision(Cancellation())
+    assert (history.is_final, history.job_state) == (True, "unknown")
+
+
+def test_directory_that_is_removed_before_its_rename_has_an_unknown_outcome(publishing_store, output_path, old_values):
+    interrupt_publication(publishing_store, "rename", output_path.name)
+    shutil.rmtree(get_staged_path(publishing_store))
+    history = publish_intent(publishing_store)
+    assert (history.job_state, "previous output is kept in" in history.failure_message) == ("unknown", bool(old_values))
+    publishing_store.commit_latest_decision(Resumption())
+    assert (commit_job(publishing_store, [2, 3]).job_state, read_values(output_path)) == ("committed", [2, 3])
+    assert os.listdir(output_path.parent) == [output_path.name]
+
+
+def test_outcome_is_unknown_only_after_client_caches_have_expired(publishing_store, output_path, monkeypatch):
+    monkeypatch.setattr(publishing_store.storage, "may_cache_entries", lambda: True)
+    interrupt_publication(publishing_store, "link", "decision-1")
+    shutil.rmtree(output_path)
+    with pytest.raises(StorageUnavailableError, match="the mount may hide it"):
+        publish_intent(publishing_store)
+    os.utime(f"{get_staged_path(publishing_store)}.missed", (0, 0))
+    assert publish_intent(publishing_store).job_state == "unknown"
+
+
+def test_output_that_is_renamed_within_its_parent_was_published(publishing_store, output_path):
+    interrupt_publication(publishing_store, "link", "decision-1")
+    output_path.rename(output_path.with_name("renamed"))
     assert publish_intent(publishing_store).state == "committed"
+
+
+def test_output_that_a_later_job_replaces_after_its_rename_was_published(storage, publishing_store, output_path):
+    interrupt_publication(publishing_store, "link", "decision-1")
+    commit_job(create_job(storage, "later", output_path, overwrite=True), [4])
+    assert (publish_intent(publishing_store).state, read_values(output_path)) == ("committed", [4])
 
 
 def test_publication_by_another_driver_during_the_check_is_no_damage(storage, publishing_store, output_path):

@@ -11,6 +11,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from partita.client.discovery import wait_for_cluster
+from partita.client.errors import OutcomeUnknownError
 from partita.client.job import JobClient
 from partita.client.local_cluster import ClusterSize, LocalCluster
 from partita.client.local_run import LocalRun
@@ -63,12 +64,9 @@ class Job:
         Without on_progress, a stall is logged as a warning.
         Raises JobFailedError, JobCancelledError, OutcomeUnknownError, or TimeoutError after timeout seconds.
         """
-        status = self._get_known_outcome()
-        if status is None:
-            waiter = self._local_run or self._require_client()
-            timeout_seconds = float("inf") if timeout is None else timeout
-            status = waiter.wait(on_progress or self._log_stall, timeout_seconds=timeout_seconds)
-            call_unless_blocked(self.close)
+        status = self._wait_for_outcome(float("inf") if timeout is None else timeout, on_progress or self._log_stall)
+        if status.state == "unknown":
+            raise OutcomeUnknownError(status.describe_unknown_outcome())
         if status.state == "failed":
             raise JobFailedError(status)
         if status.state == "cancelled":
@@ -82,8 +80,8 @@ class Job:
     def get_status(self) -> JobStatus:
         """Returns the current progress, or the outcome."""
         statuses: list[JobStatus] = []
-        with contextlib.suppress(TimeoutError, JobFailedError, JobCancelledError):
-            self.wait(timeout=0, on_progress=statuses.append)
+        with contextlib.suppress(TimeoutError):
+            self._wait_for_outcome(0, statuses.append)
         return self._get_known_outcome() or statuses[-1]
 
     def cancel(self, *, force: bool = False) -> bool:
@@ -91,10 +89,10 @@ class Job:
         if (status := self._get_known_outcome()) is not None:
             if self._local_run is not None and self._local_run.kept_directory and status.state == "failed":
                 call_unless_blocked(self._local_run.discard_saved_work)
-            return status.state != "committed"
+            return status.state not in ("committed", "unknown")
         client = self._require_client()
         with contextlib.closing(JobClient(client.storage, client.spec)) as own_client:
-            return call_unless_blocked(partial(own_client.cancel, force)) not in ("committing", "committed")
+            return call_unless_blocked(partial(own_client.cancel, force)) not in ("committing", "committed", "unknown")
 
     def resume(self, *, force: bool = False, max_bad_files: int | None = None) -> None:
         """Continues a failed job on a shared cluster from its committed tasks."""
@@ -110,6 +108,12 @@ class Job:
             self._client = None
         elif self._client is not None:
             self._client.close()
+
+    def _wait_for_outcome(self, timeout_seconds: float, on_progress: Callable[[JobStatus], None]) -> JobStatus:
+        if (status := self._get_known_outcome()) is None:
+            status = (self._local_run or self._require_client()).wait(on_progress, timeout_seconds=timeout_seconds)
+            call_unless_blocked(self.close)
+        return status
 
     def _log_stall(self, status: JobStatus) -> None:
         if status.stall_reason is None:

@@ -17,7 +17,12 @@ class ExitCode(IntEnum):
     INTERRUPTED = 130
 
 
-JOB_EXIT_CODES = {"committed": ExitCode.SUCCESS, "failed": ExitCode.FAILED, "cancelled": ExitCode.CANCELLED}
+JOB_EXIT_CODES = {
+    "committed": ExitCode.SUCCESS,
+    "failed": ExitCode.FAILED,
+    "cancelled": ExitCode.CANCELLED,
+    "unknown": ExitCode.UNKNOWN,
+}
 
 
 def get_error_exit_code(error: PartitaError) -> ExitCode:

@@ -73,7 +73,9 @@ def report_outcome(status: JobStatus, arguments: argparse.Namespace) -> ExitCode
             print_message(f"note: the job switched to its fallback plan, because {status.fallback_reason}")
         if status.sample is not None:
             print_message(_describe_sample(status.sample))
-    if status.error is not None:
+    if status.state == "unknown":
+        print_message(f"error: {status.describe_unknown_outcome()}")
+    elif status.error is not None:
         print_message(f"error: job {status.job_id} failed: {status.error.message}")
     elif status.state == "cancelled":
         print_message(f"job {status.job_id} was cancelled and wrote no output")

@@ -27,7 +27,7 @@ from partita.client.earlier_format import (
     may_have_same_input,
     remove_markers,
 )
-from partita.client.errors import AmbiguousWriteError, ChangedJobInputError
+from partita.client.errors import AmbiguousWriteError, ChangedJobInputError, OutcomeUnknownError
 from partita.client.idempotent_appends import is_idempotent_append
 from partita.client.idempotent_updates import is_idempotent_update
 from partita.client.job import JobClient
@@ -157,7 +157,7 @@ def _find_named_job(storage: PosixStorage, request: JobRequest, script: Script) 
 def _is_stopped(job: JobClient) -> bool:
     """Whether the job is unfinished, and commits only if a request continues it."""
     history = job.store.read_existing_history()
-    return history.job_state == "failed" or (history.state == "running" and job.is_local)
+    return history.job_state in ("failed", "unknown") or (history.state == "running" and job.is_local)
 
 
 def _find_unacknowledged_job_id(storage: PosixStorage, request: JobRequest, script: Script) -> str | None:
@@ -235,6 +235,9 @@ def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Su
     check_working_directory(spec.job_id, spec.write_identity)
     check_refresh_options(spec.job_id, request, spec.settings.table.refresh_options if spec.settings.table else ())
     history = job.store.read_existing_history()
+    if history.job_state == "unknown":  # Resuming it might publish its rows a second time.
+        reason = job.read_recorded_status(None).describe_unknown_outcome()
+        raise OutcomeUnknownError(f"{reason} A new job needs another --job-id.")
     state = history.state
     if commit_id := history.published_commit_id:
         try:

@@ -61,7 +61,7 @@ class DurableFileWriter(ExitStack):
         os.fsync(self.descriptor)
         self.close()
         if time.monotonic() - self._opened_at >= trusted_seconds:
-            self._verifier.verify_file(self.size_bytes, self._hash.hexdigest())
+            self._verifier.verify_file(self.size_bytes, self._hash.hexdigest(), is_output)
         return self._hash.hexdigest()
 
     def _start_write(self) -> None:

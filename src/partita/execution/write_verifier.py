@@ -21,7 +21,7 @@ _MIN_QUERY_BYTES = 1 << 20
 
 
 class WriteVerifier:
-    """Uses the file service's stored checksums if it can, and otherwise reads the file back. Trusts a local disk."""
+    """Uses the file service's stored checksums if it can, and otherwise reads the file back."""
 
     def __init__(self, path: Path) -> None:
         self._path = path
@@ -33,11 +33,11 @@ class WriteVerifier:
         if self._block_checksums:
             self._block_checksums.update(data)
 
-    def verify_file(self, size_bytes: int, checksum: str) -> None:
+    def verify_file(self, size_bytes: int, checksum: str, is_output: bool) -> None:
         """Raises OSError or StorageUnavailableError, after which the task runs again."""
         if self._block_checksums and size_bytes >= _MIN_QUERY_BYTES and self._block_checksums.confirm_file(self._path):
             return
-        if self._is_remote:
+        if is_output or self._is_remote:  # The consumers of an exchange file check it too.
             _read_back(self._path, size_bytes, checksum)
 
 

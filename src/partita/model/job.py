@@ -241,6 +241,10 @@ class Failure(Record, frozen=True, tag="fail"):
     decided_at: float = 0.0
 
 
+class UnknownOutcome(Failure, frozen=True, tag="unknown"):
+    """The preceding intent can no longer be published, and nothing shows whether it was. The job can be resumed."""
+
+
 class Cancellation(Record, frozen=True, tag="cancel"):
     user: str = ""
     decided_at: float = 0.0
@@ -270,13 +274,14 @@ class Expiration(Record, frozen=True, tag="gc"):
     decided_at: float = 0.0
 
 
-RunDecision = CommitIntent | Published | Failure | Cancellation | Resumption | Expiration
+RunDecision = CommitIntent | Published | Failure | UnknownOutcome | Cancellation | Resumption | Expiration
 RunState = Literal["running", "publishing", "committed", "failed", "cancelled", "expired"]
 
 _STATE_AFTER: dict[type[RunDecision], RunState] = {
     CommitIntent: "publishing",
     Published: "committed",
     Failure: "failed",
+    UnknownOutcome: "failed",
     Cancellation: "cancelled",
     Resumption: "running",
     Expiration: "expired",
@@ -311,7 +316,11 @@ class JobHistory(Record, frozen=True):
     @property
     def job_state(self) -> JobState:
         """The state that users see, unless a driver reports the progress of a pending job."""
-        return _JOB_STATES[self.state]
+        state = _JOB_STATES[self.state]
+        # A later failure or cancellation does not show that the job's output was never visible.
+        if state in ("failed", "cancelled") and any(isinstance(item, UnknownOutcome) for item in self.decisions):
+            return "unknown"
+        return state
 
     @property
     def has_outcome(self) -> bool:
@@ -333,8 +342,8 @@ class JobHistory(Record, frozen=True):
 
     @property
     def failure_message(self) -> str | None:
-        """The cause of the failure if the state is "failed" or "expired"."""
-        if self.state not in ("failed", "expired"):
+        """The cause of the failure if the state is "failed" or "expired", or the outcome is unknown."""
+        if self.job_state not in ("failed", "unknown"):
             return None
         return next(decision.message for decision in reversed(self.decisions) if isinstance(decision, Failure))
 

@@ -10,8 +10,8 @@ from partita.model.plan import FileSample
 from partita.model.record import Record
 from partita.model.table import TableChange
 
-JobState = Literal["pending", "running", "stalled", "committing", "committed", "failed", "cancelled"]
-FINAL_JOB_STATES: frozenset[JobState] = frozenset({"committed", "failed", "cancelled"})
+JobState = Literal["pending", "running", "stalled", "committing", "committed", "failed", "cancelled", "unknown"]
+FINAL_JOB_STATES: frozenset[JobState] = frozenset({"committed", "failed", "cancelled", "unknown"})
 MIN_HOT_KEY_SHARE = 0.01
 MAX_HOT_KEY_COUNT = 4
 
@@ -172,6 +172,9 @@ class JobStatus(Record, frozen=True):
     fallback_reason: str | None = None
     stall_seconds: float | None = None
     """The age of the current stall. None unless the driver can still fail the job at the stall timeout."""
+
+    def describe_unknown_outcome(self) -> str:
+        return f"it is unknown whether job {self.job_id} has published its output: {self.error and self.error.message}"
 
 
 class AttemptStatus(Record, frozen=True, array_like=True):

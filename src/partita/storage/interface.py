@@ -39,6 +39,9 @@ class Storage(Protocol):
     def revalidate(self, path: str) -> None:
         """Refresh the cached entry of every component. Otherwise a name can lead to what it held some time ago."""
 
+    def may_cache_entries(self) -> bool:
+        """Return False for a local file system."""
+
     def is_writable(self, path: str) -> bool:
         """Return whether this process may create an entry in the directory."""
 

@@ -53,6 +53,9 @@ class PosixStorage:
         with self._locate(path) as (descriptor, relative_path):
             revalidate_path(relative_path, descriptor)
 
+    def may_cache_entries(self) -> bool:
+        return is_on_network_mount(f"{self._root.directory}/")
+
     def is_writable(self, path: str) -> bool:
         # os.access also returns False for an I/O error, so a denial counts only if it recurs after a successful call.
         for _ in range(2):

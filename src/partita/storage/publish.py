@@ -3,7 +3,8 @@
 The staged directory is renamed once, to the output path or to the *aborted path*, which decides the outcome. A failed
 lookup of the aborted path proves nothing, because it may be cached. So a driver links a *fence* file to that name: it
 then holds either the aborted directory or the fence, for good. Before the publishing rename, a driver occupies the
-*start path*. If the directory is gone while that name is free, someone has removed it.
+*start path*. If the directory is gone while that name is free, someone has removed it. Otherwise only the output shows
+that it was published rather than removed, and without that evidence the outcome is unknown.
 
 With overwrite, the old output first moves to a backup directory. From the publishing rename on, that is never empty, so
 a late driver cannot move the new output there. If another job takes the path between the two renames, the intent is
@@ -22,7 +23,16 @@ from functools import cached_property
 from msgspec.structs import replace
 
 from partita.model.errors import PlanningError
-from partita.model.job import CommitIntent, Failure, JobHistory, JobSpec, OutputManifest, Published
+from partita.model.job import (
+    CommitIntent,
+    Failure,
+    JobHistory,
+    JobSpec,
+    ManifestFile,
+    OutputManifest,
+    Published,
+    UnknownOutcome,
+)
 from partita.storage import layout
 from partita.storage.cleanup import remove_entries, remove_tree
 from partita.storage.crash_points import CrashPoint, reach_crash_point
@@ -30,13 +40,14 @@ from partita.storage.interface import Storage, is_present, list_if_present, tran
 from partita.storage.job_store import JobStore
 from partita.storage.output_manifest import (
     ManifestHeader,
+    find_current_manifest,
     find_manifest_header,
     find_output_manifest,
     list_output_names,
     parse_writes,
     read_output_head,
 )
-from partita.storage.output_path import check_replaceable, open_output_parent
+from partita.storage.output_path import check_replaceable, open_mount, open_output_parent
 from partita.storage.real_paths import resolve_real_path
 from partita.storage.records import create_exclusively, read_recomputable_record
 from partita.storage.replaced_outputs import create_tombstone
@@ -44,6 +55,7 @@ from partita.storage.reserve import BACKUP_NOTICE, NO_SPACE_ERRNOS, ignore_full_
 from partita.storage.staged_files import list_directories
 from partita.storage.staging import restage_output
 
+UNUSABLE_PATH_ERRORS = (FileNotFoundError, NotADirectoryError, PermissionError)
 _OCCUPIED_ERRNOS = (errno.EEXIST, errno.ENOTEMPTY)
 _REFUSED_ERRNOS = (
     *(errno.EACCES, errno.EPERM, errno.EXDEV, errno.EINVAL, *NO_SPACE_ERRNOS, errno.EMLINK),
@@ -53,6 +65,7 @@ _FORMAT_2_OUTPUT_FILE = re.compile(r"(.*)/[^/]*[-_]([0-9a-f]{16})(_train)?\.parq
 _GUARD_COMMIT_ID = re.compile(rf"{re.escape(layout.REPLACEMENT_GUARD_INFIX)}([0-9a-f]{{16}})\.")
 _UNRECORDED_REASON = "it already exists, its parent is not writable, or the file system is full."
 _LOST_DIRECTORY_REASON = "its staged directory was removed from storage. Resume the job."
+_CACHE_TIMEOUT_SECONDS = 32
 
 _Refusal = OSError | PlanningError
 
@@ -76,6 +89,20 @@ def is_publication_undone(store: JobStore, spec: JobSpec, history: JobHistory) -
     if intent.staging_directory and is_present(store.storage, staged_path):
         return False
     return read_output_head(store.storage, spec.output_path) != intent.commit_id
+
+
+def list_nearby_paths(storage: Storage, table_path: str) -> Iterator[str]:
+    """Yield the entries of the table's parent, then the table's name in the directories next to that parent."""
+
+    def list_paths(directory: str) -> list[str]:
+        with suppress(*UNUSABLE_PATH_ERRORS):
+            return [posixpath.join(directory, entry) for entry in sorted(storage.list_directory(directory))]
+        return []
+
+    parent, name = posixpath.split(table_path)
+    yield from (siblings := list_paths(parent))
+    grandparent = posixpath.dirname(parent)
+    yield from (posixpath.join(directory, name) for directory in (*siblings, grandparent, *list_paths(grandparent)))
 
 
 def _find_read_commit_id(store: JobStore, spec: JobSpec) -> str | None:
@@ -109,6 +136,13 @@ def _describe_staged_damage(storage: Storage, path: str) -> str:
     def list_names(parent: str) -> list[str]:
         return [f"{parent}/{name}"[1:] for name in list_if_present(directory, parent[1:])]
 
+    def has_expected_size(file: ManifestFile) -> bool:
+        if directory.get_info(file.path).size_bytes == file.size_bytes:
+            return True
+        return (
+            len(directory.read_file(file.path, file.size_bytes - 1, 2)) == 1
+        )  # Attributes may be cached until an open.
+
     with storage.open_directory(path) as directory:
         if (manifest := find_output_manifest(directory, "")) is None:
             return f"its staged {layout.OUTPUT_MANIFEST_NAME} was damaged or removed in storage. Resume the job."
@@ -117,6 +151,9 @@ def _describe_staged_damage(storage: Storage, path: str) -> str:
         for name in sorted(names.difference(*listings)):
             if not is_present(directory, name):  # The listing may be cached.
                 return f"its staged file {name} was removed from storage. Resume the job."
+        results = directory.run_parallel(has_expected_size, manifest.files, is_latency_bound=True)
+    if not all(results):
+        return f"its staged file {manifest.files[results.index(False)].path} has changed its size. Resume the job."
     return ""
 
 
@@ -144,18 +181,21 @@ class _Publication:
             if not is_published and not self._is_aborted():
                 if self._is_lost():
                     return self._fail_without_restore(_LOST_DIRECTORY_REASON)
+                if self._spec.settings.table is None and not self._is_recorded_by_output():  # A table's log decides.
+                    self._check_caches_expired()
+                    if not self._is_recorded_by_output():
+                        return self._build_unknown_outcome()
                 is_published = True
             self._storage.sync_directory(self._staging_parent)
         except FileNotFoundError:
             if not self._is_fence_removed():
                 raise
             # Either the outcome is already recorded, or someone removed the staged files by hand.
-            manifest = self._find_manifest()
-            if manifest is None or manifest.commit_id != self._intent.commit_id:
-                if manifest is not None:
-                    self._remove_marker()
-                cause = "the directory that held its staged files was removed from storage."
-                return self._build_failure(cause + self._describe_backups())
+            if not self._is_recorded_by_output():
+                with suppress(FileNotFoundError):  # Only the start path of a cluster's overwrite lies elsewhere.
+                    if self._is_lost():
+                        return self._fail_without_restore(_LOST_DIRECTORY_REASON)
+                return self._build_unknown_outcome()
             is_published = True
         if is_published:  # Even if the output has since been replaced or removed.
             self._remove_marker()
@@ -182,6 +222,46 @@ class _Publication:
         notice = self._describe_backups()
         self._remove_marker(is_output_moved=bool(notice))
         return self._build_failure(reason + notice)
+
+    def _build_unknown_outcome(self) -> UnknownOutcome:
+        notice = self._describe_backups()
+        self._remove_marker(is_output_moved=bool(notice))
+        return UnknownOutcome(
+            f"{self._spec.output_path} has no readable record of it. Either its staged directory was removed from "
+            f"storage, or its output after the publication. To write it, resume the job or run a new one.{notice}",
+            time.time(),
+        )
+
+    def _is_recorded_by_output(self) -> bool:
+        with open_mount(self._storage, self._spec.output_path) as location:
+            manifest = find_current_manifest(*location)
+        if manifest is not None and self._records_job(manifest):
+            return True
+        for path in list_nearby_paths(self._storage, self._storage.get_real_path(self._spec.output_path)):
+            with suppress(OSError):  # Someone may have renamed the output.
+                if (header := find_manifest_header(self._storage, path)) and header.commit_id == self._intent.commit_id:
+                    return True
+        return False
+
+    def _check_caches_expired(self) -> None:
+        """Raise OSError while a FUSE client's own cache, which no revalidation reaches, may hide the output."""
+        if not self._storage.may_cache_entries():
+            return
+        path = f"{self._staged_path}.missed"
+        with ignore_full_storage():
+            if not is_present(self._storage, path):
+                self._storage.create_empty_file(path)
+            self._storage.update_modification_time(self._staging_parent)  # To read the file service's clock.
+            missed_at, now = (self._storage.get_info(item).modified_at for item in (path, self._staging_parent))
+            if abs(now - missed_at) < _CACHE_TIMEOUT_SECONDS:
+                reason = f"the output does not record its job, and the mount may hide it for {_CACHE_TIMEOUT_SECONDS} s"
+                raise OSError(errno.EAGAIN, reason, self._spec.output_path)
+
+    def _records_job(self, manifest: OutputManifest) -> bool:
+        if not self._spec.request_digest and manifest.job_id == self._spec.job_id:  # The id may have been reused.
+            return manifest.commit_id == self._intent.commit_id
+        write = parse_writes(manifest).get(self._spec.job_id)
+        return write is not None and write.request_digest == self._spec.request_digest
 
     def _sync_output_parent(self) -> None:
         with suppress(FileNotFoundError):
@@ -307,8 +387,7 @@ class _Publication:
 
     def _check_replaceable(self, parent: Storage, name: str) -> OutputManifest | None:
         manifest = check_replaceable(parent, name, self._spec)
-        write = parse_writes(manifest).get(self._spec.job_id) if manifest else None
-        if write and write.request_digest and write.request_digest == self._spec.request_digest:
+        if manifest and self._spec.request_digest and self._records_job(manifest):
             raise PlanningError("it already records this job as committed.")
         if manifest and self._spec.preconditions.excludes_later_jobs and self._is_later(manifest):
             raise PlanningError(f"job {manifest.job_id} has written it since this job was interrupted.")

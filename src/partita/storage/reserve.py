@@ -8,7 +8,7 @@ import errno
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
-from partita.model.job import Cancellation, Expiration, Failure, Published, RunDecision
+from partita.model.job import Cancellation, Expiration, Failure, Published, RunDecision, UnknownOutcome
 from partita.storage.interface import Result, Storage, translate_storage_errors
 from partita.storage.layout import RESERVE_DIRECTORY, TEMPORARY_SUFFIX
 from partita.storage.records import create_exclusively, encode_record
@@ -22,6 +22,7 @@ _BLOCK_NAMES = tuple(f"block-{index}" for index in range(4))
 _RESERVED_DECISIONS = (
     Published(),
     Failure("the storage file system was full, so the cause could not be recorded. Free space, then resume the job."),
+    UnknownOutcome("its staged files or its output were removed during the commit. Resume the job to write it again."),
     Cancellation(),
     Expiration(),
 )

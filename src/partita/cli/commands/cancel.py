@@ -22,8 +22,11 @@ def run_command(arguments: argparse.Namespace) -> ExitCode:
     is_too_late = state in ("committing", "committed")
     if arguments.json:
         print_outcome(format_json({"job_id": arguments.job_id, "state": state}))
-    elif not is_too_late:
+    elif not is_too_late and state != "unknown":
         print_outcome(f"job {arguments.job_id} {state}")
+    if state == "unknown":
+        print_message(f"error: job {arguments.job_id} will not run again, but may have published its output earlier")
+        return ExitCode.UNKNOWN
     if is_too_late:
         print_message(f"error: job {arguments.job_id} was not cancelled: it is already {state}")
     return ExitCode.FAILED if is_too_late else ExitCode.SUCCESS

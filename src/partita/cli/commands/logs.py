@@ -6,7 +6,16 @@ from partita.cli import options
 from partita.cli.terminal import format_json, format_time, print_result
 from partita.cli.watchdog import exit_when_blocked
 from partita.client.discovery import open_storage
-from partita.model.job import Cancellation, CommitIntent, Expiration, Failure, Published, Resumption, RunDecision
+from partita.model.job import (
+    Cancellation,
+    CommitIntent,
+    Expiration,
+    Failure,
+    Published,
+    Resumption,
+    RunDecision,
+    UnknownOutcome,
+)
 from partita.storage.job_store import JobStore
 from partita.storage.reports import read_logs
 
@@ -37,6 +46,8 @@ def _describe_decision(decision: RunDecision) -> str:
             return "commit decided"
         case Published():
             return "output published"
+        case UnknownOutcome():
+            return f"outcome unknown: {decision.message}"
         case Failure():
             return f"failed: {decision.message}"
         case Cancellation():

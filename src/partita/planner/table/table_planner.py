@@ -32,7 +32,7 @@ from partita.planner.table.stored_rows import (
 )
 from partita.sources.delta_scan import build_reader_options
 from partita.storage.delta import features
-from partita.storage.delta.log_check import check_log
+from partita.storage.delta.log_check import check_log, list_hidden_files
 from partita.storage.delta.schema import build_fields, check_partition_type
 from partita.storage.delta.snapshot import add_missing_row_counts, read_latest_snapshot
 from partita.storage.interface import translate_storage_errors
@@ -91,6 +91,8 @@ class TablePlanner:
                 check_log(
                     self._storage, snapshot, snapshot.version, is_recent_only=True, is_full_refresh=is_full_refresh
                 )
+                if is_full_refresh:
+                    self._removed_files += tuple(list_hidden_files(self._storage, snapshot))
         is_reusable = self._snapshot and not is_full_refresh
         state = find_table_state(self._storage, self._snapshot) if self._snapshot and is_reusable else None
         nodes = (

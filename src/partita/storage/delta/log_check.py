@@ -1,10 +1,11 @@
 """Finds damage in a table's log that decoding does not show. The manifest of each version has the hash of its entry."""
 
+import itertools
 from collections.abc import Iterator
 from contextlib import suppress
 from typing import NamedTuple
 
-from partita.model.table import HIDDEN_COLUMN_PREFIX
+from partita.model.table import HIDDEN_COLUMN_PREFIX, TableFile
 from partita.storage.delta import log
 from partita.storage.delta.snapshot import DamagedLogError, TableSnapshot, identify_vector, read_snapshot
 from partita.storage.interface import Storage, list_if_present, read_if_present
@@ -60,12 +61,27 @@ def check_log(
         raise DamagedLogError(f"the log of {snapshot.path} is damaged: {damage.description}. {damage.remedy}{notice}")
 
 
+def list_hidden_files(table: Storage, snapshot: TableSnapshot) -> Iterator[TableFile]:
+    """Yield the data files that the repair of a damaged entry could add to snapshot. They count no rows."""
+    live_paths = {file.log_path for file in snapshot.files}
+    for version, commit_id in _list_damaged_commits(table, snapshot, 0):
+        manifest = find_output_manifest(table, directory := log.get_commit_directory(version, commit_id))
+        for file in manifest.files if manifest else ():
+            if file.path.startswith("part-") and (path := f"{directory}/{file.path}") not in live_paths:
+                yield TableFile(path, file.size_bytes, 0)
+
+
 def _list_damage(table: Storage, snapshot: TableSnapshot, first_version: int) -> list[_Damage]:
     entries = _check_entries(table, snapshot, first_version)
     return [*entries, *_check_columns(table, snapshot), *_check_checkpoint(table, snapshot)]
 
 
 def _check_entries(table: Storage, snapshot: TableSnapshot, first_version: int) -> Iterator[_Damage]:
+    for version, _ in _list_damaged_commits(table, snapshot, first_version):
+        yield _Damage(version, f"{log.get_entry_path('', version)}: does not match the manifest of its commit")
+
+
+def _list_damaged_commits(table: Storage, snapshot: TableSnapshot, first_version: int) -> list[tuple[int, str]]:
     def is_damaged(directory: tuple[int, str]) -> bool:
         """The commit id is also in the paths of the entry's files, so damage to its marker does not hide it."""
         version, commit_id = directory
@@ -77,9 +93,7 @@ def _check_entries(table: Storage, snapshot: TableSnapshot, first_version: int) 
 
     directories = log.parse_commit_directories(list_if_present(table, log.DATA_DIRECTORY), snapshot.version)
     directories = [directory for directory in directories if directory[0] >= first_version]
-    for (version, _), result in zip(directories, table.run_parallel(is_damaged, directories), strict=True):
-        if result:
-            yield _Damage(version, f"{log.get_entry_path('', version)}: does not match the manifest of its commit")
+    return list(itertools.compress(directories, table.run_parallel(is_damaged, directories)))
 
 
 def _check_columns(table: Storage, snapshot: TableSnapshot) -> Iterator[_Damage]:

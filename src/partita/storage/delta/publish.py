@@ -10,13 +10,12 @@ log has it. Only that log shows whether the link published the version, or took 
 import errno
 import posixpath
 import time
-from collections.abc import Iterator
 from contextlib import suppress
 
 from msgspec.structs import replace
 
 from partita.model.errors import PlanningError, UsageError
-from partita.model.job import CommitIntent, Failure, JobHistory, JobSpec, Published
+from partita.model.job import CommitIntent, Failure, JobHistory, JobSpec, Published, UnknownOutcome
 from partita.storage.cleanup import remove_entries
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.delta import log
@@ -27,7 +26,7 @@ from partita.storage.interface import Storage, is_present, list_if_present, tran
 from partita.storage.job_store import JobStore
 from partita.storage.layout import TEMPORARY_SUFFIX
 from partita.storage.output_path import open_output_parent
-from partita.storage.publish import publish_directory
+from partita.storage.publish import UNUSABLE_PATH_ERRORS, list_nearby_paths, publish_directory
 from partita.storage.records import create_exclusively
 from partita.storage.reserve import NO_SPACE_ERRNOS, ignore_full_storage
 
@@ -42,14 +41,21 @@ _DAMAGED_ENTRY_REASON = "its staged log entry was damaged in the storage directo
 _LOST_ENTRY_REASON = "its staged log entry was removed from the storage directory. Resume the job."
 _TXN_RETENTION_PROPERTY = "delta.setTransactionRetentionDuration"
 _PERMANENT_ERRNOS = (*NO_SPACE_ERRNOS, errno.EXDEV, errno.EPERM, errno.EACCES)
-_UNUSABLE_PATH_ERRORS = (FileNotFoundError, NotADirectoryError, PermissionError)
 
 
 def publish_version(store: JobStore, spec: JobSpec, history: JobHistory) -> Published | Failure | CommitIntent:
     publication = _VersionPublication(store, spec.output_path, history.intents[-1])
     directory_spec = replace(spec, output_path=publication.directory_path, overwrite=False)
     outcome = publish_directory(store, directory_spec, history)
-    if isinstance(outcome, Published) and (reason := publication.run()):
+    reason = ""
+    if isinstance(outcome, Published):
+        reason = publication.run()
+    elif isinstance(outcome, UnknownOutcome):  # A refusal that wins proves that no driver has linked the entry.
+        with ignore_full_storage():
+            reason = publication.commit_verdict(_LOST_ENTRY_REASON)
+    if reason == _MOVED_REASON:
+        return UnknownOutcome(f"version {publication.version} of {spec.output_path}: {reason}", time.time())
+    if reason:
         return Failure(f"cannot publish version {publication.version} of {spec.output_path}: {reason}", time.time())
     return outcome
 
@@ -97,20 +103,6 @@ def _refresh_log_listing(table: Storage) -> None:
             raise OSError(errno.ESTALE, "the mount has cached the listing", directory.resolve_path(""))
 
 
-def _list_nearby_paths(storage: Storage, table_path: str) -> Iterator[str]:
-    """Yield the entries of the table's parent, then the table's name in the directories next to that parent."""
-
-    def list_paths(directory: str) -> list[str]:
-        with suppress(*_UNUSABLE_PATH_ERRORS):
-            return [posixpath.join(directory, entry) for entry in sorted(storage.list_directory(directory))]
-        return []
-
-    parent, name = posixpath.split(table_path)
-    yield from (siblings := list_paths(parent))
-    grandparent = posixpath.dirname(parent)
-    yield from (posixpath.join(directory, name) for directory in (*siblings, grandparent, *list_paths(grandparent)))
-
-
 class _VersionPublication:
     def __init__(self, store: JobStore, table_path: str, intent: CommitIntent) -> None:
         assert intent.table is not None
@@ -135,7 +127,7 @@ class _VersionPublication:
         try:
             data_path = f"{self._table_path}/{log.DATA_DIRECTORY}"
             with open_output_parent(self._storage, data_path, lambda: self._intent.umask) as table:
-                verdict = self._commit_verdict(self._find_refusal(table))
+                verdict = self.commit_verdict(self._find_refusal(table))
                 return self._apply_refusal(table, verdict) if verdict else self._commit_entry(table)
         except (PlanningError, NotADirectoryError):
             return self._withdraw_entry()
@@ -145,7 +137,7 @@ class _VersionPublication:
             remedy = "Free space" if error.errno in NO_SPACE_ERRNOS else "Repair the table's log directory"
             return f"{error.strerror}. {remedy}, then resume the job."
 
-    def _commit_verdict(self, refusal: str) -> str:
+    def commit_verdict(self, refusal: str) -> str:
         with self._store.open_record_directory() as records:
             return create_exclusively(records, posixpath.basename(self._verdict_path), refusal.encode()).decode()
 
@@ -285,15 +277,22 @@ class _VersionPublication:
     def _withdraw_entry(self, reason: str = _MOVED_REASON) -> str:
         """For a table that has left its path, or a damaged entry. Any other hard link raises the link count too."""
         with ignore_full_storage():
-            if verdict := self._commit_verdict(_REPLACED_REASON):
+            if verdict := self.commit_verdict(_REPLACED_REASON):
                 return verdict
         is_withdrawn = self._staged_entry.withdraw()
         table_path = self._storage.get_real_path(self._table_path)
-        for path in _list_nearby_paths(self._storage, table_path):
-            with suppress(*_UNUSABLE_PATH_ERRORS), self._storage.open_directory(path) as table:
-                if is_present(table, self._directory) and any(evidence := self._read_evidence(table)):
+        for path in list_nearby_paths(self._storage, table_path):
+            with suppress(*UNUSABLE_PATH_ERRORS), self._storage.open_directory(path) as table:
+                has_directory = table.get_info(self._directory).is_directory
+                if any(evidence := self._read_evidence(table)):
                     return self._finish_commit(table, *evidence)
+                if reason == _MOVED_REASON and has_directory:  # This is the job's table, and it lacks the version.
+                    reason = _REPLACED_REASON
         if is_withdrawn:
+            # After a conflict, a driver or vacuum removes the job's directory from the table.
+            with suppress(*UNUSABLE_PATH_ERRORS), self._storage.open_directory(table_path) as table:
+                if reason == _MOVED_REASON and not self._is_version_absent(table):
+                    return f"another writer committed it first, or {reason}"
             return reason
         raise OSError(
             f"the table {self._table_path} was moved during the commit, and only its log shows the outcome. "

@@ -10,7 +10,7 @@ import { createHotKeysSection, createOutputSections, createStepsSection, listWar
 const POLL_MILLISECONDS = 2000;
 const REQUEST_TIMEOUT_MILLISECONDS = 30_000;
 const TOKEN = new URLSearchParams(location.search).get("token");
-const FINAL_STATES = ["committed", "failed", "cancelled"];
+const FINAL_STATES = ["committed", "failed", "cancelled", "unknown"];
 
 function buildUrl(path, parameters = {}) {
   return `${path}?${new URLSearchParams({ ...parameters, ...(TOKEN && { token: TOKEN }) })}`;
@@ -109,7 +109,7 @@ function createNotices(status) {
 }
 
 function createJobFigures(status, records, now) {
-  const hasOutput = !["failed", "cancelled"].includes(status.state);
+  const hasOutput = !["failed", "cancelled", "unknown"].includes(status.state);
   return createFigures({
     "Total time": formatTotalTime(status, records.spec.submitted_at, now),
     Runs: records.run_count,

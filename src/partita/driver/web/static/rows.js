@@ -37,7 +37,7 @@ export function createOutputSections({ state, table, members }) {
     ["Rows", ([, member]) => formatCount(member.row_count), "number"],
     ["Size", ([, member]) => formatSize(member.size_bytes), "number"],
   ];
-  const entries = ["failed", "cancelled"].includes(state) ? [] : Object.entries(members);
+  const entries = ["failed", "cancelled", "unknown"].includes(state) ? [] : Object.entries(members);
   return [table && createTableSection(table), entries.length > 0 && createSection("Outputs", createTable(columns, entries))];
 }
 

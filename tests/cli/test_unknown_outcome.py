@@ -1,0 +1,44 @@
+"""A job of which nothing shows whether it has published its output."""
+
+import json
+import shutil
+
+import pytest
+
+import partita
+from partita.storage.crash_points import CrashPoint
+from tests.cli.test_storage_copies import copy_directory
+from tests.support.cluster import Cluster
+from tests.support.command import Workspace, run_command
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_backup_of_a_renamed_staging_directory_without_its_output_has_an_unknown_outcome(tmp_path, is_resumed):
+    """A backup that is no snapshot copied the output's parent before the rename, and the storage directory after it."""
+    workspace = Workspace(tmp_path)
+    with Cluster(tmp_path) as cluster:
+        storage_options = ("--storage", cluster.storage.directory)
+        driver, worker = cluster.start_driver(crash_point=CrashPoint.PUBLISH_AFTER_RENAME.value), cluster.start_worker()
+        run_command(*workspace.get_arguments(*storage_options, "--job-id=night", "--detach"))
+        driver.wait_for_crash_point()
+        worker.kill()
+        copy_directory(cluster.storage.directory, tmp_path / "backup")
+        shutil.move(cluster.storage.directory, tmp_path / "lost")
+        shutil.rmtree(workspace.output)
+        shutil.move(tmp_path / "backup", cluster.storage.directory)
+        cluster.start_driver()
+        cluster.start_worker()
+        assert "unknown whether job night" in run_command("wait", "night", *storage_options, exit_code=5).stderr
+        run_command(*workspace.get_arguments(*storage_options, "--job-id=night"), exit_code=5)
+        with partita.connect(cluster.storage.directory) as session:
+            assert session.get_job("night").get_status().state == "unknown"
+            with pytest.raises(partita.OutcomeUnknownError):
+                session.get_job("night").wait()
+        assert not workspace.output.exists()
+        if is_resumed:
+            run_command("resume", "night", *storage_options)
+            workspace.assert_output_is_exact()
+        else:
+            result = run_command("cancel", "night", "--json", *storage_options, exit_code=5)
+            assert json.loads(result.stdout)["state"] == "unknown"
+            run_command("resume", "night", *storage_options, exit_code=2)
