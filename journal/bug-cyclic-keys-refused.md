@@ -14,3 +14,7 @@ key despite a wrong hash. Tests: `test_container_in_a_reference_cycle_finds_its_
 
 **Cost.** Not measured. Code with a class that defines `__hash__` takes one more pass over its keys when stored, and a copy of each
 `dict` when checked. A repair scans the objects of the process once.
+
+**Merged keys.** A tester of the clients (a model) got wrong values from an `OrderedDict`, a `Counter`, a `frozenset` and tuple keys,
+whose lengths were not compared. All are now compared, so the load fails (`test_key_that_replaces_another_during_loading_is_reported`).
+Restoring the dropped key was rejected: a copy that `__setstate__` had made meanwhile would lack it unnoticed.

@@ -133,3 +133,20 @@ def test_name_of_a_built_in_function_or_macro_is_refused(session, name):
     session.execute("CREATE MACRO shift(value) AS value + 1")
     with pytest.raises(partita.PlanningError, match=f"named {name} already exists"):
         session.create_function(name, lambda _: 1, ["DATE"], "UBIGINT")
+
+
+def test_string_hash_is_equal_in_every_process(monkeypatch):
+    """Each session starts its own worker. A child of the client evaluates SET VARIABLE."""
+    hashes = set()
+    for seed in ("1", "2"):
+        monkeypatch.setenv("PYTHONHASHSEED", seed)
+        with partita.connect(slots=1) as session:
+            session.create_function("hash_text", lambda _: hash("text") % 10**9, ["BIGINT"], "BIGINT")
+            session.execute("SET VARIABLE constant_hash = hash_text(0)")
+            (row,) = (
+                session.sql("SELECT hash_text(range), getvariable('constant_hash') FROM range(1)")
+                .to_arrow()
+                .to_pylist()
+            )
+        hashes.update(row.values())
+    assert len(hashes) == 1

@@ -124,3 +124,35 @@ def test_lookup_of_the_own_module_is_refused(tmp_path, capfd, module):
 def test_cache_wrapper_keeps_its_attributes(tmp_path):
     definitions = "import functools\n@functools.cache\ndef load(): return getattr(load, 'limit', 0)\nload.limit = 5"
     assert pickle.loads(store_function(tmp_path, {}, definitions, "lambda: load()"))() == 5
+
+
+UNPICKLABLE_VARIABLES = """
+import threading, typing
+with open(__file__) as file:
+    WORDS = ["spam"]
+LOCKS = [threading.Lock()]
+SHARED_LOCKS = {"all": LOCKS}
+P = typing.ParamSpec("P")
+def get_words(*arguments: P.args): return WORDS
+"""
+
+
+def test_unused_module_variable_need_not_be_picklable(tmp_path):
+    modules = {"rules/__init__.py": "from . import words", "rules/words.py": UNPICKLABLE_VARIABLES}
+    assert pickle.loads(store_function(tmp_path, modules, "import rules", "lambda: rules.words.get_words()"))() == [
+        "spam"
+    ]
+
+
+def test_unpicklable_module_variable_is_refused_by_name(tmp_path, capfd):
+    with pytest.raises(subprocess.CalledProcessError):
+        store_function(tmp_path, {"words.py": UNPICKLABLE_VARIABLES}, "import words", "lambda: words.LOCKS")
+    assert "may read words.LOCKS: cannot pickle" in capfd.readouterr().err
+
+
+@pytest.mark.parametrize("expression", ["bool({})", "1 in {}", "str({})", "isinstance({}, list)", "{} == []"])
+def test_dynamic_use_of_an_unpicklable_module_variable_fails(tmp_path, expression):
+    function = "lambda: " + expression.format("getattr(words, 'LOCKS', None)")
+    loaded = pickle.loads(store_function(tmp_path, {"words.py": UNPICKLABLE_VARIABLES}, "import words", function))
+    with pytest.raises(partita.UsageError, match=r"reads words\.LOCKS"):
+        loaded()

@@ -1,9 +1,12 @@
 """Stored code and the modules that a worker imports agree on their global variables, or the function is refused."""
 
 import importlib
+import pickle
+import random
 import subprocess
 import sys
 
+import numpy as np
 import pytest
 
 import partita
@@ -176,3 +179,43 @@ def test_globals_is_passed_to_another_function_that_calls_eval(tmp_path):
     definitions = "def evaluate(text, variables): return eval(text, variables)"
     code = store_function(tmp_path, {}, definitions, "lambda: evaluate('2 + 3', globals())")
     assert call_twice(code, tmp_path) == "[5, 5]"
+
+
+@pytest.mark.parametrize(("module", "name"), [("random", "random"), ("random", "gauss"), ("numpy.random", "rand")])
+def test_imported_random_function_uses_the_global_generator(tmp_path, module, name):
+    definitions = f"import {module}\nfrom {module} import {name} as draw_value"
+    code = store_function(tmp_path, {}, definitions, f"lambda: {module}.seed(1) or draw_value()")
+    generator = random.Random(1) if module == "random" else np.random.RandomState(1)
+    assert call_twice(code, tmp_path) == str([getattr(generator, name)()] * 2)
+
+
+def test_environment_is_not_stored(tmp_path, monkeypatch):
+    monkeypatch.setenv("ACCESS_TOKEN", "submitter-token")
+    modules = {"settings.py": "from os import environ, environb\nget_variable = environ.get"}
+    code = store_function(tmp_path, modules, "import settings", "lambda: settings.get_variable('ACCESS_TOKEN')")
+    is_token_stored = b"submitter-token" in code  # A failed assertion must not print the environment.
+    assert not is_token_stored
+    monkeypatch.setenv("ACCESS_TOKEN", "worker-token")
+    assert pickle.loads(code)() == "worker-token"
+
+
+OPTIONS_MODULE = """
+class Option:
+    def __init__(self, name): self.name = name
+UNSET, DEFAULT = object(), Option("default")
+def list_options(): return [UNSET, DEFAULT]
+"""
+
+
+@pytest.mark.parametrize(
+    ("statement", "expression", "expected"),
+    [
+        ("", "[list_options()[0] is UNSET, list_options()[1] is DEFAULT]", [True, True]),
+        ("DEFAULT.name = 'changed'", "DEFAULT.name", "changed"),
+        ("ADDED = options.ADDED = Option('added')", "ADDED.name", "added"),
+    ],
+)
+def test_object_of_an_installed_module_keeps_its_identity_unless_changed(tmp_path, statement, expression, expected):
+    definitions = f"sys.path.append('site-packages')\nimport options\nfrom options import *\n{statement}"
+    code = store_function(tmp_path, {"site-packages/options.py": OPTIONS_MODULE}, definitions, f"lambda: {expression}")
+    assert call_twice(code, tmp_path / "site-packages") == str([expected] * 2)

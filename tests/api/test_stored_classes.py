@@ -286,3 +286,62 @@ class Unit(str, enum.Enum):
 def test_stored_definition_behaves_as_in_the_program(tmp_path, definitions, expression, expected):
     definitions = f"import dataclasses, datetime, decimal, enum, functools, msgspec, typing\n{definitions}"
     assert pickle.loads(store_function(tmp_path, {}, definitions, f"lambda: ({expression})"))() == expected
+
+
+BLOCKLIST = """
+import re
+class Base:
+    pattern = None
+    def __init__(self, words): self.__setstate__({"words": words})
+    def __getstate__(self): return {"words": self.words}
+    def __setstate__(self, state): self.words = state.pop("words"); self.compile_pattern()
+    def compile_pattern(self): pass
+class Blocklist(Base):
+    def compile_pattern(self): self.pattern = re.compile("|".join(self.words))
+DEFAULT = Blocklist(["a", "b"])
+"""
+
+
+@pytest.mark.parametrize("owner", ["Base", "Blocklist"])
+@pytest.mark.parametrize("attribute", ["DEFAULT", "lambda self: self is DEFAULT"])
+@pytest.mark.parametrize("first_name", ["Base", "Blocklist", "DEFAULT"])
+def test_instance_that_its_class_reaches_is_restored_by_setstate(tmp_path, owner, attribute, first_name):
+    definitions = f"{BLOCKLIST}{owner}.attribute = {attribute}"
+    code = store_function(tmp_path, {}, definitions, f"lambda first={first_name}: str(DEFAULT.pattern)")
+    assert pickle.loads(code)() == "re.compile('a|b')"
+
+
+@pytest.mark.parametrize(
+    "definition",
+    [
+        "@dataclasses.dataclass(frozen=True, slots=True)\nclass Rule:",
+        "class Base(abc.ABC):\n @abc.abstractmethod\n def is_known(self): pass\n"
+        "@dataclasses.dataclass(frozen=True)\nclass Rule(Base):",
+    ],
+    ids=["slots", "abstract_base"],
+)
+@pytest.mark.parametrize("container", ["list", "set"])
+def test_method_may_name_instances_of_its_class(tmp_path, definition, container):
+    definitions = f"import abc, dataclasses\n{definition}\n size: int\n def is_known(self): return self in RULES\n"
+    function = "lambda: [Rule(size).is_known() for size in (1, 2)]"
+    code = store_function(tmp_path, {}, f"{definitions}RULES = {container}([Rule(2)])", function)
+    assert pickle.loads(code)() == [False, True]
+
+
+def test_abstract_class_stays_abstract(tmp_path):
+    definitions = "import abc\nclass Base(abc.ABC):\n @abc.abstractmethod\n def run(self): pass\nclass Rule(Base): pass"
+    assert pickle.loads(store_function(tmp_path, {}, definitions, "lambda: Rule.__abstractmethods__"))() == {"run"}
+
+
+@pytest.mark.parametrize(
+    "container",
+    [
+        "collections.OrderedDict.fromkeys(nodes[:2])",
+        "collections.Counter(nodes[:2])",
+        "frozenset(nodes[:2])",
+        "{(node, 'a'): 1 for node in nodes[:2]}",
+    ],
+)
+def test_key_that_replaces_another_during_loading_is_reported(tmp_path, container):
+    with pytest.raises(PermanentTaskError, match=r"the hash of a \w+ changes"):
+        pickle.loads(store_function(tmp_path, {}, f"{NODES}nodes[1].peers = {container}", "lambda: nodes"))

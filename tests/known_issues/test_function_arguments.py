@@ -75,14 +75,6 @@ def test_program_may_call_a_function_that_assigns_a_variable_of_an_imported_modu
     assert call_twice(store_function(tmp_path, modules, definitions, "call"), tmp_path) == "[5, 5]"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pickle copies an object that has no qualified name")
-def test_sentinel_of_an_installed_package_keeps_its_identity(tmp_path):
-    modules = {"site-packages/options.py": "UNSET = object()\ndef get_default(): return UNSET"}
-    definitions = "sys.path.append('site-packages')\nfrom options import UNSET, get_default"
-    code = store_function(tmp_path, modules, definitions, "lambda: get_default() is UNSET")
-    assert call_twice(code, tmp_path / "site-packages") == "[True, True]"
-
-
 INDIRECT_STATE_MODULE = """
 import state_helper
 STATE = {{}}
@@ -122,3 +114,11 @@ def test_model_that_is_missing_below_a_validating_decorator_fails_the_job(tmp_pa
         session.create_function("find_label", find_label, ["BIGINT"], "BIGINT", on_error="null")
         with pytest.raises(partita.JobFailedError):
             session.sql("SELECT find_label(range) FROM range(2)").to_arrow()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its attributes may be shared with other stored objects")
+def test_installed_object_with_a_container_keeps_its_identity(tmp_path):
+    source = "class Option: pass\nUNSET = Option()\nUNSET.names = []\ndef get_default(): return UNSET"
+    definitions = "sys.path.append('site-packages')\nfrom options import UNSET, get_default"
+    code = store_function(tmp_path, {"site-packages/options.py": source}, definitions, "lambda: get_default() is UNSET")
+    assert call_twice(code, tmp_path / "site-packages") == "[True, True]"

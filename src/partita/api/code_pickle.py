@@ -1,6 +1,5 @@
 """Pickles a function with a private copy of the program's local modules, and with installed code by name."""
 
-import dataclasses
 import functools
 import importlib.machinery
 import importlib.metadata
@@ -18,7 +17,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from enum import Enum
 from pathlib import Path
-from typing import Any, NewType, is_typeddict
+from typing import Any, NewType, ParamSpec, ParamSpecArgs, ParamSpecKwargs, TypeVarTuple, is_typeddict
 
 import cloudpickle
 import msgspec
@@ -30,9 +29,11 @@ from partita.api.code_variables import (
     check_imports,
     check_installed_module,
     check_module_lookup,
+    check_unstored_variables,
     list_code_names,
     list_reached_names,
 )
+from partita.api.installed_objects import InstalledObjects
 from partita.api.unordered_digest import UnorderedHasher
 from partita.duckdb_adapter.function_calls import CACHE_WRAPPER_TYPE, restore_cache_wrapper
 from partita.duckdb_adapter.function_classes import (
@@ -47,10 +48,12 @@ from partita.duckdb_adapter.function_classes import (
 from partita.duckdb_adapter.function_globals import (
     ModuleOverlay,
     add_installed_names,
+    create_unstored_variable,
     guard_globals,
     link_installed_modules,
 )
 from partita.duckdb_adapter.function_loader import complete_class, count_container_keys, create_class, load_code
+from partita.duckdb_adapter.function_states import StateQueue
 from partita.duckdb_adapter.function_structs import create_struct_class, get_struct_definition
 from partita.model.errors import UsageError
 
@@ -68,16 +71,19 @@ def serialize_code(value: object) -> tuple[bytes, str, str, str]:
     with suppress(UsageError):
         return _serialize_with_modules(value, modules)
     # Workers may lack a directory of `pip install --target`, so its packages go by name only if they cannot be stored.
-    return _serialize_with_modules(value, [module for module in modules if not _is_in_distribution(module)])
+    modules = [module for module in modules if not _is_in_distribution(module)]
+    return _serialize_with_modules(value, modules, omits_unpicklable=True)
 
 
-def _serialize_with_modules(value: object, modules: list[types.ModuleType]) -> tuple[bytes, str, str, str]:
+def _serialize_with_modules(
+    value: object, modules: list[types.ModuleType], *, omits_unpicklable: bool = False
+) -> tuple[bytes, str, str, str]:
     with _register_modules(modules):
         try:
-            pickler = _CodePickler(modules, stores_subclasses=False)
+            pickler = _CodePickler(modules, omits_unpicklable=omits_unpicklable)
             code = pickler.serialize_value(value)
             if any("__subclasses__" in list_code_names(function.__code__) for function in pickler.functions):
-                pickler = _CodePickler(modules, stores_subclasses=True)
+                pickler = _CodePickler(modules, omits_unpicklable=omits_unpicklable, stores_subclasses=True)
                 code = pickler.serialize_value(value)
             digest = unordered_digest = xxhash.xxh3_128_hexdigest(code)
             similarity_digest = ""
@@ -108,7 +114,9 @@ class _DeferredCall:
 
 
 class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, local_modules: list[types.ModuleType], *, stores_subclasses: bool) -> None:
+    def __init__(
+        self, local_modules: list[types.ModuleType], *, omits_unpicklable: bool = False, stores_subclasses: bool = False
+    ) -> None:
         self._file = io.BytesIO()
         super().__init__(self._file)
         self._local_modules, self._stores_subclasses = set(local_modules), stores_subclasses
@@ -121,6 +129,11 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.functions: dict[types.FunctionType, None] = {}
         """Those that are stored by value, as an ordered set."""
         self._has_hash_methods = False
+        self._installed_objects = InstalledObjects(_is_stored_module)
+        self._state_queue: Any = _DeferredCall(StateQueue, ())
+        self._probe = _VariableProbe(local_modules) if omits_unpicklable else None
+        self._pickle_errors: dict[tuple[str, str], str] = {}
+        """Of the variables that are not stored, by module name and variable name."""
 
     def serialize_value(self, value: object) -> bytes:
         # Pickle reduces the view after value, when it has all overlays.
@@ -142,6 +155,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             check_installed_module(module, functions)
         for function in self.functions:
             check_imports(function, local_code)
+            check_unstored_variables(function, self._pickle_errors)
             check_assigned_constants(function, self._local_modules)
             if (module := _get_module(function)) not in self._overlays and module not in self._whole_modules:
                 check_module_lookup(function)
@@ -155,13 +169,25 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if type(item) is types.ModuleType and item in self._local_modules:
             return self._reduce_module(item)
         if (reduction := super().reducer_override(item)) is NotImplemented:
-            return _reduce_standard_object(item)
+            return self._reduce_instance(item)
         if isinstance(item, types.FunctionType) and item.__code__ is _DISPATCHER_CODE:
             overloads = dict(vars(item)["registry"])
             return functools.singledispatch, (overloads[object],), (overloads,), None, None, register_overloads
         if isinstance(item, types.FunctionType):
             return self._share_globals(item, *reduction)
         return self._reduce_class(item, *reduction) if len(reduction) > 2 else reduction
+
+    def _reduce_instance(self, item: Any) -> Any:
+        reduction = self._installed_objects.reduce_object(item) or _reduce_standard_object(item)
+        if reduction is not NotImplemented or not self._has_stored_setstate(type(item)):
+            return reduction
+        if isinstance(reduction := item.__reduce_ex__(self.proto), str) or len(reduction) not in (3, 4, 5):
+            return NotImplemented
+        return *reduction, *[None] * (5 - len(reduction)), functools.partial(StateQueue.set_state, self._state_queue)
+
+    def _has_stored_setstate(self, cls: type) -> bool:
+        owner = next((base for base in inspect.getmro(cls) if "__setstate__" in vars(base)), None)
+        return owner is not None and cls not in self.dispatch_table and self._is_stored_class(owner)
 
     def _reduce_class(self, cls: type, constructor: Any, arguments: Any, state: Any, *rest: Any) -> tuple[Any, ...]:
         """Without cloudpickle's tracking id, loading creates a class instead of overwriting one that is in use."""
@@ -197,6 +223,8 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         has_own_hash = inherits_hash or attributes.get("__hash__") is not None
         self._has_hash_methods |= has_own_hash
         rest = *rest[:-1], functools.partial(complete_class, rest[-1])
+        rest = *rest[:-1], functools.partial(StateQueue.complete_class, self._state_queue, rest[-1])
+        constructor, definition = StateQueue.create_class, [self._state_queue, constructor, *definition]
         return create_class, (has_own_hash, constructor, *definition, None, extra), (attributes, hashed_state), *rest
 
     def _is_stored_class(self, cls: type) -> bool:
@@ -209,6 +237,9 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         attributes = {name: value for name, value in vars(module).items() if name != "__builtins__"}
         if _is_namespace_package(attributes):  # These refer to the import system of this process.
             attributes |= {"__path__": list(module.__path__), "__spec__": None, "__loader__": None}
+        for name, error in self._probe.find_errors(module).items() if self._probe else ():
+            self._pickle_errors[module.__name__, name] = error
+            attributes[name] = _DeferredCall(create_unstored_variable, (f"{module.__name__}.{name}",))
         arguments = (self._get_module_copy(vars(module), {}),), 0
         return operator.getitem, arguments, attributes, None, None, _set_module_attributes
 
@@ -232,6 +263,30 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         return self._modules.setdefault(id(variables), empty_module)
 
 
+class _VariableProbe(_CodePickler):
+    """Pickles each variable of a module separately, without the modules that it reaches."""
+
+    def __init__(self, local_modules: list[types.ModuleType]) -> None:
+        super().__init__(local_modules)
+        self.find_errors = functools.cache(self._find_errors)
+
+    def _find_errors(self, module: types.ModuleType) -> dict[str, str]:
+        """Returns pickle's error by variable name. Code is never omitted, because a lookup by getattr is common."""
+        errors = {}
+        for name, value in vars(module).copy().items():
+            if name.startswith("__") or callable(value):
+                continue
+            try:
+                self.dump(value)
+            except Exception as error:  # An object's __reduce__ may raise anything.
+                errors[name] = str(error)
+                self.clear_memo()
+        return errors
+
+    def _reduce_module(self, module: types.ModuleType) -> tuple[Any, ...]:
+        return types.ModuleType, (module.__name__,)
+
+
 def _get_module(function: types.FunctionType) -> types.ModuleType | None:
     """Returns the module whose variables function uses. __module__ is that of the wrapped function in a decorator."""
     module = sys.modules.get(function.__globals__.get("__name__", ""))
@@ -240,12 +295,14 @@ def _get_module(function: types.FunctionType) -> types.ModuleType | None:
 
 def _reduce_standard_object(item: Any) -> Any:
     """For the objects of libraries that pickle would change or reject."""
-    if item is dataclasses.MISSING:
-        return getattr, (dataclasses, "MISSING")
     if type(item) is functools.cached_property:
         return functools.cached_property, (item.func,), {"attrname": item.attrname}
     if type(item) is NewType and _is_stored_module(item.__module__):
         return NewType, (vars(item)["__name__"], object), vars(item)
+    if type(item) in (ParamSpec, TypeVarTuple) and _is_stored_module(item.__module__):
+        return type(item), (item.__name__,)
+    if type(item) in (ParamSpecArgs, ParamSpecKwargs):
+        return type(item), (item.__origin__,)
     if type(item) is msgspec.Meta:
         return functools.partial(msgspec.Meta, **dict(item.__rich_repr__())), ()
     if _is_named_wrapper(item):

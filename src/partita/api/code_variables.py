@@ -89,6 +89,17 @@ def check_assigned_constants(function: types.FunctionType, local_modules: Iterab
                 )
 
 
+def check_unstored_variables(function: types.FunctionType, errors: Mapping[tuple[str, str], str]) -> None:
+    """errors has the reason why a variable cannot be pickled, by module name and variable name."""
+    for (module_name, name), error in errors.items():
+        # An import in the body loads the worker's module, which has the variable.
+        if name in _find_attribute_names(function) and module_name not in _list_imported_names(function):
+            raise UsageError(
+                f"the function cannot be sent to workers, because {function.__qualname__} may read "
+                f"{module_name}.{name}: {error}. Create that value inside the function, or delete the variable."
+            )
+
+
 def check_module_lookup(function: types.FunctionType) -> None:
     """On a worker, sys.modules holds another module under the name of a stored one, or none."""
     for code in _walk_code(function.__code__):

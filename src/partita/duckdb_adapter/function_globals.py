@@ -1,12 +1,13 @@
 """The global variables of a stored function. Stored function code refers to this module by name."""
 
+import importlib
 import pickle
 import sys
 from collections.abc import Iterator, MutableMapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from types import FunctionType, ModuleType, NoneType, SimpleNamespace
-from typing import Any
+from typing import Any, NoReturn
 
 import xxhash
 
@@ -14,6 +15,8 @@ from partita.model.errors import PermanentTaskError, UsageError
 
 _DATA_TYPES = (NoneType, int, float, str, bytes, tuple, frozenset, list, dict, set, SimpleNamespace)
 """An instance of another class may be a sentinel, so it keeps its identity and shares only its attributes."""
+_SCALAR_TYPES = (NoneType, bool, int, float, str)
+_VALUE_METHODS = ("__eq__", "__reduce__", "__reduce_ex__", "__getstate__")
 _initial_digests: dict[tuple[str, str], int | None] = {}
 """Of installed modules' variables before any function ran in this process, by module name and variable name."""
 _copies: list["_VariableCopy"] = []
@@ -93,6 +96,39 @@ def _compute_digest(value: object) -> int | None:
     with suppress(Exception):  # An object's __reduce__ may raise anything.
         return xxhash.xxh3_128_intdigest(pickle.dumps(value))
     return None
+
+
+def format_sentinel(value: object) -> str | None:
+    """Returns the attributes of value as text, if it is compared by identity and they are all scalars."""
+    if all(getattr(type(value), name) is getattr(object, name) for name in _VALUE_METHODS):
+        with suppress(TypeError):  # A native object, or one with values in __slots__.
+            reduction: Any = value.__reduce_ex__(pickle.DEFAULT_PROTOCOL)
+            arguments, attributes = reduction[1], {**(reduction[2] or {})}
+            if len(arguments) == 1 and all(type(item) in _SCALAR_TYPES for item in attributes.values()):
+                return repr(attributes)
+    return None
+
+
+def resolve_sentinel(module_name: str, name: str, pickled_copy: bytes) -> object:
+    """Returns the variable of the worker's module, or the copy if the program has changed or assigned it."""
+    stored = pickle.loads(pickled_copy)
+    with suppress(Exception):  # An import may raise anything, and the function may not need the module.
+        imported = vars(importlib.import_module(module_name)).get(name)
+        if type(imported) is type(stored) and format_sentinel(imported) == format_sentinel(stored):
+            return imported
+    return stored
+
+
+def create_unstored_variable(qualified_name: str) -> object:
+    """Returns a placeholder for a module variable that cannot be pickled and that no stored code names."""
+
+    def raise_error(*_arguments: object, **_options: object) -> NoReturn:
+        raise UsageError(
+            f"the function reads {qualified_name}, which cannot be pickled. Create it in the job, or delete it."
+        )
+
+    names = ("getattribute", "setattr", "call", "bool", "eq", "hash", "repr", "len", "getitem", "next", "enter", "exit")
+    return type("UnstoredVariable", (), {f"__{name}__": raise_error for name in names})()
 
 
 def guard_globals(variables: dict[str, Any], submitted_names: frozenset[str]) -> dict[str, Any]:

@@ -30,26 +30,41 @@ def load_code(code: bytes, key_counts: Mapping[int, int] | None = None) -> objec
     if is_reloaded := loader.has_hashed_incomplete_class or any(map(_list_lost_keys, loader.list_containers())):
         result = (loader := _CodeLoader(code, loader.classes)).load()
     memo = loader.memo.copy()
-    counted_containers = [(memo[index], key_count) for index, key_count in (key_counts or {}).items()]
+    counted_containers = [
+        (memo[index], key_count)
+        for index, key_count in (key_counts or {}).items()
+        if issubclass(type(memo[index]), _CONTAINER_TYPES)
+    ]
     if is_reloaded:
         referrers = _rebuild_containers(container for container, _ in counted_containers)
         for container in loader.list_containers() + referrers:
             if keys := _list_lost_keys(container):
                 raise _build_hash_error(keys[0])
     for container, key_count in counted_containers:
-        if 0 < len(container) < key_count:  # A key without its attributes was equal to another.
-            raise _build_hash_error(next(iter(container)))
+        if 0 < len(keys := _list_keys(container)) < key_count:  # A key without its attributes was equal to another.
+            raise _build_hash_error(keys[0])
     return link_installed_modules(*result)
 
 
 def count_container_keys(memo_entries: Iterable[tuple[int, Any]]) -> dict[int, int]:
-    """Returns the length of each rebuildable container whose keys define __hash__, by its index in pickle's memo."""
+    """Returns the length of each container whose keys define __hash__, by its index in pickle's memo."""
     return {
-        index: len(value)
+        index: len(keys)
         for index, value in memo_entries
-        if type(value) in _REBUILDABLE_TYPES
-        if any(isinstance(type(key).__hash__, types.FunctionType) for key in value)
+        if issubclass(type(value), _CONTAINER_TYPES)
+        if any(map(_has_hash_method, keys := _list_keys(value)))
     }
+
+
+def _has_hash_method(key: Any) -> bool:
+    """Whether hash(key) may read the attributes of an instance."""
+    if isinstance(type(key).__hash__, types.FunctionType) or isinstance(key, msgspec.Struct):
+        return True
+    return isinstance(key, tuple | frozenset) and any(map(_has_hash_method, key))
+
+
+def _list_keys(container: Any) -> list[object]:
+    return list(_get_container_type(container).__iter__(container))
 
 
 def _build_hash_error(key: object) -> PermanentTaskError:
@@ -65,7 +80,7 @@ def _list_lost_keys(container: Any) -> list[object]:
         # A dict may find an identical key despite a wrong hash. A set copies the stored hashes and compares them.
         container = set(dict(container))
     base = _get_container_type(container)
-    return [key for key in list(base.__iter__(container)) if not base.__contains__(container, key)]
+    return [key for key in _list_keys(container) if not base.__contains__(container, key)]
 
 
 def _get_container_type(container: object) -> Any:
@@ -80,7 +95,7 @@ def _rebuild_containers(containers: Iterable[Any]) -> list[object]:
     """Rehashes those with lost keys. Returns all containers of these keys, such as a copy that __setstate__ made."""
     lost_keys: dict[int, object] = {}
     for container in containers:
-        if keys := _list_lost_keys(container):
+        if type(container) in _REBUILDABLE_TYPES and (keys := _list_lost_keys(container)):
             lost_keys |= {id(key): key for key in keys}
             items = list(container.items() if isinstance(container, dict) else container)
             container.clear()

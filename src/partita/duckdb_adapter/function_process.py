@@ -4,6 +4,7 @@ In the submitting program, the stored code would share the caches of installed p
 """
 
 import faulthandler
+import os
 import signal
 import subprocess
 import sys
@@ -18,6 +19,7 @@ from partita.duckdb_adapter.function_calls import call_state, interrupt_expired_
 from partita.duckdb_adapter.function_globals import check_variable_copies
 from partita.model.call_record import INTERRUPT_GRACE_SECONDS
 from partita.model.errors import PlanningError
+from partita.model.function_environment import FUNCTION_ENVIRONMENT
 
 
 class FunctionProcess:
@@ -49,7 +51,8 @@ class FunctionProcess:
         with child_connection:
             descriptor = child_connection.fileno()
             command = [sys.executable, "-P", "-m", __name__, str(descriptor)]
-            process = subprocess.Popen(command, stdin=subprocess.DEVNULL, pass_fds=[descriptor])
+            environment = os.environ | FUNCTION_ENVIRONMENT
+            process = subprocess.Popen(command, stdin=subprocess.DEVNULL, pass_fds=[descriptor], env=environment)
         weakref.finalize(connection, _stop_process, process)
         connection.send(sys.path)
         connection.send((self._load_callables, self._timeout_seconds))

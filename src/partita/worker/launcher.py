@@ -3,6 +3,7 @@
 import socket
 
 from partita.control.spawn import start_module
+from partita.model.function_environment import FUNCTION_ENVIRONMENT
 
 REQUEST_BYTES = 8
 _EXECUTOR_ENVIRONMENT = {
@@ -15,6 +16,7 @@ _EXECUTOR_ENVIRONMENT = {
     # A virtual machine must fetch a fresh huge page from its host, which is slow (journal/main-job-speed.md).
     "MIMALLOC_ALLOW_THP": "0",
     "PYTHONUNBUFFERED": "1",
+    **FUNCTION_ENVIRONMENT,
 }
 
 

@@ -1,0 +1,18 @@
+# An instance that its class reaches was restored without `__setstate__`
+
+**Found by** a tester of the clients (a model).
+
+**Symptom.** A singleton lost the pattern that its `__setstate__` compiles, and the job committed wrong values. A frozen dataclass
+with slots and a subclass of an abstract class failed to load if a method named an instance.
+
+**Cause.** Pickle creates a class empty. An instance among its attributes is built before the class has its methods.
+
+**Fix.** `StateQueue` delays a stored `__setstate__` until the class and its bases have their attributes, and calls it once.
+An empty class has no abstract methods.
+
+**Rejected.** A second load, as for `__hash__`: `__setstate__` would use the first load's global variables, such as a sentinel.
+
+**Limit.** A custom `__reduce__` or `__getnewargs__` of such an instance still calls the empty class.
+
+**Cost.** Not measured. **Test.** `test_instance_that_its_class_reaches_is_restored_by_setstate` and
+`test_method_may_name_instances_of_its_class`.

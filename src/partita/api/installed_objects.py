@@ -1,0 +1,47 @@
+"""Pickles by name the objects of installed modules whose copies would behave differently."""
+
+import functools
+import pickle
+import pkgutil
+import sys
+from collections.abc import Callable
+from types import ModuleType
+from typing import Any
+
+from partita.duckdb_adapter.function_globals import format_sentinel, resolve_sentinel
+
+_PROCESS_OBJECTS = (("os", "environ"), ("os", "environb"), ("random", "_inst"), ("numpy.random.mtrand", "_rand"))
+"""The environment, and the generators to which functions such as random.choice are bound."""
+
+
+class InstalledObjects:
+    def __init__(self, is_stored_module: Callable[[str], bool]) -> None:
+        self._modules = {
+            name: module
+            for name, module in list(sys.modules.items())
+            if isinstance(module, ModuleType) and vars(module).get("__name__") == name and not is_stored_module(name)
+        }
+        self._process_objects = {
+            id(vars(module)[name]): f"{module_name}:{name}"
+            for module_name, name in _PROCESS_OBJECTS
+            if (module := self._modules.get(module_name)) and name in vars(module)
+        }
+
+    def reduce_object(self, item: object) -> Any:
+        """Returns None for an object that is stored by value."""
+        if name := self._process_objects.get(id(item)):
+            return pkgutil.resolve_name, (name,)
+        cls = type(item)
+        is_importable = getattr(self._modules.get(cls.__module__), "__dict__", {}).get(cls.__name__) is cls
+        if is_importable and format_sentinel(item) and (variable := self._variables.get(id(item))):
+            return resolve_sentinel, (*variable, pickle.dumps(item))
+        return None
+
+    @functools.cached_property
+    def _variables(self) -> dict[int, tuple[str, str]]:
+        """The first module and name of each value, by its id. In sys.modules, a module precedes its importers."""
+        return {
+            id(value): (module_name, name)
+            for module_name, module in reversed(self._modules.items())
+            for name, value in reversed(vars(module).copy().items())
+        }
