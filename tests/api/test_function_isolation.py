@@ -3,6 +3,8 @@
 import importlib
 import os
 import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -150,3 +152,20 @@ def test_string_hash_is_equal_in_every_process(monkeypatch):
             )
         hashes.update(row.values())
     assert len(hashes) == 1
+
+
+def test_thread_of_a_function_reads_its_file_unless_the_name_is_ambiguous(session, tmp_path):
+    def read_label(_):
+        with ThreadPoolExecutor(1) as pool:
+            return Path(pool.submit(partita.get_file_path, "label.txt").result()).read_text()
+
+    def create_reader(language):
+        (path := tmp_path / language / "label.txt").parent.mkdir()
+        path.write_text(language)
+        session.create_function(f"get_{language}", read_label, ["BIGINT"], "VARCHAR", files=[path])
+
+    create_reader("en")
+    assert session.sql("SELECT get_en(range) FROM range(2)").to_arrow()[0].to_pylist() == ["en"] * 2
+    create_reader("de")
+    with pytest.raises(partita.JobFailedError, match=r"several functions have a file named label\.txt"):
+        session.sql("SELECT get_en(range), get_de(range) FROM range(2)").to_arrow()

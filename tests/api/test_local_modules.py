@@ -127,7 +127,8 @@ def test_cache_wrapper_keeps_its_attributes(tmp_path):
 
 
 UNPICKLABLE_VARIABLES = """
-import threading, typing
+import sqlite3, threading, typing
+connection = sqlite3.connect(":memory:")
 with open(__file__) as file:
     WORDS = ["spam"]
 LOCKS = [threading.Lock()]

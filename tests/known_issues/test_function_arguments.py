@@ -122,3 +122,9 @@ def test_installed_object_with_a_container_keeps_its_identity(tmp_path):
     definitions = "sys.path.append('site-packages')\nfrom options import UNSET, get_default"
     code = store_function(tmp_path, {"site-packages/options.py": source}, definitions, "lambda: get_default() is UNSET")
     assert call_twice(code, tmp_path / "site-packages") == "[True, True]"
+
+
+@pytest.mark.xfail(strict=True, raises=AttributeError, reason="a stored module is not in sys.modules")
+def test_function_loads_a_pickle_that_names_a_stored_class(tmp_path):
+    definitions = "import pickle\nclass Model: pass\nDATA = pickle.dumps(Model())"
+    assert pickle.loads(store_function(tmp_path, {}, definitions, "lambda: type(pickle.loads(DATA)) is Model"))()

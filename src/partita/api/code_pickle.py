@@ -274,7 +274,7 @@ class _VariableProbe(_CodePickler):
         """Returns pickle's error by variable name. Code is never omitted, because a lookup by getattr is common."""
         errors = {}
         for name, value in vars(module).copy().items():
-            if name.startswith("__") or callable(value):
+            if name.startswith("__") or isinstance(value, type | types.FunctionType | CACHE_WRAPPER_TYPE):
                 continue
             try:
                 self.dump(value)

@@ -87,8 +87,10 @@ class CallState:
 
 
 call_state = CallState(CallRecord(bytearray(RECORD_BYTES)))
-file_hashes: defaultdict[str, set[str]] = defaultdict(set)
+_file_hashes: defaultdict[str, set[str]] = defaultdict(set)
 """The content hashes of the files of all functions that this process has loaded, by base name."""
+_file_paths: defaultdict[str, dict[str, str]] = defaultdict(dict)
+"""The paths of those files, by base name and PythonFunction.file_directory."""
 _running_function = threading.local()
 _cached_code_objects: set[object] = set()
 
@@ -112,15 +114,34 @@ def call_in_decimal_context(context: decimal.Context, function: Callable[..., An
         decimal.setcontext(previous_context)
 
 
+def register_files(function: PythonFunction, file_paths: dict[str, str]) -> None:
+    for file in function.files:
+        _file_hashes[file.name].add(file.content_hash)
+        _file_paths[file.name][function.file_directory] = file_paths[file.name]
+
+
+def _get_function_paths(requested_name: str) -> dict[str, str]:
+    """Returns paths by base name. A thread that a function started gets those of all functions."""
+    paths: dict[str, str] | None = getattr(_running_function, "file_paths", None)
+    if paths is not None:
+        return paths
+    if len(_file_paths.get(requested_name, ())) > 1:
+        raise UsageError(
+            f"several functions have a file named {requested_name}, and another thread asks for it. "
+            "Call get_file_path in the function's own thread."
+        )
+    return {name: path for name, copies in _file_paths.items() for path in copies.values()}
+
+
 def get_file_path(name: str | os.PathLike[str]) -> str:
     """Inside a Python function, returns the path of the job's copy of one of the function's files."""
-    paths: dict[str, str] = getattr(_running_function, "file_paths", {})
+    paths = _get_function_paths(os.path.basename(name))
     if (path := paths.get(os.path.basename(name))) is None:
         raise UsageError(f"{os.fspath(name)!r} is not among the running function's files, which are {list(paths)}")
     # Each function has its own copy of local code, but a cache in an installed package serves them all.
     caller_globals = sys._getframe(1).f_globals
     module = sys.modules.get(caller_globals.get("__name__", ""))
-    if module and vars(module) is caller_globals and len(file_hashes[os.path.basename(name)]) > 1:
+    if module and vars(module) is caller_globals and len(_file_hashes[os.path.basename(name)]) > 1:
         raise UsageError(
             f"the job's functions have different files named {os.path.basename(name)}, and the installed module "
             f"{module.__name__} may cache one of them for all. Give the files different names."

@@ -13,7 +13,7 @@ import duckdb
 from duckdb.func import FunctionNullHandling, PythonUDFType
 
 from partita.duckdb_adapter.function_arguments import CHECKED_PREFIX, call_with_exact_arguments, format_checking_macro
-from partita.duckdb_adapter.function_calls import FunctionCaller, ResultTypeError, check_result, file_hashes
+from partita.duckdb_adapter.function_calls import FunctionCaller, ResultTypeError, check_result, register_files
 from partita.model.call_record import NO_POSITION
 from partita.model.errors import PermanentTaskError
 from partita.model.functions import POSITIONED_PREFIX, SINGLE_ROW_SUFFIX, PythonFunction
@@ -93,8 +93,7 @@ def _load_callables(
         file.name: str(job_directory / function.file_directory / file.name) if job_directory else file.path
         for file in function.files
     }
-    for file in function.files:
-        file_hashes[file.name].add(file.content_hash)
+    register_files(function, file_paths)
     code = _load_code(function)
     checker = ResultChecker(duckdb.sqltype(function.return_type, connection=connection))
     callables: dict[str, partial[Any]] = {}
