@@ -31,6 +31,21 @@ sys.addaudithook(interrupt_import)
 main()
 """
 """Sends SIGTERM during the import of DuckDB's extension module, and aborts on an exception as that module does."""
+INTERRUPTED_QUERY_CODE = """
+import signal
+from partita.api.catalog import Catalog
+from partita.cli.main import main
+
+def interrupt_query(*_):
+    try:
+        signal.raise_signal(signal.SIGTERM)
+    except KeyboardInterrupt:
+        raise RuntimeError("Query interrupted")
+
+Catalog.define_query = interrupt_query
+main()
+"""
+"""Sends SIGTERM in place of a planning query, and replaces KeyboardInterrupt as DuckDB does."""
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
@@ -55,3 +70,11 @@ def test_signal_while_duckdb_initializes_gives_exit_code_130(workspace, name):
     result = subprocess.run(command, capture_output=True, check=False)
     assert result.returncode == 130, result
     assert not workspace.output.exists()
+
+
+def test_signal_during_a_query_of_verify_gives_exit_code_130(workspace, cluster):
+    storage_arguments = ["--storage", str(cluster.storage.directory)]
+    assert finish_command(start_command(*workspace.get_arguments("--slots=1"))).exit_code == 0
+    command = [sys.executable, "-c", INTERRUPTED_QUERY_CODE, "verify", str(workspace.output), *storage_arguments]
+    result = subprocess.run(command, capture_output=True, check=False)
+    assert result.returncode == 130, result

@@ -1,7 +1,6 @@
 """`partita verify`."""
 
 import argparse
-import signal
 from functools import partial
 
 from partita.cli import options
@@ -47,7 +46,6 @@ def _verify_on_cluster(arguments: argparse.Namespace) -> VerificationReport:
         from partita.api.job import JobLauncher  # These import DuckDB.
         from partita.api.verification import check_files_on_cluster
 
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # An interrupt cancels the job.
     launcher = JobLauncher(arguments.storage)
     with open_progress_display() as display:
         return verify_path(arguments.output, partial(check_files_on_cluster, launcher, display.show_status))
