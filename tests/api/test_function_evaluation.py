@@ -56,3 +56,26 @@ def test_function_runs_once_for_each_remaining_row(cluster, tmp_path, query, can
         assert sorted(actual, key=str) == sorted(connection.sql(query).fetchall(), key=str)
         candidate_ids = [id for (id,) in connection.sql(f"SELECT id FROM pages WHERE {candidate_filter}").fetchall()]
     assert sorted(map(int, log_path.read_text().split())) == candidate_ids
+
+
+@pytest.mark.parametrize(
+    ("expression", "expected"),
+    [
+        ("[parse_number(text) + id FOR text IN texts IF text <> 'a']", [8, 14]),
+        ("[parse_number(text) FOR text IN texts IF (text <> 'a')::INTEGER]", [1, 7]),
+        ("[parse_number(text) FOR text, index IN texts IF index <> 2]", [1, None, 7]),
+        ("[parse_number(index::VARCHAR) FOR text, index IN texts IF text <> 'a']", [1, 4]),
+        ("[text::INTEGER FOR text IN texts IF is_number(text)]", [1, 7]),
+        (
+            "[[parse_number(x || y) FOR y IN texts IF y < '5'] FOR x IN texts IF is_number(x)]",
+            [[11], [71]],
+        ),
+        ("[parse_number(text) FOR text IN texts IF NULL]", []),
+        ("[parse_number(text) FOR text IN if(id < 0, texts, NULL) IF text <> 'a']", None),
+    ],
+)
+def test_comprehension_evaluates_its_filter_first(session, expression, expected):
+    session.create_function("parse_number", lambda text: int(text), ["VARCHAR"], "BIGINT")
+    session.create_function("is_number", lambda text: text.isdigit(), ["VARCHAR"], "BOOLEAN")
+    rows = session.sql("SELECT range AS id, ['1', 'a', NULL, range::VARCHAR] AS texts FROM range(7, 8)")
+    assert rows.select(expression).to_arrow()[0].to_pylist() == [expected]

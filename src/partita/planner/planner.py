@@ -16,6 +16,7 @@ from partita.duckdb_adapter.lowering.reader_casts import refuse_uncast_values
 from partita.duckdb_adapter.round_trip import check_round_trip
 from partita.duckdb_adapter.script import Script
 from partita.duckdb_adapter.workarounds.clear_null_elements import clear_null_elements
+from partita.duckdb_adapter.workarounds.filter_comprehensions import filter_comprehensions
 from partita.duckdb_adapter.workarounds.index_list_slices import index_list_slices
 from partita.duckdb_adapter.workarounds.propagate_nulls import propagate_nulls
 from partita.duckdb_adapter.workarounds.simplify_text_calls import simplify_text_calls
@@ -109,6 +110,7 @@ NORMALIZING_RULES: tuple[Rule, ...] = (
     extract_join_keys,
     reuse_definitions,
     break_ties,
+    filter_comprehensions,
     wrap_last_values,
     simplify_text_calls,
     index_list_slices,
