@@ -14,6 +14,7 @@ import zoneinfo
 from collections import namedtuple
 from decimal import Decimal
 
+import duckdb
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -412,3 +413,96 @@ def test_only_used_entries_of_a_dictionary_are_checked(session):
 
 def test_timestamp_out_of_range_becomes_null(session):
     assert call_function(session, lambda: datetime.datetime.fromtimestamp(1e18).year, on_error="null") == [None] * 2
+
+
+COUNTS_TYPE = pa.map_(pa.string(), pa.int64())
+DAY, NOON = datetime.date(2026, 1, 2), datetime.datetime(2026, 1, 2, 12)
+ZONED_NOON = datetime.datetime.fromisoformat("2026-01-02 12:00+05:00")
+
+
+def format_list_results(session, kind, values, arrow_type):
+    """Returns the text of each value after a function has returned values as a column of arrow_type."""
+    rows, schema = session.sql(f"FROM range({len(values)})"), pa.schema({"value": arrow_type})
+    if kind == "batch":
+        rows = rows.map_batches(lambda _: {"value": values}, schema)
+    else:
+        return_type = str(duckdb.from_arrow(schema.empty_table()).types[0])
+        session.create_function("compute", lambda _: values, ["BIGINT"], return_type, kind="arrow")
+        rows = rows.select("compute(range) AS value")
+    return rows.select("value::VARCHAR").to_arrow()[0].to_pylist()
+
+
+@pytest.mark.parametrize("kind", ["arrow", "batch"])
+@pytest.mark.parametrize(
+    ("values", "arrow_type", "expected"),
+    [
+        ([{"a": 1}, None, {"b": 2.0, "a": None}, {}], COUNTS_TYPE, ["{a=1}", None, "{b=2, a=NULL}", "{}"]),
+        ([{}, None], COUNTS_TYPE, ["{}", None]),
+        ([None, None], COUNTS_TYPE, [None, None]),
+        (np.array([{"a": 1}, {"b": 2}]), COUNTS_TYPE, ["{a=1}", "{b=2}"]),
+        ([[("a", 1)], []], COUNTS_TYPE, ["{a=1}", "{}"]),
+        ([[{"a": 1}, {"b": 2}], None], pa.list_(COUNTS_TYPE), ["[{a=1}, {b=2}]", None]),
+        (
+            [{"counts": {"a": 1}}, None, {"id": 2, "counts": {"b": 2}}],
+            pa.struct({"id": pa.int8(), "counts": COUNTS_TYPE}),
+            ["{'id': NULL, 'counts': {a=1}}", None, "{'id': 2, 'counts': {b=2}}"],
+        ),
+        ([DAY, NOON, None], pa.timestamp("us"), ["2026-01-02 00:00:00", str(NOON), None]),
+        ([DAY, datetime.datetime(2026, 1, 3)], pa.date32(), [str(DAY), "2026-01-03"]),
+        ([pa.scalar(DAY), None], pa.date32(), [str(DAY), None]),
+        ([[DAY, DAY], None], pa.list_(pa.date32(), 2), [f"[{DAY}, {DAY}]", None]),
+        ([1, 2**63, None], pa.uint64(), ["1", str(2**63), None]),
+        ([[2**64 - 1], []], pa.list_(pa.uint64()), [f"[{2**64 - 1}]", "[]"]),
+    ],
+    ids=str,
+)
+def test_list_result_is_converted_to_the_declared_type(session, kind, values, arrow_type, expected):
+    assert format_list_results(session, kind, values, arrow_type) == expected
+
+
+@pytest.mark.parametrize("kind", ["arrow", "batch"])
+@pytest.mark.parametrize(
+    ("values", "arrow_type"),
+    [
+        ([DAY, NOON], pa.date32()),
+        ([NOON, ZONED_NOON], pa.timestamp("us")),
+        ([ZONED_NOON.timetz()], pa.time64("us")),
+        ([{"a": 0.6}], COUNTS_TYPE),
+        (pa.array([{"a": 1}, {"b": 2}]), COUNTS_TYPE),
+    ],
+    ids=["time of day", "offset", "time offset", "fraction", "inferred struct"],
+)
+def test_lossy_list_result_fails_the_job(session, kind, values, arrow_type):
+    with pytest.raises(partita.JobFailedError, match="its result is invalid"):
+        format_list_results(session, kind, values, arrow_type)
+
+
+def test_naive_time_in_a_list_result_has_the_session_time_zone(session):
+    session.execute("SET TimeZone = 'Asia/Tokyo'")
+    texts = format_list_results(session, "arrow", [NOON, ZONED_NOON], pa.timestamp("us", "UTC"))
+    assert texts == ["2026-01-02 12:00:00+09", "2026-01-02 16:00:00+09"]
+
+
+def test_list_results_of_a_halved_batch_are_concatenated(session):
+    def build_maps(indexes):
+        return [dict.fromkeys("ab"[: index - 1], DAY) for index in indexes.to_pylist() if 1 / index]
+
+    session.create_function("build_maps", build_maps, ["BIGINT"], "MAP(VARCHAR, DATE)", kind="arrow", on_error="null")
+    maps = session.sql("SELECT build_maps(range) FROM range(4)").to_arrow()[0].to_pylist()
+    assert maps == [None, [], [("a", DAY)], [("a", DAY), ("b", DAY)]]
+
+
+@pytest.mark.parametrize(
+    ("value", "item_type", "expected"),
+    [
+        ({"key": ["a"], "value": ["b"]}, "VARCHAR[]", [("key", ["a"]), ("value", ["b"])]),
+        ({"key": ["a"], "value": ["[1,2]"]}, "VARCHAR[]", [("key", ["a"]), ("value", ["[1,2]"])]),
+        ({"value": [], "key": [2]}, "BIGINT[]", [("value", []), ("key", [2])]),
+        ({"key": ["a"], "value": [["b"]]}, "VARCHAR[]", [("a", ["b"])]),
+        ({"key": ["a"], "value": ["b"]}, "VARCHAR", [("a", "b")]),
+        ({"key": [], "value": []}, "VARCHAR[]", []),
+    ],
+    ids=str,
+)
+def test_declared_type_decides_whether_a_map_is_columnar(session, value, item_type, expected):
+    assert call_function(session, lambda: value, f"MAP(VARCHAR, {item_type})") == [expected] * 2

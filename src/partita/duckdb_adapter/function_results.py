@@ -3,11 +3,12 @@
 import datetime
 import numbers
 import re
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from decimal import Decimal
 from fractions import Fraction
 from functools import partial
+from itertools import accumulate
 from typing import Any
 
 import numpy as np
@@ -49,6 +50,10 @@ class ResultChecker:
         self._is_floating = data_type.id in ("float", "double")
         self._scale = _get_scale(data_type)
         self._exact_classes, self._is_convertible = _get_rule(data_type)
+        self._is_inferable: bool = data_type.id not in ("map", "ubigint", *_TEMPORAL_TYPES) and all(
+            child._is_inferable for child in self._children.values()
+        )
+        """Whether the type that PyArrow infers from Python values of this type always holds them."""
 
     def convert_value(self, value: Any) -> Any:
         """Checks the result of a scalar function, and returns it in a form that DuckDB reads unchanged."""
@@ -89,6 +94,13 @@ class ResultChecker:
             entries = array.cast(pa.list_(pa.struct([array.type.key_field, array.type.item_field])))
             for checker, member in zip(self._children.values(), pc.list_flatten(entries).flatten(), strict=True):
                 checker.check_array(member)
+        elif self._type_id == "map" and pa.types.is_struct(array.type):
+            if any(member.null_count > array.null_count for member in array.flatten()):
+                raise ResultTypeError(
+                    f"a NULL field of {array.type!s:.200} may be an absent key of {self._type_name}. "
+                    "Pass a pyarrow.map_ type to pyarrow.array, or return a list."
+                )
+            self._convert_values(array.to_pylist())
         elif self._type_id in ("list", "array") and hasattr(array.type, "value_field"):
             self._children["child"].check_array(pc.list_flatten(array))
         elif self._type_id in _TEMPORAL_TYPES and pa.types.is_temporal(array.type):
@@ -106,6 +118,64 @@ class ResultChecker:
         for checker, column in zip(self._children["child"]._children.values(), columns, strict=True):
             checker.check_array(column)
 
+    def build_columns(self, columns: Iterable[Any]) -> list[Any]:
+        """Like build_column, for the type of a batch function."""
+        pairs = zip(self._children["child"]._children.values(), columns, strict=True)
+        return [checker.build_column(column, formats_times=False) for checker, column in pairs]
+
+    def build_column(self, values: Any, *, formats_times: bool) -> Any:
+        """Returns an array if PyArrow's type inference could change the Python objects in values, and else values.
+
+        The array still needs check_array and a cast. formats_times leaves dates and times to DuckDB's cast from text.
+        """
+        has_objects = isinstance(values, list | tuple | Iterator) or str(getattr(values, "dtype", "")) == "object"
+        if self._is_inferable or not has_objects:
+            return values
+        infer_array = partial(pa.array, from_pandas=hasattr(values, "isna"))
+        return self._build_array(list(values), infer_array, formats_times)
+
+    def _build_array(self, values: list[Any], infer_array: Callable[..., Any], formats_times: bool) -> Any:
+        if self._is_inferable:
+            return infer_array(values)
+        values = [None if _is_missing(value) else value for value in values]
+        present = [value for value in values if value is not None]
+        mask = pa.array([value is None for value in values], pa.bool_())
+
+        def has_only(*classes: type) -> bool:
+            return bool(present) and all(isinstance(value, classes) for value in present)
+
+        def build_child(key: str, members: Iterable[Any]) -> Any:
+            return self._children[key]._build_array(list(members), infer_array, formats_times)
+
+        if self._type_id == "map" and has_only(Mapping, list, tuple):
+            pairs = [pair for value in present for pair in (value.items() if isinstance(value, Mapping) else value)]
+            if not all(isinstance(pair, _SEQUENCE_TYPES) and len(pair) == 2 for pair in pairs):
+                raise ResultTypeError(f"a list for {self._type_name} must hold (key, value) pairs")
+            keys, items = build_child("key", (key for key, _ in pairs)), build_child("value", (v for _, v in pairs))
+            if keys.null_count:
+                raise ResultTypeError(f"a key of {self._type_name} is NULL")
+            return pa.MapArray.from_arrays(_build_offsets(values), keys, items, mask=mask)
+        if self._type_id in ("list", "array") and has_only(list, tuple):
+            items = build_child("child", (item for value in present for item in value))
+            return pa.ListArray.from_arrays(_build_offsets(values), items, mask=mask)
+        if self._type_id == "struct" and has_only(Mapping) and any(present):
+            names = list(dict.fromkeys(name for value in present for name in value))
+            fields = zip(self._match_fields(names), names, strict=True)
+            members = [build_child(key, ((value or {}).get(name) for value in values)) for key, name in fields]
+            return pa.StructArray.from_arrays(members, names, mask=mask)
+        if self._type_id in _TEMPORAL_TYPES and has_only(datetime.time if self._type_id == "time" else datetime.date):
+            return self._build_temporal_array(self._convert_values(values), formats_times)
+        if self._type_id == "ubigint" and has_only(int, np.integer):
+            return pa.array([None if value is None else int(value) for value in values], pa.uint64())
+        return infer_array(values)
+
+    def _build_temporal_array(self, values: list[Any], formats_times: bool) -> Any:
+        if formats_times:
+            return pa.array([value and str(value) for value in values])
+        if pa.types.is_timestamp(arrow_type := _TEMPORAL_TYPES[self._type_id]):
+            values = [datetime.datetime.combine(v, datetime.time()) if type(v) is datetime.date else v for v in values]
+        return pa.array(values, arrow_type)
+
     def _convert_values(self, values: Any) -> Any:
         if isinstance(values, np.ndarray) and values.dtype.kind not in "OM":
             is_exact = values.ndim == 1 and issubclass(values.dtype.type, self._exact_classes)
@@ -115,11 +185,27 @@ class ResultChecker:
         return list(map(self.convert_value, values))
 
     def _convert_map(self, value: Mapping[Any, Any]) -> dict[str, Any]:
-        """DuckDB also takes a map as {"key": [...], "value": [...]}, whose keys need not be hashable."""
-        is_columnar = value.keys() == {"key", "value"} and all(isinstance(item, list) for item in value.values())
-        members = (value["key"], value["value"]) if is_columnar else (value.keys(), value.values())
+        members = (value["key"], value["value"]) if self._is_columnar_map(value) else (value.keys(), value.values())
         keys, items = map(ResultChecker._convert_values, self._children.values(), members)
         return {"key": keys, "value": items}
+
+    def _is_columnar_map(self, value: Mapping[Any, Any]) -> bool:
+        """DuckDB also takes a map as {"key": [...], "value": [...]}. That form wins unless only the other is valid."""
+        if value.keys() != {"key", "value"} or not all(isinstance(item, list) for item in value.values()):
+            return False
+        key_checker, item_checker = self._children.values()
+        if not (key_checker._accepts_values(value.keys()) and item_checker._accepts_values(value.values())):
+            return True
+        keys, items = value["key"], value["value"]
+        if len(keys) != len(items) or (item_checker._children and any(isinstance(item, str) for item in items)):
+            return False
+        return key_checker._accepts_values(keys) and item_checker._accepts_values(items)
+
+    def _accepts_values(self, values: Iterable[Any]) -> bool:
+        with suppress(ResultTypeError):
+            self._convert_values(values)
+            return True
+        return False
 
     def _has_reordered_fields(self, value: tuple[Any, ...]) -> bool:
         """Whether value is a named tuple that has a declared field at another index."""
@@ -131,6 +217,10 @@ class ResultChecker:
         if not self._children.keys() >= set(keys):  # An absent field is NULL.
             raise ResultTypeError(f"it has the fields {keys}, expected {self._type_name}")
         return keys
+
+
+def _build_offsets(values: Iterable[Any]) -> Any:
+    return pa.array(accumulate((0 if value is None else len(value) for value in values), initial=0), pa.int32())
 
 
 def _fold_case(name: str) -> str:

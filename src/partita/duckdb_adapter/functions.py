@@ -152,9 +152,11 @@ def _adapt_arrow_function(
     def call_with_arrays(*arrays: Any) -> Any:
         result = code(*arrays)
         try:
-            (values,) = (result if isinstance(result, pa.Table) else pa.table({"value": result})).columns
+            if not isinstance(result, pa.Table):
+                result = pa.table({"value": checker.build_column(result, formats_times=True)})
+            (values,) = result.columns
         except (TypeError, ValueError, OverflowError) as error:
-            raise ResultTypeError(f"it is not an array: {error}") from error
+            raise ResultTypeError(f"it is not an array of {function.return_type}: {error}") from error
         if len(values) != len(arrays[0]):
             raise ResultTypeError(f"function {function.name} returned {len(values)} values for {len(arrays[0])} rows")
         check_result(checker.check_array, values)
@@ -171,7 +173,11 @@ def _adapt_batch_function(
     import pyarrow as pa
 
     def map_batch(batch: Any) -> Any:
-        output, output_schema = pa.table(function(batch)), schema or batch.schema
+        result, output_schema = function(batch), schema or batch.schema
+        if hasattr(result, "keys") and list(result.keys()) == output_schema.names:  # A dict or a pandas.DataFrame.
+            columns = checker.build_columns(result[name] for name in output_schema.names)
+            result = dict(zip(output_schema.names, columns, strict=True))
+        output = pa.table(result)
         if output.schema.names != output_schema.names:
             raise ValueError(f"map_batches returned columns {output.schema.names}, expected {output_schema.names}")
         if output.schema == output_schema:
