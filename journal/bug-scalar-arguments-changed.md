@@ -14,7 +14,11 @@ This was first rejected because it also fails a function that only takes the day
 **Cost.** One million calls of a trivial function took 3.1 s for `TIMESTAMP` and 3.6 s for `TIMESTAMP_NS`. 0.5.0, which
 also lacks the checks of results, took 2.3 s. Each figure is from two runs on a shared machine.
 
-**Still open.** A `VARIANT` has no static type to test. The planner cannot use the macro, because it must see the call
-itself, so a call in `SET VARIABLE` is not tested.
+**`VARIANT`** has no static type to test. If its text could hold such a value, a helper compares its Python form with its JSON.
+
+**`SET VARIABLE`** runs in the planner, which must see the query's calls unexpanded. A macro shadows the function only within
+that statement's transaction. It calls `error()`, so DuckDB refuses `TRY` around it. The cost of both checks was not measured.
+
+**Still open.** DuckDB evaluates a call in the argument of a table function, such as a reader's path, while it binds the query.
 
 **Tests.** `tests/api/test_temporal_arguments.py`; `tests/known_issues/test_function_arguments.py` for the open part.

@@ -34,6 +34,10 @@ def format_array(array):
         ("scalar", "MAP(DATE, INTERVAL)", "MAP {'infinity': '1 day'}", "MAP {}", "{}"),
         ("scalar", "MAP(TEXT, INTERVAL)", "MAP {'a': '1 month'}", "MAP {'a': '1 day'}", "timedelta(days=1)"),
         ("scalar", "UNION(day DATE, name TEXT)", "'infinity'::DATE", "'infinity'::TEXT", "infinity"),
+        ("scalar", "VARIANT", "DATE 'infinity'", "DATE '9999-12-31'", "9999-12-31"),
+        ("scalar", "VARIANT", "{'a': [INTERVAL 1 MONTH]}", "{'b': '1 month', 'a': [INTERVAL 30 DAY]}", "days=30"),
+        ("scalar", "VARIANT", "MAP {1: INTERVAL 1 YEAR}", "MAP {'year': 'nan'::DOUBLE}", "nan"),
+        ("scalar", "VARIANT[]", f"[TIMESTAMP_NS '{TIME}.00000001']", f"[TIMESTAMP_NS '{TIME}.000001']", "4, 5, 1)"),
         ("arrow", "INTERVAL", f"'{2**61} microseconds'", "'1 month'", "months=1, days=0, nanoseconds=0"),
         ("arrow", "INTERVAL[]", f"['-{2**61} microseconds']", "['2562047 hours']", "=9223369200000000000"),
     ],
@@ -74,3 +78,25 @@ def test_map_batches_receives_whole_batches_of_equal_intervals(session):
     rows = session.sql("SELECT INTERVAL 1 MONTH AS duration FROM range(5000)")
     counts = rows.map_batches(lambda batch: {"count": [len(batch)]}, schema=pa.schema({"count": pa.int64()}))
     assert sorted(counts.to_arrow()[0].to_pylist()) == [904, 2048, 2048]
+
+
+@pytest.mark.parametrize(
+    ("data_type", "inexact", "exact", "expected"),
+    [
+        ("DATE", "'infinity'", "'9999-12-31'", "9999-12-31"),
+        ("INTERVAL", "INTERVAL 1 MONTH", "INTERVAL 30 DAY", "30 days, 0:00:00"),
+        ("TIMESTAMP_NS", f"'{TIME}.000000001'", f"'{TIME}'", TIME),
+        ("TIMESTAMPTZ", "'-infinity'", f"'{TIME}'", f"{TIME}+09:00"),
+        ("VARIANT", "DATE 'infinity'::VARIANT", "'infinity'::VARIANT", "infinity"),
+    ],
+)
+@pytest.mark.parametrize("function_name", ["format_value", "call_macro"])
+def test_argument_in_set_variable_is_exact_or_refused(session, function_name, data_type, inexact, exact, expected):
+    session.create_function("format_value", lambda value, _: str(value), [data_type, "BIGINT"], "VARCHAR")
+    session.execute("SET TimeZone = 'Asia/Tokyo'; CREATE MACRO call_macro(value, id) AS format_value(value, id)")
+    session.execute(f"SET VARIABLE texts = [{function_name}({exact}, 1), {function_name}({inexact}, NULL)]")
+    rows = session.sql(f"SELECT getvariable('texts') || [format_value({exact}, range)] FROM range(1)")
+    assert rows.to_arrow()[0].to_pylist() == [[expected, None, expected]]
+    with pytest.raises(partita.PlanningError, match="cannot receive the value"):
+        session.execute(f"SET VARIABLE text = {function_name}({inexact}, 1)")
+        rows.to_arrow()

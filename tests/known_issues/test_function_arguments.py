@@ -13,16 +13,12 @@ from tests.api.test_local_modules import store_function
 from tests.api.test_shared_variables import call_in_job, call_twice
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check needs a temporal type and runs only in tasks")
-@pytest.mark.parametrize(
-    ("data_type", "expression"), [("VARIANT", "format_value({})"), ("DATE", "getvariable('text')")]
-)
-def test_infinite_date_is_not_taken_for_a_finite_one(data_type, expression):
-    value = f"DATE 'infinity'::{data_type}"
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="DuckDB evaluates the call while it binds")
+def test_month_in_an_argument_of_a_table_function_is_refused():
     with partita.connect(slots=1) as session:
-        session.create_function("format_value", lambda value: str(value), [data_type], "VARCHAR")
-        session.execute(f"SET VARIABLE text = format_value({value})")
-        assert session.sql(f"SELECT {expression.format(value)}").to_arrow()[0].to_pylist() != ["9999-12-31"]
+        session.create_function("count_days", lambda duration: duration.days, ["INTERVAL"], "BIGINT")
+        with pytest.raises(partita.PartitaError, match="cannot receive the value"):
+            session.sql("FROM range(count_days(INTERVAL 1 MONTH))").count()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an import in the body loads the worker's copy")

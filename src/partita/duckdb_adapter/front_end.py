@@ -16,6 +16,7 @@ from partita.duckdb_adapter.csv_cast_bounds import CastBounds, find_cast_bounds
 from partita.duckdb_adapter.csv_casts import ReaderCast, find_reader_casts
 from partita.duckdb_adapter.csv_read_columns import find_read_columns
 from partita.duckdb_adapter.field_usage import add_field_usage
+from partita.duckdb_adapter.function_arguments import format_shadowing_macro, register_variant_check
 from partita.duckdb_adapter.function_registry import list_function_names
 from partita.duckdb_adapter.functions import apply_time_zone, register_functions
 from partita.duckdb_adapter.large_integers import find_large_integer_columns
@@ -31,6 +32,7 @@ from partita.duckdb_adapter.variable_readers import create_reader_view, inline_c
 from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, refuse_virtual_column
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError, UnsupportedQueryError
+from partita.model.functions import PythonFunction
 from partita.model.plan import InputFile, Source
 from partita.model.table import HIDDEN_COLUMN_PREFIX
 
@@ -76,6 +78,7 @@ class BoundScript:
 def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: SourceResolver) -> BoundScript:
     """Leaves the script's macros and views in a catalog that other connections do not search."""
     register_functions(connection, script.functions, is_planning=True)
+    register_variant_check(connection, script.functions)
     binder = Binder(connection)
     binder.create_private_catalog()
     tables = _SourceTables(binder, resolve)
@@ -104,9 +107,9 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
             # DuckDB reads these files itself, but resolve must check them and record a read of the job's output.
             query = path_replacer.replace_readers(f"SELECT {statement.body}")
             tables.check_variable_inputs(query, script)
-            tables.set_variable(statement, query)
+            tables.set_variable(statement, script.functions, query)
         elif statement.kind == "variable":
-            tables.set_variable(statement)
+            tables.set_variable(statement, script.functions)
         elif statement.kind != "setting" or statement.name not in ignored_settings:
             binder.run_statement(sql := replacer.replace_in_statement(statement))
             if statement.kind == "setting" and statement.name.lower() == "timezone":
@@ -203,7 +206,7 @@ class _SourceTables:
                 is_excluded = partial(is_excluded_file, self._binder, query, name, source, paths)
                 check_variable_input(self._binder.connection, source, paths, is_excluded)
 
-    def set_variable(self, statement: SetupStatement, query: str = "") -> None:
+    def set_variable(self, statement: SetupStatement, functions: Sequence[PythonFunction], query: str = "") -> None:
         """Runs statement without the empty tables, so that it fails instead of reading one.
 
         query is its value over those tables. It reads their listings, since DuckDB's own could have other files.
@@ -211,6 +214,10 @@ class _SourceTables:
         names, sql = _list_names(query), statement.sql
         self._binder.run_statement("BEGIN" + "".join(f"; DROP TABLE {name}" for name in self._table_names.values()))
         try:
+            for function in functions:
+                types = list(map(self._binder.connection.sqltype, function.parameter_types))
+                if macro := format_shadowing_macro(function, types):
+                    self._binder.run_statement(macro)
             for name, source, listing in zip(self._table_names.values(), self.sources, self.listings, strict=True):
                 if name in names:
                     create_reader_view(self._binder, name, source, [file.path for file in listing])
@@ -223,7 +230,7 @@ class _SourceTables:
             if _MISSING_SOURCE_ERROR.search(str(error)):
                 raise _refuse_reading_variable() from error
             raise
-        self._binder.run_statement("ROLLBACK")  # It restores the tables and keeps the variable.
+        self._binder.run_statement("ROLLBACK")  # It restores the tables, drops the macros and keeps the variable.
         check_unchanged(self._binder.connection, self._path_function_files, lambda _: False)
         self._path_function_files.clear()
         for name, source, listing in zip(self._table_names.values(), self.sources, self.listings, strict=True):

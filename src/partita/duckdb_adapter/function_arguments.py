@@ -1,9 +1,13 @@
 """Detects in SQL the arguments that DuckDB would change. In Python they look like valid values."""
 
-from collections.abc import Callable, Sequence
+import json
+import re
+from collections.abc import Callable, Iterable, Sequence
+from datetime import date, time, timedelta
 from typing import Any
 
-from duckdb.sqltypes import DuckDBPyType
+import duckdb
+from duckdb.sqltypes import BOOLEAN, VARCHAR, DuckDBPyType
 
 from partita.duckdb_adapter.function_calls import call_state
 from partita.duckdb_adapter.type_members import get_children
@@ -17,12 +21,17 @@ CHECKED_PREFIX = "__partita_checked_"
 _IS_INFINITE = "isinf({0})"
 _IS_INFINITE_TEXT = "suffix({0}::VARCHAR, 'infinity')"  # For the types that isinf has no overload for.
 _HAS_NANOSECONDS = "nanosecond({0}) % 1000 <> 0"
+_VARIANT_CHECK_NAME = "__partita_is_inexact_variant"
+_INEXACT_TEXT = re.compile(r"infinity|year|month|:\d\d\.\d\d\d\d\d\d+[1-9]")
+"""Matches the text of each date, time or interval that DuckDB changes. It has no braces, because of str.format."""
 _SCALAR_CONDITIONS = {
     **dict.fromkeys(("date", "timestamp", "timestamp with time zone"), _IS_INFINITE),
     **dict.fromkeys(("timestamp_s", "timestamp_ms"), _IS_INFINITE_TEXT),
     **dict.fromkeys(("timestamp_ns", "timestamptz_ns"), f"{_IS_INFINITE_TEXT} OR {_HAS_NANOSECONDS}"),
     "time_ns": _HAS_NANOSECONDS,
     "interval": "year({0}) <> 0 OR month({0}) <> 0",
+    "variant": f"CASE WHEN regexp_matches({{0}}::VARCHAR, {quote_string(_INEXACT_TEXT.pattern)}) "
+    f"THEN {_VARIANT_CHECK_NAME}({{0}}, {{0}}::JSON) END",
 }
 """By type id, the condition under which DuckDB changes the value {0}."""
 _ARROW_CONDITIONS = {"interval": f"abs(hour({{0}})) > {2**63 // (3600 * 10**9)}"}
@@ -39,16 +48,37 @@ def format_checking_macro(function: PythonFunction, name: str, types: Sequence[D
 
     The macro calls CHECKED_PREFIX + name with a further first argument: the text of an inexact value, or NULL.
     """
-    conditions = _SCALAR_CONDITIONS if function.kind == "scalar" else _ARROW_CONDITIONS
-    names = [f"__partita_argument_{index}" for index in range(len(types))]
-    if not (inexact_text := _format_inexact_text(list(zip(names, types, strict=True)), conditions)):
-        return None
-    parameters = [f"{item}_expression" for item in names]
-    casts = [f"CAST({parameter} AS {data_type})" for parameter, data_type in zip(parameters, types, strict=True)]
-    call = f"{quote_identifier(CHECKED_PREFIX + name)}({inexact_text}, {', '.join(names)})"
-    # invoke evaluates each argument once, which may be another Python call.
-    body = f"invoke(lambda {', '.join(names)}: {call}, {', '.join(casts)})"
-    return f"CREATE MACRO {quote_identifier(name)}({', '.join(parameters)}) AS {body}"
+    return _format_macro(
+        function,
+        name,
+        types,
+        lambda text, names: f"{quote_identifier(CHECKED_PREFIX + name)}({text}, {', '.join(names)})",
+    )
+
+
+def format_shadowing_macro(function: PythonFunction, types: Sequence[DuckDBPyType]) -> str | None:
+    """Like format_checking_macro, for SET VARIABLE in the planner, where function is registered under its own name."""
+
+    def format_call(inexact_text: str, names: Sequence[str]) -> str:
+        is_scalar = function.kind == "scalar"
+        is_exact = " OR ".join(f"{value} IS NULL" for value in [inexact_text, *(names if is_scalar else ())])
+        call = f"system.main.{quote_identifier(function.name)}({', '.join(names)})"
+        prefix = quote_string(f"function {function.name} cannot receive the value ")
+        suffix = quote_string(f" unchanged: {_SCALAR_REMEDY if is_scalar else _ARROW_REMEDY}")
+        return f"CASE WHEN {is_exact} THEN {call} ELSE error({prefix} || {inexact_text} || {suffix}) END"
+
+    return _format_macro(function, function.name, types, format_call)
+
+
+def register_variant_check(connection: duckdb.DuckDBPyConnection, functions: Iterable[PythonFunction]) -> None:
+    """Call it once per connection, before the macros of functions are created."""
+    if any("VARIANT" in data_type.upper() for function in functions for data_type in function.parameter_types):
+        connection.create_function(
+            _VARIANT_CHECK_NAME,
+            lambda value, text: _is_inexact_variant(value, json.loads(text)),
+            [connection.sqltype("VARIANT"), VARCHAR],
+            BOOLEAN,
+        )
 
 
 def call_with_exact_arguments(
@@ -66,6 +96,30 @@ def call_with_exact_arguments(
         inexact_text = inexact_text[index]
     details = f"it cannot receive the value {inexact_text} unchanged: {remedy}"
     raise call_state.record_error(FunctionError(function.name, (position, position), details, False), is_fatal=True)
+
+
+def _format_macro(
+    function: PythonFunction, name: str, types: Sequence[DuckDBPyType], format_call: Callable[[str, Sequence[str]], str]
+) -> str | None:
+    """format_call receives the SQL of the first inexact value's text, and the names of the arguments."""
+    conditions = _SCALAR_CONDITIONS if function.kind == "scalar" else _ARROW_CONDITIONS
+    names = [f"__partita_argument_{index}" for index in range(len(types))]
+    if not (inexact_text := _format_inexact_text(list(zip(names, types, strict=True)), conditions)):
+        return None
+    parameters = [f"{item}_expression" for item in names]
+    casts = [f"CAST({parameter} AS {data_type})" for parameter, data_type in zip(parameters, types, strict=True)]
+    # invoke evaluates each argument once, which may be another Python call.
+    body = f"invoke(lambda {', '.join(names)}: {format_call(inexact_text, names)}, {', '.join(casts)})"
+    return f"CREATE MACRO {quote_identifier(name)}({', '.join(parameters)}) AS {body}"
+
+
+def _is_inexact_variant(value: Any, document: Any) -> bool:
+    """value is a VARIANT in Python's types. document is its parsed JSON, which has the exact text of each date."""
+    if isinstance(value, dict):
+        return any(_is_inexact_variant(member, document[name]) for name, member in value.items())
+    if isinstance(value, list | tuple):
+        return any(map(_is_inexact_variant, value, document.values() if isinstance(document, dict) else document))
+    return isinstance(value, date | time | timedelta) and bool(_INEXACT_TEXT.search(document))
 
 
 def _format_inexact_text(values: Sequence[tuple[str, DuckDBPyType]], conditions: dict[str, str]) -> str | None:

@@ -3,7 +3,7 @@
 import inspect
 import pickle
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from itertools import accumulate
 from pathlib import Path
@@ -12,7 +12,12 @@ from typing import TYPE_CHECKING, Any
 import duckdb
 from duckdb.func import FunctionNullHandling, PythonUDFType
 
-from partita.duckdb_adapter.function_arguments import CHECKED_PREFIX, call_with_exact_arguments, format_checking_macro
+from partita.duckdb_adapter.function_arguments import (
+    CHECKED_PREFIX,
+    call_with_exact_arguments,
+    format_checking_macro,
+    register_variant_check,
+)
 from partita.duckdb_adapter.function_calls import FunctionCaller, ResultTypeError, check_result, register_files
 from partita.model.call_record import NO_POSITION
 from partita.model.errors import PermanentTaskError
@@ -26,7 +31,7 @@ PYTHON_VERSION = f"{sys.version_info.major}.{sys.version_info.minor}"
 
 def register_functions(
     connection: duckdb.DuckDBPyConnection,
-    functions: Iterable[PythonFunction],
+    functions: Sequence[PythonFunction],
     job_directory: Path | None = None,
     *,
     is_planning: bool = False,
@@ -36,6 +41,8 @@ def register_functions(
     A batch function is deterministic for the planner, but volatile during execution: otherwise DuckDB would call it on
     the distinct values of a dictionary or constant vector instead of on the rows.
     """
+    if not is_planning:
+        register_variant_check(connection, functions)
     for function in functions:
         if is_planning:
             from partita.duckdb_adapter.function_process import FunctionProcess
