@@ -169,3 +169,34 @@ def test_examples_run(tmp_path: Path) -> None:
     run_example("clean.py", data, output, "--slots", 1)
     assert assert_matches_duckdb((EXAMPLES / "clean.sql").read_text(), output, {"data": str(data)})
     assert "site1.example.org" in run_example("classify.py", data, "--slots", 1)
+
+
+@pytest.fixture
+def batch_directories(tmp_path: Path) -> list[Path]:
+    directories = [tmp_path / "first", tmp_path / "second"]
+    for directory in directories:
+        directory.mkdir()
+        duckdb.sql(f"COPY (SELECT '{directory.name}' AS name) TO '{directory}/batch.parquet'")
+    return directories
+
+
+@pytest.mark.parametrize("query", ["FROM read_parquet('*.parquet')", "FROM 'batch.parquet'", "FROM batch_view"])
+def test_relative_path_is_refused_in_another_working_directory(session, batch_directories, monkeypatch, query):
+    datasets = []
+    for directory in batch_directories:
+        monkeypatch.chdir(directory)
+        session.execute("CREATE VIEW batch_view AS FROM 'batch.parquet'")
+        datasets.append(session.sql(query).filter("name <> ''"))
+    with pytest.raises(partita.UsageError, match=r"working directory .*first"):
+        session.sql("FROM {1} UNION ALL FROM {0}", *datasets).to_arrow()
+    assert datasets[1].to_arrow()[0].to_pylist() == ["second"]
+    names = datasets[0].select("upper(name)")
+    monkeypatch.chdir(batch_directories[0])
+    assert names.to_arrow()[0].to_pylist() == ["FIRST"]
+
+
+def test_absolute_path_is_read_in_another_working_directory(session, batch_directories, monkeypatch):
+    dataset = session.read_parquet(batch_directories[0] / "batch.parquet").map_batches(lambda batch: batch)
+    monkeypatch.chdir(batch_directories[1])
+    session.sql("FROM {0} UNION ALL FROM 'batch.parquet'", dataset).write_parquet("output")
+    assert sorted(pq.read_table("output")[0].to_pylist()) == ["first", "second"]

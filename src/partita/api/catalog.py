@@ -12,7 +12,6 @@ from partita.duckdb_adapter.front_end import is_unrepeatable_variable
 from partita.duckdb_adapter.functions import register_functions, remove_function
 from partita.duckdb_adapter.script import parse_setup_statements
 from partita.duckdb_adapter.tokens import tokenize
-from partita.ir.quoting import format_empty_relation
 from partita.model.errors import PlanningError, UsageError
 from partita.model.functions import PythonFunction
 from partita.model.plan import Column
@@ -86,8 +85,7 @@ class Catalog:
         """Binds over empty views of the inputs, so that each reader lists its files only once."""
         self._define_delta_scan(query)
         for item in inputs:
-            relation = format_empty_relation((column.name, column.type) for column in item.columns)
-            self._binder.run_statement(f"CREATE OR REPLACE VIEW {item.view_name} AS FROM {relation}")
+            self._binder.run_statement(item.format_empty_view())
         columns = tuple(Column(*column) for column in self._binder.describe_query(f"FROM (\n{query}\n)"))
         return Definition(query, tuple(inputs), columns)
 

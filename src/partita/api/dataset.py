@@ -13,6 +13,7 @@ from partita.api.definition import Definition, SqlValue, format_column_list, for
 from partita.api.job import Job, JobLauncher
 from partita.api.python_functions import build_batch_function, parse_function_options, resolve_file_paths
 from partita.api.result_types import choose_stored_type
+from partita.api.working_directory import check_working_directory
 from partita.client.request import JobRequest
 from partita.client.submission import parse_request
 from partita.ir.quoting import quote_identifier, quote_string_list
@@ -39,6 +40,7 @@ class DatasetContext:
     ) -> JobRequest:
         """outputs is by path. settings replace fields of the session's."""
         definitions = {path: dataset.definition for path, dataset in outputs.items()}
+        check_working_directory(definitions.values(), self.catalog)
         script = format_script(self.catalog.statements, definitions, options)
         settings["bucket_count"] = get_bucket_count(outputs.values()) or self.settings.bucket_count
         functions = self.catalog.capture_functions(script)

@@ -2,14 +2,14 @@
 
 import os
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 
 import xxhash
 
 from partita.duckdb_adapter.tokens import get_text, split_tokens, tokenize
 from partita.duckdb_adapter.variables import PLACEHOLDER
-from partita.ir.quoting import quote_identifier, quote_string
+from partita.ir.quoting import format_empty_relation, quote_identifier, quote_string
 from partita.model.errors import UsageError
 from partita.model.plan import Column
 
@@ -18,17 +18,30 @@ SqlValue = (
 )  # fmt: skip
 
 
+def get_working_directory() -> str | None:
+    """Returns None if it has been deleted."""
+    try:
+        return os.getcwd()
+    except FileNotFoundError:
+        return None
+
+
 @dataclass(frozen=True, eq=False)
 class Definition:
     query: str
     """A SELECT that refers to each input by its view_name."""
     inputs: tuple["Definition", ...]
     columns: tuple[Column, ...]
+    working_directory: str | None = field(default_factory=get_working_directory)
 
     @cached_property
     def view_name(self) -> str:
         """Depends only on the content, so that a repeated program submits an identical job."""
         return f"dataset_{xxhash.xxh3_64_hexdigest(self.query.encode())}"
+
+    def format_empty_view(self) -> str:
+        relation = format_empty_relation((column.name, column.type) for column in self.columns)
+        return f"CREATE OR REPLACE VIEW {self.view_name} AS FROM {relation}"
 
     def list_dependencies(self) -> list["Definition"]:
         """Returns all direct and indirect inputs once, each after its own inputs."""

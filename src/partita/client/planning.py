@@ -27,6 +27,7 @@ from partita.model.plan import InputFile, PlannedJob, Source, TableSink
 from partita.model.version import __version__
 from partita.planner.planner import plan_job
 from partita.sources.directories import add_directory_statuses
+from partita.sources.listing import is_relative_path
 from partita.sources.output_patterns import may_match_output
 from partita.sources.resolve import resolve_source
 from partita.sources.resolved_inputs import ResolvedInputs
@@ -123,9 +124,7 @@ def _plan_sources(
         connection: duckdb.DuckDBPyConnection, function_name: str, paths: Sequence[str], options: Mapping[str, str]
     ) -> tuple[Source, tuple[InputFile, ...]]:
         source, listing = resolve_source(connection, function_name, paths, options, resolved_inputs)
-        sources.append(
-            _ResolvedSource(source, listing, not all(path.startswith(("/", "~", "file:")) for path in paths))
-        )
+        sources.append(_ResolvedSource(source, listing, any(map(is_relative_path, paths))))
         if source.table_path and "version" not in map(str.lower, options):
             latest_tables.append(source)
         check_not_abandoned()

@@ -98,6 +98,10 @@ def escape_glob(path: str) -> str:
     return GLOB_CHARACTER.sub(r"[\g<0>]", path)
 
 
+def is_relative_path(pattern: str) -> bool:
+    return not pattern.startswith(("/", "~", "file:"))
+
+
 def make_absolute(pattern: str) -> str:
     return os.path.join(escape_glob(os.getcwd()), os.path.expanduser(_FILE_URL_PREFIX.sub("", pattern)))
 
