@@ -22,6 +22,10 @@ each task ends with a comparison, and fails if either copy has changed and the t
 that both use. Calls through an instance or another module are not traced (`tests/known_issues/test_function_arguments.py`),
 and objects without `__dict__` stay copies.
 
+**Indirect changes.** A change of the worker's copy now fails the job whichever code made it, so that direction needs no tracing.
+The attempt failed for a module that the worker first imports during the call, whose initial values are unknown. Failing for every
+change of the stored copy was rejected, because a private cache changes it. Each task now pickles the worker's value of every copied variable.
+
 **Cost.** Loading pickles each such variable once more, to compare it, and each task pickles both copies of a changed one.
 
 **Test.** `tests/api/test_shared_variables.py`.

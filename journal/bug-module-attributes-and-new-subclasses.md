@@ -17,3 +17,8 @@ The stored `__subclasses__` returned a fixed list, which omitted classes that th
 It now adds those classes. `datetime.fromtimestamp` of a huge value raises `EOVERFLOW`, which now counts as the row's error.
 
 Tests: tests/api/test_shared_variables.py, test_stored_classes.py and test_function_results.py. No cost was measured.
+
+A changed container is now refused too, if its source is a non-empty literal that neither the module nor the function may change.
+The check covers the whole value, so it also refuses a change to a key that the function does not read. An empty container looks like
+a cache that a trial call has filled, and stays open with setters and computed defaults. Test:
+`test_import_in_a_body_cannot_lose_a_change_to_a_container`. The cost was not measured.

@@ -25,7 +25,7 @@ def test_month_in_an_argument_of_a_table_function_is_refused():
 def test_import_in_a_function_sees_a_container_that_the_program_changed(tmp_path, monkeypatch):
     definitions = "import changed_limits\nchanged_limits.LIMITS['size'] = 5\n"
     definitions += "def call(): from changed_limits import LIMITS; return LIMITS['size']"
-    code = store_function(tmp_path, {"changed_limits.py": "LIMITS = {'size': 0}"}, definitions, "call")
+    code = store_function(tmp_path, {"changed_limits.py": "LIMITS = dict(size=0)"}, definitions, "call")
     monkeypatch.syspath_prepend(tmp_path)
     assert pickle.loads(code)() == 5
 
@@ -73,19 +73,18 @@ def test_program_may_call_a_function_that_assigns_a_variable_of_an_imported_modu
 
 INDIRECT_STATE_MODULE = """
 import state_helper
-STATE = {{}}
+STATE = {}
 class Loader:
     def fill_state(self): STATE["word"] = "spam"
 LOADER = Loader()
-def build_reader(): return lambda _: {receiver}.fill_state() or STATE.get("word")
+def build_reader(): return lambda _: state_helper.fill_state() or STATE.get("word")
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only calls of the module's functions are traced")
-@pytest.mark.parametrize("receiver", ["LOADER", "state_helper"])
-def test_nested_function_sees_an_indirect_change_of_its_module_variable(tmp_path, monkeypatch, receiver):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the worker imports the module only during the call")
+def test_nested_function_sees_an_indirect_change_of_its_module_variable(tmp_path, monkeypatch):
     (directory := tmp_path / "site-packages").mkdir()
-    (directory / "indirect_state.py").write_text(INDIRECT_STATE_MODULE.format(receiver=receiver))
+    (directory / "indirect_state.py").write_text(INDIRECT_STATE_MODULE)
     (directory / "state_helper.py").write_text("def fill_state(): import indirect_state as m; m.LOADER.fill_state()")
     monkeypatch.syspath_prepend(directory)
     monkeypatch.setenv("PYTHONPATH", str(directory), prepend=":")

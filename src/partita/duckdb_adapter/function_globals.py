@@ -54,8 +54,10 @@ def check_variable_copies() -> None:
     for copy in _copies:
         module_name, name = copy.overlay["__name__"], copy.name
         stored, imported = copy.overlay.get(name), getattr(sys.modules.get(module_name), name, None)
-        digests = _compute_digest(stored), _compute_digest(imported)
-        if digests != (copy.initial_digest, _initial_digests[module_name, name]) and not _are_equal(stored, imported):
+        is_changed = _compute_digest(imported) != _initial_digests[module_name, name] or (
+            name in copy.overlay.installed_names and _compute_digest(stored) != copy.initial_digest
+        )
+        if is_changed and not _are_equal(stored, imported):
             raise PermanentTaskError(
                 f"the job changes the variable {name} of the installed module {module_name}, but a nested function "
                 "of that module has its own copy, with the value at submission. Use a top-level function."
@@ -81,8 +83,7 @@ def link_installed_modules(value: object, overlays: Sequence[ModuleOverlay]) -> 
             if (module_name, name) not in _initial_digests:
                 _initial_digests[module_name, name] = _compute_digest(imported)
             if not (digest := _compute_digest(stored)) or digest != _initial_digests[module_name, name]:
-                if name in overlay.installed_names:
-                    _copies.append(_VariableCopy(overlay, name, digest))
+                _copies.append(_VariableCopy(overlay, name, digest))
                 continue
             if isinstance(stored, _DATA_TYPES):
                 del overlay[name]
