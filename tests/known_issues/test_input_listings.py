@@ -91,3 +91,21 @@ def test_duckdb_finds_the_hive_keys_beside_an_empty_partitioned_output(tmp_path)
         script = f"COPY ({query}) TO '{tmp_path}/clean/{row_count}' (FORMAT parquet, PARTITION_BY (lang))"
         cluster.run_request(JobRequest(script, JobSettings()))
     assert duckdb.sql("FROM read_parquet('clean/**/*.parquet', union_by_name = true)").fetchall() == [(0, "en")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB evaluates glob() after the joint listing")
+def test_glob_in_a_variable_matches_only_files_that_the_query_reads(tmp_path, monkeypatch):
+    def synchronize_between_writes(inputs):
+        Path("b.csv").write_text("id\n2\n")
+        has_changed = synchronize(inputs)
+        Path("c.csv").write_text("id\n3\n")
+        return has_changed
+
+    cluster, synchronize = InProcessCluster(tmp_path / "storage"), resolved_inputs.ResolvedInputs.synchronize
+    Path("a.csv").write_text("id\n1\n")
+    monkeypatch.setattr(resolved_inputs.ResolvedInputs, "synchronize", synchronize_between_writes)
+    setup = "SET VARIABLE file_count = (SELECT count(*) FROM glob('*.csv'))"
+    query = "SELECT getvariable('file_count') - count(*) AS unread_count FROM '*.csv'"
+    script = f"{setup}; COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)"
+    cluster.run_job(cluster.submit_request(JobRequest(script, JobSettings())))
+    assert duckdb.sql(f"FROM '{tmp_path}/output/*.parquet'").fetchall() == [(0,)]

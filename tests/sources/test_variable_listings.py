@@ -1,4 +1,4 @@
-"""Every glob of SET VARIABLE is listed like the input of a query."""
+"""A glob of SET VARIABLE has DuckDB's result, and its files are checked like the input of a query."""
 
 import errno
 import os
@@ -8,6 +8,7 @@ import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from deltalake import write_deltalake
 
 from partita.client.request import JobRequest
 from partita.duckdb_adapter import front_end
@@ -50,6 +51,10 @@ def submit_query(cluster, value, query):
         "SELECT list(file || ordinality) FROM glob('in/*/*') WITH ORDINALITY",
         "SELECT count(*) FROM glob('absent/*.parquet')",
         "SELECT count(*) FROM glob('in')",
+        "SELECT list(file) FROM glob('in/*/')",
+        "SELECT list(file) FROM glob('in/**/')",
+        "SELECT count(*) FROM glob([])",
+        "SELECT count(*) FROM read_text([]::VARCHAR[])",
         "SELECT max(id) FROM query('FROM ''in/*/*.parquet'';')",
         "SELECT max(t.id) FROM query_table(['in/day=0/*.parquet', 'in/day=1/*.parquet'], true) t",
         "WITH t AS (SELECT 1) FROM query_table('t')",
@@ -70,6 +75,27 @@ def submit_query(cluster, value, query):
 )
 def test_variable_equals_duckdbs(query):
     assert evaluate_variable(query) == duckdb.sql(query).fetchall()[0][0]
+
+
+@pytest.mark.parametrize("function_name", ["glob", "read_blob", "parquet_file_metadata"])
+@pytest.mark.parametrize("entry", ["dangling link", "work file", "Delta table"])
+def test_matches_that_a_reader_refuses_are_accepted(function_name, entry):
+    if entry == "dangling link":
+        os.symlink("absent", "in/day=0/link.parquet")
+    elif entry == "work file":
+        os.mkdir("in/_temporary")
+        write_ids("in/_temporary/a.parquet", 2)
+    else:
+        write_deltalake("in/table", pa.table({"id": [2]}))
+        write_deltalake("in/table", pa.table({"id": [3]}), mode="overwrite")
+    query = f"SELECT count(*) FROM {function_name}('in/*/*.parquet')"
+    assert evaluate_variable(query) == duckdb.sql(query).fetchall()[0][0]
+
+
+@pytest.mark.parametrize("view_name", ["limits", "json"])
+def test_query_table_accepts_a_qualified_view_name(view_name):
+    setup = f"CREATE VIEW {view_name} AS SELECT 7; SET VARIABLE v = (FROM query_table('main.{view_name}'));"
+    assert run_query("SELECT getvariable('v') AS v", setup) == [(7,)]
 
 
 @pytest.mark.parametrize("function_name", ["glob", "read_blob", "parquet_metadata"])

@@ -87,7 +87,7 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
     replacer = ReaderReplacer(binder, READER_FORMATS.keys() - macro_names, tables.create_table, view_names)
     path_replacer = replace(
         replacer,
-        list_paths=tables.list_paths,
+        record_paths=tables.record_paths,
         path_function_names=PATH_FUNCTION_NAMES - macro_names,
         query_function_names={"query", "query_table"} - macro_names,
     )
@@ -170,11 +170,10 @@ class _SourceTables:
         self.listings: list[tuple[InputFile, ...]] = []
         self._path_function_files: list[InputFile] = []
 
-    def list_paths(self, call: ReaderCall) -> Sequence[str]:
+    def record_paths(self, call: ReaderCall) -> None:
         """call is one of PATH_FUNCTION_NAMES."""
-        source, listing = self._resolve(self._binder.connection, str(call.function_name), call.paths, {})
+        _, listing = self._resolve(self._binder.connection, str(call.function_name), call.paths, {})
         self._path_function_files += listing if call.function_name != "glob" else ()
-        return source.spelled_paths
 
     def create_table(self, call: ReaderCall) -> str:
         if call not in self._table_names:

@@ -1,7 +1,7 @@
 """Replaces the file readers in a query by references to empty tables, so that DuckDB can serialize its bound plan."""
 
-import json
 from collections.abc import Callable, Collection, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from pathlib import PurePosixPath
 from typing import Any
@@ -9,7 +9,7 @@ from typing import Any
 from partita.duckdb_adapter.binder import Binder, find_expressions
 from partita.duckdb_adapter.query_edits import QueryEdits
 from partita.duckdb_adapter.reader_calls import ReaderCall, evaluate_reader_call
-from partita.duckdb_adapter.reader_sql import format_path_list
+from partita.duckdb_adapter.reader_options import infer_reader_name
 from partita.duckdb_adapter.script import SetupStatement
 from partita.duckdb_adapter.tokens import (
     TABLE_KEYWORDS,
@@ -23,7 +23,7 @@ from partita.duckdb_adapter.tokens import (
 from partita.duckdb_adapter.types import Json
 from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, check_virtual_columns
 from partita.ir.quoting import quote_identifier, quote_string
-from partita.model.errors import UnsupportedQueryError
+from partita.model.errors import PlanningError, UnsupportedQueryError
 
 SOURCE_TABLE_PREFIX = "__partita_source_"
 
@@ -38,9 +38,9 @@ class ReaderReplacer:
     """Lower-case names that are not paths, even if they contain a dot."""
     parameter_names: Collection[str] = ()
     """Of the macro that is being visited, in lower case."""
-    list_paths: Callable[[ReaderCall], Sequence[str]] | None = None
+    record_paths: Callable[[ReaderCall], None] | None = None
     path_function_names: Collection[str] = ()
-    """The calls of these functions stay, but with the result of list_paths as their argument."""
+    """The calls of these functions stay as written, and are passed to record_paths."""
     query_function_names: Collection[str] = ()
     """A call of query or query_table that reads files becomes a subquery, if its name is among these."""
     _calls: list[tuple[Json, ReaderCall]] = field(default_factory=list)
@@ -103,9 +103,10 @@ class ReaderReplacer:
             self._calls.append((function, call))
             return self._build_reference(node, edits, call, function["function_name"])
         name = node["function"]["function_name"].lower() if node.get("type") == "TABLE_FUNCTION" else ""
-        if name in self.path_function_names:
-            return self._replace_paths(node, edits)
-        if name in self.query_function_names and (sql := self._expand_query_call(name, node["function"])):
+        if self.record_paths and name in self.path_function_names:
+            with suppress(PlanningError):  # DuckDB accepts arguments and matches that a reader's listing refuses.
+                self.record_paths(evaluate_reader_call(node["function"], self.binder))
+        if name in self.query_function_names and (sql := self._expand_query_call(name, node["function"], table_names)):
             return self._replace_table(node, edits, f"({sql})", name)
         if node.get("type") == "BASE_TABLE":
             path = ".".join(node["qualified_name"]["path"])
@@ -133,8 +134,8 @@ class ReaderReplacer:
         del self._ctes[outer_cte_count:]
         return result
 
-    def _expand_query_call(self, name: str, function: Json) -> str:
-        """Returns "" if the call reads no files."""
+    def _expand_query_call(self, name: str, function: Json, table_names: frozenset[str]) -> str:
+        """Returns "" if the call reads no files, or if query_table names a view or a CTE."""
         if any(item["expression"]["class"] == "COLUMN_REF" for item in function["arguments"]):  # A table's bare name.
             return ""
         values = [
@@ -146,24 +147,12 @@ class ReaderReplacer:
         sql = str(values[0])
         if name == "query_table":
             union = " UNION ALL BY NAME " if any(values[1:]) else " UNION ALL "
-            tables = values[0] if isinstance(values[0], list) else values[:1]
-            sql = union.join(f"FROM {quote_string(str(table))}" for table in tables)
+            tables = list(map(str, values[0] if isinstance(values[0], list) else values[:1]))
+            if any(not infer_reader_name(table) or table.rpartition(".")[2].lower() in table_names for table in tables):
+                return ""
+            sql = union.join(f"FROM {quote_string(table)}" for table in tables)
         replaced = self.replace_readers(sql)
         return self.binder.print_query(self.binder.parse_query(replaced)) if replaced != sql else ""
-
-    def _replace_paths(self, node: Json, edits: QueryEdits) -> Json:
-        """DuckDB's own expansion skips a directory that it cannot list."""
-        assert self.list_paths is not None
-        call = evaluate_reader_call(node["function"], self.binder)
-        name, paths = str(call.function_name), self.list_paths(call)
-        ordinality = " WITH ORDINALITY" * (node.get("with_ordinality") == "WITH_ORDINALITY")
-        if name == "glob":  # One string keeps the syntax tree of a large listing small.
-            text = quote_string(json.dumps(paths))
-            table = f"system.main.unnest({text}::JSON::VARCHAR[]){ordinality} AS paths(file)"
-            return self._replace_table(node, edits, f"(FROM {table})", name)
-        arguments = [format_path_list(paths) if paths else "[]::VARCHAR[]"]
-        arguments += [f"{quote_identifier(option)} = {value}" for option, value in call.options]
-        return self._replace_table(node, edits, f"{name}({', '.join(arguments)}){ordinality}", name)
 
     def _build_reference(self, node: Json, edits: QueryEdits, call: ReaderCall, default_alias: str) -> Json:
         if node.get("with_ordinality") == "WITH_ORDINALITY":

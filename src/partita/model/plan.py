@@ -172,8 +172,6 @@ class Source(Record, frozen=True):
     """False if the script states the types, and so asks for the casts."""
     field_usage: FieldUsage = FieldUsage()
     call: SourceCall | None = None
-    spelled_paths: tuple[str, ...] = ()
-    """The listing as DuckDB spells it. Only for glob() and the like in SET VARIABLE, whose sources are in no plan."""
     table_path: str = ""
     """The Delta table that the files belong to."""
     table_version: int = 0

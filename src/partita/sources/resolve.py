@@ -22,7 +22,7 @@ from partita.sources.delta_scan import resolve_delta_scan
 from partita.sources.errors import translate_duckdb_error
 from partita.sources.estimates import estimate_source
 from partita.sources.input_files import ANY_FORMAT, Listing, build_no_match_error, list_input_files
-from partita.sources.listing import has_parquet_name, make_absolute
+from partita.sources.listing import make_absolute
 from partita.sources.manifests import find_common_bucketing
 from partita.sources.resolved_inputs import ResolvedInputs
 from partita.sources.schema import ResolvedSchema, resolve_schema
@@ -97,14 +97,14 @@ def _list_once(arguments: tuple[str, tuple[str, ...], bool], resolved_inputs: Re
 def _resolve_paths(
     function_name: str, paths: Sequence[str], resolved_inputs: ResolvedInputs
 ) -> tuple[Source, tuple[InputFile, ...]]:
-    """The source has no columns. Patterns of Parquet files get the checks of read_parquet's."""
-    is_parquet = function_name.startswith("parquet") or all(map(has_parquet_name, paths))
+    """The source has no columns. DuckDB expands paths itself, so the listing serves only the checks."""
+    is_parquet = function_name.startswith("parquet")
     file_format = "parquet" if is_parquet else "json" if "json" in function_name else ANY_FORMAT
     allows_empty_pattern = function_name in ("glob", "read_text", "read_blob")
     listing = _list_once((file_format, tuple(paths), allows_empty_pattern), resolved_inputs)
     call = SourceCall(function_name, tuple(map(make_absolute, paths)), {}, "")
     source = Source("parquet", describe_paths(paths), {}, (), len(listing.files), 0, 0, {}, call=call)
-    return msgspec.structs.replace(source, spelled_paths=tuple(listing.spelled_paths)), listing.files
+    return source, listing.files
 
 
 def _add_placeholder_columns(
