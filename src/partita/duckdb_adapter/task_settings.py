@@ -2,9 +2,15 @@
 
 from typing import Any
 
-_DISABLED_OPTIMIZERS = (
+UNSOUND_OPTIMIZERS = (
     # It has dropped rows and kept wrong ones when the ordering expression is NULL (duckdb#23677, #23678, #24363).
     "top_n_window_elimination",
+    # Its copy of a Parquet scan lacks the filters on hive keys and file names.
+    "window_self_join",
+)
+"""They must be disabled wherever DuckDB evaluates a user's query over files."""
+_DISABLED_OPTIMIZERS = (
+    *UNSOUND_OPTIMIZERS,
     # parquet_can_have_nan makes NaN the upper bound of every float column, which it would return as max(x).
     # It would also remove the limits that serve as the ledger's probes.
     "statistics_propagation",

@@ -11,11 +11,13 @@ import pyarrow.parquet as pq
 from partita.duckdb_adapter.error_texts import PATH_ERRNOS, is_storage_fault, shorten_message
 from partita.duckdb_adapter.reader_options import evaluate_option, infer_codec
 from partita.duckdb_adapter.schema_drift import DriftFinder
+from partita.duckdb_adapter.task_settings import UNSOUND_OPTIMIZERS
 from partita.duckdb_adapter.text_streams import decompress_chunks, has_content
 from partita.model.errors import PlanningError, StorageUnavailableError
 from partita.model.plan import FileVersion, InputFile, Source
 
 _BATCH_ROW_COUNT = 1024
+_DISABLED_OPTIMIZERS = ("statistics_propagation", "late_materialization", *UNSOUND_OPTIMIZERS)
 
 
 def check_variable_input(
@@ -68,11 +70,11 @@ def check_unchanged(
 def ignore_float_bounds(connection: duckdb.DuckDBPyConnection) -> Iterator[None]:
     """Applies the two settings by which tasks find the NaN rows that a file's statistics omit.
 
-    Also disables late materialization, whose second scan lacks the filters that exclude a file.
+    Also disables UNSOUND_OPTIMIZERS, and late materialization, whose second scan lacks the filters that exclude a file.
     """
     with connection.cursor() as cursor:  # The settings are global, and an error aborts the transaction of connection.
         cursor.execute("SET GLOBAL parquet_can_have_nan = true")
-        cursor.execute("SET disabled_optimizers = 'statistics_propagation,late_materialization'")
+        cursor.execute(f"SET disabled_optimizers = '{','.join(_DISABLED_OPTIMIZERS)}'")
         try:
             yield
         finally:
