@@ -1,0 +1,47 @@
+"""The rows of a sharded output do not depend on the tasks, even if ties follow a join, an aggregate or a union."""
+
+import duckdb
+import pyarrow.parquet as pq
+import pytest
+
+from partita.model.settings import JobSettings
+from tests.support.inline import run_script
+
+RELATIONS = {
+    "aggregate": "(SELECT id, min(host) AS host, min(score) AS score FROM pages GROUP BY id)",
+    "join": "(SELECT id, a.host, b.score FROM pages a JOIN pages b USING (id))",
+    "union": "(FROM pages WHERE id % 2 = 0 UNION FROM pages WHERE id % 3 = 0)",
+}
+
+
+@pytest.mark.parametrize("relation", RELATIONS)
+@pytest.mark.parametrize(
+    "template",
+    [
+        "FROM {} ORDER BY score LIMIT 20",
+        "FROM {} LIMIT 20",
+        "SELECT DISTINCT ON (host) * FROM {}",
+        "SELECT id, row_number() OVER (PARTITION BY host ORDER BY score) AS n FROM {}",
+        "SELECT host, any_value(id) AS id FROM {} GROUP BY host",
+        "SELECT host, list(id) AS ids FROM {} GROUP BY host",
+        "SELECT host, arg_max(id, score) AS id FROM {} GROUP BY host",
+        "SELECT host, mode(id) AS id FROM {} GROUP BY host",
+    ],
+)
+def test_ties_are_independent_of_the_task_count(tmp_path, template, relation):
+    path = tmp_path / "pages.parquet"
+    rows = "SELECT range AS id, range % 7 AS host, range // 200 AS score FROM range(600)"
+    pq.write_table(duckdb.sql(rows).to_arrow_table(), path, row_group_size=50)
+
+    def write_shards(bucket_count, task_size_bytes):
+        output_directory = tmp_path / f"output-{bucket_count}"
+        copy = f"COPY ({template.format(RELATIONS[relation])}) TO '{output_directory}' (FORMAT parquet)"
+        settings = JobSettings(
+            bucket_count, task_size_bytes=task_size_bytes, broadcast_limit_bytes=0, shard_count=3, shuffle_seed=1
+        )
+        run_script(f"CREATE VIEW pages AS FROM '{path}'; {copy}", settings, seed=bucket_count)
+        return [pq.read_table(shard).to_pylist() for shard in sorted(output_directory.glob("*.parquet"))]
+
+    expected = write_shards(1, 1 << 30)
+    assert len(expected) == 3 and all(expected)
+    assert write_shards(5, 1) == expected
