@@ -97,3 +97,13 @@ def test_order_of_a_correlated_limit_reaches_the_operators_above_it(check_rows, 
         template.format(rows=rows.format("ORDER BY score DESC"), order=""),
         template.format(rows=rows.format(total_order), order=total_order),
     )
+
+
+@pytest.mark.parametrize("limit", ["LIMIT 5", ""])
+@pytest.mark.parametrize("correlation", ["q.host = p.host", "q.host = p.host AND q.language <> p.language"])
+@pytest.mark.parametrize("function", ["list", "first"])
+def test_order_passes_an_unpartitioned_window_in_a_correlated_subquery(check_rows, function, correlation, limit):
+    rows = f"(FROM pages q WHERE {correlation} ORDER BY id DESC {limit})"
+    rows = f"(SELECT id, count(*) OVER () AS n FROM {rows}) WHERE n > 1"
+    template = f"SELECT id, (SELECT {function}(id {{}}) FROM {rows}) FROM pages p WHERE id < 9"
+    check_rows(template.format(""), template.format("ORDER BY id DESC"))

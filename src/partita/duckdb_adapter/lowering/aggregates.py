@@ -55,7 +55,10 @@ def lower_distinct(node: bound.Distinct, child: Relation, reader: ExpressionRead
     return Relation(TopK(definitions.extend(child.operator), keys, orders + child.orders, 1), child.columns)
 
 
-def lower_window(node: bound.Window, child: Relation, reader: ExpressionReader, context: PlanContext) -> Relation:
+def lower_window(
+    node: bound.Window, child: Relation, correlated_column_count: int, reader: ExpressionReader, context: PlanContext
+) -> Relation:
+    """DuckDB appends correlated_column_count keys to the PARTITION BY of each call."""
     definitions = Definitions(context)
     results = []
     groups: dict[frozenset[Attribute], dict[Attribute, WindowCall]] = {}
@@ -71,7 +74,8 @@ def lower_window(node: bound.Window, child: Relation, reader: ExpressionReader, 
     # Rows that are partitioned on some keys are also partitioned on every superset of them.
     for keys in sorted(groups, key=lambda keys: len(keys) or float("inf")):
         operator = Window(operator, tuple(sorted(keys, key=lambda key: key.id)), groups[keys])
-    orders = () if any(groups) else child.orders
+    is_partitioned = any(len(item.partitions) not in (0, correlated_column_count) for item in node.expressions)
+    orders = () if is_partitioned else child.orders
     if any(groups) and [item.alias for item in node.expressions] == ["limit_rownum"]:
         orders = call.orders  # DuckDB replaces a correlated LIMIT and its ORDER BY with this row_number().
     return Relation(operator, (*child.columns, *results), orders)

@@ -147,7 +147,8 @@ class _Lowering:
             case bound.Distinct():
                 return lower_distinct(node, children[0], self._reader, self._context)
             case bound.Window():
-                return lower_window(node, children[0], self._reader, self._context)
+                domain = self._domains[-1][1] if self._domains and has_free_domain(children[0].operator) else ()
+                return lower_window(node, children[0], len(domain), self._reader, self._context)
             case bound.CrossProduct():
                 left, right = children
                 return Relation(Join(left.operator, right.operator, "inner"), left.columns + right.columns, left.orders)
