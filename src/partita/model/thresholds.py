@@ -21,6 +21,8 @@ UNION_BATCH_FILE_COUNT = 128
 MAX_SMALL_LIMIT_ROW_COUNT = 2048
 """A larger ordered limit can keep its variable-width values on local disk."""
 SINGLE_SORT_BYTES = 32 << 20
+SINGLE_AGGREGATE_BYTES = 32 << 20
+"""A larger input of a grouped aggregate that is not decomposable is exchanged, even if one task has all its rows."""
 SORT_RANGE_BYTES = 1 << 20
 NEGLIGIBLE_BROADCAST_BYTES = 1 << 20
 OUTPUT_FILE_COST_BYTES = 1 << 20

@@ -82,10 +82,23 @@ def insert_exchanges(root: Operator, context: PlanContext) -> Operator:
             raise UnsupportedQueryError(
                 "A series this long", "one task would generate it", "cross join two shorter ones"
             )
+        case Aggregate() if _has_large_state_in_one_task(operator, context):
+            # The operators above it may be plannable only in one task.
+            return Shuffle(_place_grouping(operator, context), "broadcast")
         case Aggregate() | Window() | TopK():
             if not derive_distribution(operator.child, context).keeps_groups_together(operator.keys):
                 return _place_grouping(operator, context)
     return operator
+
+
+def _has_large_state_in_one_task(aggregate: Aggregate, context: PlanContext) -> bool:
+    """DuckDB cannot spill the state of a call such as string_agg, and a task without a key range cannot be split."""
+    return (
+        bool(aggregate.keys)
+        and not all(map(is_decomposable, aggregate.calls.values()))
+        and derive_distribution(aggregate.child, context).is_single
+        and estimate_unfiltered_bytes(aggregate.child, context) > thresholds.SINGLE_AGGREGATE_BYTES
+    )
 
 
 def _place_grouping(operator: Aggregate | Window | TopK, context: PlanContext) -> Operator:

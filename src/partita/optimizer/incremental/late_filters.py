@@ -21,6 +21,8 @@ from partita.optimizer.incremental.origins import Origin
 from partita.optimizer.late_materialization.row_flow import list_row_inputs, replace_row_input
 
 _MIN_COSTLY_WIDTH = 128
+_MAX_FILTER_COUNT = 64
+"""Each filter adds two operators to the depth of the plan, which Python's recursion limit bounds."""
 _MEASURE_TYPES = INTEGER_TYPES - {HUGEINT, UHUGEINT} | {BOOLEAN, FLOAT, DOUBLE, DATE, ScalarType.TIMESTAMP}
 """Parquet stores them exactly, and they reveal no text of a rejected row."""
 _GUARDING_CALLS = ("CASE", "AND", "OR", "COALESCE", "TRY", "FORMULA", "IN", "BETWEEN")
@@ -89,6 +91,8 @@ def extract_late_filters(
             filters.append(LateFilter(measures, (predicate,), fingerprint_predicate(predicate)))
         else:
             filters[-1] = replace(filters[-1], predicates=(*filters[-1].predicates, predicate))
+    if len(filters) > _MAX_FILTER_COUNT and stored_fingerprints is None:
+        return extract_late_filters(core, columns, origin, (), context)  # Only Python calls then count as costly.
     return operator, filters
 
 

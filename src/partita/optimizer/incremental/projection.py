@@ -229,7 +229,7 @@ class _BranchBuilder:
         rejected_by: list[Attribute] = []
         filter_ids = _compute_filter_ids(self._projection, self._context)
         for item, filter_id in zip(self._projection.filters, filter_ids, strict=True):
-            measures |= {measure: self._compute_value(measure) for measure in item.measures}
+            measures |= zip(item.measures, self._compute_values(item.measures), strict=True)
             predicates = _replace_measures(item, measures)
             cases: list[tuple[Expression, Expression]] = [
                 (build_infix(">", [a, build_integer(0)]), a) for a in rejected_by
@@ -238,20 +238,27 @@ class _BranchBuilder:
             value = build_case(cases, build_integer(0, BIGINT))
             self._operator, attribute = self._context.define_attribute(self._operator, REJECTED_BY_COLUMN, value)
             self._is_kept, rejected_by = build_infix("=", [attribute, build_integer(0)]), [attribute]
-        columns = list(map(self._compute_value, self._projection.columns))
+        columns = self._compute_values(self._projection.columns)
         stored = {self._context.copy_attribute(a): self._mask_rejected_rows(a) for a in measures.values()}
         return op.extend_operator(self._operator, stored), (*columns, *identity, *stored, *rejected_by)
 
     def _mask_rejected_rows(self, value: Expression) -> Expression:
         return build_case([(self._is_kept, value)], build_cast(NULL, value.type)) if self._is_kept else value
 
-    def _compute_value(self, value: Expression) -> Attribute:
-        result = value if isinstance(value, Attribute) else self._context.create_attribute("measure", value)
-        if result not in self._operator.attributes:
-            value = self._definitions.get(result, value)
-            for attribute in list_inputs([value], {}):
-                self._compute_value(attribute)
-            if isinstance(value, Call):
-                value = self._mask_rejected_rows(value)
-            self._operator = op.extend_operator(self._operator, {result: value})
-        return result
+    def _compute_values(self, values: Sequence[Expression]) -> list[Attribute]:
+        """Independent values share a Project, because the depth of a plan is limited. A Python call has its own."""
+        results = [v if isinstance(v, Attribute) else self._context.create_attribute("measure", v) for v in values]
+        available = set(self._operator.attributes)
+        pending = {a: self._definitions.get(a, v) for a, v in zip(results, values, strict=True) if a not in available}
+        if pending:
+            self._compute_values(list_inputs(pending.values(), {}))
+        definitions = {}
+        for result, value in pending.items():
+            if result not in self._operator.attributes:
+                definition = {result: self._mask_rejected_rows(value) if isinstance(value, Call) else value}
+                if contains_python_call(value):
+                    self._operator = op.extend_operator(self._operator, definition)
+                else:
+                    definitions.update(definition)
+        self._operator = op.extend_operator(self._operator, definitions)
+        return results

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterator
 from functools import partial
+from itertools import takewhile
 
 from partita.ir.context import PlanContext
 from partita.ir.operators import Filter, Join, Operator, Output, Project, SharedScan, walk_operators
@@ -17,6 +18,9 @@ from partita.optimizer.late_materialization.lineage import fetch_derived_attribu
 from partita.optimizer.late_materialization.push_expressions import compute_summaries_early
 from partita.optimizer.late_materialization.row_flow import is_row_wise, list_row_inputs
 from partita.optimizer.late_materialization.split_groups import find_wide_groupings, split_groups
+
+_MAX_STACKED_FILTER_COUNT = 3
+"""Each alternative rewrites the whole plan, so one for every filter of a long chain would take quadratic time."""
 
 
 def materialize_late(root: Operator, context: PlanContext) -> Operator:
@@ -60,6 +64,8 @@ def _generate_alternatives(root: Operator, context: PlanContext) -> Iterator[Alt
     for operator in list(walk_plan(root, context)):
         if estimate_width(operator.attributes) < min_width or not _may_end_stage(operator):
             continue
+        if _count_stacked_filters(operator) > _MAX_STACKED_FILTER_COUNT:
+            continue
         splits = (
             lift_filters(operator, width)
             for width in (math.inf, thresholds.WIDE_VALUE_BYTES, thresholds.NARROW_VALUE_BYTES)
@@ -70,6 +76,10 @@ def _generate_alternatives(root: Operator, context: PlanContext) -> Iterator[Alt
             alternative = build_alternative(root, context, partial(_fetch_above, operator, *split))
             if alternative.has_fetch:
                 yield alternative
+
+
+def _count_stacked_filters(operator: Operator) -> int:
+    return sum(isinstance(node, Filter) for node in takewhile(is_row_wise, walk_operators(operator)))
 
 
 def _appends_single_row(operator: Operator, context: PlanContext) -> bool:

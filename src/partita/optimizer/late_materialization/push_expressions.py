@@ -6,6 +6,7 @@ side with NULL, since it might not map NULL to NULL.
 
 from collections.abc import Callable
 from dataclasses import replace
+from functools import cache
 
 from partita.duckdb_adapter.function_properties import can_fail, is_volatile
 from partita.ir.context import PlanContext
@@ -65,6 +66,7 @@ def _push_expressions(root: Operator, is_moved: Callable[[Call], bool], context:
     def rewrite_operator(operator: Operator) -> Operator:
         children = list(operator.children)
 
+        @cache  # Inlining a chain of definitions repeats their subexpressions exponentially often.
         def rewrite_value(value: Expression) -> Expression:
             if not isinstance(value, Call) or value.name == "LAMBDA":
                 return value
