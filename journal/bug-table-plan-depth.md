@@ -2,7 +2,7 @@
 
 **Found by** a tester of the core (a model). 0.5.0 has it.
 
-**Symptom.** 120 conjuncts or 200 disjuncts on text, or 600 computed columns, were refused as nesting too deeply.
+**Symptom.** 120 conjuncts on text, or 600 computed columns, were refused as nesting too deeply.
 
 **Cause.** The table's projection had one `Project` for each value and filter, which exceeded Python's recursion limit.
 
