@@ -1,31 +1,27 @@
-# A running job read two contents of one file
+# A running job read two contents of one file (open)
 
 **Found by** a tester (a model). 0.5.0 refused such a job above 5,000 files, along with every `chmod`.
 
 **Symptom.** Files were replaced with equal size, modification time and footer while a job ran. Rows that had moved between
 them were lost or repeated, a fetch used the positions of the old content, and CSV tasks detected two date formats.
 
-**Cause.** Tasks ignored the change time and inode number, so that a `chmod` would fail no job.
+**Cause.** Tasks ignore the change time and inode number, so that a `chmod`, a hard link or an equal copy disturbs no job.
 
-**Fix.** Tasks compare both, and a difference revises the job's snapshots (`docs/internals/architecture.md`). All snapshot tasks run
-again, because rows may have moved to a file whose tasks have finished. Without the content hash, a periodic `chmod` would restart the job for ever.
+**Failed attempt (6361475, reverted).** Tasks compared both. After a difference, all snapshot tasks ran again and hashed the changed
+files, and the job recomputed what depended on them. That gave right rows after a rewrite during the scan. But the first snapshot has no hash
+to compare with, so every `chmod` counted as a rewrite. A tester of the change (a model) found:
 
-**Rejected.** A hash of every file in the first snapshot would read all columns of the input. The footer hash was already compared, and
-text has none.
+- A slow `chmod -R` kept a job from finishing, since each further file caused another revision.
+- `cp -al`, or moving a file away and back, repeated saved tasks, which breaks P3.
+- After a second change, every task of a large file hashed all of it.
+- A `chmod` failed a job that had skipped another file.
+- Renames still lost or repeated rows, because a revision did not list the files again.
 
-**Still open** (`tests/known_issues/test_input_listings.py`). Each leaves what a `chmod` leaves:
+The chaos scenarios had reported the breach of P3, and were wrongly changed from hard links to symbolic links. They use hard links again.
 
-- A replacement before the first snapshot. The job reads only the new content, but lacks rows that moved to an unlisted file. The submission would
-  have to read the whole input.
-- A rewrite of a hashed file that is undone within one task. Rejecting every attempt that overlaps a change would let a periodic `chmod` starve the job.
+**Rejected unbuilt.** A hash of every file in the first snapshot would read all columns of the input, and miss a replacement before
+that stage. Failing a job on a new inode number would also fail it after `rsync -a`, and where machines see different inode numbers.
 
-By reading, a file that decides the dialect, but lies in a partition that a filter excludes, has no snapshot and still counts by size and time.
+**Cost of the revert.** A rewrite during the scan goes unnoticed again. That is much rarer than a `chmod` or a hard link.
 
-**Cost.** No further system call for unchanged files. After a `chmod` or a new hard link during a job, the file is read once completely, and
-what depends on it is recomputed. After a further one, each task that uses the file reads all of it. With `chmod` on all 12 inputs five
-times a second, a job on MooseFS took 14.0 s instead of 10.4 and 11.0 s (single runs, busy machine). Machines that see different inode numbers
-pay this in every job. The next job opens the files again, because the revised catalog lacks the unchanged ones.
-
-**The chaos scenarios** hard-linked the input of running jobs, which now recompute. They use symbolic links instead, and the checker is unchanged.
-
-**Test.** `tests/state/test_snapshot_revisions.py`.
+**Tests.** `tests/state/test_input_metadata_changes.py`; the open cases are in `tests/known_issues/test_input_listings.py`.

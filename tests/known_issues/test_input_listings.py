@@ -1,6 +1,7 @@
 """Inputs that are not yet read as they should be."""
 
 import itertools
+import os
 from contextlib import suppress
 from pathlib import Path
 
@@ -8,11 +9,16 @@ import duckdb
 import pytest
 
 from partita.client.request import JobRequest
-from partita.execution import runner
 from partita.model.errors import PermanentTaskError
 from partita.model.settings import JobSettings
 from partita.sources import input_files, resolved_inputs
-from tests.state.test_snapshot_revisions import change_before_reads, read_rows, submit_query, write_file
+from tests.state.test_input_metadata_changes import (
+    change_before_reads,
+    read_rows,
+    submit_query,
+    write_file,
+    write_files,
+)
 from tests.support.in_process_cluster import InProcessCluster
 
 
@@ -66,20 +72,25 @@ def test_rewrite_with_equal_size_and_modification_time_before_the_snapshot_loses
         assert (100,) in read_rows()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The status and the content equal those after a chmod")
-def test_rewrite_that_is_undone_within_one_task_is_not_read(tmp_path, monkeypatch):
-    def restore_and_verify(*arguments):
-        write_file("a.csv", 100)
-        verify_input_files(*arguments)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The statuses equal those after a chmod or an equal copy")
+@pytest.mark.parametrize("extension", ["parquet", "csv"])
+@pytest.mark.parametrize("change", ["rewrite", "rename"])
+def test_replacement_with_equal_size_and_time_during_the_scan_repeats_no_rows(tmp_path, monkeypatch, extension, change):
+    def change_input():
+        if change == "rewrite":
+            write_files(extension, 1)
+        else:
+            paths = ["moved", *sorted(Path().glob(f"*.{extension}")), "moved"]
+            for target_path, source_path in itertools.pairwise(paths):
+                os.rename(source_path, target_path)
 
-    cluster, verify_input_files = InProcessCluster(tmp_path / "storage"), runner._verify_input_files
-    write_file("a.csv", 100)
-    job = submit_query(cluster, "SELECT id FROM '*.csv'")
-    change_before_reads(monkeypatch, cluster, lambda: write_file("a.csv", 101), [1])
-    monkeypatch.setattr(runner, "_verify_input_files", restore_and_verify)
+    cluster, query = InProcessCluster(tmp_path / "storage"), f"SELECT id FROM '*.{extension}'"
+    write_files(extension)
+    job, expected = submit_query(cluster, query), read_rows(query)
+    change_before_reads(monkeypatch, cluster, change_input, [1])
     with suppress(PermanentTaskError):
         cluster.run_job(job)
-        assert read_rows() == [(100,)]
+        assert read_rows() == expected
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The file of an empty output has no hive directory")

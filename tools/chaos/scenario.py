@@ -203,24 +203,13 @@ class Scenario:
         """Hides an input file after submission, which fails the job unless it has already been read."""
         data_directory = self._input_directory
         hidden_path = data_directory / "pages" / "part-00001.parquet"
-        source_link = data_directory / "source"
-
-        def show_file() -> None:
-            """Removing source_link hides the file without setting its change time."""
-            hidden_path.parent.mkdir(parents=True, exist_ok=True)
-            with suppress(FileExistsError):
-                source_link.symlink_to(self._options.data_directory.absolute() / "pages")
-            with suppress(FileExistsError):
-                hidden_path.symlink_to(f"../source/{hidden_path.name}")
-            self._link_input(data_directory)
-
-        retry_on_storage_error(show_file)
+        retry_on_storage_error(lambda: self._link_input(data_directory))
         job_id, arguments = self._define_job(None, data_directory, str(hidden_path), ["--max-bad-files", "0"])
         self._run_until_known(job_id, "submit", arguments)
         time.sleep(self._draw_delay() / 6)
-        retry_on_storage_error(lambda: source_link.unlink(missing_ok=True))
+        retry_on_storage_error(lambda: hidden_path.unlink(missing_ok=True))
         exit_code = self._run_until_known(job_id, "wait", [job_id])
-        retry_on_storage_error(show_file)
+        retry_on_storage_error(lambda: self._link_input(data_directory))
         self._resume_until_final(job_id, exit_code)
 
     def _run_local(self) -> None:
@@ -347,13 +336,11 @@ class Scenario:
         return path
 
     def _link_input(self, data_directory: Path) -> None:
-        """A hard link would set the change time of a file that other jobs read, and so change their input."""
         for name in ("pages", "blocklist"):
             (data_directory / name).mkdir(parents=True, exist_ok=True)
             for file_name in os.listdir(self._options.data_directory / name):
                 with suppress(FileExistsError):
-                    source_path = self._options.data_directory.absolute() / name / file_name
-                    os.symlink(source_path, data_directory / name / file_name)
+                    os.link(self._options.data_directory / name / file_name, data_directory / name / file_name)
 
     def _resume_until_final(self, job_id: str, exit_code: int, run_arguments: list[str] | None = None) -> None:
         """With run_arguments, repeats partita run, which is how a local run resumes."""

@@ -17,7 +17,7 @@ from partita.execution.failures import classify_error
 from partita.execution.fetch_reuse import add_superseded_result, find_written_positions
 from partita.execution.outputs import close_ledger, get_written_exchange, write_stage_output
 from partita.execution.pipeline import open_pipeline
-from partita.execution.scan.snapshot import verify_contents, verify_unchanged
+from partita.execution.scan.snapshot import verify_unchanged
 from partita.execution.scan.snapshot_task import snapshot_files
 from partita.execution.scan.sparse_fetch import remove_unread_files
 from partita.execution.session import open_session
@@ -69,7 +69,7 @@ def _run_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
     match task:
         case SnapshotTask():
             snapshots, catalog_block = snapshot_files(task, plan, context)
-            return TaskResult(snapshots=snapshots, catalog_block=catalog_block, snapshot_revision=task.revision)
+            return TaskResult(snapshots=snapshots, catalog_block=catalog_block)
         case QueryTask() if plan.stages[task.stage_index].strategy == TableUpdate():
             with open_pipeline(task, plan, context) as pipeline:
                 return update_table_files(pipeline)
@@ -122,5 +122,4 @@ def _verify_input_files(task: QueryTask, plan: Plan, context: TaskContext) -> No
     split_versions = [(split.file.path, split.file.version) for splits in task.file_splits.values() for split in splits]
     schema_versions = [entry for source in sources for entry in source.schema_versions.items()]
     entry_count = max((source.max_directory_entry_count for source in plan.sources), default=0)
-    statuses = verify_unchanged(split_versions + schema_versions, context, entry_count)
-    verify_contents(task.input_files, statuses, context)
+    verify_unchanged(split_versions + schema_versions, context, entry_count)

@@ -105,5 +105,3 @@ class AttemptFailure(Record, frozen=True, omit_defaults=True):
     """Of a BadFileError."""
     is_spill_limit: bool = False
     """Of a SpillLimitError."""
-    outdated_version_ids: dict[str, int] = {}
-    """Of an OutdatedSnapshotError."""

@@ -39,15 +39,6 @@ class BadFileError(InputFileError):
         """By path."""
 
 
-class OutdatedSnapshotError(InputFileError):
-    """Input files have the size and modification time of their snapshots, but may have other content."""
-
-    def __init__(self, message: str, version_ids: Mapping[str, int]) -> None:
-        super().__init__(message)
-        self.version_ids = version_ids
-        """Of those snapshots, by path."""
-
-
 class FunctionError(PartitaError):
     """A user's Python function raised on a row between two source positions."""
 

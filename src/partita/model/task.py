@@ -47,12 +47,10 @@ class FileSnapshot(Record, frozen=True, array_like=True):
     """Why the job skips the file. It keeps its routing keys, so that the positions of other files stay valid."""
     table_file: TableFile | None = None
     changed_ns: int = 0
-    """With inode, shows a replacement that keeps size_bytes, modified_ns and the footer. See SnapshotTask.revision."""
+    """With inode, shows a replacement that keeps size_bytes, modified_ns and the footer. Neither fails a job."""
     occurrence: int = 0
     """The number of earlier entries of the listing that have this path."""
     inode: int = 0
-    content_hash: str = ""
-    """Of the whole file, if a revision has found it changed. Equal content then needs no further revision."""
 
     @property
     def version_id(self) -> int:
@@ -75,10 +73,6 @@ class FileSnapshot(Record, frozen=True, array_like=True):
     @property
     def version(self) -> FileVersion:
         return FileVersion(self.size_bytes, self.modified_ns)
-
-    @property
-    def status(self) -> FileStatus:
-        return FileStatus(self.size_bytes, self.modified_ns, self.changed_ns, self.inode)
 
 
 class CatalogBlock(Record, frozen=True, array_like=True):
@@ -180,12 +174,6 @@ class SnapshotTask(Record, frozen=True, tag="snapshot"):
     """Those of such files in an earlier snapshot, for when they are no longer readable."""
     adjacent_files: tuple[InputFile, ...] = ()
     """In the listing. They can show that the file system of a missing file is mounted."""
-    revision: int = 0
-    """How often the job has repeated its snapshots because a file had another change time or inode."""
-    changed_paths: frozenset[str] = frozenset()
-    """The files for which a task has reported that."""
-    previous_snapshots: tuple[FileSnapshot, ...] = ()
-    """After a revision: the result of the task's previous generation."""
     directories: dict[str, FileStatus] = {}
     """The ancestors of the files of defects, from InputFile.directories."""
 
@@ -220,12 +208,6 @@ class QueryTask(Record, frozen=True, tag="query"):
     """Set if the stage has one input, an exchange or a fetch."""
     writes_run: bool = False
     """The task's exchange file becomes part of a retained run."""
-    schema_files: tuple[FileSnapshot, ...] = ()
-    """Those of Source.schema_paths that the listing has."""
-
-    @property
-    def input_files(self) -> list[FileSnapshot]:
-        return [*(split.file for splits in self.file_splits.values() for split in splits), *self.schema_files]
 
 
 class MergeTask(Record, frozen=True, tag="merge"):
@@ -303,7 +285,6 @@ class TaskResult(Record, frozen=True, omit_defaults=True):
     """For each of Stage.output_exchange_indexes after the first."""
     replaced_files_hash: int = 0
     """hash_checksums of the files that a compaction task has concatenated."""
-    snapshot_revision: int = 0
 
     @property
     def exchange_files(self) -> list[ExchangeFile]:

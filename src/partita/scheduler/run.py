@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from partita.model.assignment import AttemptFailure, BlockedAttempt, BlockedRead
 from partita.model.job import MAX_PRIORITY, JobSpec, TaskManifest, TaskRecord
 from partita.model.status import JobError
-from partita.model.task import QueryTask
 from partita.scheduler.commands import CommitFallback, DeleteFiles, SaveCatalog, StopAttempt, WriteCheckpoint
 from partita.scheduler.context import SchedulerContext
 from partita.scheduler.dispatch.speculation import Straggler, is_on_slow_worker
@@ -18,7 +17,7 @@ from partita.scheduler.events import FilesChecked
 from partita.scheduler.fallback import find_fallback_reason
 from partita.scheduler.graph.graph import JobGraph
 from partita.scheduler.graph.results import list_file_sizes
-from partita.scheduler.graph.task_builder import build_task, find_readers
+from partita.scheduler.graph.task_builder import find_readers
 from partita.scheduler.graph.task_set import RunningAttempt, TaskSet, TaskState
 from partita.scheduler.planning import TaskPlanner
 from partita.scheduler.recovery import retry_policy
@@ -333,29 +332,11 @@ class JobRun:
             action = retry_policy.handle_memory_failure(task, running, failure.message, pool, plan)
         elif failure.is_spill_limit:
             action = retry_policy.handle_spill_limit(task, running, failure, pool, plan, self._context.config)
-        elif failure.outdated_version_ids:
-            action = self._handle_outdated_snapshot(task, running, failure)
         elif failure.defects and self.graph.max_bad_files and (children := isolate_files(task, failure.defects)):
             action = retry_policy.Split(children)  # The other files need not wait until this one is skipped.
         else:
             action = retry_policy.handle_failure(task, running.worker_id, failure, self._context.config)
         self._apply_recovery_action(action, task, running.worker_id, failure.log)
-
-    def _handle_outdated_snapshot(
-        self, task: TaskState, running: RunningAttempt, failure: AttemptFailure
-    ) -> retry_policy.RecoveryAction:
-        """Each revision hashes the changed files, so only content that keeps changing needs the task's retry budget."""
-        current_task = build_task(task) if task.task_set.has_current_inputs else None
-        files = current_task.input_files if isinstance(current_task, QueryTask) else []
-        files = [file for file in files if failure.outdated_version_ids.get(file.path) == file.version_id]
-        if files:
-            self.graph.revise_snapshots(file.path for file in files)
-        if not task.task_set.has_current_inputs:
-            task.wait_reason = "bad_file"
-            task.task_set.parked_tasks.append(task)
-        if any(file.content_hash for file in files):
-            return retry_policy.handle_failure(task, running.worker_id, failure, self._context.config)
-        return retry_policy.Retry()
 
     def _apply_recovery_action(
         self, action: retry_policy.RecoveryAction, task: TaskState, worker_id: str, log: str = ""

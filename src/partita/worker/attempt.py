@@ -205,8 +205,7 @@ def _describe_failure(error: Exception, store: JobStore) -> AttemptFailure:
             }
     log = _make_encodable(traceback.format_exc())
     is_spill_limit = isinstance(error, errors.SpillLimitError)
-    version_ids = dict(error.version_ids) if isinstance(error, errors.OutdatedSnapshotError) else {}
-    return AttemptFailure(kind, _make_encodable(message), path, log, byte_range, defects, is_spill_limit, version_ids)
+    return AttemptFailure(kind, _make_encodable(message), path, log, byte_range, defects, is_spill_limit)
 
 
 def _is_storage_readable(store: JobStore) -> bool:

@@ -1,18 +1,16 @@
 """Checks that an input file is still the version that the job's snapshot has recorded."""
 
 import os
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from typing import TypeVar
 
-import xxhash
-
 from partita.execution.context import TaskContext
 from partita.execution.parquet.footer import ParquetFooter, read_footer
 from partita.execution.read_errors import track_read
-from partita.model.errors import BadFileError, InputFileError, OutdatedSnapshotError, StorageUnavailableError
-from partita.model.plan import FileStatus, FileVersion
+from partita.model.errors import BadFileError, InputFileError, StorageUnavailableError
+from partita.model.plan import FileVersion
 from partita.model.task import FileSnapshot
 from partita.sources.defects import MISSING_DEFECT
 from partita.sources.versions import describe_version_change, read_file_statuses, read_file_version
@@ -22,7 +20,6 @@ from partita.storage.mount_points import check_mounted
 _Item = TypeVar("_Item")
 _Result = TypeVar("_Result")
 _METADATA_THREAD_COUNT = 32
-_HASH_BLOCK_BYTES = 1 << 20
 
 
 @contextmanager
@@ -51,42 +48,15 @@ def open_version(path: str, version: FileVersion, context: TaskContext) -> Itera
 
 def verify_unchanged(
     versions: Sequence[tuple[str, FileVersion]], context: TaskContext, max_directory_entry_count: int = 0
-) -> dict[str, FileStatus | None]:
-    """Called after the last read, because a file may be rewritten while a task reads it. Returns statuses by path."""
+) -> None:
+    """Called after the last read, because a file may be rewritten while a task reads it."""
     if not versions:
-        return {}
+        return
     with translate_input_errors(versions[0][0], context):
         statuses = read_file_statuses([path for path, _ in versions], max_directory_entry_count)
     for (path, version), status in zip(versions, statuses, strict=True):
         with translate_input_errors(path, context):
             _check_version(path, version, status.version if status else read_file_version(path))
-    return {path: status for (path, _), status in zip(versions, statuses, strict=True)}
-
-
-def verify_contents(
-    files: Iterable[FileSnapshot], statuses: Mapping[str, FileStatus | None], context: TaskContext
-) -> None:
-    """A chmod and a rewrite that restores the modification time leave equal statuses, so only a hash can decide."""
-    version_ids = {}
-    for path, file in {file.path: file for file in files}.items():
-        if statuses[path] != file.status and not (file.content_hash and file.content_hash == hash_file(file, context)):
-            version_ids[path] = file.version_id
-    if version_ids:
-        error = build_change_error(min(version_ids), "its change time or inode differs, and its content may too")
-        raise OutdatedSnapshotError(str(error), version_ids)
-
-
-def hash_file(file: FileSnapshot, context: TaskContext) -> str:
-    digest = xxhash.xxh3_128()
-    with open_version(file.path, file.version, context) as descriptor, translate_input_errors(file.path, context):
-        while True:
-            with track_read(file.path):
-                block = os.read(descriptor, _HASH_BLOCK_BYTES)
-            if not block:
-                return digest.hexdigest()
-            digest.update(block)
-            context.counters.input_bytes += len(block)
-            context.counters.progress_bytes += len(block)
 
 
 def map_concurrently(

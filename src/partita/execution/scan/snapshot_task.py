@@ -3,13 +3,11 @@
 import errno
 import os
 import time
-from collections.abc import Iterator, Mapping, Set
+from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager
-from operator import attrgetter
 
 import pyarrow.parquet as pq
 import xxhash
-from msgspec.structs import replace
 
 from partita.execution.context import TaskContext
 from partita.execution.parquet.footer import read_footer
@@ -17,7 +15,6 @@ from partita.execution.read_errors import track_read
 from partita.execution.scan.content_check import ContentChecker
 from partita.execution.scan.snapshot import (
     build_change_error,
-    hash_file,
     map_concurrently,
     open_version,
     translate_input_errors,
@@ -52,35 +49,26 @@ class _SnapshotBuilder:
         self._context = context
         self._defects: dict[str, str] = {}
         self._expected_footer_bytes = thresholds.FOOTER_READ_BYTES
-        self._previous_snapshots = {
-            file.path: previous
-            for file, previous in zip(task.files, task.previous_snapshots, strict=False)
-            if previous.version == file.planned_version and not previous.defect and file.path not in task.defects
-        }
 
     def build_snapshots(self) -> tuple[tuple[FileSnapshot, ...], CatalogBlock | None]:
         if self._source.format == "table":
             return tuple(map(_describe_table_file, self._task.files)), None
         with translate_input_errors(self._task.files[0].path, self._context):
             started_ns = min(_read_earlier_time(self._task.files[index].path, self._context) for index in (0, -1))
-        statuses, kept_snapshots = self._read_statuses()
+        statuses = self._read_statuses()
         entries, checked_paths = self._search_catalogs(statuses)
         new_paths = [path for path in statuses if path not in entries]
         new_entries = map_concurrently(lambda path: self._read_file(path, statuses[path]), new_paths, str)
         entries |= {entry.path: entry for entry in new_entries if entry}
         self._check_contents([entry for path, entry in entries.items() if path not in checked_paths])
         snapshots = tuple(
-            replace(kept_snapshots[file.path], occurrence=file.occurrence)
-            if file.path in kept_snapshots
-            else self._describe_file(file, statuses.get(file.path), entries.get(file.path))
-            for file in self._task.files
+            self._describe_file(file, statuses.get(file.path), entries.get(file.path)) for file in self._task.files
         )
         _confirm_defects(self._task, self._defects, self._context)
         if defects := {path: text for path, text in sorted(self._defects.items()) if path not in self._task.defects}:
             raise BadFileError(defects)
         if any(_can_change_undetected(statuses[path], started_ns) for path in new_paths):
             time.sleep(1)  # All tasks read after this, when a write gets later times.
-        snapshots = self._add_content_hashes(snapshots, statuses.keys())
         kept_entries = [
             entry
             for path, entry in entries.items()
@@ -88,46 +76,19 @@ class _SnapshotBuilder:
         ]
         return snapshots, encode_block(kept_entries, bool(new_paths)) if kept_entries else None
 
-    def _read_statuses(self) -> tuple[dict[str, FileStatus], dict[str, FileSnapshot]]:
-        """Checks that the submitter may read each file, and that it is the listed version.
-
-        Returns the statuses of the files that need a new snapshot, and the previous snapshots of the others.
-        """
+    def _read_statuses(self) -> dict[str, FileStatus]:
+        """Checks that the submitter may read each file, and that it is the listed version."""
         files, submitter = self._task.files, self._plan.submitter
         paths = [file.path for file in files]
         with translate_input_errors(paths[0], self._context):
             check_file = ReadAccess(submitter).check_readable if submitter else None
             statuses = read_file_statuses(paths, self._source.max_directory_entry_count, check_file)
-        kept_snapshots, new_statuses = {}, {}
-        for path, status in zip(paths, statuses, strict=True):
-            if (previous := self._previous_snapshots.get(path)) and not self._needs_revision(previous, status):
-                kept_snapshots[path] = previous
-            else:
-                new_statuses[path] = status
-        for path, change in find_changes(files, statuses).items():
-            if path in new_statuses:
+            for path, change in find_changes(files, statuses).items():
                 raise build_change_error(path, change)
-        for path in (path for path, status in new_statuses.items() if status is None):
+        for path in (path for path, status in zip(paths, statuses, strict=True) if status is None):
             with self._collect_defects(path):
                 raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT))
-        return {path: status for path, status in new_statuses.items() if status}, kept_snapshots
-
-    def _needs_revision(self, previous: FileSnapshot, status: FileStatus | None) -> bool:
-        """A file that is missing or has another version is left to the tasks that still read it, if any do."""
-        if status is None or status.version != previous.version:
-            return False
-        return status != previous.status or (previous.path in self._task.changed_paths and not previous.content_hash)
-
-    def _add_content_hashes(self, snapshots: tuple[FileSnapshot, ...], new_paths: Set[str]) -> tuple[FileSnapshot, ...]:
-        """new_paths are those whose snapshots this attempt has made."""
-        files = [file for file in snapshots if file.path in new_paths and not file.defect]
-        for file in files:
-            if file.footer_hash != self._previous_snapshots.get(file.path, file).footer_hash:
-                raise build_change_error(file.path, "its Parquet footer differs")
-        changed_paths = self._previous_snapshots.keys() | self._task.changed_paths
-        files = [file for file in files if file.path in changed_paths]
-        hashes = dict(map_concurrently(lambda f: (f.path, hash_file(f, self._context)), files, attrgetter("path")))
-        return tuple(replace(file, content_hash=hashes.get(file.path, file.content_hash)) for file in snapshots)
+        return {path: status for path, status in zip(paths, statuses, strict=True) if status}
 
     def _search_catalogs(self, statuses: Mapping[str, FileStatus]) -> tuple[dict[str, CatalogEntry], set[str]]:
         """Returns the entries of the unchanged files, and the paths of those that need no content check."""
@@ -209,10 +170,7 @@ class _SnapshotBuilder:
 
 def _confirm_defects(task: SnapshotTask, found_defects: dict[str, str], context: TaskContext) -> None:
     """A file is skipped once this task commits, so the evidence of an earlier task must still hold."""
-    skipped_files = {file.path: file.defect for file in task.previous_snapshots if file.path in task.defects}
     for path, defect in (task.defects | found_defects).items():
-        if skipped_files.get(path):
-            continue
         with translate_input_errors(path, context):
             if is_defect_current(path, defect, task.adjacent_files + task.files):
                 if defect == MISSING_DEFECT:

@@ -71,9 +71,6 @@ class JobGraph:
         # Under a lower limit than that of an earlier run, tasks check all files again.
         self.skipped_files = skipped_files if len(skipped_files) <= options.max_bad_files else {}
         """The defect of each, by path. They are durable once the snapshot tasks have committed them."""
-        manifests = (record for record in saved_work.task_records if isinstance(record, TaskManifest))
-        self._snapshot_revision = max((manifest.result.snapshot_revision for manifest in manifests), default=0)
-        self._changed_paths: frozenset[str] = frozenset()
         self.snapshot_sets, self.stage_sets, self.compaction_set = topology.create_task_sets(plan, prefix)
         self.task_sets = [*self.snapshot_sets, *self.stage_sets, self.compaction_set]
         """In topological order."""
@@ -178,15 +175,6 @@ class JobGraph:
         self.skipped_files = defects
         for task in waiting_tasks:
             task.task_set.parked_tasks.append(task)
-        self._withdraw_snapshots()
-
-    def revise_snapshots(self, changed_paths: Iterable[str]) -> None:
-        """Run all snapshot tasks again, because rows may have moved to or from a file whose tasks have finished."""
-        self._snapshot_revision += 1
-        self._changed_paths = self._changed_paths.union(changed_paths)
-        self._withdraw_snapshots()
-
-    def _withdraw_snapshots(self) -> None:
         for task_set in self.snapshot_sets:
             self._withdraw_result(task_set)
             task_set.has_current_inputs, task_set.computation = False, None
@@ -352,21 +340,15 @@ class JobGraph:
         sinks = [sink_set.get_result() for sink_set in task_set.sink_sets]
         manifests = task_set.manifests.copy()
         task_set.unchecked_tasks.clear()
-        skipped_files, revision, changed_paths = self.skipped_files, self._snapshot_revision, self._changed_paths
+        skipped_files = self.skipped_files
 
         def resolve() -> tuple[ResolvedSet, list[TaskManifest], str]:
             resolved = transitions.resolve_set(
                 task_set.name, task_set.kind, task_set.plan_index, inputs, sinks, self.plan
             )
             if task_set.kind == "snapshot":
-                resolved = replace(
-                    resolved,
-                    listing=self.listings[task_set.plan_index],
-                    skipped_files=skipped_files,
-                    directories=self._directories,
-                    revision=revision,
-                    changed_paths=changed_paths,
-                )
+                listing, directories = self.listings[task_set.plan_index], self._directories
+                resolved = replace(resolved, listing=listing, skipped_files=skipped_files, directories=directories)
             items = manifests.items()
             outdated = [item for task, item in items if item.lineage_digest != resolved.get_lineage(task.spec)]
             return resolved, outdated, resolved.digest_sink_layout()

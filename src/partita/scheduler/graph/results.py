@@ -68,8 +68,6 @@ class ResolvedInput:
     row_count: int
     fingerprint: int | None = None
     """Of the rows that the exchange's producers computed."""
-    schema_files: tuple[FileSnapshot, ...] = ()
-    """Every task that scans the source reads them."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -90,14 +88,12 @@ class ResolvedSet:
     """The input of a snapshot set."""
     skipped_files: Mapping[str, str] = field(default_factory=dict)
     directories: Mapping[str, FileStatus] = field(default_factory=dict)
-    revision: int = 0
-    changed_paths: frozenset[str] = frozenset()
 
     def get_lineage(self, spec: TaskSpec) -> str:
         """A task's manifest is valid only if it holds this digest. It covers only the task's own input files."""
         if self.kind == "snapshot":
             task = self.build_snapshot_task(spec.key_range)
-            return compute_digest([task.files, list(task.defects), self.revision])
+            return compute_digest([task.files, list(task.defects)])
         digests = [
             item.source_index.compute_digest(
                 ALL_KEYS if isinstance(item.declaration, BucketedInput) else spec.key_range
@@ -105,7 +101,6 @@ class ResolvedSet:
             for item in self.inputs
             if not isinstance(item.declaration, ExchangeInput)
         ]
-        digests += [file.version_id for item in self.inputs for file in item.schema_files]
         return self.lineage + "".join(f"-{digest:x}" for digest in digests)
 
     def digest_sink_layout(self) -> str:
@@ -120,17 +115,9 @@ class ResolvedSet:
         defects = {file.path: self.skipped_files[file.path] for file in files if file.path in self.skipped_files}
         start, end = key_range.start, key_range.end
         adjacent_files = (*self.listing[max(start - 1, 0) : start], *self.listing[end : end + 1])
-        changed_paths = self.changed_paths.intersection(file.path for file in files)
         ancestors = (str(parent) for path in defects for parent in PurePath(path).parents)
-        return SnapshotTask(
-            self.plan_index,
-            files,
-            defects,
-            adjacent_files=adjacent_files,
-            revision=self.revision,
-            changed_paths=changed_paths,
-            directories={path: self.directories[path] for path in ancestors if path in self.directories},
-        )
+        directories = {path: self.directories[path] for path in ancestors if path in self.directories}
+        return SnapshotTask(self.plan_index, files, defects, adjacent_files=adjacent_files, directories=directories)
 
 
 def compute_digest(items: Iterable[object]) -> str:

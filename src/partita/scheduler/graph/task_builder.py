@@ -28,8 +28,7 @@ def build_task(task: TaskState) -> Task:
     if task_set.kind == "snapshot":
         snapshots = task.superseded_manifest.result.snapshots if task.superseded_manifest else ()
         row_groups = {file.path: file.row_groups for file in snapshots if file.path in task_set.skipped_files}
-        previous = snapshots if task_set.revision else ()
-        return replace(task_set.build_snapshot_task(key_range), row_groups=row_groups, previous_snapshots=previous)
+        return replace(task_set.build_snapshot_task(key_range), row_groups=row_groups)
     if task_set.kind == "merge":
         return MergeTask(task_set.plan_index, key_range, select_exchange_files(task, 0), task.task_set.writes_run)
     if task_set.kind == "compaction":
@@ -63,7 +62,6 @@ def build_task(task: TaskState) -> Task:
         task.memory_failure_count,
         row_counts,
         task.task_set.writes_run,
-        tuple(file for item in task_set.inputs for file in item.schema_files),
     )
 
 

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from partita.model.ledger import Tally
-from partita.model.plan import ExchangeInput, Plan, ShardedSink, StageInput
+from partita.model.plan import Plan, ShardedSink, StageInput
 from partita.model.task import OutputFile, merge_geometry_columns
 from partita.scheduler.graph.checks import check_output_schema, check_shards, verify_task_set
 from partita.scheduler.graph.hot_keys import sum_hot_keys
@@ -45,7 +45,7 @@ def resolve_set(
 ) -> ResolvedSet:
     results = [result for item in inputs for result in item.producers]
     lineage = compute_digest(result.content_digest for result in (*results, *sinks))
-    resolved_inputs = [_add_schema_files(_resolve_input(item), plan) for item in inputs]
+    resolved_inputs = list(map(_resolve_input, inputs))
     profiles = {
         index: build_input_profile(item, plan)
         for index, item in enumerate(resolved_inputs)
@@ -143,14 +143,6 @@ def _resolve_input(results: InputResults) -> ResolvedInput:
         sum(producer.exchange_row_count for producer in producers),
         sum(fingerprints) if fingerprints else None,
     )
-
-
-def _add_schema_files(item: ResolvedInput, plan: Plan) -> ResolvedInput:
-    if isinstance(item.declaration, ExchangeInput):
-        return item
-    paths = plan.sources[item.declaration.source_index].schema_versions
-    files = (file for file in item.source_index.files if file.path in paths and not file.defect)
-    return replace(item, schema_files=tuple(files)) if paths else item
 
 
 def _list_sink_files(sinks: Iterable[SetResult]) -> tuple[OutputFile, ...]:
