@@ -56,15 +56,6 @@ CUMULATIVE_QUERIES = [
     "FROM {own} WHERE id < year(current_date) ORDER BY id LIMIT 2",
 ]
 UNKNOWN_FUNCTION_PATTERN = "If this request is its retry, .* choose another --job-id"
-CLASS_PROGRAM = """
-import os, sys, partita
-class Scorer:
-    token = {token}
-    weight = 1
-with partita.connect(sys.argv[1]) as session:
-    session.create_function("compute_score", lambda _: Scorer.weight, ["BIGINT"], "BIGINT")
-    session.sql("SELECT compute_score(range) AS id FROM range(1)").write_delta(sys.argv[2], append=True)
-"""
 SET_PROGRAM = """
 import os, sys, partita
 from partita.client.job import JobClient
@@ -281,42 +272,33 @@ def test_changed_function_is_not_reported_as_the_overwrite_of_release_0_5(path):
 
 @pytest.mark.parametrize(("template", "separator"), [("{}", "|"), (r"\b(?:{})\b", "|"), ("{}", ", ")])
 def test_reported_append_is_not_repeated_with_a_string_built_from_a_set(cluster, path, template, separator):
-    def append_words(*words, **options):
+    def append_words(*words):
         text = template.format(separator.join(words))
         with partita.connect(cluster.storage.directory) as target:
             target.create_function("f", lambda _: text.count("x"), ["INTEGER"], "INTEGER")
-            target.sql("SELECT f(1) AS id").write_delta(path, append=True, **options)
+            target.sql("SELECT f(1) AS id").write_delta(path, append=True)
 
     append_words("x", "y")
     with expect_refusal():
         append_words("y", "x")
-    with expect_refusal():
-        append_words("xx", "y")
-    append_words("xx", "y", job_id=path.parent.name)
+    append_words("xx", "y")
     assert read_ids(path) == [1, 2]
 
 
-@pytest.mark.parametrize("token", ["7", "os.getpid()", "os.urandom(8).hex()"])
-def test_reported_append_with_a_process_value_in_a_class_is_applied_once(cluster, path, token):
-    command = [sys.executable, "-c", CLASS_PROGRAM.format(token=token), cluster.storage.directory, path]
-    subprocess.run(command, check=True)
-    assert "is an identical write" in subprocess.run(command, capture_output=True, text=True).stderr
-    assert read_ids(path) == [1]
-
-
-def test_append_with_other_code_or_another_function_version_is_another_write(cluster, path):
+def test_append_with_other_code_or_captured_values_or_version_is_another_write(cluster, path):
     functions = [
         (lambda value: value + 1, None),
         (lambda value: value + 2, None),
         (partial(operator.add, 10), None),
         (partial(operator.mul, 10), None),
+        (partial(operator.mul, 20), None),
         (partial(operator.mul, 20), "2"),
     ]
     for function, version in functions:
         with partita.connect(cluster.storage.directory) as target:
             target.create_function("f", function, ["INTEGER"], "INTEGER", version=version)
             target.sql("SELECT f(1) AS id").write_delta(path, append=True)
-    assert read_ids(path) == [2, 3, 10, 11, 20]
+    assert read_ids(path) == [2, 3, 10, 11, 20, 20]
 
 
 def test_job_id_of_a_refusal_is_accepted_after_the_input_and_the_session_have_changed(cluster, session, path):

@@ -1,6 +1,7 @@
 """Appends without a job id that read files of their previous run."""
 
 import os
+import time
 from contextlib import nullcontext
 from unittest import mock
 
@@ -10,6 +11,7 @@ import pytest
 import partita
 from partita.client.job import JobClient
 from partita.client.local_storage import LocalStorage
+from partita.storage.garbage_collection import collect_garbage
 from partita.storage.job_store import JobStore
 from tests.delta.test_repeated_writes import (
     append_row,
@@ -119,6 +121,38 @@ def test_interrupted_local_append_refuses_each_retry_with_more_input(path, owner
     assert not list(path.parent.glob(".partita-*"))
 
 
+def interrupt_local_wait(path, output_path):
+    def interrupt_after_commit(job, *arguments):
+        if (status := get_status(job, *arguments)).state == "committed":
+            raise SimulatedCrash
+        return status
+
+    get_status = JobClient.get_status
+    with partita.connect(slots=1) as session:
+        job = session.sql(f"FROM '{path}-*.parquet' AS n").write_delta(output_path, append=True, wait=False)
+        with mock.patch.object(JobClient, "get_status", interrupt_after_commit), pytest.raises(SimulatedCrash):
+            job.wait()
+    return job.job_id
+
+
+@pytest.mark.parametrize("output_name", ["data/table", "parent-link/table", "table-link"])
+def test_interrupted_local_wait_refuses_a_retry_with_more_input(tmp_path, output_name):
+    (path := tmp_path / "data/table").mkdir(parents=True)
+    (tmp_path / "parent-link").symlink_to(path.parent)
+    (tmp_path / "table-link").symlink_to(path)
+    write_batches(path, 2)
+    with partita.connect(slots=1) as session:
+        append_row(session, path)
+        job_id = interrupt_local_wait(path, tmp_path / output_name)
+        write_batches(path, 3)
+        with expect_refusal(job_id, "has not reported") as error:
+            append_query(session, path)
+        assert "it writes nothing new" in str(error.value)
+        append_query(session, path, job_id=job_id)
+    assert read_ids(path) == [1, 2]
+    assert not list(tmp_path.rglob(".partita-*"))
+
+
 def append_maximum(session, path, value, **options):
     """Adds a batch, and aggregates it with all earlier ones."""
     write_batches(path, value)
@@ -157,6 +191,22 @@ def test_retry_is_refused_after_a_later_batch_was_reported(cluster, session, pat
     with expect_refusal(job_id, "has not reported"):
         append_next_batch(session, path, 1)
     assert read_ids(path) == [1, 2, 3]
+
+
+def test_retry_and_new_batch_are_distinguished_after_gc(tmp_path):
+    path = tmp_path / "table"
+    with Cluster(tmp_path) as cluster:
+        cluster.start_driver()
+        cluster.start_worker()
+        with partita.connect(cluster.storage.directory) as session:
+            job_id = commit_unreported_write(cluster, append_next_batch, session, path, 1)
+            for value in (2, 3, 4):
+                append_next_batch(session, path, value)
+                collect_garbage(cluster.storage, time.time() + 1, retention_seconds=0)
+            with expect_refusal(job_id, "has not reported"):
+                append_next_batch(session, path, 1)
+    assert [listing.parent.name for listing in tmp_path.rglob("listings")] == [job_id]
+    assert read_ids(path) == [1, 2, 3, 4]
 
 
 def test_overlapping_append_runs_after_resume_has_reported_the_previous_one(cluster, session, path, monkeypatch):
@@ -266,7 +316,7 @@ def test_overlapping_append_runs_after_a_named_retry_has_reported_the_previous_o
     job_id = commit_unreported_write(cluster, rows.write_delta, path, append=True)
     os.remove(f"{path}-1.parquet")
     write_batches(path, 3)
-    run_command("wait", job_id, "--storage", cluster.storage.directory)
+    run_command("status", job_id, "--storage", cluster.storage.directory)
     with expect_refusal(job_id, "has not reported"):
         rows.write_delta(path, append=True)
     rows.write_delta(path, append=True, job_id=job_id)

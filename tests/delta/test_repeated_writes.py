@@ -364,16 +364,20 @@ def test_unreported_append_of_other_input_is_another_write(cluster, session, pat
     assert read_ids(path) == [1, 22]
 
 
-@pytest.mark.parametrize("reporter", [None, "monitor", "submitter"])
+@pytest.mark.parametrize("reporter", [None, "monitor", "status command", "submitter", "wait", "wait command"])
 def test_unreported_append_is_not_repeated_after_another_file_has_arrived(cluster, session, path, reporter):
     def append_files(value, **options):
         duckdb.execute(f"COPY (SELECT {value} AS id) TO '{path}-{value}.parquet'")
         session.sql(f"FROM '{path}-*.parquet'").write_delta(path, append=True, **options)
 
-    is_reported = reporter == "submitter"
-    job_id = append_files(1) if is_reported else commit_unreported_write(cluster, append_files, 1)
+    is_reported = reporter in ("submitter", "wait", "wait command")
+    job_id = append_files(1) if reporter == "submitter" else commit_unreported_write(cluster, append_files, 1)
     if reporter == "monitor":
+        session.get_job(job_id).get_status()
+    elif reporter == "wait":
         session.get_job(job_id).wait()
+    elif reporter in ("status command", "wait command"):
+        run_command(reporter.split()[0], job_id, "--storage", cluster.storage.directory)
     with nullcontext() if is_reported else expect_refusal(job_id, "has not reported"):
         append_files(2)
     assert read_ids(path) == ([1, 1, 2] if is_reported else [1])

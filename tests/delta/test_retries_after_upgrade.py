@@ -13,6 +13,7 @@ from partita.storage.delta.snapshot import TXN_TIMESTAMP_MILLISECONDS
 from partita.storage.job_store import JobStore
 from partita.storage.layout import UNREPORTED_PREFIX
 from partita.storage.submission import submit_job
+from tests.delta.test_changed_retries import UNKNOWN_FUNCTION_PATTERN, set_manifest_release
 from tests.delta.test_overlapping_appends import append_maximum, append_next_batch, append_query, write_batches
 from tests.delta.test_repeated_writes import (
     append_row,
@@ -71,14 +72,61 @@ def test_new_batch_runs_after_an_interrupted_append_of_release_0_5(cluster, sess
     assert read_ids(path) == [1, 2]
 
 
-def test_job_id_with_an_expiring_txn_action_outlives_vacuum_and_log_cleanup(path):
+@pytest.mark.parametrize("is_backfill", [False, True])
+def test_other_query_with_a_function_runs_after_an_interrupted_append_of_release_0_5(cluster, path, is_backfill):
+    def append_day(day, offset=0, **options):
+        with partita.connect(cluster.storage.directory) as session:
+            session.create_function("add_offset", lambda value: value + offset, ["INTEGER"], "INTEGER")
+            append_query(session, path, f"SELECT add_offset(id) AS id FROM '{path}-{day}.parquet'", **options)
+
+    write_batches(path, 1, 2, 3)
+    job_id = commit_as_release_0_5(cluster, append_day, 1, is_interrupted=True)
+    if is_backfill:
+        with expect_refusal(job_id, "an earlier release"):
+            append_day(2)
+    else:
+        os.utime(next(path.parent.glob(f"{UNREPORTED_PREFIX}*/*")), (1, 1))
+    append_day(2, job_id=path.parent.name if is_backfill else None)
+    append_day(3)
+    with expect_refusal(job_id, "an earlier release"):
+        append_day(1, offset=1)  # The digest of a function differs from that of 0.5.0.
+    assert read_ids(path) == [1, 2, 3]
+
+
+def test_named_retry_with_a_function_ends_the_refusals_after_an_append_of_release_0_5(cluster, path):
+    def append_batch(session, value, **options):
+        write_batches(path, value)
+        with session:
+            session.create_function("get_value", lambda _: value, ["INTEGER"], "INTEGER")
+            append_query(session, path, "SELECT get_value(max(id)) AS id FROM {new}", **options)
+
+    session = partita.connect(cluster.storage.directory)
+    job_id = commit_as_release_0_5(cluster, append_batch, session, 1, is_interrupted=True)
+    set_manifest_release(path, "0.5.0")
+    with expect_refusal(job_id, "an earlier release"):
+        append_batch(partita.connect(slots=1), 2)
+    with pytest.raises(UsageError, match=UNKNOWN_FUNCTION_PATTERN):
+        append_batch(partita.connect(slots=1), 2, job_id=job_id)
+    append_batch(partita.connect(slots=1), 2)
+    assert read_ids(path) == [1, 2]
+
+
+def remove_txn_action(entry_path):
+    entry_path.write_text("".join(line for line in entry_path.read_text().splitlines(True) if '"txn"' not in line))
+
+
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+def test_job_id_without_a_permanent_txn_action_outlives_vacuum_and_log_cleanup(path, release):
+    """0.4.0 wrote no txn action, and one of 0.5.0 can expire."""
     with partita.connect(slots=1) as session:
         append_row(session, path, job_id="old")
         entry_path = path / f"_delta_log/{0:020}.json"
         entry_path.write_text(entry_path.read_text().replace(str(TXN_TIMESTAMP_MILLISECONDS), "1"))
+        if release == "0.4.0":
+            remove_txn_action(entry_path)
         session.sql(f"FROM delta_scan('{path}')").write_delta(path, overwrite=True, full_refresh=True)
         partita.vacuum_table(path, 0)
-        entry_path.write_text("".join(line for line in entry_path.read_text().splitlines(True) if '"txn"' not in line))
+        remove_txn_action(entry_path)
         expire_log(path)
         with pytest.raises(UsageError, match="job id old wrote files for version 0"):
             append_row(session, path, job_id="old")

@@ -1,6 +1,8 @@
 """Retries and new writes that leave no evidence of which they are."""
 
 import os
+import subprocess
+import sys
 from contextlib import suppress
 
 import pytest
@@ -39,3 +41,23 @@ def test_retry_with_more_input_after_an_interrupted_exit_is_applied_once(tmp_pat
     with partita.connect(slots=1) as session, suppress(UsageError):
         append_query(session, path)
     assert read_ids(path).count(1) == 1
+
+
+APPEND_PROGRAM = """
+import os, partita
+class Scorer:
+    token = {token}
+    weight = 1
+with partita.connect(slots=1) as session:
+    session.create_function("compute_score", lambda _: Scorer.weight, ["BIGINT"], "BIGINT")
+    session.sql("SELECT compute_score(range) AS id FROM range(1)").write_delta("table", append=True)
+"""
+LOOKS_EDITED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a changed parameter looks the same")
+
+
+@pytest.mark.parametrize("token", ["7", pytest.param("os.getpid()", marks=LOOKS_EDITED)])
+def test_reported_append_with_a_number_in_a_class_is_applied_once(tmp_path, token):
+    (tmp_path / "program.py").write_text(APPEND_PROGRAM.format(token=token))
+    for is_first_run in (True, False):
+        subprocess.run([sys.executable, "program.py"], cwd=tmp_path, check=is_first_run)
+    assert read_ids(tmp_path / "table") == [1]

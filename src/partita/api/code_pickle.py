@@ -34,7 +34,7 @@ from partita.api.code_variables import (
     list_reached_names,
 )
 from partita.api.installed_objects import InstalledObjects
-from partita.api.unordered_digest import UnorderedHasher
+from partita.api.unordered_digest import JoinedStringHasher, UnorderedHasher
 from partita.duckdb_adapter.function_calls import CACHE_WRAPPER_TYPE, restore_cache_wrapper
 from partita.duckdb_adapter.function_classes import (
     UnstoredAttribute,
@@ -85,14 +85,12 @@ def _serialize_with_modules(
             if any("__subclasses__" in list_code_names(function.__code__) for function in pickler.functions):
                 pickler = _CodePickler(modules, omits_unpicklable=omits_unpicklable, stores_subclasses=True)
                 code = pickler.serialize_value(value)
-            digest = unordered_digest = xxhash.xxh3_128_hexdigest(code)
-            similarity_digest = ""
+            digest = unordered_digest = similarity_digest = xxhash.xxh3_128_hexdigest(code)
             # Pickle reaches deeper. Its bytes may differ for equal code, never the reverse.
             with suppress(RecursionError):
-                digest = unordered_digest = (hasher := CodeHasher(pickler)).compute_digest(value)
-                similarity_digest = hasher.compute_similarity_digest()
-                del hasher  # It references a copy of each array.
-                unordered_digest = UnorderedHasher(pickler).compute_digest(value)
+                digest = unordered_digest = similarity_digest = CodeHasher(pickler).compute_digest(value)
+                unordered_digest = similarity_digest = UnorderedHasher(pickler).compute_digest(value)
+                similarity_digest = JoinedStringHasher(pickler).compute_digest(value)
         except Exception as error:  # An object's __reduce__ may raise anything.
             raise UsageError(
                 f"the function cannot be sent to workers: {error}. Create connections, locks and models inside it."

@@ -1,10 +1,13 @@
-"""A digest of Python code by which a retry is recognized although a dictionary was built from a set."""
+"""Digests of Python code by which a retry is recognized although a dictionary or string was built from a set."""
 
+import re
 from collections import OrderedDict
 from collections.abc import Iterable
 from typing import Any
 
 from partita.api.code_digest import CodeHasher
+
+_SEPARATOR_PATTERN = re.compile(r"(\(\?:|[|,()])\s*")
 
 
 class UnorderedHasher(CodeHasher):
@@ -21,3 +24,12 @@ class UnorderedHasher(CodeHasher):
 
     def _sort_items(self, items: Iterable[tuple[Any, Any]]) -> list[tuple[Any, Any]]:
         return sorted(items, key=lambda item: self._hash_value(item[0]))
+
+
+class JoinedStringHasher(UnorderedHasher):
+    """Also ignores the order of the parts of a string that | or a comma separates. That order can matter."""
+
+    def _hash_value(self, value: Any) -> str:
+        if type(value) is str and ("|" in value or "," in value):
+            return ascii(sorted(_SEPARATOR_PATTERN.split(value)))
+        return super()._hash_value(value)

@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from itertools import takewhile
 
-from partita.client.errors import AmbiguousWriteError
+from partita.client.errors import AmbiguousWriteError, UnknownFunctionsError
 from partita.client.job import JobClient, add_output_size
 from partita.client.new_batches import has_listings, is_new_batch
 from partita.client.planning import PlannedRequest
@@ -89,7 +89,7 @@ def build_different_write_error(job_id: str, output_path: str) -> UsageError:
 
 
 def build_unknown_functions_error(job_id: str, output_path: str) -> UsageError:
-    return UsageError(
+    return UnknownFunctionsError(
         f"job id {job_id} has written {output_path} with Partita 0.5.0, whose record does not show whether its "
         "Python functions were the same. Nothing was written. If this request is its retry, the job is "
         "committed and needs no further run. To write again, choose another --job-id (job_id= in Python)."
@@ -173,7 +173,7 @@ def _check_similar_write(
 ) -> None:
     """Raises AmbiguousWriteError if planned may retry a write of its queries with other input or other code.
 
-    Inspects the latest one, and earlier ones back to a named write or to one whose listings gc has removed.
+    Inspects the latest one, and earlier ones back to a named write. gc keeps the listings of an unreported one.
     """
     spec = planned.spec
     job_ids = (key for key in reversed(list(writes)) if writes[key].query_digest == spec.query_digest)
@@ -182,9 +182,14 @@ def _check_similar_write(
             if index == 0 and not (writes[job_id].is_local and spec.is_local):  # A local report removes the record.
                 raise AmbiguousWriteError(job_id, f"it used another storage directory, {_CHANGED_REQUEST_REASON}")
         elif index > 0 and not has_listings(job):
-            return
-        elif not (is_claimed(job.store, job.store.read_history()) or is_new_batch(job, script, planned)):
+            continue
+        elif not (_is_reported(job) or is_new_batch(job, script, planned)):
             raise AmbiguousWriteError(job_id, f"its submitter has not reported it, {_CHANGED_REQUEST_REASON}")
+
+
+def _is_reported(job: JobClient) -> bool:
+    """A local run removes the record of the job that it reports, and can be interrupted after its claim."""
+    return not job.is_local and is_claimed(job.store, job.store.read_history())
 
 
 def _find_active_job(storage: PosixStorage, spec: JobSpec) -> JobClient | None:

@@ -17,8 +17,10 @@ from partita.duckdb_adapter.script import Script
 from partita.model.plan import InputFile, PlannedJob
 from partita.sources.changes import find_changed_paths
 from partita.storage.commit_directory import read_commit_directory
+from partita.storage.committer import get_committer
 from partita.storage.interface import list_if_present, translate_storage_errors
 from partita.storage.layout import FORMAT_2_UNREPORTED_PREFIX, SCRATCH_DIRECTORY, UNREPORTED_PREFIX
+from partita.storage.output_path import open_mount
 from partita.storage.posix import PosixStorage
 from partita.storage.submission import get_user_name, list_job_ids, list_open_job_ids
 
@@ -50,9 +52,10 @@ def find_repeated_write(
     """Returns the id of a committed unnamed job of 0.5.0 that request may repeat."""
     spec = planned.spec
     markers = {marker.job_id: marker for marker in _list_markers(storage, spec.output_path)}
-    is_latest = True
+    is_latest, has_later_named_write = True, False
     for job_id, write in reversed(list_applied_writes(storage, request, spec.output_path).items()):
         is_latest &= write.query_digest != spec.query_digest
+        has_later_named_write |= bool(write.query_digest) and not write.retry_digests
         if write.query_digest or write.is_replaced or not write.request_digest:
             continue
         is_same_request = write.request_digest == spec.request_digest
@@ -60,10 +63,16 @@ def find_repeated_write(
             continue
         job = JobClient.find(storage, job_id) if is_latest else None
         if marker := markers.get(job_id):
-            if (
-                (is_latest and not (job and is_new_batch(job, script, planned)))
-                or marker.input_digest == spec.input_digest
-                or _is_input_older(planned.other_inputs, storage.get_info(marker.path).modified_at)
+            text = request.script if is_same_request else _read_script(storage, request, spec.output_path, job_id)
+            may_have_same_script = not has_later_named_write if text is None else text == request.script
+            is_same_input = marker.input_digest == spec.input_digest
+            if may_have_same_script and (
+                is_same_input or (is_latest and not (job and is_new_batch(job, script, planned)))
+            ):
+                return job_id
+            # The generated script of a Python program's retry can differ. A write with a new job id ends this refusal.
+            if not has_later_named_write and (
+                is_same_input or _is_input_older(planned.other_inputs, storage.get_info(marker.path).modified_at)
             ):
                 return job_id
         elif job:
@@ -112,6 +121,13 @@ def is_continued_by(job: JobClient, planned_job: PlannedJob) -> bool:
         and not find_changed_paths(planned_job, files, job.spec.submitted_at)
         and set(job.store.read_plan_summary().setup_statements) <= set(planned_job.plan.setup_statements)
     )
+
+
+def _read_script(storage: PosixStorage, request: JobRequest, output_path: str, job_id: str) -> str | None:
+    """Returns None if the output no longer has the manifest of job_id."""
+    with open_mount(storage, output_path) as location:
+        write = get_committer(request.settings).find_write(*location, job_id)
+    return write.manifest.script if write and write.manifest else None
 
 
 def _is_input_older(files: Sequence[InputFile], timestamp: float) -> bool:

@@ -10,9 +10,14 @@ class AmbiguousWriteError(UsageError):
         super().__init__(
             f"job {job_id} is an identical write, and {reason}, so it is unknown whether this request is its retry. "
             f"No second write was submitted. For a retry, pass --job-id {job_id} (job_id= in Python). "
-            "To write the rows a second time, pass a new job id."
+            "That id only reports the earlier job: it writes nothing new, even if the input or code has changed. "
+            "To write all rows of this request, including any that the earlier job wrote, pass a new job id."
         )
         self.job_id = job_id
+
+
+class UnknownFunctionsError(UsageError):
+    """The request names a committed job of 0.5.0 that has its script, and whose Python functions cannot be compared."""
 
 
 class ChangedJobInputError(UsageError):

@@ -59,7 +59,7 @@ class JobClient:
         self.spec = spec
         self.store = JobStore(storage, spec.job_id, spec.submission_id)
         self.is_named_retry = False
-        """The caller has repeated the job's request with its id, resumed the job, or waits after detach_submitter."""
+        """The caller has repeated the job's request with its id, resumed the job, or waited with a positive timeout."""
         self.is_detached = False
         self._driver = DriverClient(storage)
         self._driver_error: str | None = None
@@ -137,6 +137,7 @@ class JobClient:
         Raises AmbiguousWriteError as acknowledge_outcome does.
         """
         started_at = storage_read_at = progress_at = time.monotonic()
+        self.is_named_retry |= timeout_seconds > 0
         stalled_since = None
         status = self._build_empty_status("pending")
         while True:
@@ -149,7 +150,7 @@ class JobClient:
                 if self.is_detached and timeout_seconds:
                     if self.spec.retry_digests and self.spec.user == get_user_name():
                         _call_with_deadline(partial(mark_awaited, self.store), deadline)
-                    self.is_detached, self.is_named_retry = False, True
+                    self.is_detached = False
                 status = _call_with_deadline(partial(self.get_status, wait_seconds), deadline)
                 if status.state == "committed":
                     _call_with_deadline(self.acknowledge_outcome, deadline)

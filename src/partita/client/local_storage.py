@@ -26,6 +26,7 @@ from partita.storage.job_store import JobStore
 from partita.storage.mount import create_directories, initialize_storage
 from partita.storage.posix import PosixStorage
 from partita.storage.publish import is_publication_undone
+from partita.storage.real_paths import resolve_real_path
 from partita.storage.submission import get_user_name, list_job_ids, list_open_job_ids
 
 _HOST_LOCK_PREFIX = "lock-"
@@ -230,11 +231,20 @@ def _stat_new_private_file(parent: str) -> os.stat_result | None:
 
 
 def _find_directory(output_path: str) -> str:
-    """The directory is in the nearest ancestor of the output that existed when the first unfinished run started."""
+    """The directory is in the nearest ancestor of the output that existed when the first unfinished run started.
+
+    Each spelling of output_path selects the directory of its real path. 0.5.0 did not resolve symbolic links.
+    """
+    real_paths, literal_paths = map(_list_candidate_directories, (resolve_real_path(output_path), output_path))
+    is_writable = os.access(os.path.dirname(real_paths[0]), os.W_OK)  # The output itself may be a link.
+    default_path = (real_paths if is_writable else literal_paths)[0]
+    return next((path for path in (*literal_paths, *real_paths) if _find_owner(path) == os.geteuid()), default_path)
+
+
+def _list_candidate_directories(output_path: str) -> list[str]:
     name = f"{layout.LOCAL_STORAGE_PREFIX}{zlib.crc32(os.fsencode(output_path)):08x}"
     parent = PurePath(output_path).parent
-    candidates = [str(ancestor / name) for ancestor in (parent, *parent.parents) if _find_owner(ancestor) is not None]
-    return next((candidate for candidate in candidates if _find_owner(candidate) == os.geteuid()), candidates[0])
+    return [str(ancestor / name) for ancestor in (parent, *parent.parents) if _find_owner(ancestor) is not None]
 
 
 def _find_owner(path: str | PurePath) -> int | None:

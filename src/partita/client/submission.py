@@ -27,7 +27,7 @@ from partita.client.earlier_format import (
     may_have_same_input,
     remove_markers,
 )
-from partita.client.errors import AmbiguousWriteError, ChangedJobInputError, OutcomeUnknownError
+from partita.client.errors import AmbiguousWriteError, ChangedJobInputError, OutcomeUnknownError, UnknownFunctionsError
 from partita.client.idempotent_appends import is_idempotent_append
 from partita.client.idempotent_updates import is_idempotent_update
 from partita.client.job import JobClient
@@ -50,6 +50,7 @@ from partita.model.status import JobStatus
 from partita.sources.changes import ChangedInputError
 from partita.storage.committer import check_output_path, get_committer
 from partita.storage.hot_key_values import create_value_file
+from partita.storage.interface import translate_storage_errors
 from partita.storage.posix import PosixStorage
 from partita.storage.publish import is_publication_undone
 from partita.storage.submission import list_open_job_ids, submit_job
@@ -145,10 +146,15 @@ def _find_named_job(storage: PosixStorage, request: JobRequest, script: Script) 
         return None
     job = JobClient.find(storage, request.job_id)
     result: Submission | JobStatus | None = None
-    if job is None or _is_stopped(job):  # A job fails if a run with its id in another storage directory commits first.
-        result = find_applied_request(storage, request, script, request.job_id)
-    if result is None and job:
-        result = _repeat_named_job(job, request, script)
+    try:
+        # A job fails if a run with its id in another storage directory commits first.
+        if job is None or _is_stopped(job):
+            result = find_applied_request(storage, request, script, request.job_id)
+        if result is None and job:
+            result = _repeat_named_job(job, request, script)
+    except UnknownFunctionsError:  # Its message reports the commit.
+        remove_markers(storage, script.output_path, request.job_id)
+        raise
     if result:
         remove_markers(storage, script.output_path, request.job_id)
     return result
@@ -229,7 +235,10 @@ def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Su
     spec = job.spec
     if not (
         _is_same_request(job, request, script)
-        or (spec.output_path == script.output_path and is_equivalent_write(request, script, spec.write_identity))
+        or (
+            is_equivalent_write(request, script, spec.write_identity)
+            and _is_same_output(job.storage, spec.output_path, script.output_path)
+        )
     ):
         raise _build_job_id_error(spec, f"belongs to a job of {spec.user} with a different script or settings")
     check_working_directory(spec.job_id, spec.write_identity)
@@ -266,6 +275,11 @@ def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Su
     if _is_stopped(job) and not _has_same_input(job, plan_request(job.storage, request, script, head=""), script):
         raise ChangedJobInputError(spec.job_id)
     return _continue_job(job, request)
+
+
+@translate_storage_errors()
+def _is_same_output(storage: PosixStorage, first_path: str, second_path: str) -> bool:
+    return storage.get_real_path(first_path) == storage.get_real_path(second_path)
 
 
 def _has_same_input(job: JobClient, planned: PlannedRequest, script: Script) -> bool:

@@ -51,7 +51,7 @@ class PythonFunction(Record, frozen=True):
     unordered_digest: str = ""
     """Like code_digest, but ignores the order of dictionaries. One that is built from a set has another in each run."""
     similarity_digest: str = ""
-    """Ignores all captured values, since any may differ between processes. Equality does not prove a retry."""
+    """Also ignores the order within a joined string. Equal if a submission may be a retry, which it does not prove."""
 
     @property
     def identity(self) -> str:

@@ -64,7 +64,7 @@ def is_acknowledged(store: JobStore, history: JobHistory) -> bool:
 
 @translate_storage_errors()
 def is_claimed(store: JobStore, history: JobHistory) -> bool:
-    """Unlike is_acknowledged, ignore a caller other than the submitter and its retries, such as a monitor."""
+    """Unlike is_acknowledged, ignore a caller that has only read the status, such as a monitor."""
     name = _format_claim_name(history)
     with store.open_record_directory() as directory:
         has_claim, is_awaited, is_reported = (
