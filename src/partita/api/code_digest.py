@@ -18,7 +18,6 @@ import xxhash
 
 _LITERAL_TYPES = {str, bool, float, complex, types.NoneType}
 _IMMUTABLE_TYPES = {tuple, frozenset, types.CodeType}
-_NAMED_TYPES = (types.FunctionType, types.BuiltinFunctionType, types.MethodDescriptorType)
 _TEMPORAL_TYPES: tuple[Any, ...] = (datetime.datetime, datetime.date, datetime.time, datetime.timedelta)
 _ADDRESS_PATTERN = re.compile(r"(?<=:)[0-9]{7,20}\b")
 """pydantic's schemas refer to a class as NAME:ID."""
@@ -55,13 +54,6 @@ class CodeHasher:
     def compute_digest(self, value: Any) -> str:
         text = self._hash_value(value)
         return xxhash.xxh3_128_hexdigest(",".join((text, *self._number_references(value, {}))).encode())
-
-    def compute_similarity_digest(self) -> str:
-        """Call after compute_digest. Covers the code that it reached, but no variable, attribute or argument."""
-        nodes = self._nodes.values()
-        texts = {node.digest for node in nodes if type(node.value) is types.CodeType}
-        texts.update(node.value.__name__ for node in nodes if isinstance(node.value, _NAMED_TYPES))
-        return xxhash.xxh3_128_hexdigest(ascii(sorted(texts)).encode())
 
     def _number_references(self, value: object, numbers: dict[int, int]) -> Iterator[str]:
         """Tells one shared object from two equal ones, as `is` and a mutation do."""
