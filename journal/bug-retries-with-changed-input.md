@@ -14,6 +14,8 @@
 The id that a refusal names is now accepted by the query digest. Before, a changed session with changed input was told to
 choose another id.
 
+The change of the retry digest was reverted, and others were narrowed: see `bug-retry-refusals-and-gaps.md`.
+
 **Failed attempts.** Refusing any input after an interruption is sound and needs no listing. It also refused the next night's
 batch of new files, which 0.5.0 documents as a new write and a regression case requires. Comparing with the manifest's inputs
 on another storage directory cannot work: a table's manifest lists none, so that code refused every input. It is now the
