@@ -14,8 +14,7 @@ skipped, the job fails with the `comment` and `skip` to pass. The two are not se
 **Attempts.** Tracking quotes in the leading comments let `# 5" disks` hide all later lines. A quoted delimiter in a text
 column does not trigger the guess.
 
-**Open.** If the script states both options, they apply unchecked, because skipping rows may be intended.
-`tests/known_issues/test_csv_layouts.py` shows it.
+A script that states both options is the subject of `bug-csv-stated-skip.md`.
 
 **Cost.** Up to three more reads of the first lines of a file with comments. Not timed.
 

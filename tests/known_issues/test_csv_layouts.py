@@ -42,5 +42,8 @@ def test_padded_title(content, expected_row):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB's skip does not count comment lines")
-def test_stated_skip_counts_stated_comments():
-    check_table_or_refusal(f"# a\n# b\nw,n\n{ROWS}", "comment = '#', skip = 2", ("a", 1))
+@pytest.mark.parametrize(
+    "options", ["all_varchar = true", "auto_detect = false, header = true, columns = {w: 'VARCHAR', n: 'VARCHAR'}"]
+)
+def test_stated_skip_counts_stated_comments(options):
+    check_table_or_refusal(f"# a\n# b\nw,n\n{ROWS}", f"comment = '#', skip = 2, {options}", ("a", "1"))

@@ -256,3 +256,42 @@ def test_scan_of_small_compressed_files_needs_little_memory(options):
     connection.execute("SET threads = 1; SET memory_limit = '150MB'")
     call = format_reader_call(source, [file.path for file in files])
     assert connection.execute(f"SELECT sum(n) FROM {call}").fetchall() == [(9.5,)]
+
+
+@pytest.mark.parametrize(
+    ("preamble", "options", "skip_count"),
+    [
+        ("# a\n# b\nw,n\n", "skip = 2", 0),
+        ("# a\nw,n\n", "skip = 1, header = true", 0),
+        ("# a\n", "skip = 1, header = false", 0),
+        ("# a\nReport\n# b\nw,n\n", "skip = 3", 1),
+    ],
+)
+def test_stated_skip_counts_stated_comments(preamble, options, skip_count):
+    write_files("csv", preamble + ROWS)
+    check_bad_file(f"FROM read_csv('0.csv', comment = '#', {options})", f"and skip = {skip_count}")
+    assert len(run_query(f"FROM read_csv('0.csv', comment = '#', skip = {skip_count})")) == 40
+
+
+@pytest.mark.parametrize(
+    ("preamble", "options", "row_count"),
+    [
+        ("# a\nw,n\n", "skip = 1", 40),
+        ("# a\nw,n\n", "skip = 1, header = false", 40),
+        ("# a\nw,n\n", "skip = 1, header = false, ignore_errors = true", 40),
+        ("# a\nw,n\n", "skip = 1, header = false, all_varchar = true", 40),
+        ("# a\nw,n\n", "skip = 1, header = false, columns = {w: 'VARCHAR', n: 'INTEGER'}", 40),
+        ("# a\nReport,\nw,n\n", "skip = 1", 40),
+        ("# a\nw,n\ntext,count\n", "skip = 2, header = false", 40),
+        ("# a\nw,n\n", "skip = 11", 30),
+    ],
+)
+def test_stated_skip_omits_stated_comments(preamble, options, row_count):
+    write_files("csv", preamble + ROWS)
+    assert len(run_query(f"FROM read_csv('0.csv', comment = '#', {options})")) == row_count
+
+
+def test_lenient_sniffer_reports_a_column_that_no_row_has():
+    write_files("csv", 'host,kind\na.test,"a"b",c\n' + 'b.test,"y,q",z,w\n' * 40)
+    query = "SELECT host FROM read_csv('0.csv', null_padding = true, strict_mode = false)"
+    assert run_query(query) == [("a.test",)] + [("b.test",)] * 40

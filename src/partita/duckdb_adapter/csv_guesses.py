@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
 
-from partita.duckdb_adapter.csv_dialects import DELIMITER_OPTIONS, CsvFile, Dialect, hash_rows
+from partita.duckdb_adapter.csv_dialects import CONTENT_ERRORS, DELIMITER_OPTIONS, CsvFile, Dialect, hash_rows
 from partita.duckdb_adapter.reader_sql import CSV_NAME_OPTIONS, CSV_TYPE_OPTIONS
 from partita.ir.quoting import quote_string
 
@@ -31,7 +31,7 @@ _MISSING_VALUE = re.compile(r"(?i)\s*(#?n/?a|null|none|nil|nan|unknown|\\N|[-?.]
 
 def check_csv_guesses(file: CsvFile, dialect: Dialect) -> None:
     """Raises ValueError with the guess and the option that overrides it."""
-    if dialect.comment and dialect.skipped_line_count and not file.options.keys() >= {"comment", "skip"}:
+    if dialect.comment and dialect.skipped_line_count:
         _check_skipped_comments(file, dialect)
     if len(dialect.column_types) == 1 and "columns" not in file.options:
         _check_single_column(file, dialect)
@@ -74,11 +74,31 @@ def _check_skipped_comments(file: CsvFile, dialect: Dialect) -> None:
     if other_texts == texts or other_texts[-1:] != texts[dialect.skipped_line_count :]:
         return
     fields = dialect.split_line(texts[-1])
-    if other_texts and any(fields) and len(fields) == len(dialect.column_types):
+    if not other_texts or not any(fields) or len(fields) != len(dialect.column_types):
+        return
+    if not file.options.keys() >= {"comment", "skip"} or _skips_typed_rows(file, dialect, other_texts[:-1]):
         raise ValueError(
             f"DuckDB would skip {dialect.skipped_line_count} lines in addition to its comments, and drop its first "
             f"rows. Pass comment = {quote_string(dialect.comment)} and skip = {len(other_texts) - 1}."
         )
+
+
+def _skips_typed_rows(file: CsvFile, dialect: Dialect, title_texts: Sequence[str]) -> bool:
+    """Whether the table starts below title_texts, and the stated skip drops lines that fit its column types.
+
+    Under only VARCHAR columns, a row cannot be distinguished from a header that the script intends to skip.
+    """
+    column_types = list(dialect.column_types.values())
+    field_counts = {sum(map(bool, dialect.split_line(text))) for text in title_texts}
+    if set(column_types) == {"VARCHAR"} or len(column_types) in field_counts:
+        return False
+    corrected_file = CsvFile(file.connection, file.path, file.options | {"skip": str(len(title_texts))})
+    try:
+        corrected = corrected_file.sniff_dialect()
+    except CONTENT_ERRORS:
+        return False
+    has_same_types = list(corrected.column_types.values()) == column_types
+    return has_same_types and _count_rows(corrected_file, corrected) > _count_rows(file, dialect)
 
 
 def _check_single_column(file: CsvFile, dialect: Dialect) -> None:
@@ -199,7 +219,9 @@ def _check_padded_title(file: CsvFile, dialect: Dialect, line: str) -> None:
 
 def _sample_rows(file: CsvFile, dialect: Dialect) -> list[tuple[Any, ...]]:
     call = file.format_text_call(dialect, ignore_errors="true")  # The job may not read a column with a stated type.
-    return file.connection.execute(f"SELECT COLUMNS(*)::VARCHAR FROM {call} LIMIT {_SAMPLE_ROW_COUNT}").fetchall()
+    rows = file.connection.execute(f"SELECT COLUMNS(*)::VARCHAR FROM {call} LIMIT {_SAMPLE_ROW_COUNT}").fetchall()
+    # Under null_padding, the sniffer can report trailing columns that it omits once the quote is stated.
+    return [row + (None,) * (len(dialect.column_types) - len(row)) for row in rows]
 
 
 def _has_stated_name(header: Sequence[str], names: Sequence[str]) -> bool:
