@@ -122,10 +122,10 @@ def evaluate_option(
     """Returns None for an absent option."""
     if name not in options:
         return None
-    return connection.execute(f"SELECT CAST(({_quote_bare_word(options[name])}) AS {type_name})").fetchall()[0][0]
+    return connection.execute(f"SELECT CAST(({quote_bare_word(options[name])}) AS {type_name})").fetchall()[0][0]
 
 
-def _quote_bare_word(sql: str) -> str:
+def quote_bare_word(sql: str) -> str:
     """A reader takes an identifier for a string."""
     word = sql.strip('"')
-    return f"'{word}'" if word.isidentifier() and sql.lower() != "null" else sql
+    return f"'{word}'" if word.isidentifier() and sql.lower() not in ("null", "true", "false") else sql
