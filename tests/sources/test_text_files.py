@@ -12,6 +12,7 @@ from partita.duckdb_adapter.reader_sql import format_reader_call
 from partita.model import thresholds
 from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.sources.resolve import resolve_source
+from tests.support import text_input
 from tests.support.inline import run_script
 from tests.support.oracle import assert_matches_duckdb, read_output
 
@@ -257,3 +258,19 @@ def test_union_bound_in_batches_has_the_columns_of_the_whole_listing(tmp_path, m
         expected = connection.execute(f"DESCRIBE FROM {reader}('{pattern}', union_by_name = true)").fetchall()
         source, _ = resolve_source(connection, reader, [pattern], {"union_by_name": "true"})
         assert [(column.name, column.type) for column in source.columns] == [row[:2] for row in expected]
+
+
+@pytest.mark.parametrize(
+    ("option", "column_name"), [("src", "src"), ('"src"', "src"), ("'src'", "src"), ("true", "filename")]
+)
+def test_filename_option_names_its_column(tmp_path, monkeypatch, option, column_name):
+    monkeypatch.chdir(tmp_path)
+    text_input.write_files("csv", "k,v\n1,2\n")
+    assert text_input.run_query(f"SELECT {column_name} FROM read_csv('0.csv', filename = {option})") == [("0.csv",)]
+
+
+@pytest.mark.parametrize("option", ["false", "'false'"])
+def test_whole_json_value_has_a_key_named_json(tmp_path, monkeypatch, option):
+    monkeypatch.chdir(tmp_path)
+    text_input.write_files("json", '{"json": {"b": 1}, "a": 2}\n')
+    assert text_input.run_query(f"FROM read_json('0.json', records = {option})") == [({"json": {"b": 1}, "a": 2},)]

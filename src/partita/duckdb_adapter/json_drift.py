@@ -30,6 +30,8 @@ class JsonLossFormatter:
     iso_type_ids: frozenset[str]
     """The date and timestamp types for which the reader knows only the ISO format."""
     parses_offsets: bool
+    reads_whole_values: bool
+    """The script states records = false."""
 
     def format_record(self, json_sql: str, columns: Mapping[str, DuckDBPyType]) -> str:
         columns = {name: sql_type for name, sql_type in columns.items() if name.lower() not in self.generated_names}
@@ -38,7 +40,7 @@ class JsonLossFormatter:
             return as_columns
         # DuckDB gives this name to the whole record if it detects a map, or no object.
         as_value = self._format_value(json_sql, ("json",), columns["json"])
-        if columns["json"].id == "map":
+        if self.reads_whole_values or columns["json"].id == "map":
             return as_value
         return f"CASE WHEN json_exists({json_sql}, '/json') THEN {as_columns} ELSE {as_value} END"
 

@@ -111,6 +111,7 @@ class DriftFinder:
             "columns" not in source.options,
             self._iso_type_ids,
             self._parses_offsets,
+            evaluate_option(connection, source.options, "records", "VARCHAR") == "false",
         )
 
     def check_file(self, path: str, decompressed_path: str | None = None) -> bool:
