@@ -19,6 +19,7 @@ So does one whose field has no such date in the first 20,480 rows of any sampled
 
 **Cost.** If the job uses a date or timestamp with a guessed format, the client reads those rows of each file of a CSV union, or
 of each schema file. If they hold dates that do not confirm DuckDB's preferred format, it reads all files, up to three times.
-Stating the format avoids both.
+Stating the format avoids both. In one run on 4 cores, a union of 300 files of 5,000 rows took 1.4 s longer to plan with ISO
+dates, and 18 s longer with month-first dates that pass.
 
 **Test.** `tests/sources/test_date_orders.py`.

@@ -292,6 +292,6 @@ def test_stated_skip_omits_stated_comments(preamble, options, row_count):
 
 
 def test_lenient_sniffer_reports_a_column_that_no_row_has():
-    write_files("csv", 'host,kind\na.test,"a"b",c\n' + 'b.test,"y,q",z,w\n' * 40)
+    write_files("csv", 'host,"a"b",c\n' + 'x,"y,q",z,w\n' * 40)
     query = "SELECT host FROM read_csv('0.csv', null_padding = true, strict_mode = false)"
-    assert run_query(query) == [("a.test",)] + [("b.test",)] * 40
+    assert run_query(query) == [("x",)] * 40
