@@ -75,7 +75,7 @@ def test_new_batch_runs_after_an_interrupted_append_of_release_0_5(cluster, sess
 @pytest.mark.parametrize("is_backfill", [False, True])
 def test_other_query_with_a_function_runs_after_an_interrupted_append_of_release_0_5(cluster, path, is_backfill):
     def append_day(day, offset=0, **options):
-        with partita.connect(cluster.storage.directory) as session:
+        with partita.connect(cluster.storage.directory) if day == 1 else partita.connect(slots=1) as session:
             session.create_function("add_offset", lambda value: value + offset, ["INTEGER"], "INTEGER")
             append_query(session, path, f"SELECT add_offset(id) AS id FROM '{path}-{day}.parquet'", **options)
 
