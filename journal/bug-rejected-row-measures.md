@@ -1,22 +1,18 @@
-# A table stored the lengths and scores of rejected rows
+# A table stores the lengths and scores of rejected rows (open)
 
-**Suspected** from reading the documentation (a model), and reproduced: a table whose filter on `length(text)` rejected every row
-had that length in its files. Whoever can read the table's directory could read these numbers.
+**Suspected** from reading the documentation (a model), and reproduced: a table whose filter on `length(text)` rejects every row
+has that length in its files. Whoever can read the table's directory can read these numbers.
 
-**Cause.** A refresh compared them with tonight's thresholds, so that it need not fetch or score every rejected row again.
+**Cause.** A refresh compares them with tonight's thresholds, so that it need not fetch or score every rejected row again.
 
-**Fix.** A rejected row's measures are NULL. Its `rejected_by` is a hash of the predicates up to the filter that it failed, and the
-row matches while they are unchanged. The hash covers the earlier filters so that two stored copies of a row never both match.
+**Not fixed.** A hash cannot be compared with a threshold. Private file modes would exclude the next refresh's
+user and a copy of the table, and the storage directory does not outlive a local run. Omitting the numbers is what
+`--late-materialization off` does.
 
-**Rejected.** Private file modes would exclude the next refresh's user and a copy of the table, and the storage directory does not
-outlive a local run.
+**Test.** `tests/known_issues/test_rejected_rows.py`. Its control uses that option.
 
-**Cost.** A refresh with unchanged filters fetches the same rows as before. After a changed threshold, it fetches and scores again
-all rows that this filter or a later one had rejected. So does every refresh for the rows that a filter rejected which reads both
-a measure and the clock. Not timed.
-
-**Still open** (`tests/known_issues/test_rejected_rows.py`). Kept rows store their measures, also of a column that the query drops.
-Without them, a changed threshold would rewrite the table.
-
-**Test.** `test_rejected_rows_store_no_measures` in `tests/delta/test_purged_measures.py`. 60 seeds of the random nights, from
-9130000, passed. `test_damaged_rejected_file_is_replaced` damaged a measure, and now damages `rejected_by`.
+**Attempt, undone.** A rejected row stored NULL measures and a hash of the predicates up to the filter that it failed, and was reused
+while that hash was unchanged. A tester of that change (a model) found that a refresh then called an unchanged, versioned function again for every
+rejected row: after a changed threshold of the score, after one of an earlier filter, and every night if the filter read the clock.
+0.5.0 documents that these reuse the results, whereas the stored numbers are a documented exception. The attempt also left the measures of
+kept rows readable.

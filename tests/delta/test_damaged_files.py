@@ -83,7 +83,7 @@ def test_damaged_footer_is_refused(crawl):
     assert_refusal_and_recovery(crawl, path)
 
 
-@pytest.mark.parametrize("damaged_bytes", [b"PAR1", b"__partita_measure_0", None])
+@pytest.mark.parametrize("damaged_bytes", [b"PAR1", b"__partita_measure_0", (32).to_bytes(8, "little")])
 @pytest.mark.parametrize("has_counts", [False, True])
 def test_damaged_rejected_file_is_replaced(crawl, damaged_bytes, has_counts):
     if has_counts:
@@ -91,9 +91,7 @@ def test_damaged_rejected_file_is_replaced(crawl, damaged_bytes, has_counts):
         crawl.query = f"FROM ({counted}) WHERE strlen(text) >= 200"
     crawl.run_job(options=UNCOMPRESSED)
     (path,) = crawl.table_path.glob("_data/*/rejected-*")
-    filter_id = pq.read_table(path)["__partita_rejected_by"][0].as_py().to_bytes(8, "little")
-    content = path.read_bytes()
-    flip_bit(path, content.rindex(damaged_bytes) if damaged_bytes else content.index(filter_id))
+    flip_bit(path, path.read_bytes().rindex(damaged_bytes))
     change = crawl.run_job(options=UNCOMPRESSED)
     assert (change.reused_row_count, change.added_row_count, change.deleted_row_count) == (1800, 0, 0)
     assert list_problems(crawl) == ()

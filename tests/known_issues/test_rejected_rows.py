@@ -1,4 +1,4 @@
-"""Open bugs of what a table stores about the values that its query drops."""
+"""Open bugs of what a table stores about the rows that its query drops."""
 
 import pyarrow.parquet as pq
 import pytest
@@ -10,9 +10,9 @@ TEXT_LENGTH = 1232
 
 
 @pytest.mark.parametrize("late_materialization", ["off", pytest.param("on", marks=STORED_MEASURES)])
-def test_table_holds_no_length_of_an_excluded_column(tmp_path, late_materialization):
+def test_table_holds_no_length_of_a_rejected_text(tmp_path, late_materialization):
     jobs = Jobs(tmp_path)
-    query = f"SELECT * EXCLUDE (text) FROM ({NEWEST}) WHERE length(text) > 200"
+    query = f"FROM ({NEWEST}) WHERE length(text) > 2000"
     jobs.run_query(query, **TABLE | {"late_materialization": late_materialization})
     rows = [row for path in jobs.output_path.rglob("*.data") for row in pq.read_table(path).to_pylist()]
     assert TEXT_LENGTH not in {value for row in rows for value in row.values()}

@@ -1,8 +1,8 @@
 """Moves the costly filters above the core's last comparison of rows into the projection.
 
 Their inputs are then decoded once, and a Python function receives only rows that the query passes to it. The table
-stores the *measures* that each filter compared, such as strlen(text), for the rows that it keeps. A refresh applies
-the current thresholds to those.
+stores the *measures* that each filter compared, such as strlen(text), also for rejected rows. A refresh applies the
+current thresholds to those.
 """
 
 from collections.abc import Callable, Collection, Iterator

@@ -1,6 +1,6 @@
 """The projection turns one source row, and the values that the core carried to it, into a row of the table."""
 
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -10,7 +10,6 @@ from partita.ir.context import PlanContext
 from partita.ir.expressions import (
     FALSE,
     NULL,
-    TRUE,
     Attribute,
     Call,
     Expression,
@@ -24,10 +23,9 @@ from partita.ir.expressions import (
     walk_expression,
 )
 from partita.ir.sharing import copy_operator, isolate_shared_subplans, replace_expressions, walk_plan
-from partita.ir.types import BIGINT
 from partita.model import thresholds
 from partita.model.table import REJECTED_BY_COLUMN
-from partita.optimizer.fingerprints import compute_fingerprint, fingerprint_expression, is_repeatable
+from partita.optimizer.fingerprints import compute_fingerprint, fingerprint_expression
 from partita.optimizer.incremental.late_filters import LateFilter, build_cost_test, extract_late_filters
 from partita.optimizer.incremental.origins import Branch, Origin
 from partita.optimizer.pruning import prune_plan
@@ -149,7 +147,7 @@ def walk_definitions(values: Iterable[Expression], definitions: Mapping[Attribut
 def apply_projection(
     projection: Projection, rows: op.Operator, identity: Sequence[Attribute], context: PlanContext
 ) -> Rows:
-    """Returns the table's columns, identity, and with filters their measures and the id of the rejecting one.
+    """Returns the table's columns, identity, and with filters their measures and the number of the rejecting one.
 
     rows have projection.inputs and identity. With several branches, they must be read from a shared subplan.
     """
@@ -170,33 +168,21 @@ def build_union(results: Sequence[Rows], context: PlanContext) -> Rows:
 
 
 def build_freshness_predicate(
-    projection: Projection, measures: Sequence[Attribute], rejected_by: Attribute, context: PlanContext
+    projection: Projection, measures: Sequence[Attribute], rejected_by: Attribute
 ) -> Expression:
-    """The predicate holds if the current filters accept a kept row's measures, or include those that rejected a row.
+    """The predicate holds if the current filters, given a row's stored measures, agree with its rejected_by.
 
     It is NULL if they fail, because the query may no longer pass that row to them. If it does, the projection fails.
     """
     stored = dict(zip(projection.measures, measures, strict=True))
-    cases: list[tuple[Expression, Expression]] = [
-        (build_infix("=", [rejected_by, filter_id]), TRUE)
-        for item, filter_id in zip(projection.filters, _compute_filter_ids(projection, context), strict=True)
-        if all(is_repeatable(predicate, context) for predicate in item.predicates)
-    ]
-    cases.append((build_infix(">", [rejected_by, build_integer(0)]), FALSE))
-    for item in projection.filters:
-        cases += [(_build_rejection_test(predicate), FALSE) for predicate in _replace_measures(item, stored)]
+    cases: list[tuple[Expression, Expression]] = []
+    for number, item in enumerate(projection.filters, start=1):
+        was_rejected = build_infix("=", [rejected_by, build_integer(number)])
+        predicates = _replace_measures(item, stored)
+        cases += [(_build_rejection_test(predicate), was_rejected) for predicate in predicates]
+        cases.append((was_rejected, FALSE))  # The later measures were not computed.
     test = build_case(cases, build_infix("=", [rejected_by, build_integer(0)]))
     return Call("TRY", (test,), test.type, ("TRY(", ")")) if can_fail(test) else test
-
-
-def _compute_filter_ids(projection: Projection, context: PlanContext) -> Iterator[Expression]:
-    """Yields a positive BIGINT for each filter, which depends on its predicates and on those of the earlier ones."""
-    placeholders = {value: Attribute(i, "measure", value.type, 0) for i, value in enumerate(projection.measures)}
-    inputs = {attribute: attribute.sql for attribute in placeholders.values()}
-    fingerprints: list[str | None] = []
-    for item in projection.filters:
-        fingerprints += (fingerprint_expression(p, inputs, context) for p in _replace_measures(item, placeholders))
-        yield build_integer(int(compute_fingerprint(fingerprints), 16) % (2**63 - 1) + 1, BIGINT)
 
 
 def _replace_measures(item: LateFilter, attributes: Mapping[Expression, Attribute]) -> list[Expression]:
@@ -227,20 +213,18 @@ class _BranchBuilder:
     def build_rows(self, identity: Sequence[Attribute]) -> Rows:
         measures: dict[Expression, Attribute] = {}
         rejected_by: list[Attribute] = []
-        filter_ids = _compute_filter_ids(self._projection, self._context)
-        for item, filter_id in zip(self._projection.filters, filter_ids, strict=True):
+        for number, item in enumerate(self._projection.filters, start=1):
             measures |= zip(item.measures, self._compute_values(item.measures), strict=True)
             predicates = _replace_measures(item, measures)
             cases: list[tuple[Expression, Expression]] = [
                 (build_infix(">", [a, build_integer(0)]), a) for a in rejected_by
             ]
-            cases += [(_build_rejection_test(predicate), filter_id) for predicate in predicates]
-            value = build_case(cases, build_integer(0, BIGINT))
+            cases += [(_build_rejection_test(predicate), build_integer(number)) for predicate in predicates]
+            value = build_case(cases, build_integer(0))
             self._operator, attribute = self._context.define_attribute(self._operator, REJECTED_BY_COLUMN, value)
             self._is_kept, rejected_by = build_infix("=", [attribute, build_integer(0)]), [attribute]
         columns = self._compute_values(self._projection.columns)
-        stored = {self._context.copy_attribute(a): self._mask_rejected_rows(a) for a in measures.values()}
-        return op.extend_operator(self._operator, stored), (*columns, *identity, *stored, *rejected_by)
+        return self._operator, (*columns, *identity, *measures.values(), *rejected_by)
 
     def _mask_rejected_rows(self, value: Expression) -> Expression:
         return build_case([(self._is_kept, value)], build_cast(NULL, value.type)) if self._is_kept else value

@@ -24,7 +24,7 @@ from partita.ir.expressions import (
 )
 from partita.ir.positions import add_scan_position
 from partita.ir.sharing import share_operator, walk_plan
-from partita.ir.types import BIGINT, BOOLEAN, get_fixed_width
+from partita.ir.types import BIGINT, BOOLEAN, INTEGER, get_fixed_width
 from partita.model import thresholds
 from partita.model.plan import Column
 from partita.model.table import (
@@ -72,7 +72,7 @@ def _build_root(query: DividedQuery, table_source_index: int | None, context: Pl
     rows, identity = complete_identity(rows, identity, keys, projection, context)
     hidden_types = {name: attribute.type for name, attribute in identity.items()}
     hidden_types |= {f"{MEASURE_COLUMN_PREFIX}{index}": value.type for index, value in enumerate(projection.measures)}
-    hidden_types |= {REJECTED_BY_COLUMN: BIGINT} if projection.filters else {}
+    hidden_types |= {REJECTED_BY_COLUMN: INTEGER} if projection.filters else {}
     inputs = tuple(dict.fromkeys((*projection.inputs, *identity.values())))
     names = (*query.output.names, *hidden_types)
 
@@ -161,8 +161,7 @@ def _compare_rows(
         stored = op.Shuffle(scan, "hash", scan.outputs[:1])
     if query.projection.filters:
         *measures, rejected_by = list(columns.values())[len(identity) :]
-        is_current = build_freshness_predicate(query.projection, measures, rejected_by, context)
-        pair = pairs[ORIGIN_ROW_COLUMN]
+        is_current, pair = build_freshness_predicate(query.projection, measures, rejected_by), pairs[ORIGIN_ROW_COLUMN]
         value = build_case([(is_current, pair.right)], build_cast(NULL, pair.right.type))
         stored, current_row = context.define_attribute(stored, "current_row", value)
         pairs[ORIGIN_ROW_COLUMN] = replace(pair, right=current_row)
