@@ -15,17 +15,12 @@
 
 **Test.** `test_scan_of_small_compressed_files_needs_little_memory` in `tests/sources/test_csv_guesses.py`
 
-## One file of wide rows
+## One file of wide rows (open)
 
-**Symptom.** A compressed file of 8 KB rows failed under 400 MiB, of which DuckDB gets 96. Plain DuckDB fails under 96 MiB too,
+**Symptom.** A compressed file of 8 KB rows fails under 400 MiB, of which DuckDB gets 96. Plain DuckDB fails under 96 MiB too,
 because it holds several buffers of 32 MB while it samples the file.
 
-**Fix.** After a memory failure, the content check and a scan's last-resort retries use buffers of 8 MB. A task that fits reads as before.
+**Attempt, undone.** After a memory failure, the content check and the scan used buffers of 8 MB. The job then committed, but a tester
+of that change (a model) found that it could [lose a long last line](bug-long-last-csv-line.md) where it had failed before.
 
-**Wrong first version.** `buffer_size` alone also raised the longest accepted line, so `max_line_size` is stated too.
-
-**Still open** (`tests/known_issues/test_task_memory.py`). Lenient readers keep their buffers. Under `strict_mode = false`, the small
-buffer made DuckDB read on inside a quoted value of 17 MB that it otherwise rejects as too long.
-
-**Test.** `test_compressed_csv_file_of_wide_rows` in `tests/execution/test_large_batches.py`. It runs the real command, because the
-inline runner has no retries.
+**Test.** `test_compressed_csv_file_of_wide_rows` in `tests/known_issues/test_task_memory.py`

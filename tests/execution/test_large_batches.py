@@ -8,7 +8,6 @@ import pytest
 from partita.model.settings import JobSettings
 from tests.support.command import run_command
 from tests.support.inline import run_script
-from tests.support.oracle import assert_matches_duckdb, run_in_duckdb
 
 
 def run_copy(query, options, tmp_path, memory_limit_bytes):
@@ -49,13 +48,3 @@ def test_row_group_size_above_the_limit_of_pyarrow(tmp_path):
     settings = JobSettings(task_size_bytes=1 << 30)
     run_script(script, settings, {"output": str(tmp_path / "output")}, memory_limit_bytes=4 << 30)
     assert pq.read_table(tmp_path / "output")["flag"].to_numpy().sum() == row_count
-
-
-@pytest.mark.parametrize(("extension", "line"), [("zst", "md5(id::TEXT)"), ("gz", "md5(id::TEXT) || ',\"' || chr(10)")])
-def test_compressed_csv_file_of_wide_rows(tmp_path, extension, line):
-    path = tmp_path / f"pages.csv.{extension}"
-    run_in_duckdb(f"COPY (SELECT range AS id, 'hot' AS url, repeat({line}, 250) AS text FROM range(30000)) TO '{path}'")
-    script = f"COPY (SELECT id, md5(text) FROM '{path}') TO '{tmp_path}/output' (FORMAT parquet)"
-    (tmp_path / "job.sql").write_text(script)
-    run_command("run", tmp_path / "job.sql", "--slots=1", "--task-memory=400MiB")
-    assert assert_matches_duckdb(script, tmp_path / "output") == 30_000

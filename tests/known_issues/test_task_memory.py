@@ -30,13 +30,10 @@ def test_window_concatenates_wide_text_of_a_hot_key(tmp_path):
     assert count_result_rows(query, tmp_path) == ROW_COUNT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lenient CSV reader keeps DuckDB's buffers of 32 MB")
-def test_compressed_csv_file_of_wide_rows_under_ignore_errors(tmp_path):
+@pytest.mark.xfail(strict=True, raises=TaskMemoryError, reason="DuckDB's CSV reader exceeds its memory limit")
+def test_compressed_csv_file_of_wide_rows(tmp_path):
     run_in_duckdb(f"COPY ({ROWS}) TO '{tmp_path}/pages.csv.zst'")
-    query = f"SELECT id, md5(text) FROM read_csv('{tmp_path}/pages.csv.zst', ignore_errors = true)"
-    (tmp_path / "job.sql").write_text(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
-    run_command("run", tmp_path / "job.sql", "--slots=1", "--task-memory=400MiB")
-    assert len(pq.read_table(tmp_path / "output")) == ROW_COUNT
+    assert count_result_rows(f"SELECT id, md5(text) FROM '{tmp_path}/pages.csv.zst'", tmp_path) == ROW_COUNT
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a Snappy page is decompressed whole")

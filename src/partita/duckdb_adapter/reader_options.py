@@ -5,10 +5,8 @@ from difflib import get_close_matches
 from typing import Any, Literal
 
 import duckdb
-from msgspec.structs import replace
 
 from partita.model.errors import PlanningError, UnsupportedQueryError
-from partita.model.plan import Source
 
 READER_FORMATS: dict[str, Literal["parquet", "csv", "json"]] = {
     "read_parquet": "parquet",
@@ -102,18 +100,6 @@ def normalize_options(function_name: str, options: Mapping[str, str]) -> dict[st
     if "ndjson" in function_name:
         normalized.setdefault("format", "'newline_delimited'")
     return normalized
-
-
-def shrink_csv_buffers(source: Source) -> Source:
-    """Returns source with buffers of 8 MB instead of 32 MB. DuckDB holds several for each compressed file.
-
-    A lenient reader is left unchanged, because it could resume inside a line that exceeds the buffer.
-    """
-    size_names = {"buffer_size", "max_line_size", "maximum_line_size"}
-    if source.format != "csv" or source.options.keys() & {*size_names, "ignore_errors", "null_padding", "strict_mode"}:
-        return source
-    # Without DuckDB's default max_line_size, buffer_size would raise it.
-    return replace(source, options=source.options | {"buffer_size": "8000000", "max_line_size": "2000000"})
 
 
 def evaluate_option(

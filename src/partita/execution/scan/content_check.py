@@ -12,7 +12,7 @@ import duckdb
 import pyarrow as pa
 
 from partita.duckdb_adapter.error_texts import is_storage_fault, shorten_message
-from partita.duckdb_adapter.reader_options import evaluate_option, infer_codec, shrink_csv_buffers
+from partita.duckdb_adapter.reader_options import evaluate_option, infer_codec
 from partita.duckdb_adapter.schema_drift import DriftFinder
 from partita.duckdb_adapter.text_streams import decompress_chunks, has_content
 from partita.execution.context import TaskContext
@@ -31,7 +31,6 @@ class ContentChecker:
         self, connection: duckdb.DuckDBPyConnection, source: Source, context: TaskContext, stack: ExitStack
     ) -> None:
         self._stack = stack
-        self._source = source
         self._finder = DriftFinder(connection, source)
         self._reads_values = source.has_detected_types or source.format == "csv"
         self._compression_option = evaluate_option(connection, source.options, "compression", "VARCHAR")
@@ -83,10 +82,7 @@ class ContentChecker:
         try:
             return self._check_file(path, readable_path)
         except duckdb.OutOfMemoryException:
-            if (source := shrink_csv_buffers(self._source)) is self._source:
-                raise
-            self._source, self._finder = source, DriftFinder(self._connection, source)
-            return self._check_values(path, readable_path)
+            raise
         except (duckdb.InternalException, duckdb.FatalException) as error:
             # The database is invalid now, so every further file would appear to have a defect.
             raise PermanentTaskError(f"DuckDB failed on input file {path}: {shorten_message(error)}") from error

@@ -10,7 +10,6 @@ import numpy as np
 import pyarrow as pa
 
 from partita.duckdb_adapter.profile import read_probes
-from partita.duckdb_adapter.reader_options import shrink_csv_buffers
 from partita.duckdb_adapter.reader_sql import format_reader_call
 from partita.duckdb_adapter.scan_sql import (
     ROW_INDEX_BITS,
@@ -76,8 +75,6 @@ class SourceRelation:
         self._pipeline = pipeline
         self._input = stage_input
         self._source = plan.sources[stage_input.source_index]
-        if context.memory_failure_count:
-            self._source = shrink_csv_buffers(self._source)
         self._positions = positions
         self._scan_tallies: list[Tally] = []
         """Of each complete read_batches of the current query."""
