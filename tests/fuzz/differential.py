@@ -240,8 +240,8 @@ def _reports_loss(message: str, query: Query) -> bool:
         return query.sql.startswith("FROM read_") and float(match[1]) != int(match[1])
     if _LOST_NANOSECONDS.search(message):
         return "CAST(#2 AS" not in query.sql  # That query does not read the only column that can hold times.
-    if "DuckDB would read it as one column" in message:  # Only a comment character gives the lines unequal fields.
-        return '"comment" =' in query.sql
+    if "DuckDB would read it as one column" in message:
+        return query.drops_csv_rows
     return "DuckDB would guess" in message or ("which would be lost" in message and query.may_lose_values)
 
 
