@@ -16,9 +16,11 @@ of 8 KB its external join fails under 131 and 340 MiB even for distinct keys, so
 Rows that are equal in every column still share a task.
 
 **Bucketed inputs.** A tester of memory limits (a model) found that two bucketed outputs still failed under 300 MB: a side that was
-already partitioned on the join's keys kept that partitioning. Both sides are now always exchanged, so such a join pays for
-two exchanges, also after a grouping on its key. Over 580 MB it took 3.0 s instead of 2.1 s (medians of three on four cores).
-`test_bucketed_input_skips_its_exchange` expected none, and now expects both.
+already partitioned on the join's keys kept that partitioning. The first fix always exchanged both sides, which over 580 MB took
+3.0 s instead of 2.1 s (medians of three on four cores). A tester of that fix (a model) noted that it broke the promise that bucketed
+outputs are joined without an exchange. Now two bucketed inputs skip it if, by the manifests' row counts, no bucket exceeds the median
+one by over 32 MiB (`test_full_join_exchanges_only_an_oversized_bucket`). If only one side is bucketed, both are still exchanged,
+because nothing bounds the other side's NULL keys.
 
 **Other suspicions, tried with one slot.**
 

@@ -7,6 +7,7 @@ from pathlib import Path
 import duckdb
 import pytest
 
+from partita.model import thresholds
 from partita.model.errors import PermanentTaskError, PlanningError
 from partita.model.plan import BucketedInput, Plan
 from partita.model.settings import JobSettings
@@ -56,7 +57,7 @@ def test_each_file_holds_only_its_key_range(directory: Path) -> None:
     ("query", "bucketed_count", "exchange_count"),
     [
         (JOIN, 2, 0),
-        (JOIN.replace("JOIN", "FULL JOIN"), 0, 2),  # One bucket holds all NULL keys.
+        (JOIN.replace("JOIN", "FULL JOIN"), 2, 0),
         ("FROM '{data}/left/*.parquet' QUALIFY row_number() OVER (PARTITION BY k, p ORDER BY left_id) = 1", 1, 0),
         ("SELECT k, count(*) FROM read_parquet('{data}/left') GROUP BY k", 1, 0),
         ("FROM '{data}/left/*.parquet' AS l ANTI JOIN '{data}/right/*.parquet' AS r ON l.left_id::INTEGER = r.k", 1, 1),
@@ -69,6 +70,18 @@ def test_bucketed_input_skips_its_exchange(
 ) -> None:
     plan = run_query(query, directory)
     assert (count_bucketed_inputs(plan), len(plan.exchanges)) == (bucketed_count, exchange_count)
+
+
+@pytest.mark.parametrize(
+    ("key", "bucket_count", "expected_count"),
+    [("i", 4, 2), ("if(i % 10 = 0, i, NULL)", 4, 0), ("if(i % 10 = 0, i, NULL)", 2, 0), ("nullif(i, i)", 4, 0)],
+)
+def test_full_join_exchanges_only_an_oversized_bucket(tmp_path, monkeypatch, key, bucket_count, expected_count):
+    monkeypatch.setattr(thresholds, "MAX_BUCKET_EXCESS_BYTES", 20_000)
+    for name, key_sql in (("left", "i"), ("right", key)):
+        query = f"SELECT {key_sql} AS k, i AS {name}_id FROM range(10000) t(i)"
+        write_output_with_manifest(query, tmp_path / name, JobSettings(bucket_count, bucket_output_by=("k",)), "")
+    assert count_bucketed_inputs(run_query(JOIN.replace("JOIN", "FULL JOIN"), tmp_path)) == expected_count
 
 
 def test_few_buckets_are_not_read_by_each_of_many_tasks(directory: Path, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -183,6 +183,8 @@ class Source(Record, frozen=True):
     file_sample: FileSample | None = None
     max_directory_entry_count: int = 0
     """The size of the largest directory that holds one of the files, as far as it is known."""
+    excess_bucket_row_count: int = 0
+    """Under bucketing, the rows by which the fullest bucket exceeds the median one, as it does for many NULL keys."""
 
     @property
     def footer_cost_bytes(self) -> float:

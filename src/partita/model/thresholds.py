@@ -23,6 +23,8 @@ MAX_SMALL_LIMIT_ROW_COUNT = 2048
 SINGLE_SORT_BYTES = 32 << 20
 SINGLE_AGGREGATE_BYTES = 32 << 20
 """A larger input of a grouped aggregate that is not decomposable is exchanged, even if one task has all its rows."""
+MAX_BUCKET_EXCESS_BYTES = 32 << 20
+"""A full join exchanges an input with a more oversized bucket, whose rows may all have a NULL key."""
 SORT_RANGE_BYTES = 1 << 20
 NEGLIGIBLE_BROADCAST_BYTES = 1 << 20
 OUTPUT_FILE_COST_BYTES = 1 << 20

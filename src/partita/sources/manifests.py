@@ -1,14 +1,16 @@
 """Checks a listing against the manifests of the Partita outputs that it reads."""
 
 import os
+from collections import Counter
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
+from statistics import median_low
 
 import duckdb
 
 from partita.model.errors import PlanningError
 from partita.model.job import ManifestFile
-from partita.model.plan import Bucketing, Column
+from partita.model.plan import Bucketing, Column, KeyRange
 from partita.sources.listing import Expansion, match_glob
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
 from partita.storage.output_manifest import read_output_manifest
@@ -72,3 +74,15 @@ def find_common_bucketing(
         return None
     stored_columns = {column for column in columns if column.name not in generated_column_names}
     return bucketing if stored_columns.issuperset(bucketing.columns) else None
+
+
+def count_excess_bucket_rows(files: Sequence[CommittedFile | None]) -> int:
+    """Returns Source.excess_bucket_row_count. All rows of a single bucket count, because nothing shows their spread."""
+    row_counts: Counter[KeyRange] = Counter()
+    for file in files:
+        if file and file.bucketing and file.entry.row_count:
+            row_counts[file.entry.key_range] += file.entry.row_count
+    if len(row_counts) < 2:
+        return row_counts.total()
+    rows_per_key = median_low(count / (keys.end - keys.start) for keys, count in row_counts.items())
+    return round(max(count - rows_per_key * (keys.end - keys.start) for keys, count in row_counts.items()))

@@ -23,7 +23,7 @@ from partita.sources.errors import translate_duckdb_error
 from partita.sources.estimates import estimate_source
 from partita.sources.input_files import ANY_FORMAT, Listing, build_no_match_error, list_input_files
 from partita.sources.listing import make_absolute
-from partita.sources.manifests import find_common_bucketing
+from partita.sources.manifests import count_excess_bucket_rows, find_common_bucketing
 from partita.sources.resolved_inputs import ResolvedInputs
 from partita.sources.schema import ResolvedSchema, resolve_schema
 
@@ -84,6 +84,7 @@ def resolve_source(
         call=SourceCall(function_name, tuple(map(make_absolute, paths)), options, _hash_paths(absolute_paths)),
         row_groups_per_file=estimate.row_groups_per_file,
         max_directory_entry_count=listing.max_directory_entry_count,
+        excess_bucket_row_count=count_excess_bucket_rows(listing.committed_files),
     )
     return source, listing.files
 

@@ -17,6 +17,7 @@ from partita.ir.operators import (
     Operator,
     Output,
     Project,
+    Scan,
     SharedScan,
     Shuffle,
     TopK,
@@ -160,6 +161,8 @@ def _place_full_join(join: Join, context: PlanContext) -> Operator:
     keys = [key for key in join.keys if not key.is_null_safe]
     if not keys or join.asof_condition or all(derive_distribution(child, context).is_single for child in join.children):
         return _place_join(join, context)
+    if _reads_only_balanced_buckets(placed_join := _place_join(join, context)):
+        return placed_join
     left, left_hash = _hash_rows_with_null_keys(join.left, [key.left for key in keys], context)
     right, right_hash = _hash_rows_with_null_keys(join.right, [key.right for key in keys], context)
     # A side that is already partitioned on join.keys has all its NULL keys in one task, so it is exchanged too.
@@ -167,6 +170,17 @@ def _place_full_join(join: Join, context: PlanContext) -> Operator:
     left = Shuffle(left, "hash", tuple(key.left for key in all_keys))
     right = Shuffle(right, "hash", tuple(key.right for key in all_keys))
     return Project(replace(join, left=left, right=right, keys=all_keys), join.attributes, {})
+
+
+def _reads_only_balanced_buckets(operator: Operator) -> bool:
+    """Whether each input of operator's stage is broadcast, or is a bucketed scan without an oversized bucket."""
+    match operator:
+        case Scan():
+            excess_bytes = operator.source.excess_bucket_row_count * estimate_width(operator.attributes)
+            return bool(operator.bucket_keys) and excess_bytes <= thresholds.MAX_BUCKET_EXCESS_BYTES
+        case Shuffle():
+            return operator.kind == "broadcast"
+    return bool(operator.children) and all(map(_reads_only_balanced_buckets, operator.children))
 
 
 def _hash_rows_with_null_keys(
