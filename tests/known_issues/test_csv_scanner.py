@@ -1,0 +1,34 @@
+"""Rows that DuckDB's CSV readers drop or invent without an error."""
+
+from contextlib import suppress
+
+import pytest
+
+from partita.model.errors import BadFileError
+from tests.sources.test_multiline_csv import ROW_COUNT, write_pages
+from tests.support.text_input import SAMPLED_ROW_COUNT, run_query, write_files
+
+
+@pytest.fixture(autouse=True)
+def change_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB does not report where its scan ended")
+def test_long_last_line_crosses_a_buffer_boundary():
+    write_files("csv", "id,text\n" + f"1,{'x' * 877}\n" * SAMPLED_ROW_COUNT + f"2,{'x' * 12_000_000}\n")
+    with suppress(BadFileError):
+        assert run_query("SELECT count(text) FROM '0.csv'") == [(SAMPLED_ROW_COUNT + 1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no error shows that a row started in a quoted value")
+def test_multiline_text_under_ignore_errors():
+    write_pages("0.csv")
+    assert run_query("SELECT count(text) FROM read_csv('0.csv', ignore_errors = true)") == [(ROW_COUNT,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB's serial reader drops the row")
+def test_file_ends_inside_a_quoted_value():
+    write_files("csv", "id,text\n" + '1,"a,b"\n' * SAMPLED_ROW_COUNT + '2,"truncated')
+    with suppress(BadFileError):
+        assert run_query("SELECT count(text) FROM read_csv('0.csv', parallel = false)") == [(SAMPLED_ROW_COUNT + 1,)]
