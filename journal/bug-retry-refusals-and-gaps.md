@@ -22,4 +22,5 @@ a changed parameter (`tests/known_issues/test_unrecognized_retries.py`).
 **No bug.** An empty string in a partition column fails the job with exit code 1, as documented and as in 0.5.0.
 
 **Cost** (not timed). An unnamed write reads the specification of each earlier one of its query, back to a named one. Python
-code is hashed three times. After a monitor's `wait`, a retry with changed input is a new write, as in 0.5.0.
+code is hashed three times. After a monitor's `wait`, a retry with changed input is a new write, as in 0.5.0;
+that is a known issue too.

@@ -43,6 +43,16 @@ def test_retry_with_more_input_after_an_interrupted_exit_is_applied_once(tmp_pat
     assert read_ids(path).count(1) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the submitter's own wait leaves the same record")
+def test_retry_with_more_input_after_a_monitor_has_waited_is_applied_once(cluster, session, path):
+    write_batches(path, 1)
+    session.get_job(commit_unreported_write(cluster, append_query, session, path)).wait()
+    write_batches(path, 2)
+    with suppress(UsageError):
+        append_query(session, path)
+    assert read_ids(path).count(1) == 1
+
+
 APPEND_PROGRAM = """
 import os, partita
 class Scorer:
