@@ -5,7 +5,7 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from partita.model.errors import UsageError
+from partita.model.errors import CorruptRecordError, FormatVersionError, UsageError
 from partita.model.job import NO_PORT, EpochRecord
 from partita.storage import layout
 from partita.storage.crash_points import CrashPoint
@@ -44,6 +44,19 @@ def _is_copy(storage: Storage, record: EpochRecord) -> bool:
     if record.storage_path != storage.resolve_path(""):
         return True
     return record.marker_changed_ns not in (0, _read_marker_change_time(storage))
+
+
+@translate_storage_errors()
+def is_copied_since(storage: Storage, timestamp: float) -> bool:
+    """Inode numbers are ignored, because a restore can reuse them. So a recursive chmod or chown counts as a copy."""
+    changed_ns = _read_marker_change_time(storage)
+    if changed_ns <= timestamp * 1e9:
+        return False
+    for epoch in range(find_latest_epoch_number(storage), 0, -1):
+        with suppress(CorruptRecordError, FormatVersionError):
+            if (record := read_epoch(storage, epoch)) and record.marker_changed_ns not in (0, changed_ns):
+                return True
+    return False
 
 
 @translate_storage_errors()

@@ -43,6 +43,7 @@ from partita.storage.output_path import check_committed_output, check_existing_o
 from partita.storage.posix import PosixStorage
 from partita.storage.publish import publish_directory
 from partita.storage.reserve import retry_with_reserved_space
+from partita.storage.restored_jobs import find_superseding_job_id
 from partita.storage.staged_files import link_files
 from partita.storage.staging import (
     JobResult,
@@ -122,9 +123,15 @@ def stage_output(
 ) -> CommitIntent:
     """Assemble the winners' files, in a new directory unless partial_output can be completed.
 
-    Pass the result to JobStore.commit_decision. Raises LostOutputFilesError.
+    Pass the result to JobStore.commit_decision. Raises LostOutputFilesError or PlanningError.
     """
     result = JobResult(_add_replaced_writes(store.storage, spec), plan, output_files, row_ledger, snapshots)
+    if spec.overwrite and (job_id := find_superseding_job_id(store, spec, store.read_history())):
+        raise PlanningError(
+            f"cannot publish output {spec.output_path}: the later job {job_id} has written it, and the storage "
+            "directory looks restored from a copy, so this job may have been cancelled or have failed since. "
+            "To replace the output, resume the job."
+        )
     if partial_output is not None and (intent := _complete_output(store, result, partial_output)):
         return intent
     staging = create_staging_directory(store, epoch, spec.overwrite, has_link_permit=False)
@@ -154,9 +161,10 @@ def publish_output(store: JobStore, spec: JobSpec, history: JobHistory) -> JobHi
     while history.state == "publishing":
         decision: RunDecision = Published(time.time())
         if history.intents[-1].staging_directory:
-            publish = partial(
-                get_committer(spec.settings).publish_intent, store, history.apply_run_settings(spec), history
-            )
+            run_spec = history.apply_run_settings(spec)
+            if find_superseding_job_id(store, spec, history):
+                run_spec = replace(run_spec, preconditions=replace(spec.preconditions, excludes_later_jobs=True))
+            publish = partial(get_committer(spec.settings).publish_intent, store, run_spec, history)
             decision = _correct_failure(store, spec, retry_with_reserved_space(store.storage, publish))
         history = store.append_decision(history, decision, _OUTCOME_CRASH_POINTS)
     return history
