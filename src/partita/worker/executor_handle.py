@@ -40,6 +40,8 @@ class ExecutorHandle:
         self._writer: asyncio.StreamWriter | None = None
         self._unsent_request = b""
         self._is_killed = False
+        self._resident_bytes = 0
+        self._cpu_seconds = 0.0
 
     @property
     def has_started(self) -> bool:
@@ -68,17 +70,22 @@ class ExecutorHandle:
                 yield report
 
     def read_resident_bytes(self) -> int:
+        """Returns the previous value while /proc cannot be read, as after EMFILE. So does read_cpu_seconds."""
         with contextlib.suppress(psutil.NoSuchProcess):
-            return self._process.memory_info().rss if self._process else 0
+            with contextlib.suppress(OSError):
+                self._resident_bytes = self._process.memory_info().rss if self._process else 0
+            return self._resident_bytes
         return 0
 
     def read_cpu_seconds(self) -> float:
         with contextlib.suppress(psutil.NoSuchProcess):
-            return sum(self._process.cpu_times()[:2]) if self._process else 0.0
+            with contextlib.suppress(OSError):
+                self._cpu_seconds = sum(self._process.cpu_times()[:2]) if self._process else 0.0
+            return self._cpu_seconds
         return 0.0
 
     def is_stopped(self) -> bool:
-        with contextlib.suppress(psutil.NoSuchProcess):
+        with contextlib.suppress(psutil.NoSuchProcess, OSError):
             status = self._process.status() if self._process else None
             return status in (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP)
         return False
