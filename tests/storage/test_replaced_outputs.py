@@ -1,3 +1,4 @@
+import errno
 import os
 import time
 from pathlib import Path
@@ -6,12 +7,15 @@ import duckdb
 import pytest
 
 from partita.model.errors import PlanningError
+from partita.model.job import Failure
 from partita.storage import layout
 from partita.storage.cleanup import clean_up_job
 from partita.storage.committer import check_output_path
 from partita.storage.garbage_collection import collect_garbage
 from partita.storage.job_store import JobStore
+from partita.storage.posix import PosixStorage
 from partita.storage.replaced_outputs import GRACE_SECONDS, remove_queued_outputs
+from partita.storage.reserve import write_reserved_decisions
 from tests.support.intercepted_storage import intercept_once, run_before
 from tests.support.jobs import commit_job, create_job, read_values
 
@@ -66,3 +70,33 @@ def test_file_added_after_the_last_check_is_kept_and_reported(storage, new_store
     (problem,) = collect_garbage(storage, time.time() + GRACE_SECONDS).problems
     assert "notes.txt" in problem
     assert sorted(os.listdir(find_backup_directory(storage))) == ["notes.txt", layout.TOMBSTONE_NAME]
+
+
+class NoInodeStorage(PosixStorage):
+    def create_empty_file(self, path):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    def write_file(self, path, data, *, is_secret=False):
+        self.create_empty_file(path)
+
+
+@pytest.mark.parametrize("collect", [remove_queued_outputs, collect_garbage])
+def test_replaced_output_is_removed_without_a_free_inode(storage, new_store, collect):
+    clean_up_job(new_store, commit_job(new_store, [3]))
+    collect(NoInodeStorage(storage.directory), time.time() + GRACE_SECONDS)
+    assert os.listdir(find_backup_directory(storage)) == [layout.TOMBSTONE_NAME]
+
+
+def test_gc_continues_if_a_tombstone_cannot_be_linked(storage, new_store, output_path):
+    class NoLinkStorage(NoInodeStorage):
+        def link(self, source, target):
+            if target.endswith(layout.TOMBSTONE_NAME):
+                self.create_empty_file(target)
+            super().link(source, target)
+
+    clean_up_job(new_store, commit_job(new_store, [3]))
+    write_reserved_decisions(storage)
+    create_job(storage, "other", output_path).commit_latest_decision(Failure("failed", time.time()))
+    report = collect_garbage(NoLinkStorage(storage.directory), time.time() + GRACE_SECONDS, 0)
+    assert report.expired_job_ids == ["other"] and "job new was skipped" in report.problems[0]
+    assert read_values(find_backup_directory(storage)) == [1, 2]

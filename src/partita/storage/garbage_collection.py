@@ -14,6 +14,7 @@ from partita.storage.committer import find_earlier_commit, record_earlier_commit
 from partita.storage.interface import Storage, list_if_present, skip_inaccessible_job, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.replaced_outputs import remove_replaced_output
+from partita.storage.reserve import NO_SPACE_ERRNOS
 from partita.storage.state.store import StateStore
 from partita.storage.submission import get_user_name, list_job_ids
 
@@ -48,6 +49,10 @@ def collect_garbage(
             report.problems.append(f"job {job_id} was skipped: {error}")
         except PermissionError as error:
             report.problems.append(f"some files in {layout.get_record_directory(job_id)} cannot be removed: {error}")
+        except OSError as error:
+            if error.errno not in NO_SPACE_ERRNOS:
+                raise
+            report.problems.append(f"job {job_id} was skipped: {error}. Repeat gc once there is free space.")
     report.removed_file_count += _remove_abandoned_directories(storage, now)
     with suppress(PermissionError):  # Another user runs the cluster, whose driver evicts idle state too.
         report.removed_file_count += StateStore(storage).evict_entries(now, retention_seconds, math.inf)
@@ -66,7 +71,7 @@ def _collect_job(store: JobStore, now: float, retention_seconds: float, force: b
     needs_owner = history.state == "failed" or age_seconds < DEFAULT_RETENTION_SECONDS
     if is_past_retention and needs_owner and not force and (user := store.read_spec().user) != get_user_name():
         if history.state == "failed":
-            report.problems.append(f"failed job {store.job_id} belongs to {user}. Use --force to release its work.")
+            report.problems.append(f"job {store.job_id} belongs to {user}. Use --force to release its work.")
             return
         is_past_retention = False
     if history.state == "failed" and is_past_retention:

@@ -13,7 +13,7 @@ from partita.model.errors import CorruptRecordError, FormatVersionError
 from partita.model.job import JobHistory, ManifestFile
 from partita.storage import layout
 from partita.storage.cleanup import remove_entries, remove_tree
-from partita.storage.interface import Storage, list_if_present, translate_storage_errors
+from partita.storage.interface import Storage, is_present, list_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.output_manifest import find_output_manifest, list_output_names, list_present_names
 from partita.storage.reserve import ignore_full_storage
@@ -36,7 +36,8 @@ def remove_queued_outputs(storage: Storage, now: float) -> None:
         if job_id != name and layout.is_valid_job_id(job_id):
             store = JobStore(storage, job_id)
             try:
-                remove_replaced_output(store, store.read_history(), now)
+                with ignore_full_storage():  # The entry stays queued, and the other entries may free space.
+                    remove_replaced_output(store, store.read_history(), now)
             except (CorruptRecordError, FormatVersionError, PermissionError):  # gc reports these.
                 _remove_queue_entry(store)
 
@@ -93,7 +94,12 @@ def _empty_backup_directory(storage: Storage, backup_path: str) -> int:
     """Remove only the manifest and the files that it lists. Return their number."""
     manifest = find_output_manifest(storage, backup_path)
     with storage.open_directory(backup_path) as directory:
-        directory.create_empty_file(layout.TOMBSTONE_NAME)
+        with ignore_full_storage():
+            directory.create_empty_file(layout.TOMBSTONE_NAME)
+        if not is_present(directory, layout.TOMBSTONE_NAME):  # A link needs no inode, and the spec is never removed.
+            spec_path = storage.resolve_path(f"{posixpath.dirname(backup_path)}/{layout.SPEC_NAME}")
+            with suppress(FileExistsError):
+                directory.link(spec_path, layout.TOMBSTONE_NAME)
         if manifest is None:
             return remove_entries(directory, "", [layout.GLOB_GUARD_NAME])
         file_count = 0
