@@ -107,12 +107,16 @@ class BackgroundCluster:
         return False
 
     def _start_node(self, name: str, command: list[str]) -> subprocess.Popen[bytes]:
-        with open(self.node_directory / f"{name}.log", "ab") as log:
+        log_path, record_path = self.node_directory / f"{name}.log", self.node_directory / f"{name}.json"
+        record_path.unlink(missing_ok=True)  # Another user may own it.
+        if log_path.exists() and log_path.stat().st_uid != os.geteuid():
+            log_path.rename(self.node_directory / f"{name}.{self._storage.generate_token()}.log")
+        with open(log_path, "ab") as log:
             child = subprocess.Popen(
                 command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd=os.sep, start_new_session=True
             )
         try:
-            (self.node_directory / f"{name}.json").write_bytes(msgspec.json.encode(NodeRecord(child.pid, command)))
+            record_path.write_bytes(msgspec.json.encode(NodeRecord(child.pid, command)))
         except BaseException:
             child.kill()  # stop finds a node only by its record.
             child.wait()
