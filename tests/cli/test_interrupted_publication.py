@@ -1,14 +1,17 @@
 """A local run that is killed during its publication, and whose output path changes before the next local run."""
 
 import json
+import os
 import shutil
 
 import pytest
 
+from partita.client.local_storage import LocalStorage
 from partita.storage.crash_points import CrashPoint
+from partita.storage.posix import PosixStorage
 from tests.support.cluster import Cluster
-from tests.support.command import Workspace, run_command
-from tests.support.local_job import SMALL_CLUSTER, interrupt_job, run_job
+from tests.support.command import Workspace, finish_command, run_command
+from tests.support.local_job import SMALL_CLUSTER, find_commit_directory, interrupt_job, run_job, start_paused_job
 
 
 @pytest.fixture
@@ -47,3 +50,37 @@ def test_named_retry_does_not_report_an_output_that_was_removed_after_its_rename
     assert not workspace.output.exists()
     run_command(*workspace.get_arguments(*SMALL_CLUSTER, "--job-id=second"))
     workspace.assert_output_is_exact()
+
+
+@pytest.mark.parametrize("later_options", [(), ("--job-id=second",)])
+def test_job_with_an_unknown_outcome_keeps_its_id_and_is_not_resumed(workspace, later_options):
+    options = ("--overwrite", "--job-id=night")
+    interrupt_job(workspace, CrashPoint.PUBLISH_AFTER_RENAME, *options)
+    shutil.rmtree(workspace.output)
+    run_job(workspace, "--overwrite", *later_options)
+    manifest = (workspace.output / "_manifest.json").read_text()
+    assert json.loads(manifest)["job_id"] != "night"
+    run_command(*workspace.get_arguments(*SMALL_CLUSTER, *options), exit_code=5)
+    assert (workspace.output / "_manifest.json").read_text() == manifest
+
+
+def test_retry_waits_for_the_cache_timeout_of_a_network_mount(workspace, monkeypatch):
+    def expire_cache(seconds):
+        (path,) = find_commit_directory(workspace).glob("*.missed")
+        os.utime(path, (0, 0))
+
+    interrupt_job(workspace, CrashPoint.PUBLISH_AFTER_RENAME)
+    shutil.rmtree(workspace.output)
+    monkeypatch.setattr(PosixStorage, "may_cache_entries", lambda storage: True)
+    monkeypatch.setattr("time.sleep", expire_cache)
+    assert not LocalStorage(str(workspace.output)).close()
+    assert workspace.list_local_storage() == []
+
+
+def test_resumed_job_reports_the_size_of_its_output_after_a_truncation(workspace):
+    command, driver = start_paused_job(workspace, CrashPoint.DECISION_AFTER_LINK)
+    os.truncate(min(find_commit_directory(workspace).glob("output-*/*.parquet")), 10)
+    driver.resume()
+    assert finish_command(command).exit_code == 1
+    status = run_job(workspace)
+    assert status["output_bytes"] == sum(path.stat().st_size for path in workspace.output.glob("*.parquet"))

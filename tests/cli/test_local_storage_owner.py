@@ -1,7 +1,9 @@
 """A local run serves only a storage directory of its own user."""
 
 import fcntl
+import json
 import os
+import re
 import shutil
 from contextlib import nullcontext
 from pathlib import Path
@@ -16,7 +18,7 @@ from partita.storage.posix import PosixStorage
 from tests.cli.test_storage_copies import copy_directory
 from tests.support.cluster import wait_until
 from tests.support.command import Workspace, finish_command, run_command
-from tests.support.local_job import interrupt_job, start_paused_job
+from tests.support.local_job import find_commit_directory, interrupt_job, run_job, start_paused_job
 
 
 def create_storage_directory(workspace):
@@ -111,7 +113,9 @@ def test_running_function_reads_no_file_of_a_replacing_directory(tmp_path):
 
 def test_own_directory_that_others_may_write_to_is_refused(workspace):
     """Another user can rename any such directory of the parent to the storage directory's name."""
-    create_storage_directory(workspace).chmod(0o775)
+    shutil.rmtree(directory := create_storage_directory(workspace))
+    directory.mkdir()
+    directory.chmod(0o775)
     assert "other users may write" in run_command(*workspace.get_arguments("--slots", 1), exit_code=3).stderr
     assert not workspace.output.exists()
 
@@ -123,4 +127,56 @@ def test_remounted_directory_is_accepted_only_while_it_is_private(workspace):
     assert storage.list_directory("jobs") == []
     os.chmod(storage.directory, 0o777)
     with pytest.raises(OSError, match="has replaced the storage directory"):
+        storage.list_directory("jobs")
+
+
+def grant_group_write(workspace):
+    for directory in (*workspace.list_local_storage(), find_commit_directory(workspace)):
+        directory.chmod(0o770)
+
+
+def transfer_ownership(workspace):
+    if os.geteuid() != 0:
+        pytest.skip("needs root to give a directory to another user")
+    for path in (workspace.directory, *workspace.directory.rglob("*")):
+        os.chown(path, 54321, -1)
+
+
+@pytest.mark.parametrize("change_permissions", [grant_group_write, transfer_ownership])
+def test_retry_after_a_permission_change_runs_a_new_job(workspace, change_permissions):
+    interrupt_job(workspace)
+    commit_directory = find_commit_directory(workspace)
+    change_permissions(workspace)
+    (workspace.directory / "marker").unlink()
+    command, driver = start_paused_job(workspace, CrashPoint.DECISION_BEFORE_LINK, "--json")
+    commit_directory_mode = commit_directory.stat().st_mode
+    driver.resume()
+    status = json.loads(finish_command(command).stdout)
+    (earlier_job,) = workspace.output.parent.glob(".partita-local-*-untrusted-*/jobs/*")
+    assert status["job_id"] != earlier_job.name
+    assert (status["recovered_task_count"], commit_directory_mode & 0o077) == (0, 0)
+    workspace.assert_output_is_exact()
+
+
+@pytest.mark.parametrize("change_permissions", [grant_group_write, transfer_ownership])
+def test_retry_of_a_committed_append_after_a_permission_change_adds_no_version(workspace, change_permissions):
+    """The table's parent is new, so the storage directory is in an ancestor."""
+    table_path, options = workspace.output / "table", ("--output-format=delta", "--append")
+    workspace.script.write_text(workspace.script.read_text().replace("{output}", "{output}/table"))
+    interrupt_job(workspace, CrashPoint.VERSION_AFTER_LINK, *options)
+    (directory,) = workspace.list_local_storage()
+    commit_directory = find_commit_directory(workspace)
+    change_permissions(workspace)
+    message = run_command(*workspace.get_arguments("--slots", 1, *options), exit_code=3).stderr
+    for path in (directory, commit_directory):
+        shutil.rmtree(path)
+    run_job(workspace, *options, *re.search(r"--job-id [\w-]+", message)[0].split())
+    assert len(list(table_path.glob("_delta_log/*.json"))) == 1
+
+
+def test_change_of_the_owner_during_a_run_is_named(workspace):
+    local_storage = LocalStorage(str(workspace.output))
+    local_storage.release_lock()
+    storage = PosixStorage(local_storage.storage.directory, local_storage.identity._replace(owner_id=54321))
+    with pytest.raises(OSError, match="its owner has changed"):
         storage.list_directory("jobs")

@@ -35,10 +35,15 @@ def test_backup_of_a_renamed_staging_directory_without_its_output_has_an_unknown
             with pytest.raises(partita.OutcomeUnknownError):
                 session.get_job("night").wait()
         assert not workspace.output.exists()
+        assert "\njob night is within the retention period" in run_command("gc", *storage_options).stdout
         if is_resumed:
             run_command("resume", "night", *storage_options)
             workspace.assert_output_is_exact()
         else:
+            unnamed_result = run_command(*workspace.get_arguments(*storage_options, "--json"))
+            assert json.loads(unnamed_result.stdout)["job_id"] != "night"
             result = run_command("cancel", "night", "--json", *storage_options, exit_code=5)
             assert json.loads(result.stdout)["state"] == "unknown"
             run_command("resume", "night", *storage_options, exit_code=2)
+            with partita.connect(cluster.storage.directory) as session:
+                assert session.get_job("night").cancel() is False

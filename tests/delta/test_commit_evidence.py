@@ -186,3 +186,20 @@ def test_job_whose_table_moves_to_another_file_system_has_an_unknown_outcome(tmp
     shutil.copytree(tmp_path / "table", tmp_path / "other/mount/copy")
     shutil.rmtree(tmp_path / "table")
     assert publish_output(store, job.spec, store.read_history()).job_state == "unknown"
+
+
+def test_backup_beside_a_moved_table_does_not_prove_a_failure(job, path, tmp_path):
+    interrupt_commit(job, "link", "_delta_log")
+    subprocess.run(["cp", "-al", path, f"{path}.bak"], check=True)
+    interrupt_commit(job, "write_file", "decision-1")
+    shutil.copytree(path, moved_path := tmp_path / "other/mount/copy")
+    shutil.rmtree(path)
+    assert job.publish().job_state == "unknown"
+    assert_table_equals(moved_path, "SELECT 1 AS id")
+
+
+def test_renamed_table_with_the_version_of_another_writer_proves_a_failure(job, path):
+    interrupt_commit(job, "link", "_delta_log")
+    TableJob("SELECT 2 AS id", path).commit()
+    path.rename(path.with_name("renamed"))
+    assert job.publish().job_state == "failed"

@@ -16,6 +16,7 @@ from tests.simulation.workloads import Row
 from tests.simulation.world import OUTPUT_DIRECTORY, World
 
 FINAL_DECISIONS = ("published", "cancel", "gc")
+_DECISION_BY_STATE = {"committed": "published", "cancelled": "cancel", "failed": "fail", "unknown": "unknown"}
 _NEXT_DECISIONS = {
     "resume": ("commit", "fail", "cancel"),
     "commit": ("published", "fail", "unknown", "commit"),
@@ -40,8 +41,10 @@ class Checker:
         self._cached_outputs: list[tuple[Directory, set[str], float]] = []
         """Replaced outputs with their file names, and until when a reader's cached entry can lead to them."""
         self._visible_commit_ids: set[str] = set()
-        self.unverifiable_paths: set[str] = set()
-        """Paths whose output a user has removed or made unreadable. Only their jobs may have an unknown outcome."""
+        self._recorded_commit_ids: dict[str, set[str]] = {}
+        """For each output path: the commits published there since a user last removed or hid its output."""
+        self._unverifiable_commit_ids: set[str] = set()
+        """Published commits whose record a user has removed or hidden. Only they may have an unknown outcome."""
         self._backups: list[tuple[str, str, Directory]] = []
         """For each moved output: the id of the commit that replaces it, its backup path and its directory."""
         self._task_winners: dict[str, TaskRecord] = {}
@@ -64,6 +67,10 @@ class Checker:
 
     def get_commit_id(self, output_path: str) -> str | None:
         return self._occupants.get(output_path, (None, None))[1]
+
+    def record_lost_manifest(self, output_path: str) -> None:
+        """Called when a user removes the output or makes it unreadable."""
+        self._unverifiable_commit_ids |= self._recorded_commit_ids.pop(output_path, set())
 
     def record_dispatch(self, assignment: Assignment, driver_started_at: float) -> None:
         attempt = assignment.attempt
@@ -129,7 +136,7 @@ class Checker:
 
     def check_reported_status(self, job_id: str, status: JobStatus | None) -> None:
         kinds = {decision["type"] for decision in self.read_decisions(job_id)}
-        expected_kind = {"committed": "published", "cancelled": "cancel", "failed": "fail"}.get(status and status.state)
+        expected_kind = _DECISION_BY_STATE.get(status and status.state)
         if not self._world.is_reused(job_id) and (not kinds or expected_kind not in (*kinds, None)):
             raise Violation(f"P5: the driver reports {job_id} as {status and status.state}, but storage has {kinds}")
 
@@ -165,7 +172,8 @@ class Checker:
         """Delete the job's records and output, as an operator might, and forget them."""
         self._file_system.sync_all()
         paths = [path for path, occupant in self._occupants.items() if occupant[0] == job_id]
-        self.unverifiable_paths.update(paths)
+        for path in paths:
+            self.record_lost_manifest(path)
         for path in (*paths, f"{STORAGE_DIRECTORY}/jobs/{job_id}"):
             parent, name = self._file_system.resolve(path)
             directory = parent.entries.pop(name)
@@ -210,6 +218,7 @@ class Checker:
             if current is not None:
                 self._occupants[path], self._output_directories[path] = current, self._file_system.find(path)
                 self._visible_commit_ids.add(current[1])
+                self._recorded_commit_ids.setdefault(path, set()).add(current[1])
                 self._check_job(current[0], current[1])
 
     def _check_update(self, job_id: str, commit_id: str) -> None:
@@ -246,7 +255,7 @@ class Checker:
         """Only a user, or an overwriting job that is about to publish, may move a committed output."""
         target = changed_paths[-1] if changed_paths else ""
         if target.startswith(f"{OUTPUT_DIRECTORY}/removed-"):
-            self.unverifiable_paths.add(path)
+            self.record_lost_manifest(path)
             return
         if "/replaced-" in target:
             job_id = target.split("/")[-2]
@@ -274,16 +283,16 @@ class Checker:
                 raise Violation(f"P5: {job_id} has the impossible decisions {kinds}")
             if "integrity" in decision.get("message", "") or "corrupt" in decision.get("message", ""):
                 raise Violation(f"P2: {job_id} failed its own check: {decision['message']}")
-            if decision["type"] == "unknown":
-                self._world.counters["unknown outcome"] = 1
-                if self._world.jobs[job_id].spec.output_path not in self.unverifiable_paths:
-                    raise Violation(f"P5: {job_id} has an unknown outcome, although no user has touched its output")
-            elif previous["type"] == "commit" and decision["type"] != "commit":
+            if previous["type"] == "commit" and decision["type"] != "commit":
                 was_visible = previous["commit_id"] in self._visible_commit_ids
-                if was_visible != (decision["type"] == "published"):
+                if decision["type"] == "unknown":
+                    self._world.counters["unknown outcome"] = 1
+                    if not was_visible or previous["commit_id"] not in self._unverifiable_commit_ids:
+                        raise Violation(f"P5: {job_id} has an unknown outcome, although no user has touched its output")
+                elif was_visible != (decision["type"] == "published"):
                     raise Violation(f"P5: {job_id} ended with {decision}, but its output was_visible={was_visible}")
                 if (
-                    not was_visible
+                    decision["type"] != "published"
                     and any(commit_id == previous["commit_id"] for commit_id, _, _ in self._backups)
                     and "is kept in" not in decision["message"]
                 ):

@@ -178,7 +178,7 @@ class FaultInjector:
         output_path = self._world.jobs[self._choose_job_id()].spec.output_path
         if manifest := self._world.file_system.find(f"{output_path}/_manifest.json"):
             manifest.read_errno = errno.EACCES
-            self._cluster.checker.unverifiable_paths.add(output_path)
+            self._cluster.checker.record_lost_manifest(output_path)
 
     def reuse_job_id(self) -> None:
         """An operator removes the records of a finished job, after stopping the processes that clean it up."""

@@ -2,6 +2,7 @@
 
 import json
 import math
+import re
 from collections import Counter
 from dataclasses import dataclass, field
 
@@ -9,6 +10,7 @@ import msgspec
 
 from partita.model.table import DeletionVector
 from partita.storage.delta.deletion_vectors import get_vector_path
+from tests.simulation.faulty_storage import STORAGE_DIRECTORY
 from tests.simulation.file_system import Directory
 from tests.simulation.kernel import Violation
 from tests.simulation.world import OUTPUT_DIRECTORY, World
@@ -39,6 +41,24 @@ class TableChecker:
         """By commit id."""
         self._world, self._file_system = world, world.file_system
         self._logs: dict[Directory, _Log] = {}
+        self.unknown_job_ids: set[str] = set()
+        self._data_directories: dict[str, tuple[Directory, Directory, int]] = {}
+        """By commit id: the table that received the commit's data directory, that directory, and the version."""
+
+    def check_decision(self, job_id: str, index: int) -> None:
+        """An outcome may be unknown only if the job's own table was renamed, and lacks its version or its directory."""
+        records = self._file_system.find(f"{STORAGE_DIRECTORY}/jobs/{job_id}")
+        file = records and records.entries.get(f"decision-{index}")
+        if not file or b'"type":"unknown"' not in file.data:
+            return
+        commit_id = json.loads(records.entries[f"decision-{index - 1}"].data.partition(b"\n")[2])["commit_id"]
+        table, directory, version = self._data_directories.get(commit_id, (None, None, 0))
+        if table is None or table is self._file_system.find(TABLE_PATH):
+            raise Violation(f"P5: {job_id} has an unknown outcome, although its table was not renamed")
+        if not directory.is_removed and version < len(self._read_entries(table)):
+            raise Violation(f"P5: {job_id} has an unknown outcome, although its renamed table has version {version}")
+        self.unknown_job_ids.add(job_id)
+        self._world.counters["unknown outcome"] = 1
 
     def check_refusal(self, job_id: str) -> None:
         """An unnamed request was refused as a possible second write after job_id."""
@@ -80,6 +100,9 @@ class TableChecker:
 
     def _check_table(self, table: Directory) -> list[str]:
         """Returns the commit id of each version."""
+        for name, node in getattr(table.entries.get("_data"), "entries", {}).items():
+            if isinstance(node, Directory) and (match := re.fullmatch(r"(\d+)-(\w+)", name)):
+                self._data_directories[match[2]] = table, node, int(match[1])
         entries = self._read_entries(table)
         files = [action["add"] for action in _reconcile_actions(entries) if "add" in action]
         for entry in entries:

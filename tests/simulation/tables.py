@@ -130,7 +130,7 @@ class _User:
             return None
         except OutcomeUnknownError as error:
             if "needs another --job-id" in str(error):
-                if not self._world.counters["renamed table"]:
+                if self._job_id not in self._checker.unknown_job_ids:
                     raise Violation(f"P5: {error}") from None
                 self._job_id += "x"
             raise
@@ -174,6 +174,8 @@ class TableSchedule:
             self._checker.retention_seconds = 0.3
 
         def observe_change(name: str, paths: tuple[str, ...]) -> None:
+            if name == "link" and (match := re.fullmatch(r".*/([^/]+)/decision-(\d+)", paths[-1])):
+                self._checker.check_decision(match[1], int(match[2]))
             if paths[-1].startswith(TABLE_PATH) or "decision-1" in paths[-1] or "verdict" in paths[-1]:
                 self._checker.check_tables()
                 while faults and random.random() < 0.4:

@@ -38,3 +38,22 @@ def test_failure_must_name_the_backup_unless_power_loss_undid_the_rename(is_dura
         file_system.write_file(file_system.resolve("/storage/jobs/job1/decision-1"), f"\n{failure}".encode())
         with pytest.raises(Violation, match="moved the old output") if is_durable else nullcontext():
             cluster.checker.check_all()
+
+
+@pytest.mark.parametrize(
+    ("lost_job_index", "message", "violation"),
+    [(0, "is kept in", "no user has touched"), (1, "", "moved the old output"), (1, "is kept in", None)],
+)
+def test_unknown_outcome_needs_a_later_removal_and_must_name_the_backup(lost_job_index, message, violation):
+    with create_world(0) as world:
+        cluster = Cluster(world, worker_count=2)
+        for index in range(2):
+            cluster.add_job("output", "payload", overwrite=bool(index))
+            cluster.wait_until_finished()
+            if index == lost_job_index:
+                cluster.checker.record_lost_manifest("/outputs/output")
+        world.file_system.find("/storage").entries.setdefault("work-job1", world.file_system.find("/storage/trash"))
+        decision = json.dumps({"type": "unknown", "message": message})
+        world.file_system.find("/storage/jobs/job1/decision-1").data = f"\n{decision}".encode()
+        with pytest.raises(Violation, match=violation) if violation else nullcontext():
+            cluster.checker.check_all()

@@ -435,3 +435,20 @@ def test_jobs_page_reports_hung_storage_and_lists_the_known_jobs(page, tmp_path)
             "This list may be incomplete: storage has not listed its jobs"
         )
         expect(page.get_by_role("link", name=job.job_id)).to_be_visible()
+
+
+def test_job_with_an_unknown_outcome_is_shown(page: Page, tmp_path: Path) -> None:
+    workspace = Workspace(tmp_path)
+    with Cluster(tmp_path) as cluster:
+        driver = cluster.start_driver(crash_point="publish_after_rename")
+        cluster.start_worker()
+        run_command(*workspace.get_arguments("--storage", cluster.storage.directory, "--job-id=night", "--detach"))
+        driver.wait_for_crash_point()
+        shutil.rmtree(workspace.output)
+        cluster.start_driver("--web", "127.0.0.1:0")
+        run_command("wait", "night", "--storage", cluster.storage.directory, exit_code=5)
+        page.goto(cluster.get_status().driver.web_url)
+        expect(page.locator("tbody .badge")).to_have_text("unknown")
+        page.get_by_role("link", name="night").click()
+        expect(page.locator("h1 .badge")).to_have_text("unknown")
+        expect(page.locator("section.notice pre").first).to_contain_text("has no readable record")

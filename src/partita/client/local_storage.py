@@ -1,6 +1,8 @@
 """The private storage directory of a local run. It lies beside the output and exists only while a retry needs it."""
 
+import errno
 import fcntl
+import logging
 import os
 import socket
 import stat
@@ -13,7 +15,7 @@ from pathlib import PurePath
 
 from msgspec.structs import replace
 
-from partita.model.errors import PlanningError, StorageUnavailableError
+from partita.model.errors import PartitaError, PlanningError, StorageUnavailableError
 from partita.model.job import Cancellation, JobHistory
 from partita.storage import layout
 from partita.storage.acknowledgements import is_acknowledged
@@ -25,7 +27,7 @@ from partita.storage.interface import OUTAGE_ERRNOS, read_if_present, translate_
 from partita.storage.job_store import JobStore
 from partita.storage.mount import create_directories, initialize_storage
 from partita.storage.posix import PosixStorage
-from partita.storage.publish import is_publication_undone
+from partita.storage.publish import CACHE_TIMEOUT_SECONDS, is_publication_undone
 from partita.storage.real_paths import resolve_real_path
 from partita.storage.submission import get_user_name, list_job_ids, list_open_job_ids
 
@@ -33,6 +35,7 @@ _HOST_LOCK_PREFIX = "lock-"
 _ACTIVITY_TIMEOUT_SECONDS = 6.0
 """Three of the periods in which a driver rewrites its activity file."""
 _ACTIVITY_POLL_SECONDS = 0.2
+_logger = logging.getLogger(__name__)
 
 
 class LocalStorage:
@@ -40,7 +43,9 @@ class LocalStorage:
 
     @translate_storage_errors()
     def __init__(self, output_path: str) -> None:
-        directory = _find_directory(output_path)
+        self._open_directory(_find_directory(output_path), output_path, may_replace=True)
+
+    def _open_directory(self, directory: str, output_path: str, *, may_replace: bool) -> None:
         parent = os.path.dirname(directory)
         if "\n" in parent:  # The nodes read their storage directory as one line.
             raise PlanningError(f"the output's directory {parent!r} contains a newline. Choose another path.")
@@ -55,24 +60,20 @@ class LocalStorage:
             ) from error
         with ExitStack() as locks:
             locks.callback(os.close, descriptor)
-            if not _is_own_directory(descriptor, parent):  # The nodes would run that user's jobs as this user.
-                raise PlanningError(
-                    f"cannot create output {output_path}: its storage directory {directory} belongs to another user. "
-                    "Have that user remove it, or choose another output path."
-                )
-            if not _is_private_directory(descriptor, parent):
-                raise PlanningError(
-                    f"cannot create output {output_path}: other users may write to its storage directory {directory}. "
-                    "Remove it, or run chmod 700 on it if you trust its content."
-                )
+            if reason := _explain_distrust(descriptor, directory):  # The nodes would run others' jobs as this user.
+                _check_replaceable(descriptor, directory, f"cannot create output {output_path}: {reason}", may_replace)
             if not _acquire_lock(descriptor):
                 raise PlanningError(
                     f"another local run is writing {output_path}. Wait for it, or choose another output path."
                 )
             self._host_lock_name = _HOST_LOCK_PREFIX + socket.gethostname()
-            opener = partial(os.open, mode=0o666, dir_fd=descriptor)
+            opener = partial(_open_lock_file, descriptor)
             self._host_lock = locks.enter_context(open(self._host_lock_name, "ab", opener=opener))
             self._exclude_other_hosts(directory, output_path)
+            if reason:
+                os.rename(directory, new_path := f"{directory}-untrusted-{PosixStorage(directory).generate_token()}")
+                _logger.warning("%s: %s, so no saved work is used. Remove %s", output_path, reason, new_path)
+                return self._open_directory(directory, output_path, may_replace=False)
             self.identity = DirectoryIdentity.read_from_descriptor(descriptor)
             self.storage = initialize_storage(directory, identity=self.identity)
             self._locks = locks.pop_all()
@@ -100,13 +101,14 @@ class LocalStorage:
     def remove_cancelled_jobs(self) -> None:
         """A retry must not take the cancellation of an interrupted discard_job for the user's."""
         for job_id in list_job_ids(self.storage):
-            if JobStore(self.storage, job_id).read_history().state == "cancelled":
+            if JobStore(self.storage, job_id).read_history().job_state == "cancelled":
                 self._remove_job(job_id)
 
     def close(self, reported_job_id: str | None = None) -> bool:
         """Returns whether an unfinished job remains. The cluster must have stopped.
 
-        Keeps only such jobs, and the record of an unnamed write until its run passes reported_job_id.
+        Keeps only such jobs, the record of a named job whose outcome is unknown, and the record of an unnamed write
+        until its run passes reported_job_id.
         """
         try:
             unfinished_job_ids = self.finish_commits()
@@ -188,10 +190,22 @@ class LocalStorage:
         if spec.script == excluded_script and is_plain_write and not is_publication_undone(store, spec, history):
             return history
         preconditions = replace(spec.preconditions, excludes_later_jobs=True)
-        return publish_output(store, replace(spec, preconditions=preconditions), history)
+        spec = replace(spec, preconditions=preconditions)
+        try:
+            history = publish_output(store, spec, history)
+        except StorageUnavailableError as error:
+            if not (isinstance(error.__cause__, OSError) and error.__cause__.errno == errno.EAGAIN):
+                raise
+            time.sleep(CACHE_TIMEOUT_SECONDS + 1)  # The mount's cache may hide the output until then.
+            history = publish_output(store, spec, history)
+        if history.job_state == "unknown":  # No local run resumes it, so this releases its saved work.
+            history = store.commit_decision(history, Cancellation(get_user_name(), time.time()))
+        return history
 
 
 def _is_needed_by_retry(store: JobStore, history: JobHistory, reported_job_id: str | None) -> bool:
+    if history.job_state == "unknown" and not store.read_spec().has_generated_id:
+        return True  # No output records the job id, so its retry would run as a new job.
     if history.state != "committed":
         return not history.is_final
     spec = store.read_spec()
@@ -206,6 +220,40 @@ def _acquire_lock(descriptor: int) -> bool:
     except BlockingIOError:
         return False
     return True
+
+
+def _open_lock_file(descriptor: int, name: str, flags: int) -> int:
+    return os.open(name, flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o666, dir_fd=descriptor)
+
+
+def _explain_distrust(descriptor: int, directory: str) -> str:
+    """Returns "" if no other user may write to directory."""
+    if not _is_own_directory(descriptor, parent := os.path.dirname(directory)):
+        return f"its storage directory {directory} belongs to another user"
+    if not _is_private_directory(descriptor, parent):
+        return f"other users may write to its storage directory {directory}"
+    return ""
+
+
+def _check_replaceable(descriptor: int, directory: str, message: str, may_replace: bool) -> None:
+    """Raises PlanningError with message unless the untrusted directory holds only work that can be computed again."""
+    identity, parent = DirectoryIdentity.read_from_descriptor(descriptor), os.path.dirname(directory)
+    storage, job_ids = PosixStorage(directory, identity), None
+    with suppress(PermissionError, FileNotFoundError, PartitaError):
+        storage.get_info(layout.JOBS_DIRECTORY)
+        states = {job_id: JobStore(storage, job_id).read_history().job_state for job_id in list_job_ids(storage)}
+        job_ids = [job_id for job_id, state in states.items() if state in ("committing", "committed", "unknown")]
+    # chown -R gives it the owner of its parent. A third user's saved work stays in place.
+    has_expected_owner = identity.owner_id == _find_owner(parent) or _is_own_directory(descriptor, parent)
+    if job_ids == [] and has_expected_owner and may_replace:
+        return
+    message += ". If you trust its content, give it your user id and mode 700."
+    if not job_ids:
+        raise PlanningError(f"{message} Otherwise check that no interrupted run has written the output, and remove it.")
+    raise PlanningError(
+        f"{message} Otherwise remove it, and retry with --job-id {' or '.join(job_ids)} (job_id= in Python). "
+        "That job may have written the output, so a retry without its id can write its rows twice."
+    )
 
 
 def _is_own_directory(descriptor: int, parent: str) -> bool:
@@ -238,7 +286,10 @@ def _find_directory(output_path: str) -> str:
     real_paths, literal_paths = map(_list_candidate_directories, (resolve_real_path(output_path), output_path))
     is_writable = os.access(os.path.dirname(real_paths[0]), os.W_OK)  # The output itself may be a link.
     default_path = (real_paths if is_writable else literal_paths)[0]
-    return next((path for path in (*literal_paths, *real_paths) if _find_owner(path) == os.geteuid()), default_path)
+    # After chown -R it has the owner of the output's parent, who could also occupy default_path.
+    owners = {path: owner for path in (*literal_paths, *real_paths) if (owner := _find_owner(path)) is not None}
+    owner_ids = (os.geteuid(), _find_owner(os.path.dirname(default_path)))
+    return next((path for owner_id in owner_ids for path in owners if owners[path] == owner_id), default_path)
 
 
 def _list_candidate_directories(output_path: str) -> list[str]:

@@ -78,6 +78,7 @@ def plan_request(storage: PosixStorage, request: JobRequest, script: Script, hea
     spec = replace(
         _build_spec(request, job),
         request_digest=request.compute_digest(),
+        has_generated_id=request.job_id is None,
         preconditions=Preconditions(
             head if reads_output and replaces_files else None,
             tuple(os.path.basename(member.output_path) for member in script.members),

@@ -124,6 +124,8 @@ class JobSpec(Record, frozen=True):
     """Of the queries without their input and Python code. Set for an append, table creation or in-place update."""
     is_local: bool = False
     """The job is a local run. Set with retry_digests."""
+    has_generated_id: bool = False
+    """The request had no job id. Set since 0.6.0."""
 
     @property
     def needs_acknowledgement(self) -> bool:

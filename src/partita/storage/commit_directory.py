@@ -10,6 +10,7 @@ journal/recursive-globs.md has the alternatives.
 
 import errno
 import os
+import stat
 import subprocess
 import time
 from collections.abc import Collection
@@ -143,6 +144,11 @@ def _create_commit_directory(storage: PosixStorage, parent: Path) -> None:
     create_directories(path, 0o700)
     if not _has_same_owner(storage, path):
         raise OSError(errno.EEXIST, f"{path} belongs to another user")
+    if os.lstat(path).st_mode & (stat.S_IWGRP | stat.S_IWOTH):  # An interrupted run's directory after chmod -R.
+        with suppress(PermissionError, FileNotFoundError):  # The mount may store no modes.
+            os.chmod(path, 0o700)
+            # Only the guard has a predictable name, at which another user could have left a symbolic link.
+            os.rename(f"{path}/{layout.GUARD_DIRECTORY}", f"{path}/{storage.generate_token()}{layout.HIDDEN_SUFFIX}")
     probe_path = f"{layout.SCRATCH_DIRECTORY}/probe-{storage.generate_token()}"
     try:
         os.scandir(parent).close()  # Its fsync needs read permission.

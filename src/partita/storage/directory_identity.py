@@ -4,7 +4,7 @@ import errno
 import os
 from typing import NamedTuple, Self
 
-REPLACED_DIRECTORY_REASON = "another directory has replaced the storage directory"
+REPLACED_DIRECTORY_REASON = "another directory has replaced the storage directory, or its owner has changed"
 
 
 class DirectoryIdentity(NamedTuple):

@@ -65,7 +65,7 @@ _FORMAT_2_OUTPUT_FILE = re.compile(r"(.*)/[^/]*[-_]([0-9a-f]{16})(_train)?\.parq
 _GUARD_COMMIT_ID = re.compile(rf"{re.escape(layout.REPLACEMENT_GUARD_INFIX)}([0-9a-f]{{16}})\.")
 _UNRECORDED_REASON = "it already exists, its parent is not writable, or the file system is full."
 _LOST_DIRECTORY_REASON = "its staged directory was removed from storage. Resume the job."
-_CACHE_TIMEOUT_SECONDS = 32
+CACHE_TIMEOUT_SECONDS = 32
 
 _Refusal = OSError | PlanningError
 
@@ -253,8 +253,8 @@ class _Publication:
                 self._storage.create_empty_file(path)
             self._storage.update_modification_time(self._staging_parent)  # To read the file service's clock.
             missed_at, now = (self._storage.get_info(item).modified_at for item in (path, self._staging_parent))
-            if abs(now - missed_at) < _CACHE_TIMEOUT_SECONDS:
-                reason = f"the output does not record its job, and the mount may hide it for {_CACHE_TIMEOUT_SECONDS} s"
+            if abs(now - missed_at) < CACHE_TIMEOUT_SECONDS:
+                reason = f"the output does not record its job, and the mount may hide it for {CACHE_TIMEOUT_SECONDS} s"
                 raise OSError(errno.EAGAIN, reason, self._spec.output_path)
 
     def _records_job(self, manifest: OutputManifest) -> bool:

@@ -33,6 +33,6 @@ def run_command(arguments: argparse.Namespace) -> None:
     for problem in report.problems:
         print_result(problem)
     for job_id in report.expired_job_ids:
-        print_result(f"failed job {job_id} can no longer be resumed")
+        print_result(f"job {job_id} can no longer be resumed")
     for job_id in report.resumable_job_ids:
-        print_result(f"failed job {job_id} is within the retention period, so its saved work was kept")
+        print_result(f"job {job_id} is within the retention period, so its saved work was kept")

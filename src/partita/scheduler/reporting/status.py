@@ -47,7 +47,7 @@ def build_job_status(run: JobRun, state: JobState, now: float) -> JobStatus:
         input_bytes=metrics.input_bytes,
         shuffle_bytes=metrics.shuffle_write_bytes,
         shuffle_read_bytes=metrics.shuffle_read_bytes,
-        output_bytes=sum(task_set.statistics.metrics.output_bytes for task_set in sink_sets),
+        output_bytes=sum(task_set.statistics.member_sizes.total() for task_set in sink_sets),
         output_row_count=sum(
             task_set.statistics.member_row_counts.total() - _count_metadata_rows(task_set, run)
             for task_set in sink_sets

@@ -286,7 +286,8 @@ class _VersionPublication:
                 has_directory = table.get_info(self._directory).is_directory
                 if any(evidence := self._read_evidence(table)):
                     return self._finish_commit(table, *evidence)
-                if reason == _MOVED_REASON and has_directory:  # This is the job's table, and it lacks the version.
+                # A table that lacks the version may be a backup from before the link.
+                if reason == _MOVED_REASON and has_directory and not self._is_version_absent(table):
                     reason = _REPLACED_REASON
         if is_withdrawn:
             # After a conflict, a driver or vacuum removes the job's directory from the table.

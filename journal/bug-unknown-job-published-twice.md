@@ -1,0 +1,17 @@
+# A job with an unknown outcome published again
+
+**Found by** a tester of the publication fixes (a model).
+
+**Symptoms.** The command without a job id resumed the job. After another local run, its id ran as a new job and replaced the later output.
+
+**Cause.** Both paths tested the run state, which is "failed" or "cancelled" for such a job.
+
+**Fix.** No request continues it. A local run releases its saved work, and keeps its record unless its id was generated.
+The simulator's checker now allows `unknown` per commit, not per path or schedule, and requires its message to name the backup.
+Also: the output size counts only current task results, so a recomputed file is counted once, and `gc` reports no job as "failed".
+
+**Cost.** The record's directory stays beside the output until someone removes it.
+
+**Tests.** `tests/cli/test_interrupted_publication.py`, `tests/cli/test_unknown_outcome.py`, `tests/simulation/test_checker.py`.
+
+**Not fixed.** `partita_jobs` omits a job whose commit a driver only finishes after a takeover, which is how `unknown` usually arises.
