@@ -65,8 +65,10 @@ with partita.connect(slots=1) as session:
 LOOKS_EDITED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a changed parameter looks the same")
 
 
-@pytest.mark.parametrize("token", ["7", pytest.param("os.getpid()", marks=LOOKS_EDITED)])
-def test_reported_append_with_a_number_in_a_class_is_applied_once(tmp_path, token):
+@pytest.mark.parametrize(
+    "token", ["7", *(pytest.param(token, marks=LOOKS_EDITED) for token in ("os.getpid()", "os.urandom(8).hex()"))]
+)
+def test_reported_append_with_a_process_value_in_a_class_is_applied_once(tmp_path, token):
     (tmp_path / "program.py").write_text(APPEND_PROGRAM.format(token=token))
     for is_first_run in (True, False):
         subprocess.run([sys.executable, "program.py"], cwd=tmp_path, check=is_first_run)
