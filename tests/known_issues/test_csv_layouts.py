@@ -47,3 +47,9 @@ def test_padded_title(content, expected_row):
 )
 def test_stated_skip_counts_stated_comments(options):
     check_table_or_refusal(f"# a\n# b\nw,n\n{ROWS}", f"comment = '#', skip = 2, {options}", ("a", "1"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the script may intend to skip lines that resemble rows")
+@pytest.mark.parametrize(("preamble", "skip_count"), [("# a\n", 1), ("# a\n# b\nw,n\n", 3)])
+def test_stated_skip_counts_stated_comments_without_header(preamble, skip_count):
+    check_table_or_refusal(preamble + ROWS, f"comment = '#', skip = {skip_count}, header = false", ("a", 1))

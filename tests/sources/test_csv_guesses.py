@@ -263,7 +263,6 @@ def test_scan_of_small_compressed_files_needs_little_memory(options):
     [
         ("# a\n# b\nw,n\n", "skip = 2", 0),
         ("# a\nw,n\n", "skip = 1, header = true", 0),
-        ("# a\n", "skip = 1, header = false", 0),
         ("# a\nReport\n# b\nw,n\n", "skip = 3", 1),
     ],
 )
@@ -281,6 +280,8 @@ def test_stated_skip_counts_stated_comments(preamble, options, skip_count):
         ("# a\nw,n\n", "skip = 1, header = false, ignore_errors = true", 40),
         ("# a\nw,n\n", "skip = 1, header = false, all_varchar = true", 40),
         ("# a\nw,n\n", "skip = 1, header = false, columns = {w: 'VARCHAR', n: 'INTEGER'}", 40),
+        ("# a\nname,2024\n", "skip = 1", 40),
+        ("# a\nname,2024\n", "skip = 1, header = false", 40),
         ("# a\nReport,\nw,n\n", "skip = 1", 40),
         ("# a\nw,n\ntext,count\n", "skip = 2, header = false", 40),
         ("# a\nw,n\n", "skip = 11", 30),

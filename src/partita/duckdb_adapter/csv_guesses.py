@@ -84,9 +84,10 @@ def _check_skipped_comments(file: CsvFile, dialect: Dialect) -> None:
 
 
 def _skips_typed_rows(file: CsvFile, dialect: Dialect, title_texts: Sequence[str]) -> bool:
-    """Whether the table starts below title_texts, and the stated skip drops lines that fit its column types.
+    """Whether a header follows title_texts, and the stated skip drops lines that fit the column types.
 
-    Under only VARCHAR columns, a row cannot be distinguished from a header that the script intends to skip.
+    Without a header, or under only VARCHAR columns, a row cannot be distinguished from a header that the script
+    intends to skip.
     """
     column_types = list(dialect.column_types.values())
     field_counts = {sum(map(bool, dialect.split_line(text))) for text in title_texts}
@@ -97,8 +98,9 @@ def _skips_typed_rows(file: CsvFile, dialect: Dialect, title_texts: Sequence[str
         corrected = corrected_file.sniff_dialect()
     except CONTENT_ERRORS:
         return False
-    has_same_types = list(corrected.column_types.values()) == column_types
-    return has_same_types and _count_rows(corrected_file, corrected) > _count_rows(file, dialect)
+    if not corrected.has_header or list(corrected.column_types.values()) != column_types:
+        return False
+    return _count_rows(corrected_file, corrected) > _count_rows(file, dialect)
 
 
 def _check_single_column(file: CsvFile, dialect: Dialect) -> None:
