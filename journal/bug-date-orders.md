@@ -1,4 +1,4 @@
-# Month-first dates were read day-first in some files
+# Month-first dates are read day-first in some files (open)
 
 **Found by** a tester of the clients (a model). 0.5.0 and DuckDB have the bug.
 
@@ -8,18 +8,22 @@
 Under `ignore_errors`, it drops the CSV rows that contradict the first file's format. Two-digit years have three candidates,
 also in timestamps.
 
-**Fix.** `duckdb_adapter/date_orders.py` collects the distinct date texts of each used field. If one format fits all of them and
-the job's reader returns a date that only another explains, planning refuses the job and names the format.
+**Attempt, undone.** c956ee2 collected the distinct date texts of each used field during planning. It refused the job if one format
+fitted all of them and the reader returned a date that only another explained. A second tester (a model) found three faults:
+
+- It compared sets, so it missed a full year, in which `01-02` and `02-01` map to each other. It did not count dropped rows either.
+- The client read all files serially, up to three times, even if the guess was right: 41 s instead of 6 s for 455 MB on 3 cores.
+- It refused correct jobs: with a filter that excludes the contradicting file, with a date that is only cast to `VARCHAR` or tested
+  for NULL, and with AM/PM timestamps, for which DuckDB has only a month-first format.
 
 **Rejected.** Setting `dateformat` for the user would return other rows than DuckDB, and break a union with ISO files.
 A check in the snapshot tasks sees one file, and `--max-bad-files` would skip the file that holds the evidence.
+Comparing only the formats that were guessed per file would refuse a union of files that each prove their own format, and would
+not cover JSON, for which DuckDB reports no format.
 
-**Limits.** Nothing proves a swap if no day exceeds 12, or if no single format fits all files. Such jobs run as in DuckDB.
-So does one whose field has no such date in the first 20,480 rows of any sampled file.
+**To try next.** Let the tasks that check a file's content return, for each field whose date value is used, the candidate formats that
+fit all its texts and those that agree with the reader row by row, dropped rows included. Before the commit, intersect them over the
+files that remain after pruning, and fail the job if some format fits all texts but none of those agrees with the reader. Take the
+candidates from DuckDB's source. Nothing can prove a swap if no day exceeds 12.
 
-**Cost.** If the job uses a date or timestamp with a guessed format, the client reads those rows of each file of a CSV union, or
-of each schema file. If they hold dates that do not confirm DuckDB's preferred format, it reads all files, up to three times.
-Stating the format avoids both. In one run on 4 cores, a union of 300 files of 5,000 rows took 1.4 s longer to plan with ISO
-dates, and 18 s longer with month-first dates that pass.
-
-**Test.** `tests/sources/test_date_orders.py`.
+**Tests.** `tests/known_issues/test_date_formats.py` shows the bug. `tests/sources/test_date_orders.py` has jobs that a fix must accept.

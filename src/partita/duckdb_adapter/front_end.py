@@ -15,7 +15,6 @@ from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.csv_cast_bounds import CastBounds, find_cast_bounds
 from partita.duckdb_adapter.csv_casts import ReaderCast, find_reader_casts
 from partita.duckdb_adapter.csv_read_columns import find_read_columns
-from partita.duckdb_adapter.date_orders import check_date_orders
 from partita.duckdb_adapter.field_usage import add_field_usage
 from partita.duckdb_adapter.function_arguments import format_shadowing_macro, register_variant_check
 from partita.duckdb_adapter.function_registry import list_function_names
@@ -120,9 +119,8 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
     replacer.check_calls_unchanged()
     queries = [replacer.replace_readers(output.query) for output in script.outputs]
     sources = add_field_usage(tables.sources, SOURCE_TABLE_PREFIX, queries, script, binder)
-    for source, listing in zip(sources, tables.listings, strict=True):
+    for source in sources:
         check_time_columns(source, binder)
-        check_date_orders(connection, source, listing)
     cast_bounds = {q: find_cast_bounds(q, definitions, tables.sources, tables.listings, binder) for q in queries}
     sources_by_table = {f"{SOURCE_TABLE_PREFIX}{index}": source for index, source in enumerate(tables.sources)}
     large_integers = {query: find_large_integer_columns(query, sources_by_table, binder) for query in queries}
@@ -206,7 +204,6 @@ class _SourceTables:
                 paths = [file.path for file in self.listings[index]]
                 is_excluded = partial(is_excluded_file, self._binder, query, name, source, paths)
                 check_variable_input(self._binder.connection, source, paths, is_excluded)
-                check_date_orders(self._binder.connection, source, self.listings[index])
 
     def set_variable(self, statement: SetupStatement, functions: Sequence[PythonFunction], query: str = "") -> None:
         """Runs statement without the empty tables, so that it fails instead of reading one.
