@@ -2,7 +2,7 @@
 
 import itertools
 import os
-from contextlib import suppress
+from contextlib import contextmanager
 from pathlib import Path
 
 import duckdb
@@ -25,6 +25,15 @@ from tests.support.in_process_cluster import InProcessCluster
 @pytest.fixture(autouse=True)
 def change_directory(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
+
+
+@contextmanager
+def suppress_changed_input_error():
+    try:
+        yield
+    except PermanentTaskError as error:
+        if "changed after the job started" not in str(error):
+            raise
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Names and times equal those beside a crawler alone")
@@ -67,7 +76,7 @@ def test_rewrite_with_equal_size_and_modification_time_before_the_snapshot_loses
     job = submit_query(cluster, "SELECT id FROM '*.csv'")
     write_file("b.csv", 100)
     write_file("a.csv", 101)
-    with suppress(PermanentTaskError):
+    with suppress_changed_input_error():
         cluster.run_job(job)
         assert (100,) in read_rows()
 
@@ -88,7 +97,7 @@ def test_replacement_with_equal_size_and_time_during_the_scan_repeats_no_rows(tm
     write_files(extension)
     job, expected = submit_query(cluster, query), read_rows(query)
     change_before_reads(monkeypatch, cluster, change_input, [1])
-    with suppress(PermanentTaskError):
+    with suppress_changed_input_error():
         cluster.run_job(job)
         assert read_rows() == expected
 
