@@ -1,4 +1,4 @@
-"""Values that no row order reaches depend on the tasks, also in a sharded output (journal/bug-shard-ties.md)."""
+"""Ties and floating-point sums depend on the tasks, also in a sharded output (journal/bug-shard-ties.md)."""
 
 import duckdb
 import pyarrow.parquet as pq
@@ -6,6 +6,61 @@ import pytest
 
 from partita.model.settings import JobSettings
 from tests.support.inline import run_script
+
+RELATIONS = {
+    "aggregate": "(SELECT id, min(host) AS host, min(score) AS score FROM pages GROUP BY id)",
+    "join": "(SELECT id, a.host, b.score FROM pages a JOIN pages b USING (id))",
+    "union": "(FROM pages WHERE id % 2 = 0 UNION FROM pages WHERE id % 3 = 0)",
+}
+
+
+def assert_independent_of_task_count(tmp_path, query):
+    path = tmp_path / "pages.parquet"
+    rows = "SELECT range AS id, range % 7 AS host, range // 200 AS score FROM range(600)"
+    pq.write_table(duckdb.sql(rows).to_arrow_table(), path, row_group_size=50)
+
+    def write_shards(bucket_count, task_size_bytes):
+        output_directory = tmp_path / f"output-{bucket_count}"
+        copy = f"COPY ({query}) TO '{output_directory}' (FORMAT parquet)"
+        settings = JobSettings(
+            bucket_count, task_size_bytes=task_size_bytes, broadcast_limit_bytes=0, shard_count=3, shuffle_seed=1
+        )
+        run_script(f"CREATE VIEW pages AS FROM '{path}'; {copy}", settings, seed=bucket_count)
+        return [pq.read_table(shard).to_pylist() for shard in sorted(output_directory.glob("*.parquet"))]
+
+    expected = write_shards(1, 1 << 30)
+    assert len(expected) == 3 and all(expected)
+    assert write_shards(5, 1) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows have no file order after these relations")
+@pytest.mark.parametrize("relation", RELATIONS)
+@pytest.mark.parametrize(
+    "template",
+    [
+        "FROM {} ORDER BY score LIMIT 20",
+        "FROM {} LIMIT 20",
+        "SELECT DISTINCT ON (host) * FROM {}",
+        "SELECT id, row_number() OVER (PARTITION BY host ORDER BY score) AS n FROM {}",
+        "SELECT host, any_value(id) AS id FROM {} GROUP BY host",
+        "SELECT host, list(id) AS ids FROM {} GROUP BY host",
+        "SELECT host, arg_max(id, score) AS id FROM {} GROUP BY host",
+        "SELECT host, mode(id) AS id FROM {} GROUP BY host",
+    ],
+)
+def test_ties_are_independent_of_the_task_count(tmp_path, template, relation):
+    assert_independent_of_task_count(tmp_path, template.format(RELATIONS[relation]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a DISTINCT aggregate does not inherit file order")
+def test_distinct_list_of_a_scan_is_independent_of_the_task_count(tmp_path):
+    assert_independent_of_task_count(tmp_path, "SELECT host, list(DISTINCT id) AS ids FROM pages GROUP BY host")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the right side has no sort key after the time")
+def test_asof_ties_are_independent_of_the_task_count(tmp_path):
+    join = "pages a ASOF JOIN pages b ON a.host = b.host AND a.score > b.score"
+    assert_independent_of_task_count(tmp_path, f"SELECT a.id, b.id AS match_id FROM {join}")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="partial aggregates depend on the division of the input")

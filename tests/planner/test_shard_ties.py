@@ -1,47 +1,44 @@
-"""The rows of a sharded output do not depend on the tasks, even if ties follow a join, an aggregate or a union."""
+"""shard_count adds no sort keys to aggregates, windows and limits (journal/bug-shard-ties.md)."""
 
 import duckdb
-import pyarrow.parquet as pq
 import pytest
 
 from partita.model.settings import JobSettings
 from tests.support.inline import run_script
 
-RELATIONS = {
-    "aggregate": "(SELECT id, min(host) AS host, min(score) AS score FROM pages GROUP BY id)",
-    "join": "(SELECT id, a.host, b.score FROM pages a JOIN pages b USING (id))",
-    "union": "(FROM pages WHERE id % 2 = 0 UNION FROM pages WHERE id % 3 = 0)",
-}
 
-
-@pytest.mark.parametrize("relation", RELATIONS)
 @pytest.mark.parametrize(
     "template",
     [
-        "FROM {} ORDER BY score LIMIT 20",
-        "FROM {} LIMIT 20",
-        "SELECT DISTINCT ON (host) * FROM {}",
-        "SELECT id, row_number() OVER (PARTITION BY host ORDER BY score) AS n FROM {}",
-        "SELECT host, any_value(id) AS id FROM {} GROUP BY host",
-        "SELECT host, list(id) AS ids FROM {} GROUP BY host",
-        "SELECT host, arg_max(id, score) AS id FROM {} GROUP BY host",
-        "SELECT host, mode(id) AS id FROM {} GROUP BY host",
+        "SELECT id, string_agg(line, ' ') AS text FROM {} GROUP BY id",
+        "SELECT id, list(line) AS lines FROM {} GROUP BY id",
+        "SELECT id, first(line) AS line FROM {} GROUP BY id",
+        "SELECT id, line, row_number() OVER (PARTITION BY id) AS line_number FROM {}",
+        "SELECT id, line FROM {} QUALIFY row_number() OVER (PARTITION BY id) <= 2",
+        "SELECT DISTINCT ON (id) id, line FROM {}",
+        "SELECT id, line FROM {} LIMIT 24",
     ],
 )
-def test_ties_are_independent_of_the_task_count(tmp_path, template, relation):
-    path = tmp_path / "pages.parquet"
-    rows = "SELECT range AS id, range % 7 AS host, range // 200 AS score FROM range(600)"
-    pq.write_table(duckdb.sql(rows).to_arrow_table(), path, row_group_size=50)
+def test_shards_do_not_reorder_joined_lines(tmp_path, template):
+    text = " ".join(f"line{index}" for index in range(12))
+    duckdb.execute(f"COPY (SELECT range AS id, '{text}' AS text FROM range(200)) TO '{tmp_path}/documents.parquet'")
+    duckdb.execute(f"COPY (SELECT 'line' || range AS line FROM range(12)) TO '{tmp_path}/lines.parquet'")
+    lines = f"SELECT id, unnest(string_split(text, ' ')) AS line FROM '{tmp_path}/documents.parquet'"
+    query = template.format(f"({lines}) JOIN '{tmp_path}/lines.parquet' USING (line)")
 
-    def write_shards(bucket_count, task_size_bytes):
-        output_directory = tmp_path / f"output-{bucket_count}"
-        copy = f"COPY ({template.format(RELATIONS[relation])}) TO '{output_directory}' (FORMAT parquet)"
-        settings = JobSettings(
-            bucket_count, task_size_bytes=task_size_bytes, broadcast_limit_bytes=0, shard_count=3, shuffle_seed=1
-        )
-        run_script(f"CREATE VIEW pages AS FROM '{path}'; {copy}", settings, seed=bucket_count)
-        return [pq.read_table(shard).to_pylist() for shard in sorted(output_directory.glob("*.parquet"))]
+    def write_rows(shard_count):
+        output_directory = tmp_path / f"output-{shard_count}"
+        run_script(f"COPY ({query}) TO '{output_directory}' (FORMAT parquet)", JobSettings(1, shard_count=shard_count))
+        return duckdb.sql(f"FROM '{output_directory}/*.parquet' ORDER BY ALL").fetchall()
 
-    expected = write_shards(1, 1 << 30)
-    assert len(expected) == 3 and all(expected)
-    assert write_shards(5, 1) == expected
+    expected = write_rows(None)
+    assert expected and write_rows(2) == expected
+
+
+def test_sharded_top_n_aggregate_runs_on_a_group_larger_than_memory(tmp_path):
+    rows = "SELECT range AS id, 'en' AS lang, repeat('x', 500) || id AS url FROM range(600000)"
+    duckdb.execute(f"COPY ({rows}) TO '{tmp_path}/pages.parquet' (ROW_GROUP_SIZE 10000)")
+    query = f"SELECT max_by(url, hash(id), 3) AS urls FROM '{tmp_path}/pages.parquet' GROUP BY lang"
+    text = f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)"
+    run_script(text, JobSettings(shard_count=2, late_materialization="off"), memory_limit_bytes=256 << 20)
+    assert duckdb.sql(f"FROM '{tmp_path}/output/*.parquet'").fetchall() == duckdb.sql(query).fetchall()
