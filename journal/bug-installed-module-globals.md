@@ -29,3 +29,7 @@ change of the stored copy was rejected, because a private cache changes it. Each
 **Cost.** Loading pickles each such variable once more, to compare it, and each task pickles both copies of a changed one.
 
 **Test.** `tests/api/test_shared_variables.py`.
+
+**Reverted.** The check of indirect changes failed a job whose program had filled the cache of an installed memoizing decorator, as a
+tester of the fixes (a model) showed. A cache cannot be distinguished from other state, so indirect changes are a known issue again.
+Test: `test_program_may_fill_the_cache_of_an_installed_decorator`.

@@ -17,3 +17,8 @@ A struct array for a `MAP` fails the job if a field is NULL, because that may be
 changed cannot be detected.
 
 **Tests.** The tests with `list_result` in their names in `tests/api/test_function_results.py`.
+
+**Gaps.** A tester of the fixes (a model) lost the time of day in a row that was a NumPy object array, and the nanoseconds of a
+`pandas.Timedelta`. Such a row is now built like a list, and nanoseconds in an `INTERVAL` result fail the job
+(`test_nanoseconds_of_an_interval_fail_the_job`). The cost was not measured. A `map_batches` result that has the declared schema is not
+checked, so DuckDB still truncates a declared `duration("ns")`. No fix was attempted (`tests/known_issues/test_function_arguments.py`).

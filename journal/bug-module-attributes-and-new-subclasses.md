@@ -22,3 +22,6 @@ A changed container is now refused too, if its source is a non-empty literal tha
 The check covers the whole value, so it also refuses a change to a key that the function does not read. An empty container looks like
 a cache that a trial call has filled, and stays open with setters and computed defaults. Test:
 `test_import_in_a_body_cannot_lose_a_change_to_a_container`. The cost was not measured.
+
+The container check was reverted. A tester of the fixes (a model) showed that it refused a function that imports a registry and its plugin,
+whose import repeats the change on the worker. Test: `test_function_may_import_a_plugin_that_the_program_has_imported`.

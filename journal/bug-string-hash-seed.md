@@ -13,3 +13,10 @@
 **Cost.** An author of input can now prepare strings that collide in a function's `dict`, which slows it. Not measured.
 
 **Test.** `test_string_hash_is_equal_in_every_process`.
+
+**Regression.** A tester of the fixes (a model) pinned `PYTHONHASHSEED=42` and got wrong values from a table that the program had indexed
+by `hash(word)`. A pinned seed now applies again, and 0 replaces only a random one. The first executor of a job with functions commits its
+seed as an adaptive record, and an executor with another seed fails the job (`test_job_fails_on_a_worker_with_another_hash_seed`).
+That costs one exclusive creation for each executor and job, which was not measured. Comparing with the client's seed was rejected: it
+would fail every program that pins a seed and submits to workers without one. As in 0.5.0, such a program and its constant calls hash
+differently from the workers, and the seed is not part of a function's identity.

@@ -15,3 +15,7 @@ of that name. Otherwise it becomes a placeholder that raises on use. `ParamSpec`
 **Limit.** An unused function or class of the module that names such a variable is still refused.
 
 **Cost.** Such a function is pickled three times. Not measured. **Test.** `tests/api/test_local_modules.py`.
+
+**Regression.** A tester of the fixes (a model) caught the placeholder's error with `except Exception`, and the job committed the fallback.
+Stored code with a dynamic lookup, such as `getattr` or `vars`, is now refused as in 0.5.0, because `type(value)` cannot be intercepted.
+After any other lookup the placeholder records its error, which fails the task (`test_caught_use_of_an_unpicklable_module_variable_fails_the_job`).

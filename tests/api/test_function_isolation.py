@@ -2,6 +2,7 @@
 
 import importlib
 import os
+import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -137,10 +138,11 @@ def test_name_of_a_built_in_function_or_macro_is_refused(session, name):
         session.create_function(name, lambda _: 1, ["DATE"], "UBIGINT")
 
 
-def test_string_hash_is_equal_in_every_process(monkeypatch):
+@pytest.mark.parametrize(("seeds", "expected_seed"), [(("", "random"), "0"), (("42", "42"), "42")])
+def test_string_hash_is_equal_in_every_process(monkeypatch, seeds, expected_seed):
     """Each session starts its own worker. A child of the client evaluates SET VARIABLE."""
     hashes = set()
-    for seed in ("1", "2"):
+    for seed in seeds:
         monkeypatch.setenv("PYTHONHASHSEED", seed)
         with partita.connect(slots=1) as session:
             session.create_function("hash_text", lambda _: hash("text") % 10**9, ["BIGINT"], "BIGINT")
@@ -151,7 +153,8 @@ def test_string_hash_is_equal_in_every_process(monkeypatch):
                 .to_pylist()
             )
         hashes.update(row.values())
-    assert len(hashes) == 1
+    monkeypatch.setenv("PYTHONHASHSEED", expected_seed)
+    assert hashes == {int(subprocess.check_output([sys.executable, "-c", "print(hash('text') % 10**9)"]))}
 
 
 def test_thread_of_a_function_reads_its_file_unless_the_name_is_ambiguous(session, tmp_path):
@@ -169,3 +172,22 @@ def test_thread_of_a_function_reads_its_file_unless_the_name_is_ambiguous(sessio
     create_reader("de")
     with pytest.raises(partita.JobFailedError, match=r"several functions have a file named label\.txt"):
         session.sql("SELECT get_en(range), get_de(range) FROM range(2)").to_arrow()
+
+
+def test_job_fails_on_a_worker_with_another_hash_seed(tmp_path):
+    with Cluster(tmp_path) as cluster:
+        cluster.start_driver()
+        worker = cluster.start_worker(environment={"PYTHONHASHSEED": "1"})
+        cluster.wait_for_workers(1)
+        with partita.connect(cluster.storage.directory) as session:
+            session.create_function("invert_number", lambda number: 1 / number, ["BIGINT"], "DOUBLE")
+            rows = session.sql("SELECT invert_number(range) FROM range(1)")
+            job = rows.write_parquet(tmp_path / "output", wait=False)
+            with pytest.raises(partita.JobFailedError, match="ZeroDivisionError"):
+                job.wait()
+            worker.process.kill()
+            cluster.wait_for_workers(0)
+            cluster.start_worker(environment={"PYTHONHASHSEED": "2"})
+            job.resume()
+            with pytest.raises(partita.JobFailedError, match="PYTHONHASHSEED=1, but this worker uses 2"):
+                job.wait()

@@ -451,6 +451,16 @@ def format_list_results(session, kind, values, arrow_type):
         ([DAY, datetime.datetime(2026, 1, 3)], pa.date32(), [str(DAY), "2026-01-03"]),
         ([pa.scalar(DAY), None], pa.date32(), [str(DAY), None]),
         ([[DAY, DAY], None], pa.list_(pa.date32(), 2), [f"[{DAY}, {DAY}]", None]),
+        (
+            [np.array([DAY, NOON]), [], None],
+            pa.list_(pa.timestamp("us")),
+            [f"['{DAY} 00:00:00', '{NOON}']", "[]", None],
+        ),
+        ([np.array([NOON], "datetime64[us]")], pa.list_(pa.timestamp("us")), [f"['{NOON}']"]),
+        ([np.array([NOON], "datetime64[us]"), []], pa.list_(pa.timestamp("us")), [f"['{NOON}']", "[]"]),
+        ([np.array([DAY], "datetime64[D]"), [DAY]], pa.list_(pa.date32()), [f"[{DAY}]"] * 2),
+        ([datetime.timedelta(seconds=1), None], pa.duration("us"), ["00:00:01", None]),
+        (pa.array([10**9, None], pa.duration("ns")), pa.duration("us"), ["00:00:01", None]),
         ([1, 2**63, None], pa.uint64(), ["1", str(2**63), None]),
         ([[2**64 - 1], []], pa.list_(pa.uint64()), [f"[{2**64 - 1}]", "[]"]),
     ],
@@ -469,8 +479,9 @@ def test_list_result_is_converted_to_the_declared_type(session, kind, values, ar
         ([ZONED_NOON.timetz()], pa.time64("us")),
         ([{"a": 0.6}], COUNTS_TYPE),
         (pa.array([{"a": 1}, {"b": 2}]), COUNTS_TYPE),
+        (pa.array([1500], pa.duration("ns")), pa.duration("us")),
     ],
-    ids=["time of day", "offset", "time offset", "fraction", "inferred struct"],
+    ids=["time of day", "offset", "time offset", "fraction", "inferred struct", "nanoseconds"],
 )
 def test_lossy_list_result_fails_the_job(session, kind, values, arrow_type):
     with pytest.raises(partita.JobFailedError, match="its result is invalid"):
@@ -506,3 +517,13 @@ def test_list_results_of_a_halved_batch_are_concatenated(session):
 )
 def test_declared_type_decides_whether_a_map_is_columnar(session, value, item_type, expected):
     assert call_function(session, lambda: value, f"MAP(VARCHAR, {item_type})") == [expected] * 2
+
+
+@pytest.mark.parametrize("kind", ["scalar", "arrow", "batch"])
+def test_nanoseconds_of_an_interval_fail_the_job(session, kind):
+    value = type("Timedelta", (datetime.timedelta,), {"nanoseconds": 500})(microseconds=1)  # As pandas.Timedelta(1500).
+    run_job = functools.partial(format_list_results, session, kind, [value], pa.duration("us"))
+    if kind == "scalar":
+        run_job = functools.partial(call_function, session, lambda: value, "INTERVAL")
+    with pytest.raises(partita.JobFailedError, match="has nanoseconds"):
+        run_job()

@@ -151,9 +151,28 @@ def test_unpicklable_module_variable_is_refused_by_name(tmp_path, capfd):
     assert "may read words.LOCKS: cannot pickle" in capfd.readouterr().err
 
 
+@pytest.mark.parametrize("lookup", ["getattr(words, 'LOCKS', None)", "vars(words)['LOCKS']", "words.__dict__['LOCKS']"])
+def test_dynamic_lookup_of_an_unpicklable_module_variable_is_refused(tmp_path, capfd, lookup):
+    with pytest.raises(subprocess.CalledProcessError):
+        store_function(tmp_path, {"words.py": UNPICKLABLE_VARIABLES}, "import words", f"lambda: type({lookup}) is list")
+    assert "may read words." in capfd.readouterr().err
+
+
+CAUGHT_ERROR_PROGRAM = """
+import inspect, partita, words
+def read_variable(_):
+    try: return str({})
+    except Exception: return "fallback"
+with partita.connect(slots=1) as session:
+    session.create_function("read_variable", read_variable, ["BIGINT"], "VARCHAR")
+    session.sql("SELECT read_variable(range) FROM range(1)").to_arrow()
+"""
+
+
 @pytest.mark.parametrize("expression", ["bool({})", "1 in {}", "str({})", "isinstance({}, list)", "{} == []"])
-def test_dynamic_use_of_an_unpicklable_module_variable_fails(tmp_path, expression):
-    function = "lambda: " + expression.format("getattr(words, 'LOCKS', None)")
-    loaded = pickle.loads(store_function(tmp_path, {"words.py": UNPICKLABLE_VARIABLES}, "import words", function))
-    with pytest.raises(partita.UsageError, match=r"reads words\.LOCKS"):
-        loaded()
+def test_caught_use_of_an_unpicklable_module_variable_fails_the_job(tmp_path, expression):
+    (tmp_path / "words.py").write_text(UNPICKLABLE_VARIABLES)
+    program = CAUGHT_ERROR_PROGRAM.format(expression.format("inspect.getattr_static(words, 'LOCKS')"))
+    result = subprocess.run([sys.executable, "-c", program], cwd=tmp_path, capture_output=True, text=True, check=False)
+    assert "JobFailedError" in result.stderr
+    assert "reads words.LOCKS" in result.stderr

@@ -107,12 +107,7 @@ def fill_state(): STATE["words"] = "spam"
 def read_state(): return STATE.get("words")
 def build_reader(): return lambda _: fill_state() or STATE.get("words")
 def build_writer(): return lambda _: STATE.update(words="spam") or read_state()
-class Loader:
-    def fill_state(self): STATE["words"] = "spam"
-LOADER = Loader()
-def build_instance_reader(): return lambda _: LOADER.fill_state() or STATE.get("words")
-def build_import_reader(): return lambda _: LOADER and __import__(__name__).fill_state() or STATE.get("words")
-def build_private_writer(): return lambda _: STATE.setdefault("words", "spam")
+def memoize(function): return lambda key: STATE.setdefault(key, function(key))
 def build_loader(): return lambda _: load_words() or max(WORDS)
 """
 
@@ -137,16 +132,10 @@ def call_in_job(function):
         return session.sql("SELECT get_word(range) FROM range(2)").to_arrow()[0].to_pylist()
 
 
-@pytest.mark.parametrize(
-    "builder_name", ["build_reader", "build_writer", "build_instance_reader", "build_import_reader"]
-)
+@pytest.mark.parametrize("builder_name", ["build_reader", "build_writer"])
 def test_job_fails_if_it_changes_one_of_two_copies(state_module, builder_name):
     with pytest.raises(partita.JobFailedError, match="variable STATE of the installed module installed_state"):
         call_in_job(getattr(state_module, builder_name)())
-
-
-def test_nested_function_may_change_a_copy_that_no_other_code_uses(state_module):
-    assert call_in_job(state_module.build_private_writer()) == ["spam", "spam"]
 
 
 def test_program_may_call_a_loader_before_submission(state_module):
@@ -233,29 +222,12 @@ def test_object_of_an_installed_module_keeps_its_identity_unless_changed(tmp_pat
     assert call_twice(code, tmp_path / "site-packages") == str([expected] * 2)
 
 
-@pytest.mark.parametrize(
-    ("source", "change"),
-    [("LIMITS = {'size': 0}", "['size'] = 5"), ("LIMITS: list = [0]", ".append(5)"), ("LIMITS = {'a'}", ".clear()")],
-)
-def test_import_in_a_body_cannot_lose_a_change_to_a_container(tmp_path, capfd, source, change):
-    definitions = f"import limits\nlimits.LIMITS{change}\ndef call(): from limits import LIMITS; return LIMITS"
-    with pytest.raises(subprocess.CalledProcessError):
-        store_function(tmp_path, {"limits.py": source}, definitions, "call")
-    assert "the program has assigned to limits.LIMITS" in capfd.readouterr().err
+def test_function_may_import_a_plugin_that_the_program_has_imported(tmp_path):
+    modules = {"rules.py": "WEIGHTS = {'en': 1}", "plugin.py": "import rules\nrules.WEIGHTS['de'] = 2"}
+    definitions = "def call(): import plugin, rules; return rules.WEIGHTS['de']\ncall()"
+    assert call_twice(store_function(tmp_path, modules, definitions, "call"), tmp_path) == "[2, 2]"
 
 
-@pytest.mark.parametrize(
-    ("package_source", "module_source", "statement"),
-    [
-        ("", "LIMITS['size'] = 5", "pass"),
-        ("", "def load_limits(): LIMITS.update(size=5)", "limits.load_limits()"),
-        ("", "def fill(target): target['size'] = 5\ndef load_limits(): fill(LIMITS)", "limits.load_limits()"),
-        ("", "", "limits.LIMITS['size'] = 5"),
-        ("from . import limits\nlimits.LIMITS['size'] = 5", "", "pass"),
-    ],
-)
-def test_job_may_repeat_a_change_to_a_container(tmp_path, package_source, module_source, statement):
-    source = f"LIMITS = {{'size': 0, 'names': {set('abcdefgh')}}}\n{module_source}"
-    modules = {"rules/__init__.py": package_source, "rules/limits.py": source}
-    definitions = f"def call(): from rules import limits; {statement}; return limits.LIMITS['size']\ncall()"
-    assert call_twice(store_function(tmp_path, modules, definitions, "call"), tmp_path) == "[5, 5]"
+def test_program_may_fill_the_cache_of_an_installed_decorator(state_module):
+    state_module.STATE["test"] = "cached"
+    assert call_in_job(state_module.memoize(lambda _: state_module.fill_state() or "spam")) == ["spam", "spam"]

@@ -6,6 +6,7 @@ import sqlite3
 import subprocess
 import sys
 
+import pyarrow as pa
 import pytest
 
 import partita
@@ -25,7 +26,7 @@ def test_month_in_an_argument_of_a_table_function_is_refused():
 def test_import_in_a_function_sees_a_container_that_the_program_changed(tmp_path, monkeypatch):
     definitions = "import changed_limits\nchanged_limits.LIMITS['size'] = 5\n"
     definitions += "def call(): from changed_limits import LIMITS; return LIMITS['size']"
-    code = store_function(tmp_path, {"changed_limits.py": "LIMITS = dict(size=0)"}, definitions, "call")
+    code = store_function(tmp_path, {"changed_limits.py": "LIMITS = {'size': 0}"}, definitions, "call")
     monkeypatch.syspath_prepend(tmp_path)
     assert pickle.loads(code)() == 5
 
@@ -73,18 +74,19 @@ def test_program_may_call_a_function_that_assigns_a_variable_of_an_imported_modu
 
 INDIRECT_STATE_MODULE = """
 import state_helper
-STATE = {}
+STATE = {{}}
 class Loader:
     def fill_state(self): STATE["word"] = "spam"
 LOADER = Loader()
-def build_reader(): return lambda _: state_helper.fill_state() or STATE.get("word")
+def build_reader(): return lambda _: {receiver}.fill_state() or STATE.get("word")
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the worker imports the module only during the call")
-def test_nested_function_sees_an_indirect_change_of_its_module_variable(tmp_path, monkeypatch):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only calls of the module's functions are traced")
+@pytest.mark.parametrize("receiver", ["LOADER", "state_helper"])
+def test_nested_function_sees_an_indirect_change_of_its_module_variable(tmp_path, monkeypatch, receiver):
     (directory := tmp_path / "site-packages").mkdir()
-    (directory / "indirect_state.py").write_text(INDIRECT_STATE_MODULE)
+    (directory / "indirect_state.py").write_text(INDIRECT_STATE_MODULE.format(receiver=receiver))
     (directory / "state_helper.py").write_text("def fill_state(): import indirect_state as m; m.LOADER.fill_state()")
     monkeypatch.syspath_prepend(directory)
     monkeypatch.setenv("PYTHONPATH", str(directory), prepend=":")
@@ -123,3 +125,10 @@ def test_installed_object_with_a_container_keeps_its_identity(tmp_path):
 def test_function_loads_a_pickle_that_names_a_stored_class(tmp_path):
     definitions = "import pickle\nclass Model: pass\nDATA = pickle.dumps(Model())"
     assert pickle.loads(store_function(tmp_path, {}, definitions, "lambda: type(pickle.loads(DATA)) is Model"))()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a result with the declared schema is not checked")
+def test_nanoseconds_of_a_declared_duration_fail_the_job():
+    table = pa.table({"value": pa.array([1500], pa.duration("ns"))})
+    with partita.connect(slots=1) as session, pytest.raises(partita.PartitaError):
+        session.sql("FROM range(1)").map_batches(lambda _: table, table.schema).to_arrow()

@@ -1,6 +1,5 @@
 """Finds the global variables that a job would assign in one copy of a module and read in another."""
 
-import ast
 import dis
 import inspect
 import json
@@ -10,7 +9,6 @@ import sys
 import types
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
 from importlib.util import resolve_name
 from itertools import pairwise
 from typing import Any
@@ -19,16 +17,12 @@ from partita.duckdb_adapter.function_calls import CACHE_WRAPPER_TYPE
 from partita.model.errors import UsageError
 
 _DYNAMIC_ASSIGNMENT_NAMES = ("globals", "locals", "vars", "exec", "modules")
-_MUTATING_METHODS = (
-    *("add", "append", "clear", "discard", "extend", "insert", "pop", "popitem", "remove", "reverse", "setdefault"),
-    *("sort", "update"),
-)
+_DYNAMIC_LOOKUP_NAMES = ("getattr", "vars", "globals", "__dict__", "getmembers", "attrgetter")
 _IMPORT_TIMEOUT_SECONDS = 120
 _IMPORT_PROGRAM = """
-import ast, importlib, json, os, sys
+import importlib, json, os, sys
 sys.path[:], module_name, name, text = json.load(sys.stdin)
-value = getattr(importlib.import_module(module_name), name)
-os._exit(repr(value) != text and (type(value) not in (dict, list, set) or value != ast.literal_eval(text)))
+os._exit(repr(getattr(importlib.import_module(module_name), name)) != text)
 """
 
 
@@ -86,12 +80,8 @@ def check_assigned_constants(function: types.FunctionType, local_modules: Iterab
         names = _find_attribute_names(function)
         names |= _find_operand_names(_list_reached_code(vars(module), names), "LOAD_GLOBAL")
         names -= _find_assigned_attributes(function.__code__, module.__name__)
-        for name, constant in _read_constants(module, function.__code__).items():
-            value = vars(module).get(name, constant)
-            if name not in names or (text := repr(value)) == repr(constant):
-                continue
-            # The order of a set may differ. Other modules may add objects, such as plugins, when they are imported.
-            if type(constant) in (dict, list, set) and _parse_literal(text) in (None, constant):
+        for name, constant in _read_constants(module).items():
+            if name not in names or (text := repr(vars(module).get(name, constant))) == repr(constant):
                 continue
             if not _is_assigned_by_import(module.__name__, name, text):
                 raise UsageError(
@@ -104,7 +94,8 @@ def check_unstored_variables(function: types.FunctionType, errors: Mapping[tuple
     """errors has the reason why a variable cannot be pickled, by module name and variable name."""
     for (module_name, name), error in errors.items():
         # An import in the body loads the worker's module, which has the variable.
-        if name in _find_attribute_names(function) and module_name not in _list_imported_names(function):
+        is_named = name in _find_attribute_names(function) and module_name not in _list_imported_names(function)
+        if is_named or not list_code_names(function.__code__).isdisjoint(_DYNAMIC_LOOKUP_NAMES):
             raise UsageError(
                 f"the function cannot be sent to workers, because {function.__qualname__} may read "
                 f"{module_name}.{name}: {error}. Create that value inside the function, or delete the variable."
@@ -133,13 +124,10 @@ def _is_assigned_by_import(module_name: str, name: str, text: str) -> bool:
     return True
 
 
-def _read_constants(module: types.ModuleType, importer: types.CodeType) -> dict[str, object]:
-    """Returns the variables to which the module's source makes one assignment, that of a literal.
-
-    Omits a container that is empty, as a cache is, or that the module or importer may change.
-    """
+def _read_constants(module: types.ModuleType) -> dict[str, object]:
+    """Returns the variables to which the module's source makes one assignment, that of a literal."""
     try:
-        code = compile(tree := ast.parse(inspect.getsource(module)), module.__name__, "exec")
+        code = compile(inspect.getsource(module), module.__name__, "exec")
     except (OSError, SyntaxError, TypeError):  # A namespace package, or a file that was edited or removed.
         return {}
     instructions = [item for item in dis.get_instructions(code) if item.opname != "EXTENDED_ARG"]
@@ -149,46 +137,11 @@ def _read_constants(module: types.ModuleType, importer: types.CodeType) -> dict[
     # These may replace a default, as `from local_settings import *` does.
     if ("*",) in code.co_consts or not list_code_names(code).isdisjoint(_DYNAMIC_ASSIGNMENT_NAMES):
         return {}
-    mutated_names = _find_mutated_names(code) | _find_mutated_names(importer) | _find_argument_names(tree)
-    containers = {
-        name: value for name, value in _list_container_literals(tree) if counts[name] == 1 and name not in mutated_names
-    }
-    return containers | {
+    return {
         store.argval: load.argval
         for load, store in stores
         if load.opname in ("LOAD_CONST", "LOAD_SMALL_INT") and counts[store.argval] == 1 and not store.is_jump_target
     }
-
-
-def _list_container_literals(tree: ast.Module) -> Iterator[tuple[str, object]]:
-    for statement in tree.body:
-        match statement:
-            case ast.Assign([ast.Name(name)], node) | ast.AnnAssign(ast.Name(name), _, node):
-                if isinstance(node, ast.Dict | ast.List | ast.Set) and (value := _parse_literal(node)):
-                    yield name, value
-
-
-def _parse_literal(source: str | ast.expr) -> object:
-    """Returns None if source is no literal."""
-    with suppress(SyntaxError, TypeError, ValueError):
-        return ast.literal_eval(source)
-    return None
-
-
-def _find_argument_names(tree: ast.Module) -> set[str]:
-    calls = (node for node in ast.walk(tree) if isinstance(node, ast.Call))
-    arguments = (item for call in calls for item in (*call.args, *(keyword.value for keyword in call.keywords)))
-    return {item.id for item in arguments if isinstance(item, ast.Name)}
-
-
-def _find_mutated_names(code: types.CodeType) -> set[str]:
-    """Returns the names that top-level code reads, and those in each function that changes any container."""
-    names = _find_operand_names([code], "LOAD_NAME")
-    for nested in _walk_code(code):
-        assigns_item = bool(_find_operand_names([nested], "STORE_SUBSCR", "STORE_SLICE", "DELETE_SUBSCR"))
-        if nested.co_flags & inspect.CO_OPTIMIZED and (assigns_item or set(nested.co_names) & set(_MUTATING_METHODS)):
-            names.update(nested.co_names)
-    return names
 
 
 def _find_attribute_names(function: types.FunctionType) -> set[str]:

@@ -20,6 +20,8 @@ _VALUE_METHODS = ("__eq__", "__reduce__", "__reduce_ex__", "__getstate__")
 _initial_digests: dict[tuple[str, str], int | None] = {}
 """Of installed modules' variables before any function ran in this process, by module name and variable name."""
 _copies: list["_VariableCopy"] = []
+_unstored_read_errors: set[str] = set()
+"""The messages that placeholders have raised in this process. The function may have caught them."""
 
 
 class ModuleOverlay(dict[str, Any]):
@@ -47,17 +49,17 @@ def add_installed_names(overlay: ModuleOverlay, names: frozenset[str]) -> Module
 
 
 def check_variable_copies() -> None:
-    """Raises if a call changed one copy of a variable while other code reads the other one.
+    """Raises if a call changed one copy of a variable while other code reads the other one, or read an unstored one.
 
     Assigning the stored value to the worker's module is unsafe: a loader could take it for proof that it has run.
     """
+    if _unstored_read_errors:
+        raise PermanentTaskError(min(_unstored_read_errors))
     for copy in _copies:
         module_name, name = copy.overlay["__name__"], copy.name
         stored, imported = copy.overlay.get(name), getattr(sys.modules.get(module_name), name, None)
-        is_changed = _compute_digest(imported) != _initial_digests[module_name, name] or (
-            name in copy.overlay.installed_names and _compute_digest(stored) != copy.initial_digest
-        )
-        if is_changed and not _are_equal(stored, imported):
+        digests = _compute_digest(stored), _compute_digest(imported)
+        if digests != (copy.initial_digest, _initial_digests[module_name, name]) and not _are_equal(stored, imported):
             raise PermanentTaskError(
                 f"the job changes the variable {name} of the installed module {module_name}, but a nested function "
                 "of that module has its own copy, with the value at submission. Use a top-level function."
@@ -83,7 +85,8 @@ def link_installed_modules(value: object, overlays: Sequence[ModuleOverlay]) -> 
             if (module_name, name) not in _initial_digests:
                 _initial_digests[module_name, name] = _compute_digest(imported)
             if not (digest := _compute_digest(stored)) or digest != _initial_digests[module_name, name]:
-                _copies.append(_VariableCopy(overlay, name, digest))
+                if name in overlay.installed_names:
+                    _copies.append(_VariableCopy(overlay, name, digest))
                 continue
             if isinstance(stored, _DATA_TYPES):
                 del overlay[name]
@@ -124,9 +127,9 @@ def create_unstored_variable(qualified_name: str) -> object:
     """Returns a placeholder for a module variable that cannot be pickled and that no stored code names."""
 
     def raise_error(*_arguments: object, **_options: object) -> NoReturn:
-        raise UsageError(
-            f"the function reads {qualified_name}, which cannot be pickled. Create it in the job, or delete it."
-        )
+        message = f"the function reads {qualified_name}, which cannot be pickled. Create it in the job, or delete it."
+        _unstored_read_errors.add(message)
+        raise UsageError(message)
 
     names = ("getattribute", "setattr", "call", "bool", "eq", "hash", "repr", "len", "getitem", "next", "enter", "exit")
     return type("UnstoredVariable", (), {f"__{name}__": raise_error for name in names})()

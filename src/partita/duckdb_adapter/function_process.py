@@ -19,7 +19,7 @@ from partita.duckdb_adapter.function_calls import call_state, interrupt_expired_
 from partita.duckdb_adapter.function_globals import check_variable_copies
 from partita.model.call_record import INTERRUPT_GRACE_SECONDS
 from partita.model.errors import PlanningError
-from partita.model.function_environment import FUNCTION_ENVIRONMENT
+from partita.model.function_environment import get_hash_seed
 
 
 class FunctionProcess:
@@ -51,7 +51,7 @@ class FunctionProcess:
         with child_connection:
             descriptor = child_connection.fileno()
             command = [sys.executable, "-P", "-m", __name__, str(descriptor)]
-            environment = os.environ | FUNCTION_ENVIRONMENT
+            environment = os.environ | {"PYTHONHASHSEED": get_hash_seed()}
             process = subprocess.Popen(command, stdin=subprocess.DEVNULL, pass_fds=[descriptor], env=environment)
         weakref.finalize(connection, _stop_process, process)
         connection.send(sys.path)

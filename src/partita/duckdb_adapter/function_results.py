@@ -50,7 +50,7 @@ class ResultChecker:
         self._is_floating = data_type.id in ("float", "double")
         self._scale = _get_scale(data_type)
         self._exact_classes, self._is_convertible = _get_rule(data_type)
-        self._is_inferable: bool = data_type.id not in ("map", "ubigint", *_TEMPORAL_TYPES) and all(
+        self._is_inferable: bool = data_type.id not in ("map", "ubigint", "interval", *_TEMPORAL_TYPES) and all(
             child._is_inferable for child in self._children.values()
         )
         """Whether the type that PyArrow infers from Python values of this type always holds them."""
@@ -61,6 +61,12 @@ class ResultChecker:
             value = value.item()
         elif isinstance(value, np.datetime64):
             value = None if np.isnat(value) else str(value)
+        elif (
+            self._type_id == "interval"
+            and isinstance(value, datetime.timedelta)
+            and getattr(value, "nanoseconds", 0) != 0
+        ):
+            raise ResultTypeError(f"{value!r} has nanoseconds, which INTERVAL lacks")  # A pandas.Timedelta.
         if value is None or isinstance(value, self._exact_classes):
             # DuckDB would read a float NaN as NULL.
             return "nan" if self._is_floating and isinstance(value, float) and value != value else value
@@ -106,6 +112,11 @@ class ResultChecker:
         elif self._type_id in _TEMPORAL_TYPES and pa.types.is_temporal(array.type):
             if not _holds_temporal_type(_TEMPORAL_TYPES[self._type_id], array.type):
                 self._convert_values(array.cast(pa.string()).to_pylist())  # Python's types lack nanoseconds.
+        elif self._type_id == "interval" and array.type == pa.duration("ns"):
+            try:
+                array.cast(pa.duration("us"))
+            except pa.ArrowInvalid as error:
+                raise ResultTypeError(f"it has nanoseconds, which INTERVAL lacks: {error}") from error
         elif pa.types.is_decimal(array.type) and self._scale is not None and array.type.scale <= self._scale:
             return
         elif object not in self._exact_classes:
@@ -128,8 +139,7 @@ class ResultChecker:
 
         The array still needs check_array and a cast. formats_times leaves dates and times to DuckDB's cast from text.
         """
-        has_objects = isinstance(values, list | tuple | Iterator) or str(getattr(values, "dtype", "")) == "object"
-        if self._is_inferable or not has_objects:
+        if self._is_inferable or not _has_objects(values):
             return values
         infer_array = partial(pa.array, from_pandas=hasattr(values, "isna"))
         return self._build_array(list(values), infer_array, formats_times)
@@ -155,8 +165,11 @@ class ResultChecker:
             if keys.null_count:
                 raise ResultTypeError(f"a key of {self._type_name} is NULL")
             return pa.MapArray.from_arrays(_build_offsets(values), keys, items, mask=mask)
-        if self._type_id in ("list", "array") and has_only(list, tuple):
-            items = build_child("child", (item for value in present for item in value))
+        if self._type_id in ("list", "array") and has_only(*_SEQUENCE_TYPES):
+            if not any(len(value) and _has_objects(value) for value in present):
+                return infer_array(values)
+            rows = (value if _has_objects(value) else infer_array(value).to_pylist() for value in present)
+            items = build_child("child", (item for row in rows for item in row))
             return pa.ListArray.from_arrays(_build_offsets(values), items, mask=mask)
         if self._type_id == "struct" and has_only(Mapping) and any(present):
             names = list(dict.fromkeys(name for value in present for name in value))
@@ -167,6 +180,8 @@ class ResultChecker:
             return self._build_temporal_array(self._convert_values(values), formats_times)
         if self._type_id == "ubigint" and has_only(int, np.integer):
             return pa.array([None if value is None else int(value) for value in values], pa.uint64())
+        if self._type_id == "interval":
+            self._convert_values(value for value in present if isinstance(value, datetime.timedelta))
         return infer_array(values)
 
     def _build_temporal_array(self, values: list[Any], formats_times: bool) -> Any:
@@ -217,6 +232,10 @@ class ResultChecker:
         if not self._children.keys() >= set(keys):  # An absent field is NULL.
             raise ResultTypeError(f"it has the fields {keys}, expected {self._type_name}")
         return keys
+
+
+def _has_objects(values: Any) -> bool:
+    return isinstance(values, list | tuple | Iterator) or str(getattr(values, "dtype", "")) == "object"
 
 
 def _build_offsets(values: Iterable[Any]) -> Any:

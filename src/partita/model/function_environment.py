@@ -1,4 +1,9 @@
 """The environment variables of every process that calls a user's function."""
 
-FUNCTION_ENVIRONMENT = {"PYTHONHASHSEED": "0"}
-"""hash(text) and the order of a set of strings must not depend on the worker."""
+import os
+
+
+def get_hash_seed() -> str:
+    """Returns the user's PYTHONHASHSEED, or 0 instead of a random one: hash(text) must not depend on the worker."""
+    seed = os.environ.get("PYTHONHASHSEED", "")
+    return str(int(seed)) if seed.isdecimal() else "0"

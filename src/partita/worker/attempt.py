@@ -18,6 +18,7 @@ from partita.execution.context import TaskContext
 from partita.execution.runner import execute_task
 from partita.model import errors
 from partita.model.assignment import AttemptFailure, FailureKind
+from partita.model.function_environment import get_hash_seed
 from partita.model.job import Expiration, Failure, TaskManifest, TaskRecord
 from partita.model.plan import Plan
 from partita.model.task import QueryTask, TaskResult
@@ -35,6 +36,8 @@ from partita.worker.spill import create_spill_directory, get_cache_directory
 from partita.worker.value_search import describe_value_origin
 
 _MAX_DEFECT_LENGTH = 600
+_HASH_SEED = get_hash_seed()
+"""Read at import, because a function may change os.environ."""
 _COMMIT_RETRY_DELAYS = (0.2, 1.0, 5.0)
 """Repeating a commit whose outcome is unknown is cheaper than repeating the task."""
 _FAILURE_KINDS: tuple[tuple[type[Exception] | tuple[type[Exception], ...], FailureKind], ...] = (
@@ -151,12 +154,21 @@ class AttemptRunner:
 def _load_plan(storage_directory: str, job_id: str, submission_id: str) -> Plan:
     storage = PosixStorage(storage_directory)
     apply_shared_umask(storage)
-    plan = JobStore(storage, job_id, submission_id).read_plan()
+    store = JobStore(storage, job_id, submission_id)
+    plan = store.read_plan()
     if plan.engine_version != duckdb.__version__:
         # Versions may hash keys differently, so their tasks must not exchange rows.
         raise errors.PermanentTaskError(
             f"the job was planned with DuckDB {plan.engine_version}, but the workers run {duckdb.__version__}. "
             "Submit it again as a new job from the workers' version."
+        )
+    if (
+        plan.functions
+        and (seed := store.commit_adaptive_record("hash-seed", _HASH_SEED.encode()).decode()) != _HASH_SEED
+    ):
+        raise errors.PermanentTaskError(
+            f"the job's functions have run with PYTHONHASHSEED={seed}, but this worker uses {_HASH_SEED}. "
+            "Start all workers with the same value, which is 0 if unset."
         )
     return plan
 

@@ -3,7 +3,7 @@
 import socket
 
 from partita.control.spawn import start_module
-from partita.model.function_environment import FUNCTION_ENVIRONMENT
+from partita.model.function_environment import get_hash_seed
 
 REQUEST_BYTES = 8
 _EXECUTOR_ENVIRONMENT = {
@@ -16,7 +16,6 @@ _EXECUTOR_ENVIRONMENT = {
     # A virtual machine must fetch a fresh huge page from its host, which is slow (journal/main-job-speed.md).
     "MIMALLOC_ALLOW_THP": "0",
     "PYTHONUNBUFFERED": "1",
-    **FUNCTION_ENVIRONMENT,
 }
 
 
@@ -55,6 +54,6 @@ class ExecutorLauncher:
             self._process = start_module(
                 "partita.worker.fork_server",
                 self._arguments,
-                _EXECUTOR_ENVIRONMENT,
+                _EXECUTOR_ENVIRONMENT | {"PYTHONHASHSEED": get_hash_seed()},
                 stdin=server_socket.fileno(),
             )
