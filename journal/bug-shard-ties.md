@@ -26,3 +26,4 @@ the same row id, and would add an operator to every sharded `ASOF JOIN`.
 
 **Tests.** `tests/known_issues/test_shard_values.py` shows the bug, and `tests/planner/test_shard_ties.py` fails with c21cd6a.
 With one input row group, most cases of the bug pass, because a single exchange file has the same order for any number of buckets.
+The aggregates `arg_max` and `mode` directly over a scan gave equal rows with 1 to 6 buckets, so they have no test.

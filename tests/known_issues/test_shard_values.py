@@ -57,6 +57,12 @@ def test_distinct_list_of_a_scan_is_independent_of_the_task_count(tmp_path):
     assert_independent_of_task_count(tmp_path, "SELECT host, list(DISTINCT id) AS ids FROM pages GROUP BY host")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these windows do not inherit file order")
+@pytest.mark.parametrize("call", ["any_value(id)", "arg_max(id, score)"])
+def test_unordered_windows_of_a_scan_are_independent_of_the_task_count(tmp_path, call):
+    assert_independent_of_task_count(tmp_path, f"SELECT id, {call} OVER (PARTITION BY host) AS value FROM pages")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the right side has no sort key after the time")
 def test_asof_ties_are_independent_of_the_task_count(tmp_path):
     join = "pages a ASOF JOIN pages b ON a.host = b.host AND a.score > b.score"
