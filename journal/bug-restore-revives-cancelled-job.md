@@ -14,7 +14,8 @@ the output. A restored intent excludes jobs that committed after its staging. A 
 another inode number, but a restore can reuse it.
 
 **Limits.** The job still commits if no later job wrote its path, since nothing outside the storage directory records a
-cancellation (`tests/known_issues/test_restored_storage.py`). A snapshot rollback that keeps change times is not noticed. The
+cancellation (`tests/known_issues/test_restored_storage.py`). A snapshot rollback that keeps change times is not noticed, so the
+overwrite replaces the later output (same test file): it cannot be told from a queued overwrite that was overtaken. The
 order of jobs depends on clocks.
 
 **Cost** (not timed). An overwrite reads its decisions once more, and the marker's status twice. An overtaken overwrite needs a

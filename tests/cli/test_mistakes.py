@@ -118,3 +118,28 @@ def test_crash_of_the_command_does_not_exit_like_a_failed_job() -> None:
     program = "from partita.cli import main; main.run_command_line = lambda _: 1 / 0; main.main()"
     result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
     assert result.returncode == 70 and "ZeroDivisionError" in result.stderr
+
+
+FAILING_READ_PROGRAM = """
+import errno, sys
+from partita.cli import main
+from partita.client import planning
+
+def fail_open(event, arguments):
+    if event == "open" and str(arguments[0]).endswith("commit-directory") and errors:
+        raise errors.pop()
+
+def plan_sources(*arguments, original=planning._plan_sources):
+    sys.addaudithook(fail_open)
+    return original(*arguments)
+
+errors = [OSError(errno.EIO, "Input/output error")]
+planning._plan_sources = plan_sources
+main.main()
+"""
+
+
+def test_unreadable_commit_directory_record_is_a_storage_error(tmp_path: Path) -> None:
+    arguments = map(str, Workspace(tmp_path).get_arguments("--slots", 1))
+    result = subprocess.run([sys.executable, "-c", FAILING_READ_PROGRAM, *arguments], capture_output=True, text=True)
+    assert result.returncode == 5 and "storage error: [Errno 5]" in result.stderr, result.stderr

@@ -1,7 +1,10 @@
 """A restored storage directory lacks the decisions that followed its backup."""
 
+from contextlib import suppress
+
 import pytest
 
+from partita.model.errors import PlanningError
 from partita.model.job import Cancellation
 from partita.storage.mount import initialize_storage
 from tests.storage.test_restored_jobs import back_up_storage, restore_storage, submit_overwrite
@@ -17,3 +20,18 @@ def test_job_that_was_cancelled_after_the_backup_writes_no_output(tmp_path):
     restore_storage(storage)
     commit_job(store, [1])
     assert read_values(tmp_path / "output") is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the copy marker's change time reveals a restore")
+def test_overwrite_keeps_a_later_output_after_a_snapshot_rollback(tmp_path, monkeypatch):
+    # No system call sets a change time, so a constant simulates the snapshot.
+    monkeypatch.setattr("partita.storage.cluster._read_marker_change_time", lambda _: 1)
+    storage = initialize_storage(tmp_path / "storage")
+    store = submit_overwrite(storage, "old", tmp_path / "output")
+    back_up_storage(storage)
+    store.commit_latest_decision(Cancellation())
+    commit_job(submit_overwrite(storage, "new", tmp_path / "output"), [2])
+    restore_storage(storage)
+    with suppress(PlanningError):
+        commit_job(store, [1])
+    assert read_values(tmp_path / "output") == [2]

@@ -40,6 +40,7 @@ class CommitDirectory(Record, frozen=True):
     """Only in format version 1."""
 
 
+@translate_storage_errors()
 def read_commit_directory(storage: Storage) -> CommitDirectory | None:
     """Return None for the storage directory of a shared cluster."""
     data = read_if_present(storage, layout.COMMIT_DIRECTORY_PATH)
