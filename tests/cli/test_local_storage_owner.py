@@ -174,6 +174,19 @@ def test_retry_of_a_committed_append_after_a_permission_change_adds_no_version(w
     assert len(list(table_path.glob("_delta_log/*.json"))) == 1
 
 
+def test_refusal_after_a_permission_change_tells_the_next_batch_to_use_a_new_job_id(workspace):
+    options = ("--output-format=delta", "--append")
+    interrupt_job(workspace, CrashPoint.VERSION_AFTER_LINK, *options, "--job-id=night-1")
+    directories = (*workspace.list_local_storage(), find_commit_directory(workspace))
+    grant_group_write(workspace)
+    message = run_command(*workspace.get_arguments("--slots", 1, *options, "--job-id=night-2"), exit_code=3).stderr
+    assert re.search(r"--job-id night-1 .*writes nothing new.*next batch.*new job id", message)
+    for directory in directories:
+        shutil.rmtree(directory)
+    run_job(workspace, *options, "--job-id=night-2")
+    assert len(list(workspace.output.glob("_delta_log/*.json"))) == 2
+
+
 def test_change_of_the_owner_during_a_run_is_named(workspace):
     local_storage = LocalStorage(str(workspace.output))
     local_storage.release_lock()

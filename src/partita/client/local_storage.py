@@ -251,8 +251,11 @@ def _check_replaceable(descriptor: int, directory: str, message: str, may_replac
     if not job_ids:
         raise PlanningError(f"{message} Otherwise check that no interrupted run has written the output, and remove it.")
     raise PlanningError(
-        f"{message} Otherwise remove it, and retry with --job-id {' or '.join(job_ids)} (job_id= in Python). "
-        "That job may have written the output, so a retry without its id can write its rows twice."
+        f"{message} Otherwise remove it. It records a job that may have written the output. "
+        f"To retry that job, pass --job-id {' or '.join(job_ids)} (job_id= in Python), "
+        "because a retry without its id can write its rows twice. "
+        "If that job has committed, its id writes nothing new, even if the input has changed. "
+        "For another write, such as the next batch, pass a new job id: that writes all rows of this request."
     )
 
 
