@@ -1,23 +1,26 @@
-# A valid CSV file of multi-line text was called unusable
+# A valid CSV file of multi-line text is called unusable (open)
 
 **Found by** a tester of the memory fixes (a model).
 
 **Symptom.** An `id,text` file of 20 MB whose quoted text has lines with a comma failed the job, or was skipped under `--max-bad-files`.
 
 **Cause.** Even on one thread, DuckDB's parallel reader guesses where a row starts every 8 MB, and can choose a line inside a quoted value.
-We took its error for a defect of the file.
+We take its error for a defect of the file.
 
-**Fix.** After such an error, the content check and the task run again with `parallel = false`, if a value has a line break and the
-serial reader counts the same rows with and without `strict_mode`.
+**Failed attempt: a fallback to the serial reader** (4160ab2, reverted). After such an error, the content check and the task ran again with
+`parallel = false`, if a value had a line break and the serial reader counted the same rows with and without `strict_mode`.
+A tester of the final fixes (a model) showed that equal counts prove nothing: after an unclosed quote both modes drop the same rows, and
+under `strict_mode = false` they are the same query. Malformed files that 0.5.0 rejects were committed with exit code 0: 50,001 of 750,002
+rows under default options, and 50,002 of 55,002 under `null_padding`.
 
 **Rejected: always `parallel = false`.** That reader holds a compressed file in memory: 1.6 GB failed under 1,000 MiB, where the parallel
-one needs 96. It also silently drops a last row whose quote is not closed. The two counts exposed each such loss among 4,000 random files.
+one needs 96. It also silently drops a last row whose quote is not closed. The two counts exposed each such loss among 4,000 random files,
+so we wrongly trusted them.
 
-**Cost.** None for a task without a CSV error. One with such an error runs twice and scans its files up to three more times (not timed).
-A compressed multi-line file, also a malformed one, then needs memory for its content, and is not skipped if that is lacking.
+**Cost of the revert.** The valid file fails the job or is skipped again, as in 0.5.0.
 
-**Still open** (`tests/known_issues/test_csv_scanner.py`). Under `ignore_errors` no error starts the fallback: DuckDB returned 30,497 rows
+**Also open.** Under `ignore_errors` the wrong guess raises no error: DuckDB returned 30,497 rows
 for 30,000. The serial reader is no safe default there either: after one unclosed quote it dropped 53,426 valid rows instead of 2,536.
 A script that states `parallel = false` loses a truncated last row, as in DuckDB.
 
-**Test.** `tests/sources/test_multiline_csv.py`
+**Tests.** `tests/known_issues/test_csv_scanner.py` for the open bugs, and `tests/sources/test_multiline_csv.py` for the rows that the fallback lost.

@@ -1,11 +1,12 @@
-"""Rows that DuckDB's CSV readers drop or invent without an error."""
+"""Rows that DuckDB's CSV readers drop or invent without an error, and valid files that they reject."""
 
 from contextlib import suppress
 
+import pyarrow.parquet as pq
 import pytest
 
 from partita.model.errors import BadFileError
-from tests.sources.test_multiline_csv import ROW_COUNT, write_pages
+from tests.sources.test_multiline_csv import ROW_COUNT, run_scan, write_pages
 from tests.support.text_input import SAMPLED_ROW_COUNT, run_query, write_files
 
 
@@ -32,3 +33,20 @@ def test_file_ends_inside_a_quoted_value():
     write_files("csv", "id,text\n" + '1,"a,b"\n' * SAMPLED_ROW_COUNT + '2,"truncated')
     with suppress(BadFileError):
         assert run_query("SELECT count(text) FROM read_csv('0.csv', parallel = false)") == [(SAMPLED_ROW_COUNT + 1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the parallel reader starts a row in a quoted value")
+@pytest.mark.parametrize(
+    ("extension", "reader_options"),
+    [
+        ("csv", ""),
+        ("csv.zst", ""),
+        ("csv.gz", ", union_by_name = true"),
+        ("csv", ", files_to_sniff = 1"),
+        ("csv", ", auto_detect = false, header = true, columns = {id: 'TEXT', text: 'TEXT'}"),
+    ],
+)
+def test_valid_file_is_neither_rejected_nor_skipped(tmp_path, extension, reader_options):
+    expected = [digest for name in "ab" for digest in write_pages(tmp_path / f"{name}.{extension}")]
+    run_scan(tmp_path, reader_options, "--max-bad-files=1")
+    assert sorted(pq.read_table(tmp_path / "output")["digest"].to_pylist()) == sorted(expected)

@@ -10,7 +10,6 @@ import duckdb
 ErrorCause = Literal["memory", "spill_limit", "system_call", "decoder", "query"]
 REPEATED_MAP_KEY_MESSAGE = "Arrow map contains duplicate key"
 """A Parquet map may repeat a key. DuckDB's Parquet reader accepts that, but no import, cast or function does."""
-CSV_READER_ERROR = re.compile("CSV Error on Line|The Parallel CSV Reader currently does not support")
 ROUNDED_VALUE_PREFIX = "the output would round the "
 PATH_ERRNOS = {errno.ENOENT, errno.EACCES, errno.EPERM, errno.ENOTDIR, errno.EISDIR, errno.ELOOP, errno.ENAMETOOLONG}
 """These mean a wrong path, and all others a storage fault."""

@@ -42,8 +42,6 @@ class TaskContext:
     """The number of earlier attempts on these rows that ran out of memory. Each makes decoded batches smaller."""
     has_repeated_map_keys: bool = False
     """Set when DuckDB has rejected such a map, before the task starts again on a slower path."""
-    has_csv_error: bool = False
-    """Set when DuckDB has rejected a CSV line, before the task starts again and considers the serial reader."""
     umask: int = 0
     """The mode bits that no file of the attempt may have."""
     last_read_path: str | None = field(default=None, init=False)

@@ -5,7 +5,7 @@ from dataclasses import asdict
 
 from msgspec.structs import replace
 
-from partita.duckdb_adapter.error_texts import CSV_READER_ERROR, REPEATED_MAP_KEY_MESSAGE
+from partita.duckdb_adapter.error_texts import REPEATED_MAP_KEY_MESSAGE
 from partita.duckdb_adapter.function_calls import call_state
 from partita.execution.arrow.allocator import release_freed_memory
 from partita.execution.context import TaskContext
@@ -48,9 +48,6 @@ def execute_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
     except Exception as error:
         if REPEATED_MAP_KEY_MESSAGE in str(error) and not context.has_repeated_map_keys:
             context.has_repeated_map_keys = True
-            return execute_task(task, plan, context)
-        if isinstance(task, QueryTask) and CSV_READER_ERROR.search(str(error)) and not context.has_csv_error:
-            context.has_csv_error = True
             return execute_task(task, plan, context)
         expected_error = classify_error(error, context)
         if isinstance(task, QueryTask) and plan.stages[task.stage_index].sql:

@@ -11,7 +11,6 @@ from typing import IO
 import duckdb
 import pyarrow as pa
 
-from partita.duckdb_adapter.csv_serial_reader import PARALLEL_READER_ERRORS, find_serial_source
 from partita.duckdb_adapter.error_texts import is_storage_fault, shorten_message
 from partita.duckdb_adapter.reader_options import evaluate_option, infer_codec
 from partita.duckdb_adapter.schema_drift import DriftFinder
@@ -32,7 +31,6 @@ class ContentChecker:
         self, connection: duckdb.DuckDBPyConnection, source: Source, context: TaskContext, stack: ExitStack
     ) -> None:
         self._stack = stack
-        self._source = source
         self._finder = DriftFinder(connection, source)
         self._reads_values = source.has_detected_types or source.format == "csv"
         self._compression_option = evaluate_option(connection, source.options, "compression", "VARCHAR")
@@ -93,17 +91,12 @@ class ContentChecker:
             raise (StorageUnavailableError if is_storage_fault(error) else ValueError)(message) from error
 
     def _check_file(self, path: str, readable_path: str) -> bool:
-        decompressed_path = readable_path if readable_path != path else None
         try:
-            return self._finder.check_file(path, decompressed_path)
-        except (ValueError, *PARALLEL_READER_ERRORS) as error:
-            if serial_source := find_serial_source(self._connection, self._source, [path]):
-                checker = ContentChecker(self._connection, serial_source, self._context, self._stack)
-                return checker._check_file(path, readable_path)
-            is_reader_error = isinstance(error, duckdb.InvalidInputException | duckdb.BinderException)
-            if not is_reader_error or not self._finder.is_readable_csv_file(path):
+            return self._finder.check_file(path, readable_path if readable_path != path else None)
+        except (duckdb.InvalidInputException, duckdb.BinderException) as error:
+            if not self._finder.is_readable_csv_file(path):
                 raise
             raise PermanentTaskError(
                 f"input file {path} is intact, but does not fit the reader's options when a task reads it alone: "
-                f"{shorten_message(str(error)).replace(readable_path, path)}. Read it with a separate call."
+                f"{shorten_message(error).replace(readable_path, path)}. Read it with a separate call."
             ) from error

@@ -9,7 +9,6 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from partita.duckdb_adapter.csv_serial_reader import find_serial_source
 from partita.duckdb_adapter.profile import read_probes
 from partita.duckdb_adapter.reader_sql import format_reader_call
 from partita.duckdb_adapter.scan_sql import (
@@ -324,9 +323,6 @@ class SourceRelation:
         verify_unchanged([(split.file.path, split.file.version) for split in splits], self._context)
         self._context.counters.input_bytes += sum(split.file.size_bytes for split in splits)
         self._context.counters.files_opened += len(splits)
-        if self._context.has_csv_error:
-            connection, paths = self._session.get_cursor("stage").connection, [split.file.path for split in splits]
-            self._source = find_serial_source(connection, self._source, paths) or self._source
 
     def _open_parquet(self, splits: Sequence[FileSplit], stack: ExitStack) -> Sequence[FileSplit]:
         """Returns the splits with the paths that DuckDB reads."""
