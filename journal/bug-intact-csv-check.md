@@ -11,7 +11,8 @@ delimiter where the job inherits that of the first file.
 **Fix.** A union's pinned schema already has the stated types, so neither the check nor the scan passes them. If a file
 fails under its own guess, and the job's reader gives the same rows as one with the first file's delimiter, it is
 checked under that delimiter. An error of the check fails the job without a bad file if DuckDB reads the file. Unions
-with a file of only a byte order mark, or with `null_padding` and a quoted line break, now work too.
+with a file of only a byte order mark now work too. The fix for `null_padding` with a quoted line break
+[lost rows and was reverted](bug-multiline-csv.md).
 
 **Attempts.** The check was not the only cause: the scan failed on `types` as well. A union with more `names` than a
 file has columns still fails, because DuckDB refuses `schema` beside `union_by_name`; the file is no longer skipped. A

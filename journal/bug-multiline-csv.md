@@ -11,7 +11,11 @@ We take its error for a defect of the file.
 `parallel = false`, if a value had a line break and the serial reader counted the same rows with and without `strict_mode`.
 A tester of the final fixes (a model) showed that equal counts prove nothing: after an unclosed quote both modes drop the same rows, and
 under `strict_mode = false` they are the same query. Malformed files that 0.5.0 rejects were committed with exit code 0: 50,001 of 750,002
-rows under default options, and 50,002 of 55,002 under `null_padding`.
+rows under default options.
+
+**Failed attempt: `parallel = false` under `null_padding`** (part of 2c45a5f, reverted). It let such a job read quoted line breaks, which the
+parallel reader rejects. After an unclosed quote it committed 50,002 of 55,002 rows, also without multi-line text. We first attributed
+that to the fallback, but the regression test still failed without it.
 
 **Rejected: always `parallel = false`.** That reader holds a compressed file in memory: 1.6 GB failed under 1,000 MiB, where the parallel
 one needs 96. It also silently drops a last row whose quote is not closed. The two counts exposed each such loss among 4,000 random files,

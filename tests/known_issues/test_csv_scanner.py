@@ -50,3 +50,10 @@ def test_valid_file_is_neither_rejected_nor_skipped(tmp_path, extension, reader_
     expected = [digest for name in "ab" for digest in write_pages(tmp_path / f"{name}.{extension}")]
     run_scan(tmp_path, reader_options, "--max-bad-files=1")
     assert sorted(pq.read_table(tmp_path / "output")["digest"].to_pylist()) == sorted(expected)
+
+
+@pytest.mark.xfail(strict=True, raises=BadFileError, reason="the parallel reader rejects this combination")
+def test_union_pads_rows_beside_a_quoted_line_break():
+    write_files("csv", 'a,b\n1,"x\ny"\n2\n', "a,c\n3,z\n")
+    actual = run_query("FROM read_csv('*.csv', union_by_name = true, null_padding = true)")
+    assert sorted(actual) == [(1, "x\ny", None), (2, None, None), (3, None, "z")]

@@ -61,7 +61,7 @@ def test_union_checks_the_columns_without_a_stated_type():
 
 def test_union_pads_rows_beside_a_quoted_line_break():
     write_files("csv", 'a,b\n1,"x\ny"\n2\n', "a,c\n3,z\n")
-    run_script(format_script("FROM read_csv('*.csv', union_by_name = true, null_padding = true)"))
+    run_script(format_script("FROM read_csv('*.csv', union_by_name = true, null_padding = true, parallel = false)"))
     assert duckdb.sql("FROM 'output/*.parquet'").fetchall() == [(1, "x\ny", None), (2, None, None), (3, None, "z")]
 
 

@@ -37,7 +37,7 @@ def test_malformed_file_fails_the_job(tmp_path, suffix):
 
 @pytest.mark.parametrize(
     ("reader_options", "malformed_row", "trailing_row_count"),
-    [("", '"2,ab', 700_000), (", strict_mode = false", '2,"ab', 700_000)],
+    [("", '"2,ab', 700_000), (", null_padding = true", '2,"ab', 5000), (", strict_mode = false", '2,"ab', 700_000)],
 )
 def test_unclosed_quote_after_multiline_value_fails_the_job(
     tmp_path, reader_options, malformed_row, trailing_row_count

@@ -35,9 +35,7 @@ def inline_csv_readers(query: str, sources: Sequence[Source], listings: Sequence
         paths = paths[index:] + paths[:index]  # An empty file must not decide the dialect.
         if source.column_expressions:  # The filename column has relative paths.
             paths = [path.removeprefix(os.path.join(os.getcwd(), "")) for path in paths]
-        pinned_options = {
-            name: value for name, value in source.options.items() if name.startswith(("hive_", "parallel"))
-        }
+        pinned_options = {name: value for name, value in source.options.items() if name.startswith("hive_")}
         return format_function_call("csv", format_path_list(paths), source.call.options | pinned_options)
 
     return SOURCE_SUBQUERY.sub(format_reader, query)

@@ -143,8 +143,6 @@ def _bind_schema(
     if hive_columns:
         key_columns = (Column(key, column.type) for key, column in hive_columns.items())
         pinned_options |= {"hive_types": format_type_struct(key_columns), "hive_types_autocast": "false"}
-    if evaluate_option(connection, options, "null_padding", "BOOLEAN"):
-        pinned_options["parallel"] = "false"  # DuckDB's parallel scanner then rejects a quoted line break.
     if filename_column:
         pinned_options["filename"] = quote_string(filename_column)
     file_columns = [column for column in columns if column.name not in generated_names]
