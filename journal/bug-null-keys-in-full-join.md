@@ -20,7 +20,8 @@ already partitioned on the join's keys kept that partitioning. The first fix alw
 3.0 s instead of 2.1 s (medians of three on four cores). A tester of that fix (a model) noted that it broke the promise that bucketed
 outputs are joined without an exchange. Now two bucketed inputs skip it if, by the manifests' row counts, no bucket exceeds the median
 one by over 32 MiB (`test_full_join_exchanges_only_an_oversized_bucket`). If only one side is bucketed, both are still exchanged,
-because nothing bounds the other side's NULL keys.
+because nothing bounds the other side's NULL keys. The next tester (a model) showed that the average row width hides a bucket
+of few, wide rows with NULL keys. That is open (`tests/known_issues/test_task_memory.py`); the files' sizes were not tried.
 
 **Other suspicions, tried with one slot.**
 

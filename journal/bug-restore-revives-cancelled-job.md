@@ -22,3 +22,7 @@ order of jobs depends on clocks.
 resume after a move between file systems or a recursive `chmod`, and so does a migrated one that a local run or another cluster overtook.
 
 **Test.** `tests/storage/test_restored_jobs.py`.
+
+**Also open.** A tester of this fix (a model) found that the output of a job that was resumed after the backup is still replaced:
+its start time comes from its restored records, which lack the resumption. No fix was attempted. A job that those records call
+failed, although the output names it, could count as later.

@@ -6,11 +6,14 @@ import duckdb
 import pyarrow.parquet as pq
 import pytest
 
+from partita.model import thresholds
 from partita.model.errors import TaskMemoryError
 from partita.model.settings import JobSettings
+from tests.optimizer.test_bucketing import JOIN, count_bucketed_inputs, run_query
 from tests.support.command import run_command
 from tests.support.inline import run_script
 from tests.support.oracle import run_in_duckdb
+from tests.support.outputs import write_output_with_manifest
 
 ROW_COUNT = 30_000
 ROWS = f"SELECT range AS id, 'hot' AS url, repeat(md5(id::VARCHAR), 250) AS text FROM range({ROW_COUNT})"
@@ -46,3 +49,14 @@ def test_snappy_page_larger_than_the_memory_limit(tmp_path):
     result = run_command("run", tmp_path / "job.sql", "--slots=1", "--task-memory=300MB", "--json")
     assert json.loads(result.stdout)["peak_task_memory_bytes"] <= 300_000_000  # The worker's polls may miss the peak.
     assert len(pq.read_table(tmp_path / "output")) == ROW_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bucket's size is estimated from the average row width")
+def test_full_join_exchanges_a_bucket_of_few_wide_rows_with_null_keys(tmp_path, monkeypatch):
+    """The rows with NULL keys have 1.6 MB, eight times the limit."""
+    monkeypatch.setattr(thresholds, "MAX_BUCKET_EXCESS_BYTES", 200_000)
+    for name in ("left", "right"):
+        text = f"if(k IS NULL, repeat(md5(i::TEXT), 250), 'x') AS {name}_text"
+        query = f"SELECT if(i % 50 = 0, NULL, i) AS k, {text} FROM range(10000) t(i)"
+        write_output_with_manifest(query, tmp_path / name, JobSettings(4, bucket_output_by=("k",)), "")
+    assert count_bucketed_inputs(run_query(JOIN.replace("JOIN", "FULL JOIN"), tmp_path)) == 0
