@@ -6,7 +6,8 @@
 
 **Cause.** Both paths tested the run state, which is "failed" or "cancelled" for such a job.
 
-**Fix.** No request continues it. A local run releases its saved work, and keeps its record unless its id was generated.
+**Fix.** No request continues a named one. Refusing all of them discarded an unnamed job's saved work, which
+`test_saved_work_is_staged_again_after_the_commit_directory_is_removed` showed. Another local run releases its saved work, and keeps its record unless its id was generated.
 The simulator's checker now allows `unknown` per commit, not per path or schedule, and requires its message to name the backup.
 Also: the output size counts only current task results, so a recomputed file is counted once, and `gc` reports no job as "failed".
 

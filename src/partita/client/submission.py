@@ -324,7 +324,9 @@ def _continue_job(job: JobClient, request: JobRequest) -> Submission:
 def _can_continue(job: JobClient, max_bad_files: int) -> bool:
     """Only the start of a run can accept replaced files or another limit."""
     history = job.store.read_existing_history()
-    if history.is_final or history.job_state == "unknown" or is_publication_undone(job.store, job.spec, history):
+    if history.is_final or is_publication_undone(job.store, job.spec, history):
+        return False
+    if history.job_state == "unknown" and not job.spec.has_generated_id:  # Only resume publishes a named job again.
         return False
     options, replaced_files = history.get_run_options(job.spec), job.find_replaced_files()
     return history.state == "failed" or (options.max_bad_files, options.replaced_files) == (

@@ -25,7 +25,7 @@ from partita.storage.delta.staged_entry import StagedEntry
 from partita.storage.interface import Storage, is_present, list_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.layout import TEMPORARY_SUFFIX
-from partita.storage.output_path import open_output_parent
+from partita.storage.output_path import open_mount, open_output_parent
 from partita.storage.publish import UNUSABLE_PATH_ERRORS, list_nearby_paths, publish_directory
 from partita.storage.records import create_exclusively
 from partita.storage.reserve import NO_SPACE_ERRNOS, ignore_full_storage
@@ -291,7 +291,11 @@ class _VersionPublication:
                     reason = _REPLACED_REASON
         if is_withdrawn:
             # After a conflict, a driver or vacuum removes the job's directory from the table.
-            with suppress(*UNUSABLE_PATH_ERRORS), self._storage.open_directory(table_path) as table:
+            with (
+                open_mount(self._storage, self._table_path) as (root, relative_path),
+                suppress(*UNUSABLE_PATH_ERRORS),
+                root.open_directory(relative_path) as table,
+            ):
                 if reason == _MOVED_REASON and not self._is_version_absent(table):
                     return f"another writer committed it first, or {reason}"
             return reason

@@ -1,0 +1,18 @@
+# A remount turned a lost conflict into an unknown outcome
+
+**Found by** the table simulator, seed 102, once its checker allowed `unknown` only for a renamed table.
+
+**Symptom.** A job whose version another writer had committed ended as `unknown` instead of `failed`.
+
+**Cause.** After withdrawing its entry, the driver opened the table by its absolute path. During a remount that gives ENOENT,
+which it took for a moved table.
+
+**Fix.** It opens the table through the open storage directory (`open_mount`), so a remount raises an error and the step is repeated.
+
+**Cost.** Two more storage calls on this rare path. Not timed.
+
+**Test.** `test_guarantees_hold_for_every_version` in `tests/simulation/test_tables.py`.
+
+**Still open** (`tests/known_issues/test_remounted_tables.py`). Five of the seeds 0 to 5,999 end with an unneeded `unknown`. In 1416,
+2276, 4017 and 5054 the search for the renamed table ran during a remount; it still uses absolute paths. Seed 356 has a remount
+too, but the checker does not count the job's table as renamed. It was not diagnosed.
