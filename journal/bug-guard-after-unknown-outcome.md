@@ -7,7 +7,7 @@ is retried by id without its storage directory. The retry succeeds, but DuckDB's
 
 **Cause.** An unknown outcome keeps the guard while the output is absent, and `_is_orphaned` is false while the moved manifest
 links to the guard file. That case is a regression of fb63df0: before it, the retry resumed the guard's job, which could publish twice.
-A retry by id only reports the commit, and removes no guard.
+An unnamed job is resumed again, so only a named one is affected. A retry by id only reports the commit, and removes no guard.
 
 **Not fixed.** No fix was tried. The link count does not distinguish a moved output from the staged directory of an
 unfinished job, whose guard must stay. Undoing fb63df0 would restore a worse bug.

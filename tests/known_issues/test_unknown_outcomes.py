@@ -21,15 +21,26 @@ def remove_storage(workspace):
         shutil.rmtree(directory)
 
 
-@pytest.mark.xfail(strict=True, raises=duckdb.InvalidInputException, reason="no job removes the guard file")
-@pytest.mark.parametrize(("change_paths", "options"), [(move_output, ()), (remove_storage, ("--job-id=night",))])
-def test_glob_is_readable_after_the_retry_of_an_overwrite(tmp_path, change_paths, options):
+KEEPS_GUARD = pytest.mark.xfail(
+    strict=True, raises=duckdb.InvalidInputException, reason="no job removes the guard file"
+)
+
+
+@pytest.mark.parametrize(
+    ("change_paths", "options", "retry_options"),
+    [
+        (move_output, [], []),
+        pytest.param(move_output, ["--job-id=night"], ["--job-id=retry"], marks=KEEPS_GUARD),
+        pytest.param(remove_storage, ["--job-id=night"], ["--job-id=night"], marks=KEEPS_GUARD),
+    ],
+)
+def test_glob_is_readable_after_the_retry_of_an_overwrite(tmp_path, change_paths, options, retry_options):
     (directory := tmp_path / "workspace").mkdir()
     workspace = Workspace(directory)
     run_job(workspace)
     interrupt_job(workspace, CrashPoint.PUBLISH_AFTER_RENAME, "--overwrite", *options)
     change_paths(workspace)
-    run_job(workspace, "--overwrite", *options)
+    run_job(workspace, "--overwrite", *retry_options)
     workspace.assert_output_is_exact()
     expected_shape = duckdb.read_parquet(f"{workspace.output}/*.parquet").shape
     assert duckdb.read_parquet(f"{workspace.output}*/*.parquet").shape == expected_shape

@@ -198,8 +198,8 @@ class LocalStorage:
                 raise
             time.sleep(CACHE_TIMEOUT_SECONDS + 1)  # The mount's cache may hide the output until then.
             history = publish_output(store, spec, history)
-        if history.job_state == "unknown" and not spec.has_generated_id:
-            # No local run resumes a named job in that state, so this releases its saved work.
+        if history.job_state == "unknown" and not (spec.has_generated_id and spec.script == excluded_script):
+            # This run cannot continue the job, so its saved work is released.
             history = store.commit_decision(history, Cancellation(get_user_name(), time.time()))
         return history
 
