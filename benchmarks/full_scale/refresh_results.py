@@ -32,7 +32,7 @@ class RefreshModel(ResultModel):
 
     def build_result(self, assignment: Assignment) -> TaskResult:
         if isinstance(task := assignment.task, SnapshotTask) and task.files[0].table_file:  # It reads no file.
-            return TaskResult(TaskMetrics(), snapshots=snapshot_files(task, self._plan, None)[0])
+            return TaskResult(TaskMetrics(), snapshots=snapshot_files(task, self._plan, None).snapshots)
         result = super().build_result(assignment)
         if isinstance(task, SnapshotTask):  # It opens the catalog and the new files.
             return replace(result, metrics=TaskMetrics(files_opened=2 + round(len(task.files) * self._added_share)))

@@ -1,12 +1,18 @@
 """CSV and JSON dates whose order of day, month and year DuckDB guesses."""
 
-from datetime import date
+import json
+from datetime import date, timedelta
+from pathlib import Path
 
 import pytest
 
+from partita.model.errors import DateFormatError, PlanningError
+from tests.support.command import run_command
 from tests.support.text_input import run_query, write_files
 
 CSV_UNION = "read_csv('*.csv', union_by_name = true)"
+LENIENT_CSV = "read_csv('*.csv', ignore_errors = true)"
+JSON_READER = "read_json('*.json')"
 
 
 @pytest.fixture(autouse=True)
@@ -16,6 +22,7 @@ def change_directory(tmp_path, monkeypatch):
 
 def write_dates(*files):
     write_files("csv", *("id,day\n" + "".join(f"1,{text}\n" for text in texts) for texts in files))
+    write_files("json", *("".join(json.dumps({"id": 1, "day": text}) + "\n" for text in texts) for texts in files))
 
 
 @pytest.mark.parametrize(
@@ -47,3 +54,91 @@ def test_correctly_guessed_formats_are_accepted(files, expected_days):
 def test_guess_that_cannot_affect_the_result_is_accepted(query, expected_values):
     write_dates(["01/02/2024"], ["01/13/2024"])
     assert run_query(query) == [(value,) for value in expected_values]
+
+
+@pytest.mark.parametrize(
+    "reader",
+    [
+        CSV_UNION,
+        LENIENT_CSV,
+        JSON_READER,
+        f"{CSV_UNION[:-1]}, types = {{day: 'DATE'}})",
+        f"{LENIENT_CSV[:-1]}, types = {{day: 'DATE'}})",
+        f"{LENIENT_CSV[:-1]}, header = true, columns = {{number: 'INTEGER', day: 'DATE'}})",
+        f"{JSON_READER[:-1]}, ignore_errors = true)",
+    ],
+)
+@pytest.mark.parametrize("date_format", ["%m-%d-%Y", "%m-%d-%y"])
+def test_later_file_contradicts_the_guessed_format(reader, date_format):
+    days = [date(2024, 1, 2), date(2024, 1, 13)]
+    write_dates(*([day.strftime(date_format)] for day in days))
+    with pytest.raises(DateFormatError, match=f"'{date_format}'.*Pass dateformat"):
+        run_query(f"SELECT day FROM {reader}")
+    assert run_query(f"SELECT day FROM {reader[:-1]}, dateformat = '{date_format}')") == [(day,) for day in days]
+
+
+@pytest.mark.parametrize("reader", [LENIENT_CSV, JSON_READER])
+def test_sorted_year_contradicts_the_guessed_format(reader):
+    write_dates([text for index in range(366) for text in [f"{date(2024, 1, 1) + timedelta(index):%m-%d-%Y}"] * 2000])
+    with pytest.raises(DateFormatError):
+        run_query(f"SELECT day FROM {reader}")
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        ["01-02-2024", "02-01-2024", "01-13-2024"],
+        [{"seen": ["01-02-2024"]}, {"seen": ["01-13-2024"]}],
+        ["01-02-24 10:00:00", "13-01-99 10:00:00"],
+    ],
+    ids=["swapped_with_each_other", "nested", "timestamp"],
+)
+def test_json_reader_changes_the_format_within_a_file(values):
+    write_dates(values)
+    with pytest.raises(DateFormatError, match=r"0\.json"):
+        run_query(f"FROM {JSON_READER}")
+
+
+@pytest.mark.parametrize(
+    "texts",
+    [
+        ["02-01-2024", "n/a", "31-02-2024", "13-01-2024"],
+        ["02-01-2024", "01-14-2024", "13-01-2024", "13-01-2024 approx"],
+        ["02-01-2024", "01-14-2024", "13-01-2024"],
+    ],
+)
+def test_stray_value_does_not_disprove_the_format(texts):
+    write_dates(["20-01-2024"], texts)
+    rows = run_query(f"SELECT day FROM {LENIENT_CSV[:-1]}, files_to_sniff = 1)")
+    assert rows == [(date(2024, 1, day),) for day in (20, 2, 13)]
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "FROM {0} WHERE filename LIKE '_.csv'",
+        "FROM {0} WHERE filename = '0.csv' UNION ALL FROM {0} WHERE filename = '1.csv'",
+        "SELECT max(day) FROM (FROM {0} WHERE day IS NOT NULL UNION ALL SELECT 1, NULL, '')",
+        "SELECT count(*) FROM (SELECT DISTINCT day FROM {0})",
+        "WITH t AS MATERIALIZED (FROM {0}) SELECT count(*) FROM t JOIN t AS u USING (day)",
+    ],
+)
+def test_guess_affects_the_result_despite_a_filter(template):
+    write_dates(["01/02/2024"], ["01/13/2024"])
+    with pytest.raises(DateFormatError):
+        run_query(template.format(f"{CSV_UNION[:-1]}, filename = true)"))
+
+
+def test_variable_with_a_contradicted_format_is_refused():
+    write_dates(["01/02/2024"], ["01/13/2024"])
+    with pytest.raises(PlanningError, match="Pass dateformat"):
+        run_query("SELECT getvariable('day')", f"SET VARIABLE day = (SELECT min(day) FROM {CSV_UNION});")
+
+
+def test_files_of_different_tasks_fail_each_run_and_are_not_skipped(tmp_path):
+    write_dates(*([f"01/{day:02}/2024"] for day in range(2, 14)))
+    Path("job.sql").write_text(f"COPY (FROM {CSV_UNION}) TO 'output' (FORMAT parquet)")
+    for _ in range(2):
+        result = run_command("run", "job.sql", "--slots=1", "--max-bad-files=20", cwd=tmp_path, exit_code=1)
+        assert "'%m/%d/%Y'" in result.stderr
+        assert not Path("output").exists()

@@ -25,7 +25,7 @@ class SnapshotSource:
         self.context = TaskContext(directory, "attempt", 1 << 30, directory)
         self.plan = job.plan
         self.splits = []
-        for file in snapshot_files(SnapshotTask(0, job.listings[0]), job.plan, self.context)[0]:
+        for file in snapshot_files(SnapshotTask(0, job.listings[0]), job.plan, self.context).snapshots:
             first_key = sum(split.row_group_end for split in self.splits)
             self.splits.append(FileSplit(file, 0, len(file.row_group_row_counts), first_key))
 

@@ -15,6 +15,7 @@ from duckdb.sqltypes import DuckDBPyType
 
 from partita.duckdb_adapter.csv_dialects import CONTENT_ERRORS, CsvFile, Dialect, find_applied_dialect, hash_rows
 from partita.duckdb_adapter.csv_guesses import check_csv_guesses
+from partita.duckdb_adapter.date_evidence import DateField, DateReaders
 from partita.duckdb_adapter.json_drift import JsonLossFormatter
 from partita.duckdb_adapter.reader_options import FILE_OPTIONS, evaluate_option
 from partita.duckdb_adapter.reader_sql import (
@@ -33,8 +34,9 @@ from partita.duckdb_adapter.text_casts import (
     NONZERO_OFFSET_PATTERN,
     format_text_change_condition,
 )
-from partita.duckdb_adapter.type_members import contains_type, get_children
-from partita.ir.quoting import quote_identifier
+from partita.duckdb_adapter.type_members import contains_type, get_children, list_date_paths
+from partita.ir.quoting import quote_identifier, quote_string
+from partita.model.date_formats import DateEvidence
 from partita.model.plan import Column, Source
 
 _Fields = Mapping[str, DuckDBPyType]
@@ -78,6 +80,8 @@ class _Difference:
 
 class DriftFinder:
     def __init__(self, connection: duckdb.DuckDBPyConnection, source: Source) -> None:
+        self.date_evidence: list[DateEvidence] = []
+        """Of the files that have passed check_file. The caller must compare it with that of all other files."""
         self._connection = connection
         self._source = source
         self._generated_names = frozenset(name.lower() for name in source.generated_column_names)
@@ -125,6 +129,12 @@ class DriftFinder:
             dialect = self._find_dialect(file, path)
             check_csv_guesses(file, self._add_planned_types(dialect))
             overrides |= file.format_dialect_options(dialect)
+        is_lossless = self._check_values(path, readable_path, overrides)
+        self.date_evidence += self._find_date_evidence(path, readable_path, overrides)
+        return is_lossless
+
+    def _check_values(self, path: str, readable_path: str, overrides: dict[str, str]) -> bool:
+        source = self._source
         if not source.has_detected_types and not source.table_path:
             return True
         call = format_function_call(source.format, format_path_list([readable_path]), self._options | overrides)
@@ -152,6 +162,48 @@ class DriftFinder:
         else:
             call = format_reader_call(self._source, [path])
         return hash_rows(self._connection, call, "row(*COLUMNS(*))") is not None
+
+    def _find_date_evidence(self, path: str, readable_path: str, overrides: dict[str, str]) -> Iterator[DateEvidence]:
+        source, is_json = self._source, self._source.format == "json"
+        for field in self._guessed_date_fields:
+            options = self._options | overrides
+            if is_json:
+                options |= {"columns": format_type_struct([Column(field.column_name, "JSON")]), "records": "'true'"}
+            else:
+                options = {name: value for name, value in options.items() if name not in CSV_TYPE_OPTIONS}
+                if "columns" in source.options:
+                    options["names"] = f"struct_keys({source.options['columns']})"
+            text_call = format_function_call(source.format, format_path_list([readable_path]), options)
+            readers = DateReaders(self._connection, path, text_call, format_reader_call(source, [path]), is_json)
+            with suppress(*CONTENT_ERRORS):  # The file of a union lacks the column, or the scan reports the error.
+                if (evidence := readers.find_evidence(field)) and not self._is_excluded_file(path):
+                    yield evidence
+
+    def _is_excluded_file(self, path: str) -> bool:
+        if not (condition := self._source.field_usage.filename_condition):
+            return False
+        sql = f"FROM (SELECT {quote_string(path)} AS {self._source.options['filename']}) WHERE {condition}"
+        return not self._connection.execute(sql).fetchall()
+
+    @cached_property
+    def _guessed_date_fields(self) -> list[DateField]:
+        """The used fields in which a date that contradicts DuckDB's guess of the format causes no error."""
+        source = self._source
+        if source.format == "json":
+            is_guessed = "columns" not in source.options
+        else:
+            is_guessed = self._guesses_dialect and bool(source.options.keys() & {"schema", "ignore_errors"})
+        omitted_names = {*self._list_unused_names(), *self._generated_names, *map(str.lower, source.column_expressions)}
+        if "ignore_errors" not in source.options:
+            omitted_names.update(map(str.lower, source.field_usage.unread_date_names))
+        fields = []
+        for name, sql_type in self._planned_fields.items() if is_guessed else ():
+            for json_path, type_id in list_date_paths(sql_type):
+                prefix = "date" if type_id == "date" else "timestamp"
+                is_stated = source.options.keys() & {f"{prefix}format", f"{prefix}_format"}
+                if not is_stated and name.lower() not in omitted_names:
+                    fields.append(DateField(name, json_path, f"{prefix}format"))
+        return fields
 
     def _truncate_names(self, path: str, overrides: Mapping[str, str]) -> dict[str, str]:
         """Returns the names option without the names for which the file at path has no column."""

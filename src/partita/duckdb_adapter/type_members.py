@@ -1,6 +1,7 @@
 """Reads and edits the members of the types that DuckDB's Python client returns."""
 
 import re
+from collections.abc import Iterator
 from typing import Any
 
 from duckdb.sqltypes import DuckDBPyType
@@ -18,6 +19,17 @@ def get_children(sql_type: DuckDBPyType) -> dict[str, Any]:
 
 def contains_type(sql_type: DuckDBPyType, type_id: str) -> bool:
     return sql_type.id == type_id or any(contains_type(child, type_id) for child in get_children(sql_type).values())
+
+
+def list_date_paths(sql_type: DuckDBPyType, json_path: str = "$") -> Iterator[tuple[str, str]]:
+    """Yields the JSONPath and type id of each date or timestamp in a value of sql_type at json_path."""
+    if sql_type.id.startswith(("date", "timestamp")):
+        yield json_path, sql_type.id
+    for name, child in get_children(sql_type).items():
+        if sql_type.id == "struct":
+            yield from list_date_paths(child, '{}."{}"'.format(json_path, re.sub(r'["\\]', r"\\\g<0>", name)))
+        elif name in ("child", "value"):
+            yield from list_date_paths(child, json_path + (".*" if sql_type.id == "map" else "[*]"))
 
 
 def format_without_unnamed_fields(sql_type: DuckDBPyType) -> str:

@@ -13,7 +13,8 @@ from partita.duckdb_adapter.reader_options import evaluate_option, infer_codec
 from partita.duckdb_adapter.schema_drift import DriftFinder
 from partita.duckdb_adapter.task_settings import UNSOUND_OPTIMIZERS
 from partita.duckdb_adapter.text_streams import decompress_chunks, has_content
-from partita.model.errors import PlanningError, StorageUnavailableError
+from partita.model.date_formats import check_date_formats
+from partita.model.errors import DateFormatError, PlanningError, StorageUnavailableError
 from partita.model.plan import FileVersion, InputFile, Source
 
 _BATCH_ROW_COUNT = 1024
@@ -48,6 +49,14 @@ def check_variable_input(
                     continue
             message = shorten_message(error) if isinstance(error, duckdb.Error) else str(error)
             raise PlanningError(f"input file {path} of SET VARIABLE is unusable: {message}") from error
+    with suppress(DateFormatError):
+        check_date_formats(finder.date_evidence)
+        return
+    try:
+        with ignore_float_bounds(connection):
+            check_date_formats(item for item in finder.date_evidence if not is_excluded(item.path))
+    except DateFormatError as error:
+        raise PlanningError(f"in an input of SET VARIABLE, {error}") from error
 
 
 def check_unchanged(

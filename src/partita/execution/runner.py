@@ -68,8 +68,7 @@ def execute_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
 def _run_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
     match task:
         case SnapshotTask():
-            snapshots, catalog_block = snapshot_files(task, plan, context)
-            return TaskResult(snapshots=snapshots, catalog_block=catalog_block)
+            return snapshot_files(task, plan, context)
         case QueryTask() if plan.stages[task.stage_index].strategy == TableUpdate():
             with open_pipeline(task, plan, context) as pipeline:
                 return update_table_files(pipeline)

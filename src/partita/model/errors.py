@@ -57,6 +57,12 @@ class IntegrityError(PartitaError):
         return f"integrity check failed: {super().__str__()}"
 
 
+class DateFormatError(IntegrityError):
+    """The reader's guess of a date format would change or drop rows. No file is bad, so none may be skipped."""
+
+    __str__ = PartitaError.__str__
+
+
 class SampleMismatchError(IntegrityError):
     """Sampled values are wrong. Committed tasks may hold more outside the sample, so the job ends without a retry."""
 

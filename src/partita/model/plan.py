@@ -101,6 +101,10 @@ class FieldUsage(Record, frozen=True):
     """Each is the lower-case name of a column, then those of struct fields within it. None stands for everything."""
     includes_unknown_columns: bool = True
     """A star would also select a column that the schema lacks."""
+    unread_date_names: tuple[str, ...] = ()
+    """The CSV or JSON columns with dates that the job at most tests for NULL."""
+    filename_condition: str = ""
+    """SQL over the filename column of a source with such columns. No row of a file that fails it is used."""
 
 
 class RowGroupSample(Record, frozen=True):

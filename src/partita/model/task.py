@@ -8,6 +8,7 @@ from typing import Literal
 import msgspec
 import xxhash
 
+from partita.model.date_formats import DateEvidence
 from partita.model.ledger import Tally
 from partita.model.plan import FileStatus, FileVersion, InputFile, KeyRange, Sink, TableSink
 from partita.model.record import Record
@@ -285,6 +286,8 @@ class TaskResult(Record, frozen=True, omit_defaults=True):
     """For each of Stage.output_exchange_indexes after the first."""
     replaced_files_hash: int = 0
     """hash_checksums of the files that a compaction task has concatenated."""
+    date_evidence: tuple[DateEvidence, ...] = ()
+    """Of the files in snapshots."""
 
     @property
     def exchange_files(self) -> list[ExchangeFile]:

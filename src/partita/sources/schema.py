@@ -2,13 +2,12 @@
 
 import os
 import re
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
 
 import duckdb
-from duckdb.sqltypes import DuckDBPyType
 
 from partita.duckdb_adapter.csv_dialects import CONTENT_ERRORS
 from partita.duckdb_adapter.databases import use_threads
@@ -22,7 +21,7 @@ from partita.duckdb_adapter.reader_sql import (
 )
 from partita.duckdb_adapter.text_casts import NON_ISO_DATE_PATTERN
 from partita.duckdb_adapter.text_streams import is_empty_file
-from partita.duckdb_adapter.type_members import format_without_unnamed_fields, get_children
+from partita.duckdb_adapter.type_members import format_without_unnamed_fields, list_date_paths
 from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.errors import UnsupportedQueryError
 from partita.model.plan import Column
@@ -248,22 +247,9 @@ def _can_state_json_types(
         may_be_renamed = (base_name in names and suffix.isdigit()) or re.fullmatch(r"C\d+", column.name)
         if "GEOMETRY" in column.type or (may_be_renamed and not sample_texts(column, "")):
             return True
-        return any(
-            has_other_date_format(column, item) for item in _list_date_paths(connection.sqltype(column.type), "$")
-        )
+        return any(has_other_date_format(column, item) for item, _ in list_date_paths(connection.sqltype(column.type)))
 
     return not any(map(needs_detection, columns))
-
-
-def _list_date_paths(sql_type: DuckDBPyType, json_path: str) -> Iterator[str]:
-    """Yields the JSONPath of each date or timestamp in a value of sql_type at json_path."""
-    if sql_type.id.startswith(("date", "timestamp")):
-        yield json_path
-    for name, child in get_children(sql_type).items():
-        if sql_type.id == "struct":
-            yield from _list_date_paths(child, '{}."{}"'.format(json_path, re.sub(r'["\\]', r"\\\g<0>", name)))
-        elif name in ("child", "value"):
-            yield from _list_date_paths(child, json_path + (".*" if sql_type.id == "map" else "[*]"))
 
 
 def _bind_columns(

@@ -21,9 +21,10 @@ from partita.execution.scan.snapshot import (
 )
 from partita.execution.session import open_session
 from partita.model import thresholds
+from partita.model.date_formats import DateEvidence, deduplicate_evidence
 from partita.model.errors import BadFileError, InputFileError
 from partita.model.plan import FileStatus, FileVersion, InputFile, Plan
-from partita.model.task import CatalogBlock, FileSnapshot, RowGroups, SnapshotTask
+from partita.model.task import FileSnapshot, RowGroups, SnapshotTask, TaskResult
 from partita.sources.defects import MISSING_DEFECT, check_defect_unrefuted, check_directory_submitted, is_defect_current
 from partita.sources.read_access import ReadAccess
 from partita.sources.versions import find_changes, read_file_statuses
@@ -34,11 +35,9 @@ from partita.storage.state.file_catalog import CatalogEntry, compute_catalog_key
 _MAX_CLOCK_SKEW_NS = 11 * 10**9
 
 
-def snapshot_files(
-    task: SnapshotTask, plan: Plan, context: TaskContext
-) -> tuple[tuple[FileSnapshot, ...], CatalogBlock | None]:
+def snapshot_files(task: SnapshotTask, plan: Plan, context: TaskContext) -> TaskResult:
     """Reports all bad files in one error."""
-    return _SnapshotBuilder(task, plan, context).build_snapshots() if task.files else ((), None)
+    return _SnapshotBuilder(task, plan, context).build_snapshots() if task.files else TaskResult()
 
 
 class _SnapshotBuilder:
@@ -50,9 +49,9 @@ class _SnapshotBuilder:
         self._defects: dict[str, str] = {}
         self._expected_footer_bytes = thresholds.FOOTER_READ_BYTES
 
-    def build_snapshots(self) -> tuple[tuple[FileSnapshot, ...], CatalogBlock | None]:
+    def build_snapshots(self) -> TaskResult:
         if self._source.format == "table":
-            return tuple(map(_describe_table_file, self._task.files)), None
+            return TaskResult(snapshots=tuple(map(_describe_table_file, self._task.files)))
         with translate_input_errors(self._task.files[0].path, self._context):
             started_ns = min(_read_earlier_time(self._task.files[index].path, self._context) for index in (0, -1))
         statuses = self._read_statuses()
@@ -60,7 +59,7 @@ class _SnapshotBuilder:
         new_paths = [path for path in statuses if path not in entries]
         new_entries = map_concurrently(lambda path: self._read_file(path, statuses[path]), new_paths, str)
         entries |= {entry.path: entry for entry in new_entries if entry}
-        self._check_contents([entry for path, entry in entries.items() if path not in checked_paths])
+        date_evidence = self._check_contents([entry for path, entry in entries.items() if path not in checked_paths])
         snapshots = tuple(
             self._describe_file(file, statuses.get(file.path), entries.get(file.path)) for file in self._task.files
         )
@@ -69,12 +68,14 @@ class _SnapshotBuilder:
             raise BadFileError(defects)
         if any(_can_change_undetected(statuses[path], started_ns) for path in new_paths):
             time.sleep(1)  # All tasks read after this, when a write gets later times.
+        omitted_paths = {*self._task.defects, *(item.path for item in date_evidence)}  # A catalog stores no evidence.
         kept_entries = [
             entry
             for path, entry in entries.items()
-            if self._plan.uses_state and entry.status.changed_ns < started_ns and path not in self._task.defects
+            if self._plan.uses_state and entry.status.changed_ns < started_ns and path not in omitted_paths
         ]
-        return snapshots, encode_block(kept_entries, bool(new_paths)) if kept_entries else None
+        block = encode_block(kept_entries, bool(new_paths)) if kept_entries else None
+        return TaskResult(snapshots=snapshots, catalog_block=block, date_evidence=deduplicate_evidence(date_evidence))
 
     def _read_statuses(self) -> dict[str, FileStatus]:
         """Checks that the submitter may read each file, and that it is the listed version."""
@@ -125,9 +126,9 @@ class _SnapshotBuilder:
             return CatalogEntry(path, status, row_groups, footer.compute_hash(), schema_hash)
         return None
 
-    def _check_contents(self, entries: list[CatalogEntry]) -> None:
+    def _check_contents(self, entries: list[CatalogEntry]) -> list[DateEvidence]:
         if not entries:
-            return
+            return []
         with open_session(self._plan, self._context) as session, ExitStack() as stack:
             checker = ContentChecker(session.get_cursor("scan").connection, self._source, self._context, stack)
             for entry in entries:
@@ -136,6 +137,7 @@ class _SnapshotBuilder:
                         checker.check_parquet_file(entry.path, entry.schema_hash)
                     else:
                         checker.check_text_file(entry.path, entry.status.size_bytes)
+        return checker.date_evidence
 
     def _describe_file(self, file: InputFile, status: FileStatus | None, entry: CatalogEntry | None) -> FileSnapshot:
         if (
