@@ -1,4 +1,4 @@
-# Month-first dates are read day-first in some files (open)
+# Month-first dates were read day-first in some files
 
 **Found by** a tester of the clients (a model). 0.5.0 and DuckDB have the bug.
 
@@ -21,9 +21,20 @@ A check in the snapshot tasks sees one file, and `--max-bad-files` would skip th
 Comparing only the formats that were guessed per file would refuse a union of files that each prove their own format, and would
 not cover JSON, for which DuckDB reports no format.
 
-**To try next.** Let the tasks that check a file's content return, for each field whose date value is used, the candidate formats that
-fit all its texts and those that agree with the reader row by row, dropped rows included. Before the commit, intersect them over the
-files that remain after pruning, and fail the job if some format fits all texts but none of those agrees with the reader. Take the
-candidates from DuckDB's source. Nothing can prove a swap if no day exceeds 12.
+One format for the whole job would have to be chosen from a sample, which may hold only ambiguous dates.
 
-**Tests.** `tests/known_issues/test_date_formats.py` shows the bug. `tests/sources/test_date_orders.py` has jobs that a fix must accept.
+**Fix.** For each used date field of a file, the snapshot task finds the formats that parse the most texts, and those among them that
+agree with the job's reader (`date_evidence.py`). In JSON each date is weighted by a hash of its row number, which exposes dates that are
+swapped with each other. The driver intersects the formats over the files, and fails the job if the reader agrees with none that remains.
+Files that a partition or `filename` filter excludes, and columns that are only tested for NULL, do not count.
+
+**Cannot be decided.** If no text disproves the guess, as in `01-02-2024` alone or `16-01-24`, the job returns DuckDB's reading. So it does for
+an ambiguous file beside two that prove different formats.
+
+**Result.** Of 330 generated listings, 214 were read correctly and 55 as text, before and after. Of the 61 that were misread, 39 now fail.
+The other 22 showed no disproving date in the excerpts that we inspected.
+
+**Cost.** Under these options, one more read of a CSV file for each used date column, and three if its dates do not start with a year of
+four digits. Only such dates cost JSON reads. Their files stay out of the file catalog, so every job checks them. Not timed.
+
+**Tests.** `tests/sources/test_date_orders.py`
