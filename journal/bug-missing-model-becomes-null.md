@@ -24,5 +24,16 @@ rejected, because one file of invalid rows does that too.
 **Test.** `tests/api/test_function_results.py`.
 
 **Decorators.** A tester of this fix (a model) got NULL in every row again with a decorator or a lambda around the function, because
-only the outermost frame was inspected. A frame whose first use of its arguments only passes them on is now skipped. A decorator
-that inspects them first still counts as a use (`tests/known_issues/test_function_arguments.py`). The cost was not measured.
+only the outermost frame was inspected. A frame whose first use of its arguments only passes them on is now skipped. The cost was not measured.
+
+**Guards.** `if not text: return None` or `text = text.strip()` before the loader still hid it, as did a validating decorator. A call's
+error now also fails the job if the call names no local variable, the code before it reaches only local variables, and every path
+around it returns `None` (`tests/api/test_missing_models.py`; its bodies were also run on Python 3.12 to 3.14). Only a failed row is
+analyzed, once for each instruction. The cost was not measured.
+
+**Still open.** After other code, such as `re.sub(..., text)`, the row may be in a global variable that the callee reads. After
+`return 0`, the callee may be a helper that rejects the row.
+
+**Rejected without an implementation.** Failing a job in which every call raised. 0.5.0 promises NULL for an input of one invalid
+row, and a minimum count does not help: in `coalesce(parse_json(text), parse_xml(text))` the second function can rightly reject
+millions of rows with one message.

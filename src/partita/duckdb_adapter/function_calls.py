@@ -13,10 +13,11 @@ import traceback
 import types
 import zoneinfo
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
+from partita.duckdb_adapter.function_prologue import is_required_call_error
 from partita.model.call_record import RECORD_BYTES, CallRecord
 from partita.model.errors import FunctionError, UsageError
 from partita.model.functions import PythonFunction
@@ -247,7 +248,9 @@ def _is_adapter_frame(file_name: str) -> bool:
 
 def _can_depend_on_row(cause: BaseException) -> bool:
     """A fault of the worker or of the function's definition must not turn rows into NULL."""
-    return not _precedes_argument_use(cause) and not any(
+    if _precedes_argument_use(cause) or is_required_call_error(_list_user_frames(cause)):
+        return False
+    return not any(
         isinstance(error, _ROW_INDEPENDENT_ERRORS) or _is_system_error(error) or _is_loader_error(error)
         for error in _list_causes(cause)
     )
@@ -305,17 +308,22 @@ def _is_loader_error(error: BaseException) -> bool:
     return False
 
 
-def _precedes_argument_use(error: BaseException) -> bool:
-    """Whether the function raised before its first use of an argument, as it does when it loads a model."""
+def _list_user_frames(error: BaseException) -> Iterator[tuple[types.CodeType, int]]:
+    """Yields the code and the offset that raised error in each frame. A timeout may interrupt any, so it has none."""
     entry = None if isinstance(error, FunctionTimeout) else error.__traceback__
     while entry:
-        code = entry.tb_frame.f_code
         is_raised_again = entry.tb_next and entry.tb_next.tb_frame is entry.tb_frame
-        if not is_raised_again and not _is_adapter_frame(code.co_filename):
-            dependent_offset, forwarding_offsets = _find_argument_offsets(code)
-            if entry.tb_lasti not in forwarding_offsets:
-                return entry.tb_lasti < dependent_offset
+        if not is_raised_again and not _is_adapter_frame(entry.tb_frame.f_code.co_filename):
+            yield entry.tb_frame.f_code, entry.tb_lasti
         entry = entry.tb_next
+
+
+def _precedes_argument_use(error: BaseException) -> bool:
+    """Whether the function raised before its first use of an argument, as it does when it loads a model."""
+    for code, offset in _list_user_frames(error):
+        dependent_offset, forwarding_offsets = _find_argument_offsets(code)
+        if offset not in forwarding_offsets:
+            return offset < dependent_offset
     return False
 
 
