@@ -15,3 +15,7 @@ microseconds.
 **Limit.** By arithmetic, that check misses a time part within 292 years of a multiple of 73,000 years.
 
 **Test.** `tests/api/test_function_results.py`.
+
+**Nanoseconds.** A result that already had the declared schema was not checked, so DuckDB truncated `duration("ns")` and
+`month_day_nano_interval` to microseconds. Columns that hold intervals are now checked at any depth, and nanoseconds fail the job
+(`test_nanoseconds_of_a_result_with_the_declared_schema_fail_the_job`). The cost was not measured.

@@ -527,3 +527,25 @@ def test_nanoseconds_of_an_interval_fail_the_job(session, kind):
         run_job = functools.partial(call_function, session, lambda: value, "INTERVAL")
     with pytest.raises(partita.JobFailedError, match="has nanoseconds"):
         run_job()
+
+
+@pytest.mark.parametrize(
+    ("arrow_type", "wrap_value"),
+    [
+        (pa.duration("ns"), lambda count: count),
+        (pa.list_(pa.duration("ns")), lambda count: [count]),
+        (pa.struct({"elapsed": pa.duration("ns")}), lambda count: {"elapsed": count}),
+        (pa.map_(pa.string(), pa.duration("ns")), lambda count: [("elapsed", count)]),
+        (pa.month_day_nano_interval(), lambda count: (1, 2, count)),
+    ],
+    ids=["duration", "list", "struct", "map", "interval"],
+)
+def test_nanoseconds_of_a_result_with_the_declared_schema_fail_the_job(session, arrow_type, wrap_value):
+    def format_result(nanosecond_count):
+        table = pa.table({"value": pa.array([wrap_value(nanosecond_count), None], arrow_type)})
+        rows = session.sql("FROM range(1)").map_batches(lambda _: table, table.schema)
+        return rows.select("min(value::VARCHAR)").to_arrow()[0][0].as_py()
+
+    assert "00:00:00.000002" in format_result(2000)
+    with pytest.raises(partita.JobFailedError, match="has nanoseconds"):
+        format_result(1500)

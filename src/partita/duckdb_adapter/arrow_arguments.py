@@ -39,12 +39,18 @@ def convert_to_default_type(array: pa.Array) -> pa.Array:
     return array.cast({pa.large_string(): pa.string(), pa.large_binary(): pa.binary()}.get(array.type, array.type))
 
 
+def has_nanoseconds(intervals: pa.Array) -> bool:
+    """Whether the time part of a month_day_nano_interval is no whole number of microseconds."""
+    if not len(values := intervals.drop_null()):
+        return False
+    fields = np.frombuffer(values.buffers()[1], np.int64, 2 * len(values), values.offset * values.type.byte_width)
+    return bool((fields[1::2] % 1000).any())
+
+
 def _check_intervals(array: pa.Array) -> None:
     """DuckDB multiplies the microseconds by 1000 without an overflow check, which leaves a remainder."""
-    if len(values := array.drop_null()):
-        nanoseconds = np.frombuffer(values.buffers()[1], np.int64, 2 * len(values))[1::2]
-        if (nanoseconds % 1000).any():
-            raise PermanentTaskError(
-                "a Python function cannot receive an INTERVAL whose time part exceeds 292 years as an Arrow array. "
-                "Cast it to VARCHAR first."
-            )
+    if has_nanoseconds(array):
+        raise PermanentTaskError(
+            "a Python function cannot receive an INTERVAL whose time part exceeds 292 years as an Arrow array. "
+            "Cast it to VARCHAR first."
+        )

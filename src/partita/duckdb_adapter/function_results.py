@@ -16,6 +16,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from duckdb.sqltypes import DuckDBPyType
 
+from partita.duckdb_adapter.arrow_arguments import has_nanoseconds
 from partita.duckdb_adapter.function_calls import ResultTypeError
 
 _INTEGER_TYPE_IDS = frozenset(
@@ -54,6 +55,7 @@ class ResultChecker:
             child._is_inferable for child in self._children.values()
         )
         """Whether the type that PyArrow infers from Python values of this type always holds them."""
+        self._has_interval: bool = data_type.id == "interval" or any(c._has_interval for c in self._children.values())
 
     def convert_value(self, value: Any) -> Any:
         """Checks the result of a scalar function, and returns it in a form that DuckDB reads unchanged."""
@@ -117,6 +119,9 @@ class ResultChecker:
                 array.cast(pa.duration("us"))
             except pa.ArrowInvalid as error:
                 raise ResultTypeError(f"it has nanoseconds, which INTERVAL lacks: {error}") from error
+        elif self._type_id == "interval" and pa.types.is_interval(array.type):
+            if any(map(has_nanoseconds, getattr(array, "chunks", [array]))):
+                raise ResultTypeError("it has nanoseconds, which INTERVAL lacks")
         elif pa.types.is_decimal(array.type) and self._scale is not None and array.type.scale <= self._scale:
             return
         elif object not in self._exact_classes:
@@ -128,6 +133,12 @@ class ResultChecker:
         """For the type of a batch function, a list of rows."""
         for checker, column in zip(self._children["child"]._children.values(), columns, strict=True):
             checker.check_array(column)
+
+    def check_interval_columns(self, columns: Iterable[Any]) -> None:
+        """Like check_columns, for columns of the declared Arrow types. Of those, DuckDB truncates only intervals."""
+        for checker, column in zip(self._children["child"]._children.values(), columns, strict=True):
+            if checker._has_interval:
+                checker.check_array(column)
 
     def build_columns(self, columns: Iterable[Any]) -> list[Any]:
         """Like build_column, for the type of a batch function."""

@@ -188,6 +188,7 @@ def _adapt_batch_function(
         if output.schema.names != output_schema.names:
             raise ValueError(f"map_batches returned columns {output.schema.names}, expected {output_schema.names}")
         if output.schema == output_schema:
+            checker.check_interval_columns(output.columns)
             return output
         checker.check_columns(output.columns)
         return output.cast(output_schema)
