@@ -19,6 +19,8 @@ also lacks the checks of results, took 2.3 s. Each figure is from two runs on a 
 **`SET VARIABLE`** runs in the planner, which must see the query's calls unexpanded. A macro shadows the function only within
 that statement's transaction. It calls `error()`, so DuckDB refuses `TRY` around it. The cost of both checks was not measured.
 
-**Still open.** DuckDB evaluates a call in the argument of a table function, such as a reader's path, while it binds the query.
+**Table functions.** DuckDB evaluates a call in their arguments, such as a reader's path, while it binds. The planner now evaluates the
+readers' arguments and binds each query once more under shadowing macros. These record the value instead of calling `error()`, so `TRY`
+stays legal. Only a job with such a parameter type has this cost, which was not measured.
 
-**Tests.** `tests/api/test_temporal_arguments.py`; `tests/known_issues/test_function_arguments.py` for the open part.
+**Tests.** `tests/api/test_temporal_arguments.py`.

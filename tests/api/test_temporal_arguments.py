@@ -100,3 +100,31 @@ def test_argument_in_set_variable_is_exact_or_refused(session, function_name, da
     with pytest.raises(partita.PlanningError, match="cannot receive the value"):
         session.execute(f"SET VARIABLE text = {function_name}({inexact}, 1)")
         rows.to_arrow()
+
+
+@pytest.mark.parametrize(
+    ("data_type", "inexact", "exact"),
+    [
+        ("DATE", "'infinity'", "'9999-12-31'"),
+        ("INTERVAL", "INTERVAL 1 MONTH", "INTERVAL 30 DAY"),
+        ("TIMESTAMP_NS", f"'{TIME}.000000001'", f"'{TIME}'"),
+    ],
+)
+@pytest.mark.parametrize(
+    "query",
+    [
+        "FROM range(count_rows({value}))",
+        "FROM range(TRY(count_rows({value})))",
+        "FROM list_rows({value})",
+        "FROM read_parquet('{directory}/' || count_rows({value}) || '.parquet')",
+        "FROM (SELECT TRY(count_rows(if(range = 0, {exact}, NULL)::{type})) FROM range(1)), range(count_rows({value}))",
+    ],
+)
+def test_argument_in_a_table_function_is_exact_or_refused(session, tmp_path, query, data_type, inexact, exact):
+    pq.write_table(pa.table({"id": [0, 1]}), tmp_path / "2.parquet")
+    session.create_function("count_rows", lambda _: 2, [data_type], "BIGINT")
+    session.execute("CREATE MACRO list_rows(value) AS TABLE FROM range(count_rows(value))")
+    fields = {"directory": tmp_path, "exact": exact, "type": data_type}
+    assert session.sql(query.format(value=exact, **fields)).count() == 2
+    with pytest.raises(partita.PlanningError, match="count_rows cannot receive the value"):
+        session.sql(query.format(value=inexact, **fields)).count()

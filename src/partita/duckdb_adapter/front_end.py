@@ -16,7 +16,11 @@ from partita.duckdb_adapter.csv_cast_bounds import CastBounds, find_cast_bounds
 from partita.duckdb_adapter.csv_casts import ReaderCast, find_reader_casts
 from partita.duckdb_adapter.csv_read_columns import find_read_columns
 from partita.duckdb_adapter.field_usage import add_field_usage
-from partita.duckdb_adapter.function_arguments import format_shadowing_macro, register_variant_check
+from partita.duckdb_adapter.function_arguments import (
+    check_bind_time_arguments,
+    list_shadowing_macros,
+    register_variant_check,
+)
 from partita.duckdb_adapter.function_registry import list_function_names
 from partita.duckdb_adapter.functions import apply_time_zone, register_functions
 from partita.duckdb_adapter.large_integers import find_large_integer_columns
@@ -118,6 +122,8 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
                 definitions.append(msgspec.structs.replace(statement, sql=sql))
     replacer.check_calls_unchanged()
     queries = [replacer.replace_readers(output.query) for output in script.outputs]
+    bind_steps = [partial(binder.describe_query, query) for query in queries]
+    check_bind_time_arguments(connection, script.functions, [replacer.check_calls_unchanged, *bind_steps])
     sources = add_field_usage(tables.sources, SOURCE_TABLE_PREFIX, queries, script, binder)
     for source in sources:
         check_time_columns(source, binder)
@@ -213,10 +219,8 @@ class _SourceTables:
         names, sql = _list_names(query), statement.sql
         self._binder.run_statement("BEGIN" + "".join(f"; DROP TABLE {name}" for name in self._table_names.values()))
         try:
-            for function in functions:
-                types = list(map(self._binder.connection.sqltype, function.parameter_types))
-                if macro := format_shadowing_macro(function, types):
-                    self._binder.run_statement(macro)
+            for macro in list_shadowing_macros(self._binder.connection, functions):
+                self._binder.run_statement(macro)
             for name, source, listing in zip(self._table_names.values(), self.sources, self.listings, strict=True):
                 if name in names:
                     create_reader_view(self._binder, name, source, [file.path for file in listing])

@@ -3,6 +3,7 @@
 import json
 import re
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from datetime import date, time, timedelta
 from typing import Any
 
@@ -13,7 +14,7 @@ from partita.duckdb_adapter.function_calls import call_state
 from partita.duckdb_adapter.type_members import get_children
 from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.call_record import NO_POSITION
-from partita.model.errors import FunctionError
+from partita.model.errors import FunctionError, PlanningError
 from partita.model.functions import PythonFunction
 
 CHECKED_PREFIX = "__partita_checked_"
@@ -22,6 +23,7 @@ _IS_INFINITE = "isinf({0})"
 _IS_INFINITE_TEXT = "suffix({0}::VARCHAR, 'infinity')"  # For the types that isinf has no overload for.
 _HAS_NANOSECONDS = "nanosecond({0}) % 1000 <> 0"
 _VARIANT_CHECK_NAME = "__partita_is_inexact_variant"
+_REPORT_NAME = "__partita_report_inexact_argument"
 _INEXACT_TEXT = re.compile(r"infinity|year|month|:\d\d\.\d\d\d\d\d\d+[1-9]")
 """Matches the text of each date, time or interval that DuckDB changes. It has no braces, because of str.format."""
 _SCALAR_CONDITIONS = {
@@ -56,16 +58,56 @@ def format_checking_macro(function: PythonFunction, name: str, types: Sequence[D
     )
 
 
-def format_shadowing_macro(function: PythonFunction, types: Sequence[DuckDBPyType]) -> str | None:
-    """Like format_checking_macro, for SET VARIABLE in the planner, where function is registered under its own name."""
+def list_shadowing_macros(
+    connection: duckdb.DuckDBPyConnection, functions: Iterable[PythonFunction], error_function_name: str = "error"
+) -> list[str]:
+    """Like format_checking_macro, for the planner, where each function is registered under its own name."""
+    macros = (
+        _format_shadowing_macro(function, list(map(connection.sqltype, function.parameter_types)), error_function_name)
+        for function in functions
+    )
+    return list(filter(None, macros))
 
+
+def check_bind_time_arguments(
+    connection: duckdb.DuckDBPyConnection,
+    functions: Iterable[PythonFunction],
+    bind_steps: Iterable[Callable[[], object]],
+) -> None:
+    """DuckDB evaluates the arguments of a table function while it binds. Repeats bind_steps under shadowing macros."""
+    if not (macros := list_shadowing_macros(connection, functions, _REPORT_NAME)):
+        return
+    messages: list[str] = []
+
+    def record_message(message: str) -> bool:
+        messages.append(message)
+        return True
+
+    # Unlike error(), this function is permitted inside TRY, which cannot suppress its report.
+    connection.create_function(_REPORT_NAME, record_message, [VARCHAR], BOOLEAN)
+    try:
+        for run_step in bind_steps:
+            connection.execute("; ".join(["BEGIN", *macros]))
+            with suppress(PlanningError):  # The step is judged by its run without the macros.
+                run_step()
+            connection.execute("ROLLBACK")
+    finally:
+        connection.remove_function(_REPORT_NAME)
+    if messages:
+        raise PlanningError(messages[0])
+
+
+def _format_shadowing_macro(
+    function: PythonFunction, types: Sequence[DuckDBPyType], error_function_name: str
+) -> str | None:
     def format_call(inexact_text: str, names: Sequence[str]) -> str:
         is_scalar = function.kind == "scalar"
         is_exact = " OR ".join(f"{value} IS NULL" for value in [inexact_text, *(names if is_scalar else ())])
         call = f"system.main.{quote_identifier(function.name)}({', '.join(names)})"
         prefix = quote_string(f"function {function.name} cannot receive the value ")
         suffix = quote_string(f" unchanged: {_SCALAR_REMEDY if is_scalar else _ARROW_REMEDY}")
-        return f"CASE WHEN {is_exact} THEN {call} ELSE error({prefix} || {inexact_text} || {suffix}) END"
+        report = f"{error_function_name}({prefix} || {inexact_text} || {suffix})"
+        return f"CASE WHEN {is_exact} THEN {call} WHEN {report} THEN NULL END"
 
     return _format_macro(function, function.name, types, format_call)
 
