@@ -20,3 +20,11 @@ seed as an adaptive record, and an executor with another seed fails the job (`te
 That costs one exclusive creation for each executor and job, which was not measured. Comparing with the client's seed was rejected: it
 would fail every program that pins a seed and submits to workers without one. As in 0.5.0, such a program and its constant calls hash
 differently from the workers, and the seed is not part of a function's identity.
+
+**A seed that only the program has.** Reproduced on a shared cluster: the job committed the workers' hashes. The stored code now holds
+a pinned seed, outside its digest. On a worker with another seed, its `hash()` of anything but numbers fails the job, except below a
+`__hash__` method (`test_hash_of_text_fails_the_job_if_only_the_program_has_a_hash_seed`). Other programs run as before. The cost was
+not measured. Passing the seed on would need a fork server for each seed.
+
+**Still open.** A program without a seed is not compared, because workers with a pinned seed were the correct setup of 0.5.0. Nor is a
+`hash()` in an installed package (`tests/known_issues/test_function_arguments.py`).

@@ -19,3 +19,8 @@ of that name. Otherwise it becomes a placeholder that raises on use. `ParamSpec`
 **Regression.** A tester of the fixes (a model) caught the placeholder's error with `except Exception`, and the job committed the fallback.
 Stored code with a dynamic lookup, such as `getattr` or `vars`, is now refused as in 0.5.0, because `type(value)` cannot be intercepted.
 After any other lookup the placeholder records its error, which fails the task (`test_caught_use_of_an_unpicklable_module_variable_fails_the_job`).
+
+**Operators.** A review (a model) suspected uses of the placeholder without an error. A truth test, `isinstance` and `repr` already failed the
+job. Arithmetic, ordering and `int()` raised a plain `TypeError`, which a handler could turn into a value; they now fail the job too (same
+test). `is`, `type` and `callable` cannot be intercepted. `is None` is right, since `None` is never omitted. All of these need a lookup that
+the submission does not recognize, such as `inspect.getattr_static` (`tests/known_issues/test_function_arguments.py`).

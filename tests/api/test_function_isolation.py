@@ -191,3 +191,27 @@ def test_job_fails_on_a_worker_with_another_hash_seed(tmp_path):
             job.resume()
             with pytest.raises(partita.JobFailedError, match="PYTHONHASHSEED=1, but this worker uses 2"):
                 job.wait()
+
+
+def test_hash_of_text_fails_the_job_if_only_the_program_has_a_hash_seed(tmp_path, monkeypatch):
+    class Word(str):
+        def __hash__(self):
+            return hash(self.lower())
+
+    def compute_value(function):
+        session.create_function("compute", function, ["BIGINT"], "BIGINT", on_error="null", replace=True)
+        return session.sql("SELECT compute(range) FROM range(1)").to_arrow()[0][0].as_py()
+
+    with Cluster(tmp_path) as cluster:
+        cluster.start_driver()
+        cluster.start_worker(environment={"PYTHONHASHSEED": "random"})
+        cluster.wait_for_workers(1)
+        monkeypatch.setenv("PYTHONHASHSEED", "42")
+        with partita.connect(cluster.storage.directory) as session:
+            assert compute_value(lambda number: hash((number, 1.5))) == hash((0, 1.5))
+            assert compute_value(lambda _: len({Word("a"), Word("a")})) == 1
+            with pytest.raises(partita.JobFailedError, match="PYTHONHASHSEED=42, but this worker uses 0"):
+                compute_value(lambda number: hash((number, "spam")))
+            monkeypatch.setenv("PYTHONHASHSEED", "0")
+            expected = int(subprocess.check_output([sys.executable, "-c", "print(hash('spam'))"]))
+            assert compute_value(lambda _: hash("spam")) == expected

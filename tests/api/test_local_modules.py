@@ -169,7 +169,10 @@ with partita.connect(slots=1) as session:
 """
 
 
-@pytest.mark.parametrize("expression", ["bool({})", "1 in {}", "str({})", "isinstance({}, list)", "{} == []"])
+@pytest.mark.parametrize(
+    "expression",
+    ["bool({})", "1 in {}", "str({})", "isinstance({}, list)", "{} == []", "{} + []", "[] + {}", "{} > []", "int({})"],
+)
 def test_caught_use_of_an_unpicklable_module_variable_fails_the_job(tmp_path, expression):
     (tmp_path / "words.py").write_text(UNPICKLABLE_VARIABLES)
     program = CAUGHT_ERROR_PROGRAM.format(expression.format("inspect.getattr_static(words, 'LOCKS')"))

@@ -2,24 +2,17 @@
 
 import importlib
 import pickle
+import re
 import sqlite3
 import subprocess
 import sys
 
-import pyarrow as pa
 import pytest
 
 import partita
 from tests.api.test_local_modules import store_function
 from tests.api.test_shared_variables import call_in_job, call_twice
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="DuckDB evaluates the call while it binds")
-def test_month_in_an_argument_of_a_table_function_is_refused():
-    with partita.connect(slots=1) as session:
-        session.create_function("count_days", lambda duration: duration.days, ["INTERVAL"], "BIGINT")
-        with pytest.raises(partita.PartitaError, match="cannot receive the value"):
-            session.sql("FROM range(count_days(INTERVAL 1 MONTH))").count()
+from tests.support.cluster import Cluster
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an import in the body loads the worker's copy")
@@ -29,18 +22,6 @@ def test_import_in_a_function_sees_a_container_that_the_program_changed(tmp_path
     code = store_function(tmp_path, {"changed_limits.py": "LIMITS = {'size': 0}"}, definitions, "call")
     monkeypatch.syspath_prepend(tmp_path)
     assert pickle.loads(code)() == 5
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the error cannot be told from one of the row")
-def test_model_that_is_missing_after_the_use_of_an_argument_fails_the_job(tmp_path):
-    def find_label(key):
-        parameters = [key]
-        return sqlite3.connect(tmp_path / "absent" / "model.db").execute("SELECT ?", parameters)
-
-    with partita.connect(slots=1) as session:
-        session.create_function("find_label", find_label, ["BIGINT"], "BIGINT", on_error="null")
-        with pytest.raises(partita.JobFailedError):
-            session.sql("SELECT find_label(range) FROM range(2)").to_arrow()
 
 
 @pytest.mark.xfail(strict=True, raises=TypeError, reason="globals() is a mapping that reports unstored variables")
@@ -98,21 +79,6 @@ def test_nested_function_sees_an_indirect_change_of_its_module_variable(tmp_path
         del sys.modules["indirect_state"], sys.modules["state_helper"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the inspection counts as a use of the row")
-def test_model_that_is_missing_below_a_validating_decorator_fails_the_job(tmp_path):
-    def validate_key(function):
-        return lambda key: function(key) if isinstance(key, int) else None
-
-    @validate_key
-    def find_label(key):
-        return sqlite3.connect(tmp_path / "absent" / "model.db").execute("SELECT ?", [key])
-
-    with partita.connect(slots=1) as session:
-        session.create_function("find_label", find_label, ["BIGINT"], "BIGINT", on_error="null")
-        with pytest.raises(partita.JobFailedError):
-            session.sql("SELECT find_label(range) FROM range(2)").to_arrow()
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its attributes may be shared with other stored objects")
 def test_installed_object_with_a_container_keeps_its_identity(tmp_path):
     source = "class Option: pass\nUNSET = Option()\nUNSET.names = []\ndef get_default(): return UNSET"
@@ -127,8 +93,33 @@ def test_function_loads_a_pickle_that_names_a_stored_class(tmp_path):
     assert pickle.loads(store_function(tmp_path, {}, definitions, "lambda: type(pickle.loads(DATA)) is Model"))()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a result with the declared schema is not checked")
-def test_nanoseconds_of_a_declared_duration_fail_the_job():
-    table = pa.table({"value": pa.array([1500], pa.duration("ns"))})
-    with partita.connect(slots=1) as session, pytest.raises(partita.PartitaError):
-        session.sql("FROM range(1)").map_batches(lambda _: table, table.schema).to_arrow()
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the error cannot be told from one of the row")
+def test_model_that_is_missing_after_another_call_with_the_row_fails_the_job(tmp_path):
+    def find_label(text):
+        words = re.findall("[a-z]+", text)
+        return sqlite3.connect(tmp_path / "absent" / "model.db").execute("SELECT ?", words)
+
+    with partita.connect(slots=1) as session:
+        session.create_function("find_label", find_label, ["VARCHAR"], "BIGINT", on_error="null")
+        with pytest.raises(partita.JobFailedError):
+            session.sql("SELECT find_label('spam' || range) FROM range(2)").to_arrow()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client does not know the workers' seed")
+def test_constant_call_uses_the_hash_seed_of_the_workers(tmp_path, monkeypatch):
+    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
+    with Cluster(tmp_path) as cluster:
+        cluster.start_driver()
+        cluster.start_worker(environment={"PYTHONHASHSEED": "42"})
+        cluster.wait_for_workers(1)
+        with partita.connect(cluster.storage.directory) as session:
+            session.create_function("hash_text", lambda _: hash("spam"), ["BIGINT"], "BIGINT")
+            session.execute("SET VARIABLE spam_hash = hash_text(0)")
+            assert session.sql("FROM range(2) WHERE hash_text(range) = getvariable('spam_hash')").count() == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="type() calls no method of the placeholder")
+def test_type_of_an_unpicklable_module_variable_is_kept(tmp_path):
+    modules = {"guards.py": "import threading\nLOCKS = [threading.Lock()]"}
+    function = "lambda: type(inspect.getattr_static(guards, 'LOCKS')) is list"
+    assert pickle.loads(store_function(tmp_path, modules, "import guards, inspect", function))()

@@ -50,12 +50,14 @@ from partita.duckdb_adapter.function_globals import (
     add_installed_names,
     create_unstored_variable,
     guard_globals,
+    guard_hash_calls,
     link_installed_modules,
 )
 from partita.duckdb_adapter.function_loader import complete_class, count_container_keys, create_class, load_code
 from partita.duckdb_adapter.function_states import StateQueue
 from partita.duckdb_adapter.function_structs import create_struct_class, get_struct_definition
 from partita.model.errors import UsageError
+from partita.model.function_environment import get_pinned_hash_seed
 
 _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep
 _PACKAGE_DIRECTORY_NAMES = {"site-packages", "dist-packages"}
@@ -126,6 +128,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Those whose functions are all stored, including the ones that the job never calls."""
         self.functions: dict[types.FunctionType, None] = {}
         """Those that are stored by value, as an ordered set."""
+        self._hash_callers: dict[types.FunctionType, None] = {}
         self._has_hash_methods = False
         self._installed_objects = InstalledObjects(_is_stored_module)
         self._state_queue: Any = _DeferredCall(StateQueue, ())
@@ -134,7 +137,9 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Of the variables that are not stored, by module name and variable name."""
 
     def serialize_value(self, value: object) -> bytes:
-        # Pickle reduces the view after value, when it has all overlays.
+        # Pickle reduces each view after value, when its dictionary is complete.
+        if seed := get_pinned_hash_seed():
+            value = _DeferredCall(guard_hash_calls, (value, seed, self._hash_callers.keys()))
         self.dump(_DeferredCall(link_installed_modules, (value, self._overlays.values())))
         code = self._file.getvalue()
         if not self._has_hash_methods:
@@ -251,6 +256,8 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         else:
             variables = _DeferredCall(vars, (self._get_module_copy(function.__globals__, initial_globals),))
         names = list_code_names(code)
+        if "hash" in names and code.co_name != "__hash__":
+            self._hash_callers[function] = None
         if "globals" in names and (names | list_reached_names(function)).isdisjoint(_EVALUATOR_NAMES):
             submitted_names = frozenset(name for name in function.__globals__ if not name.startswith("__"))
             variables = _DeferredCall(guard_globals, (variables, submitted_names))

@@ -3,25 +3,35 @@
 import importlib
 import pickle
 import sys
-from collections.abc import Iterator, MutableMapping, Sequence
+import traceback
+from collections.abc import Iterable, Iterator, MutableMapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from numbers import Number
 from types import FunctionType, ModuleType, NoneType, SimpleNamespace
 from typing import Any, NoReturn
 
 import xxhash
 
 from partita.model.errors import PermanentTaskError, UsageError
+from partita.model.function_environment import get_hash_seed
 
+_HASH_SEED = get_hash_seed()
 _DATA_TYPES = (NoneType, int, float, str, bytes, tuple, frozenset, list, dict, set, SimpleNamespace)
 """An instance of another class may be a sentinel, so it keeps its identity and shares only its attributes."""
 _SCALAR_TYPES = (NoneType, bool, int, float, str)
 _VALUE_METHODS = ("__eq__", "__reduce__", "__reduce_ex__", "__getstate__")
+_BINARY_OPERATORS = ("add", "sub", "mul", "matmul", "truediv", "floordiv", "mod", "pow", "and", "or", "xor")
+_PLACEHOLDER_METHODS = (
+    *("getattribute", "setattr", "delattr", "call", "bool", "hash", "repr", "format", "len", "next", "enter", "exit"),
+    *("getitem", "setitem", "delitem", "eq", "lt", "le", "gt", "ge", "index", "neg", "abs", "round", "fspath"),
+    *(prefix + name for name in _BINARY_OPERATORS for prefix in ("", "r")),
+)
 _initial_digests: dict[tuple[str, str], int | None] = {}
 """Of installed modules' variables before any function ran in this process, by module name and variable name."""
 _copies: list["_VariableCopy"] = []
 _unstored_read_errors: set[str] = set()
-"""The messages that placeholders have raised in this process. The function may have caught them."""
+"""The messages that placeholders and guard_hash_calls have raised. The function may have caught them."""
 
 
 class ModuleOverlay(dict[str, Any]):
@@ -131,8 +141,31 @@ def create_unstored_variable(qualified_name: str) -> object:
         _unstored_read_errors.add(message)
         raise UsageError(message)
 
-    names = ("getattribute", "setattr", "call", "bool", "eq", "hash", "repr", "len", "getitem", "next", "enter", "exit")
-    return type("UnstoredVariable", (), {f"__{name}__": raise_error for name in names})()
+    return type("UnstoredVariable", (), {f"__{name}__": raise_error for name in _PLACEHOLDER_METHODS})()
+
+
+def guard_hash_calls(value: object, program_seed: str, functions: Iterable[FunctionType]) -> object:
+    """Returns value. If this process has another seed, a hash() in functions that depends on it fails the job."""
+
+    def compute_hash(item: object) -> int:
+        # Loading rebuilds each set and dict, so a __hash__ method may use any seed.
+        callers = (frame.f_code.co_name for frame, _ in traceback.walk_stack(sys._getframe()))
+        if not _is_numeric(item) and "__hash__" not in callers:
+            message = (
+                f"the function calls hash(), and its program has PYTHONHASHSEED={program_seed}, but this worker uses "
+                f"{_HASH_SEED}. Give both the same value, or use hashlib or zlib.crc32."
+            )
+            _unstored_read_errors.add(message)
+            raise UsageError(message)
+        return hash(item)
+
+    for function in functions if program_seed != _HASH_SEED else ():
+        function.__globals__.setdefault("hash", compute_hash)
+    return value
+
+
+def _is_numeric(item: object) -> bool:
+    return all(map(_is_numeric, item)) if isinstance(item, tuple | frozenset) else isinstance(item, Number | None)
 
 
 def guard_globals(variables: dict[str, Any], submitted_names: frozenset[str]) -> dict[str, Any]:
