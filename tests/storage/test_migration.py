@@ -37,10 +37,10 @@ def write_file(path, query):
     duckdb.execute(f"COPY ({query}) TO '{path}'")
 
 
-def submit_earlier_job(cluster, query, setup=""):
+def submit_earlier_job(cluster, query, setup="", overwrite=False):
     text = f"{setup} COPY ({query}) TO '{cluster.directory}/output' (FORMAT parquet)"
     job = plan_job(parse_script(text), JobSettings())
-    spec = build_job_spec("night", text, JobSettings(), job, partita_version="0.5.0")
+    spec = build_job_spec("night", text, JobSettings(), job, partita_version="0.5.0", overwrite=overwrite)
     submit_job(cluster.storage, replace(spec, result_version=1), job)
     return JobStore(cluster.storage, "night")
 
@@ -80,6 +80,19 @@ def test_later_file_does_not_change_the_schema(cluster, query, files):
     write_file(f"in/{later_name}", later_rows)
     with pytest.raises(PlanningError, match="schema or dialect"):
         migrate_job(store)
+
+
+def test_first_in_place_update_fails_because_it_has_no_precondition(cluster):
+    write_file("other/a.parquet", "SELECT 1 AS id")
+    store = submit_earlier_job(cluster, "FROM 'o*/*.parquet'", overwrite=True)
+    with pytest.raises(PlanningError, match="could replace rows of another job"):
+        migrate_job(store)
+
+
+def test_overwrite_that_cannot_match_its_output_is_migrated(cluster):
+    write_file("other/a.parquet", "SELECT 1 AS id")
+    submit_earlier_job(cluster, "FROM 'other/*.parquet'", overwrite=True)
+    assert finish_job(cluster) == [(1,)]
 
 
 def test_file_that_the_earlier_listing_omitted_fails_the_job(cluster):

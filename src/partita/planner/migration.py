@@ -23,6 +23,7 @@ from partita.model.table import HIDDEN_COLUMN_PREFIX
 from partita.planner.planner import plan_job
 from partita.sources.changes import ChangedInputError, find_changed_paths, has_later_version
 from partita.sources.listing import match_glob
+from partita.sources.output_patterns import may_match_output
 from partita.sources.resolve import describe_paths, resolve_source
 from partita.sources.versions import read_file_statuses
 from partita.storage.directory_identity import DirectoryIdentity
@@ -48,6 +49,10 @@ def migrate_job(store: JobStore) -> None:
         raise _ChangedMeaningError("its stored Python functions may have other global values than the submitter's")
     submitted_files = {file.path: file for _, listing in inputs for file in listing}
     current_paths: set[str] = set()
+    script = _restore_script(spec, summary)
+    has_read_output = spec.preconditions.commit_id is not None or any(
+        path.startswith(f"{spec.output_path}/") for path in submitted_files
+    )
 
     def resolve_submitted_source(
         connection: duckdb.DuckDBPyConnection, function_name: str, paths: Sequence[str], options: Mapping[str, str]
@@ -61,6 +66,10 @@ def migrate_job(store: JobStore) -> None:
         else:
             _restore_base_directories(summary.sources, paths)
             source, listing = resolve_source(connection, function_name, paths, options)
+        if spec.overwrite and not spec.settings.table and not has_read_output and may_match_output(source, script):
+            raise _ChangedMeaningError(
+                f"its input covers {spec.output_path}, which was absent, so it could replace rows of another job"
+            )
         if reads_latest_version:
             source = replace(source, has_explicit_version=False)
         current_paths.update(file.path for file in listing)
@@ -73,7 +82,7 @@ def migrate_job(store: JobStore) -> None:
 
     os.chdir(_find_base_directory(inputs, is_home=False))
     os.environ["HOME"] = _find_base_directory(inputs, is_home=True)
-    job = plan_job(_restore_script(spec, summary), spec.settings, resolve_submitted_source)
+    job = plan_job(script, spec.settings, resolve_submitted_source)
 
     _check_sink(msgspec.convert(job.plan.sink, SinkSummary, from_attributes=True), summary.sink)
     # New constants may select other rows than the submission's, or rows that the stored listing lacks.
