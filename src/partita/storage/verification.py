@@ -1,9 +1,10 @@
 """`partita verify`: checks an output directory against its manifest."""
 
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from functools import partial
-from typing import Any
+from typing import Any, BinaryIO
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -57,7 +58,7 @@ def verify_output(output_path: str | os.PathLike[str], run_checks: CheckRunner |
 
 def verify_file(directory: str, expected: ManifestFile) -> str | None:
     try:
-        with open(os.path.join(directory, expected.path), "rb") as file:
+        with open_uncached(os.path.join(directory, expected.path)) as file:
             size_bytes = os.fstat(file.fileno()).st_size
             if size_bytes != expected.size_bytes:
                 return f"has {size_bytes} bytes, expected {expected.size_bytes}"
@@ -72,6 +73,17 @@ def verify_file(directory: str, expected: ManifestFile) -> str | None:
     except pa.ArrowInvalid as error:
         return f"is not a Parquet file: {error}"
     return f"has {row_count} rows, expected {expected.row_count}" if row_count != expected.row_count else None
+
+
+@contextmanager
+def open_uncached(path: str) -> Iterator[BinaryIO]:
+    """Cached pages would hide data that storage has lost. Adds path to the errors of reads."""
+    with open(path, "rb") as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        try:
+            yield file
+        except OSError as error:
+            raise OSError(error.errno, error.strerror or str(error), path) from error
 
 
 def _list_parquet_files(directory: str) -> set[str]:

@@ -17,7 +17,7 @@ from partita.storage.delta.snapshot import TableSnapshot, add_missing_row_counts
 from partita.storage.interface import translate_storage_errors
 from partita.storage.output_manifest import find_output_manifest
 from partita.storage.posix import PosixStorage
-from partita.storage.verification import CheckRunner, VerificationReport, verify_file
+from partita.storage.verification import CheckRunner, VerificationReport, open_uncached, verify_file
 
 
 class _ExpectedFile(NamedTuple):
@@ -62,7 +62,8 @@ def _verify_table_file(table_path: str, expected: _ExpectedFile) -> str | None:
     ):
         return problem
     try:
-        size_bytes, row_count = os.path.getsize(path), pq.read_metadata(path).num_rows
+        with open_uncached(path) as stream:
+            size_bytes, row_count = os.path.getsize(path), pq.read_metadata(stream).num_rows
         deleted_rows = read_deleted_rows(table, table.directory, file.deletion_vector)
     except FileNotFoundError as error:
         return f"{error.filename} is missing"
