@@ -137,6 +137,16 @@ def test_rounded_integer_beside_an_unsigned_column(query):
         run_query(query)
 
 
+def test_rounded_integer_in_a_union_of_signed_and_unsigned_parquet_columns():
+    pq.write_table(pa.table({"v": pa.array([5], pa.int64())}), "0.parquet")
+    pq.write_table(pa.table({"v": pa.array([7, 2**63 + 1], pa.uint64())}), "1.parquet")
+    reader = "read_parquet('*.parquet', union_by_name = true)"
+    with pytest.raises(PermanentTaskError, match=f"round the value {2**63 + 1}"):
+        run_query(f"FROM {reader}")
+    assert run_query(f"FROM {reader} WHERE v < 10") == [(5,), (7,)]
+    assert run_query(f"SELECT v::UBIGINT FROM {reader}") == [(5,), (7,), (2**63 + 1,)]
+
+
 def test_exact_sum_beside_a_bit_operator_is_written():
     write_values("json", [2**63 + 1, 2**63 + 3])
     assert run_query("SELECT v >> 60, sum(v % 10) FROM '0.json' GROUP BY ALL") == [(8, 10)]

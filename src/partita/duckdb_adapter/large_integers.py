@@ -1,4 +1,4 @@
-"""Fails a job whose output would round an integer of a text file. Parquet stores the detected HUGEINT as DOUBLE."""
+"""Fails a job whose output would round an integer of its input. Parquet stores a source's HUGEINT as DOUBLE."""
 
 from collections.abc import Mapping
 from dataclasses import replace
@@ -37,12 +37,12 @@ _REMEDY = "Cast it in the query to BIGINT, UBIGINT or VARCHAR."
 
 
 def find_large_integer_columns(query: str, tables: Mapping[str, Source], binder: Binder) -> list[int]:
-    """Returns the indexes of the result columns that have a HUGEINT from a CSV or JSON source, other than by a sum."""
+    """Returns the indexes of the result columns that have a HUGEINT from a source, other than by a sum."""
     columns = [
         (name, column)
         for name, source in tables.items()
         for column in source.columns
-        if source.format != "parquet" and HUGEINT_NAME.search(column.type)
+        if HUGEINT_NAME.search(column.type)
     ]
     if not columns:
         return []
