@@ -251,7 +251,7 @@ def _encode_manifests(result: JobResult, content: StagedContent, intent: CommitI
         inputs=tuple(
             ManifestInput(source.description, tuple(_describe_input_file(f) for f in files if not f.defect))
             for source, files in zip(plan.sources, snapshots, strict=True)
-            if content.table_state is None  # A night's commit must not take time for each unchanged input file.
+            if content.table_state is None or (_is_unnamed_append(spec) and source.format != "table")
         ),
         user=spec.user,
         writes=spec.earlier_writes | {spec.job_id: spec.write_identity.format_text()},
@@ -307,6 +307,11 @@ def _check_file_names(files: Mapping[str, OutputFile], sink: Sink) -> None:
 def _describe_output_file(path: str, file: OutputFile) -> ManifestFile:
     key_range = file.key_range if file.row_count else ALL_KEYS
     return ManifestFile(path, file.size_bytes, file.checksum, file.footer_hash, file.row_count, key_range)
+
+
+def _is_unnamed_append(spec: JobSpec) -> bool:
+    """The next append compares its input. The commit of a refresh must not take time for each unchanged input file."""
+    return bool(spec.retry_digests and spec.settings.table and spec.settings.table.append)
 
 
 def _describe_input_file(snapshot: FileSnapshot) -> ManifestInputFile:
