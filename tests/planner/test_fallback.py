@@ -92,3 +92,12 @@ def test_plan_stays_if_its_estimate_holds_or_a_switch_loses_more(
     job = submit_query(cluster, view_sql, QUERIES["exchanged text"].format(condition=condition), tmp_path)
     assert job.store.read_plan().fallback is not None
     assert cluster.run_job(job).fallback_reason is None
+
+
+def test_sharded_job_switches_plans_whatever_time_it_loses(view_sql, tmp_path, monkeypatch):
+    monkeypatch.setattr("partita.scheduler.fallback._EXCHANGED_BYTES_PER_SECOND", 1e15)
+    query = QUERIES["broadcast"].format(condition="language = 'en'")
+    script = f"{view_sql} COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)"
+    status = InProcessCluster(tmp_path / "storage").run_request(JobRequest(script, JobSettings(shard_count=2)))
+    assert "instead of the estimated" in status.fallback_reason
+    check_output(view_sql, query, tmp_path)

@@ -18,6 +18,8 @@ def choose_state_policy(settings: JobSettings, has_state_directory: bool) -> Sta
         return "purge"
     if not (has_state_directory and settings.uses_state) or settings.sampled_file_share:
         return "off"
+    if settings.shard_count:  # Retained runs would make the order of tied rows depend on earlier jobs.
+        return "off"
     return "rebuild" if settings.table and settings.table.full_refresh else "reuse"
 
 

@@ -2,13 +2,17 @@
 
 from partita.model.units import format_size
 from partita.scheduler.graph.graph import JobGraph
+from partita.scheduler.sizing.fixed_tasks import has_fixed_tasks
 
 _EXCHANGED_BYTES_PER_SECOND = 100 << 20
 """What one slot writes to an exchange and reads back."""
 
 
 def find_fallback_reason(graph: JobGraph, slot_count: int) -> str | None:
-    """An exchange must exceed its limit, and its projected size must cost more than the switch with its lost work."""
+    """An exchange must exceed its limit, and its projected size must cost more than the switch with its lost work.
+
+    With fixed tasks the limit alone decides, because that cost depends on the workers.
+    """
     if (fallback := graph.plan.fallback) is None:
         return None
     for index, limit_bytes in fallback.size_limits.items():
@@ -29,7 +33,8 @@ def find_fallback_reason(graph: JobGraph, slot_count: int) -> str | None:
         lost_seconds = sum(task_set.statistics.metrics.wall_seconds for task_set in graph.stage_sets)
         # Every slot reads an unpartitioned exchange, or waits for the one task that does.
         cost_bytes = projected_bytes * (max(slot_count, 1) if exchange.kind == "single" else 1)
-        if cost_bytes > fallback.cost_bytes + lost_seconds * _EXCHANGED_BYTES_PER_SECOND:
+        is_cheaper = cost_bytes > fallback.cost_bytes + lost_seconds * _EXCHANGED_BYTES_PER_SECOND
+        if is_cheaper or has_fixed_tasks(graph.plan, 0):
             return (
                 f"{producers[0].name} ({producers[0].description}) yields about {format_size(projected_bytes)} "
                 f"instead of the estimated {format_size(exchange.estimated_bytes)}"

@@ -17,6 +17,7 @@ from partita.scheduler.graph.task_set import TaskSet, TaskState
 from partita.scheduler.graph.topology import PreparedLayout, prepare_layout
 from partita.scheduler.recovery.storage_requests import StorageRequests
 from partita.scheduler.sizing.compaction import plan_compaction_tasks
+from partita.scheduler.sizing.fixed_tasks import apply_nominal_capacity
 from partita.scheduler.sizing.stage_planner import StagePlanner
 from partita.storage.state.selection import SelectedRun
 
@@ -99,4 +100,5 @@ class TaskPlanner:
 
 
 def _plan_round(planner: StagePlanner, stage_set: ResolvedSet, start: int) -> StageLayout:
+    planner = apply_nominal_capacity(planner, stage_set)
     return restrict_to_round(planner.plan_stage(stage_set), stage_set, start, planner.plan)
