@@ -1,15 +1,15 @@
 """Inputs that exhaust a task's memory although splitting cannot help."""
 
 import json
+from functools import partial
 
 import duckdb
 import pyarrow.parquet as pq
 import pytest
 
-from partita.model import thresholds
 from partita.model.errors import TaskMemoryError
 from partita.model.settings import JobSettings
-from tests.optimizer.test_bucketing import JOIN, count_bucketed_inputs, run_query
+from partita.model.task import QueryTask
 from tests.support.command import run_command
 from tests.support.inline import run_script
 from tests.support.oracle import run_in_duckdb
@@ -26,10 +26,11 @@ def count_result_rows(query, tmp_path, **settings):
 
 
 @pytest.mark.xfail(strict=True, raises=TaskMemoryError, reason="DuckDB sorts the wide values that a window inspects")
-def test_window_concatenates_wide_text_of_a_hot_key(tmp_path):
+@pytest.mark.parametrize("aggregate", ["string_agg(text)", "arg_max_nulls_last(text, id)", "arg_max(text, id, 2)"])
+def test_window_aggregates_wide_text_of_a_hot_key(tmp_path, aggregate):
     run_in_duckdb(f"COPY ({ROWS}) TO '{tmp_path}/pages.parquet' (ROW_GROUP_SIZE 2048, COMPRESSION zstd)")
-    call = "string_agg(text) OVER (PARTITION BY url ORDER BY id ROWS 1 PRECEDING)"
-    query = f"SELECT id, md5({call}) FROM '{tmp_path}/pages.parquet'"
+    call = f"{aggregate} OVER (PARTITION BY url ORDER BY id ROWS 1 PRECEDING)"
+    query = f"SELECT id, md5(({call})::VARCHAR) FROM '{tmp_path}/pages.parquet'"
     assert count_result_rows(query, tmp_path) == ROW_COUNT
 
 
@@ -51,12 +52,10 @@ def test_snappy_page_larger_than_the_memory_limit(tmp_path):
     assert len(pq.read_table(tmp_path / "output")) == ROW_COUNT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bucket's size is estimated from the average row width")
-def test_full_join_exchanges_a_bucket_of_few_wide_rows_with_null_keys(tmp_path, monkeypatch):
-    """The rows with NULL keys have 1.6 MB, eight times the limit."""
-    monkeypatch.setattr(thresholds, "MAX_BUCKET_EXCESS_BYTES", 200_000)
-    for name in ("left", "right"):
-        text = f"if(k IS NULL, repeat(md5(i::TEXT), 250), 'x') AS {name}_text"
-        query = f"SELECT if(i % 50 = 0, NULL, i) AS k, {text} FROM range(10000) t(i)"
-        write_output_with_manifest(query, tmp_path / name, JobSettings(4, bucket_output_by=("k",)), "")
-    assert count_bucketed_inputs(run_query(JOIN.replace("JOIN", "FULL JOIN"), tmp_path)) == 0
+@pytest.mark.xfail(strict=True, raises=TaskMemoryError, reason="the executor's merge sort accepts no key of this type")
+@pytest.mark.parametrize("key", ["url::ENUM('hot', 'cold')", "[id % 7]"])
+def test_large_limit_orders_wide_rows_by_an_enum_or_a_nested_key(tmp_path, monkeypatch, key):
+    monkeypatch.setattr("tests.support.inline.QueryTask", partial(QueryTask, memory_failure_count=1))
+    run_in_duckdb(f"COPY ({ROWS}) TO '{tmp_path}/pages.parquet' (ROW_GROUP_SIZE 2048, COMPRESSION zstd)")
+    query = f"FROM '{tmp_path}/pages.parquet' ORDER BY {key}, text LIMIT {ROW_COUNT - 1}"
+    assert count_result_rows(query, tmp_path) == ROW_COUNT - 1

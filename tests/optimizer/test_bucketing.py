@@ -84,6 +84,16 @@ def test_full_join_exchanges_only_an_oversized_bucket(tmp_path, monkeypatch, key
     assert count_bucketed_inputs(run_query(JOIN.replace("JOIN", "FULL JOIN"), tmp_path)) == expected_count
 
 
+def test_full_join_exchanges_a_bucket_of_few_wide_rows_with_null_keys(tmp_path, monkeypatch):
+    """The rows with NULL keys have 1.6 MB, eight times the limit."""
+    monkeypatch.setattr(thresholds, "MAX_BUCKET_EXCESS_BYTES", 200_000)
+    for name in ("left", "right"):
+        text = f"if(k IS NULL, repeat(md5(i::TEXT), 250), 'x') AS {name}_text"
+        query = f"SELECT if(i % 50 = 0, NULL, i) AS k, {text} FROM range(10000) t(i)"
+        write_output_with_manifest(query, tmp_path / name, JobSettings(4, bucket_output_by=("k",)), "")
+    assert count_bucketed_inputs(run_query(JOIN.replace("JOIN", "FULL JOIN"), tmp_path)) == 0
+
+
 def test_few_buckets_are_not_read_by_each_of_many_tasks(directory: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     scale_sources(monkeypatch, lambda source: 10**12 if Path(source.description).parent.name == "left" else None)
     (directory / "left/_manifest.json").unlink()

@@ -188,7 +188,7 @@ class Source(Record, frozen=True):
     max_directory_entry_count: int = 0
     """The size of the largest directory that holds one of the files, as far as it is known."""
     excess_bucket_row_count: int = 0
-    """Under bucketing, the rows by which the fullest bucket exceeds the median one, as it does for many NULL keys."""
+    """Under bucketing, the average rows by which the fullest bucket exceeds the median one, in count or file size."""
 
     @property
     def footer_cost_bytes(self) -> float:

@@ -79,10 +79,16 @@ def find_common_bucketing(
 def count_excess_bucket_rows(files: Sequence[CommittedFile | None]) -> int:
     """Returns Source.excess_bucket_row_count. All rows of a single bucket count, because nothing shows their spread."""
     row_counts: Counter[KeyRange] = Counter()
+    sizes: Counter[KeyRange] = Counter()
     for file in files:
         if file and file.bucketing and file.entry.row_count:
             row_counts[file.entry.key_range] += file.entry.row_count
+            sizes[file.entry.key_range] += file.entry.size_bytes
     if len(row_counts) < 2:
         return row_counts.total()
-    rows_per_key = median_low(count / (keys.end - keys.start) for keys, count in row_counts.items())
-    return round(max(count - rows_per_key * (keys.end - keys.start) for keys, count in row_counts.items()))
+    return round(row_counts.total() * max(_compute_excess_share(row_counts), _compute_excess_share(sizes)))
+
+
+def _compute_excess_share(counts: Counter[KeyRange]) -> float:
+    count_per_key = median_low(count / (keys.end - keys.start) for keys, count in counts.items())
+    return max(count - count_per_key * (keys.end - keys.start) for keys, count in counts.items()) / (counts.total() or 1)
