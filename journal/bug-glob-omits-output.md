@@ -14,7 +14,11 @@ position. It adds nothing if another pattern of the call enters it.
 its second run. So an output whose manifest names other matches as inputs is refused, as is one with subdirectories.
 Directories with other names are skipped as in DuckDB.
 
-**Cost.** One listing and two reads of the manifest for each such output.
+**Regression.** A tester of the clients (a model) renamed the directory, or reached it through a symbolic link, and the second run
+doubled its rows, because the paths were compared as text. An input now counts as a match if it has its real path, or its name and size.
+If all inputs were removed since, the output is read, as DuckDB would read its file: a compaction looks the same as a nightly overwrite.
+
+**Cost.** One listing and two reads of the manifest for each such output, and the real path of each of its input directories.
 
 **Tests.** `tests/sources/test_omitted_files.py`: `test_glob_reads_an_output_that_is_named_like_a_file_once` and
-`test_ambiguous_match_of_an_output_is_refused`.
+`test_ambiguous_match_of_an_output_is_refused`, and the two after it.

@@ -100,6 +100,28 @@ def test_ambiguous_match_of_an_output_is_refused(cluster, query, options, reason
     assert read_rows(cluster, f"SELECT count(night) FROM read_parquet({paths})") == [(4,)]
 
 
+def link_and_rewrite_input(directory, alias):
+    os.symlink(directory, alias)
+    duckdb.execute(f"COPY (SELECT range::INT AS night FROM range(99)) TO '{directory}/night-1.parquet'")
+
+
+@pytest.mark.parametrize("input_name", ["night-1", "night-2"])
+@pytest.mark.parametrize("create_alias", [link_and_rewrite_input, os.rename, shutil.copytree])
+def test_output_of_other_matches_is_refused_under_another_path(cluster, input_name, create_alias):
+    write_files_and_output(cluster)
+    write_output(cluster, f"FROM 'clean/{input_name}.parquet'", "clean/other.parquet")
+    create_alias("clean", "current")
+    with pytest.raises(PlanningError, match=r"current/other\.parquet, which was computed from other matches"):
+        read_rows(cluster, "FROM 'current/*.parquet'")
+
+
+def test_output_of_another_file_with_the_name_of_a_match_is_read(cluster):
+    write_files_and_output(cluster)
+    duckdb.execute("COPY (SELECT 4 AS night, 'text' AS text) TO 'night-1.parquet'")
+    write_output(cluster, "SELECT night FROM 'night-1.parquet'", "clean/other.parquet")
+    assert read_rows(cluster, "FROM 'clean/*.parquet'") == [(1,), (2,), (3,), (4,)]
+
+
 @pytest.mark.parametrize(
     ("file_format", "template", "names"),
     [

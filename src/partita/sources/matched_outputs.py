@@ -1,12 +1,17 @@
 """Lists the files of the outputs that a glob matches by name, where DuckDB's COPY would have written one file."""
 
+import functools
 import os
-from collections.abc import Sequence, Set
+from collections import defaultdict
+from collections.abc import Mapping, Sequence, Set
+from operator import attrgetter
 
 from partita.model.errors import PlanningError
+from partita.model.job import OutputManifest
 from partita.sources.errors import UnstableListingError
 from partita.sources.listing import Expansion, escape_glob, expand_path
 from partita.sources.manifests import CommittedFile, find_committed_files
+from partita.sources.versions import read_file_statuses
 from partita.storage.interface import translate_storage_errors
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
 from partita.storage.output_manifest import read_output_manifest
@@ -25,22 +30,44 @@ def expand_matched_outputs(expansions: Sequence[Expansion]) -> dict[str, dict[st
         for directory, names in expansion.names_by_directory.items():
             real_directory = resolve_real_path(directory)
             listed_paths.update(os.path.join(real_directory, name) for name in names)
-    matched_paths = {os.path.abspath(path) for expansion in expansions for path in expansion.paths}
-    return {path: _expand_output(path, listed_paths, matched_paths) for path in sorted(directories)}
+    manifests = {path: read_output_manifest(PosixStorage("."), os.path.abspath(path)) for path in sorted(directories)}
+    derived_paths = _find_derived_outputs({path: item for path, item in manifests.items() if item}, listed_paths)
+    return {path: _expand_output(path, item, listed_paths, path in derived_paths) for path, item in manifests.items()}
 
 
-def _expand_output(directory: str, listed_paths: Set[str], matched_paths: Set[str]) -> dict[str, CommittedFile]:
-    """Both sets have the matches as absolute paths. In listed_paths, their directories are real paths."""
-    absolute_directory, real_directory = os.path.abspath(directory), resolve_real_path(directory)
-    manifest = read_output_manifest(PosixStorage("."), absolute_directory)
+def _find_derived_outputs(manifests: Mapping[str, OutputManifest], listed_paths: Set[str]) -> set[str]:
+    """Returns the outputs that were computed from another match. A moved or copied input keeps its name and size."""
+    inputs = [(path, file) for path, item in manifests.items() for source in item.inputs for file in source.files]
+    input_names = {os.path.basename(file.path) for _, file in inputs}
+    paths = sorted(path for path in listed_paths if os.path.basename(path) in input_names)
+    matches_by_file: dict[tuple[str, int], set[str]] = defaultdict(set)
+    for path, status in zip(paths, read_file_statuses(paths), strict=True):
+        if status:
+            matches_by_file[os.path.basename(path), status.size_bytes].add(path)
+    for path, manifest in manifests.items():
+        for entry in filter(attrgetter("row_count"), manifest.files):
+            matches_by_file[entry.path, entry.size_bytes].add(path)
+    resolve_directory, derived_paths = functools.cache(resolve_real_path), set()
+    real_paths = {*listed_paths, *map(resolve_directory, manifests)}
+    for path, file in inputs:
+        directory, name = resolve_directory(os.path.dirname(file.path)), os.path.basename(file.path)
+        if directory == resolve_directory(path):  # An update in place has replaced that input.
+            continue
+        if real_paths & {directory, os.path.join(directory, name)} or matches_by_file[name, file.size_bytes] - {path}:
+            derived_paths.add(path)
+    return derived_paths
+
+
+def _expand_output(
+    directory: str, manifest: OutputManifest | None, listed_paths: Set[str], is_derived: bool
+) -> dict[str, CommittedFile]:
+    """listed_paths are the matches, with real paths as their directories."""
+    real_directory = resolve_real_path(directory)
     if manifest is None or all(f"{real_directory}/{file.path}" in listed_paths for file in manifest.files):
         return {}
-    input_paths = {os.path.normpath(file.path) for source in manifest.inputs for file in source.files}
-    input_paths |= set(map(os.path.dirname, input_paths))
-    input_paths.discard(absolute_directory)  # An update in place has replaced that input.
     if manifest.partition_by or manifest.members:
         reason = "has subdirectories"
-    elif not input_paths.isdisjoint(matched_paths):
+    elif is_derived:
         reason = "was computed from other matches and may repeat their rows"
     else:
         expansion = expand_path(f"{escape_glob(directory)}/*.parquet", "parquet", OUTPUT_MANIFEST_NAME)
