@@ -8,18 +8,19 @@ DuckDB's listing also skips a directory after an I/O error (`bug-variable-lists-
 
 **Cause.** Only the readers that tasks support were resolved, and not inside `query()`. No version was compared after the evaluation.
 
-**Fix.** DuckDB evaluates these functions as written. Their patterns are also listed, for the joint listing and the preconditions. The client compares
+**Fix.** The patterns are listed, for the joint listing and the preconditions. That listing replaces them, unless it is refused or a pattern
+may match a directory. A directory without read permission refuses the job. The client compares
 the versions afterwards, and exits with 5 unless a filter excludes the changed file.
 
-**Failed attempt.** The first fix substituted that listing for their arguments. A tester (a model) found that `glob('done/*/')` then
+**Failed attempt.** The first fix substituted that listing in every call. A tester (a model) found that `glob('done/*/')` then
 returned no directories, so that a job committed wrong rows. `glob([])`, `query_table('main.view')` and globs over dangling links,
-work files or Delta files were refused.
+work files or Delta files were refused. A comparison with DuckDB over 27 patterns later showed that `glob('*/name')` returns directories too.
 
 **Wrong guess.** That retries and resumption were affected too. They already distrust every variable with a `FROM` clause. The new listings
 stay out of the retry digest, where a further match would make a retry a new write.
 
-**Limit.** `sniff_csv`, `parquet_bloom_probe` and `query_table` with an unquoted argument are unchecked, as are a `query_table`
-that also names a view, and a call whose listing is refused, as for a dangling link. DuckDB's own listing can differ from the checked
+**Limit.** `query_table` with an unquoted argument is unchecked, as are a `query_table`
+that also names a view, and a call whose listing is refused, as for a dangling link. Where a call stays as written, DuckDB's listing can differ from the checked
 one (`tests/known_issues/test_input_listings.py`).
 
 **Cost,** measured only for the first fix. Over 20,000 local files, `explain` took 1.7 s instead of 0.5.0's 0.7 s with `glob`, and 8.6 s instead of 1.6 s with

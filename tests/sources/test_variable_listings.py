@@ -12,8 +12,9 @@ from deltalake import write_deltalake
 
 from partita.client.request import JobRequest
 from partita.duckdb_adapter import front_end
-from partita.model.errors import PermanentTaskError, StorageUnavailableError
+from partita.model.errors import PermanentTaskError, PlanningError, StorageUnavailableError
 from partita.model.settings import JobSettings
+from partita.sources.resolved_inputs import ResolvedInputs
 from tests.support.in_process_cluster import InProcessCluster
 from tests.support.text_input import run_query
 
@@ -71,6 +72,12 @@ def submit_query(cluster, value, query):
         "SELECT count(*) FROM parquet_kv_metadata('in/*/*.parquet')",
         "SELECT count(*) FROM parquet_full_metadata('in/*/*.parquet')",
         "SELECT count(*) FROM parquet_page_index('in/*/*.parquet')",
+        "SELECT list_sort(list(t::TEXT)) FROM parquet_bloom_probe('in/*/*.parquet', 'id', 5 + 5) t",
+        "SELECT sum(day::INT)::INT FROM read_json_objects('in/*/*.json', hive_partitioning := true, format = auto)",
+        "SELECT Delimiter FROM sniff_csv('in/day=0/.hid*', header = false)",
+        "SELECT count(*) FROM glob('in/*')",
+        "SELECT list(file) FROM glob('i?/day=0')",
+        "SELECT count(*) FROM read_text('absent/*')",
     ],
 )
 def test_variable_equals_duckdbs(query):
@@ -98,19 +105,23 @@ def test_query_table_accepts_a_qualified_view_name(view_name):
     assert run_query("SELECT getvariable('v') AS v", setup) == [(7,)]
 
 
+@pytest.mark.parametrize(("code", "error_type"), [(errno.EIO, StorageUnavailableError), (errno.EACCES, PlanningError)])
 @pytest.mark.parametrize("function_name", ["glob", "read_blob", "parquet_metadata"])
-def test_directory_that_cannot_be_listed_is_not_skipped(monkeypatch, function_name):
+def test_directory_that_cannot_be_listed_is_not_skipped(monkeypatch, function_name, code, error_type):
     def open_directory(path, open_real_directory=os.scandir):
         if "day=1" in str(path):
-            raise OSError(errno.EIO, os.strerror(errno.EIO))
+            raise OSError(code, os.strerror(code))
         return open_real_directory(path)
 
-    with monkeypatch.context() as patch, pytest.raises(StorageUnavailableError):
+    with monkeypatch.context() as patch, pytest.raises(error_type):
         patch.setattr(os, "scandir", open_directory)
         evaluate_variable(f"SELECT count(*) FROM {function_name}('in/*/*.parquet')")
 
 
-@pytest.mark.parametrize("call", ["glob('clean/*')", "parquet_metadata('clean/*.parquet')"])
+@pytest.mark.parametrize(
+    "call",
+    ["glob('clean/*')", "parquet_metadata('clean/*.parquet')", "parquet_bloom_probe('clean/*.parquet', 'id', 1)"],
+)
 def test_variable_from_the_output_does_not_overwrite_a_later_output(cluster, call):
     cluster.run_job(submit_query(cluster, "0", "SELECT 1 AS id"))
     job = submit_query(cluster, f"SELECT count(*) FROM {call}", "SELECT getvariable('v') AS id")
@@ -156,3 +167,28 @@ def test_split_between_the_listing_and_the_evaluation_is_refused(monkeypatch, ta
 def test_file_of_an_excluded_partition_may_change(monkeypatch):
     call_after(monkeypatch, "check_variable_inputs", split_file)
     assert evaluate_variable("SELECT list(id) FROM 'in/*/*.parquet' WHERE day = 1") == [1, 11]
+
+
+@pytest.mark.parametrize(
+    "call", ["glob({})", "read_blob({})", "parquet_metadata({})", "parquet_bloom_probe({}, 'id', 1)"]
+)
+def test_variable_matches_only_files_that_the_query_reads(cluster, monkeypatch, call):
+    def synchronize_between_writes(inputs):
+        write_ids("b.parquet", 2)
+        has_changed = synchronize(inputs)
+        write_ids("c.parquet", 3)
+        return has_changed
+
+    synchronize, pattern = ResolvedInputs.synchronize, "'*.parquet'"
+    write_ids("a.parquet", 1)
+    monkeypatch.setattr(ResolvedInputs, "synchronize", synchronize_between_writes)
+    query = f"SELECT getvariable('v') - count(*) AS unread_count FROM {pattern}"
+    cluster.run_job(submit_query(cluster, f"SELECT count(*) FROM {call.format(pattern)}", query))
+    assert duckdb.sql("FROM 'clean/*.parquet'").fetchall() == [(0,)]
+
+
+def test_change_of_a_sniffed_file_is_refused(monkeypatch):
+    Path("a.csv").write_text("a,b\n1,2\n")
+    call_after(monkeypatch, "check_variable_inputs", lambda: Path("a.csv").write_text("a;b\n10;20\n"))
+    with pytest.raises(StorageUnavailableError, match=r"a\.csv changed"):
+        evaluate_variable("SELECT Delimiter FROM sniff_csv('a.csv')")

@@ -1,7 +1,7 @@
 """Replaces the file readers in a query by references to empty tables, so that DuckDB can serialize its bound plan."""
 
+import json
 from collections.abc import Callable, Collection, Sequence
-from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from pathlib import PurePosixPath
 from typing import Any
@@ -10,6 +10,7 @@ from partita.duckdb_adapter.binder import Binder, find_expressions
 from partita.duckdb_adapter.query_edits import QueryEdits
 from partita.duckdb_adapter.reader_calls import ReaderCall, evaluate_reader_call
 from partita.duckdb_adapter.reader_options import infer_reader_name
+from partita.duckdb_adapter.reader_sql import format_path_list
 from partita.duckdb_adapter.script import SetupStatement
 from partita.duckdb_adapter.tokens import (
     TABLE_KEYWORDS,
@@ -38,9 +39,9 @@ class ReaderReplacer:
     """Lower-case names that are not paths, even if they contain a dot."""
     parameter_names: Collection[str] = ()
     """Of the macro that is being visited, in lower case."""
-    record_paths: Callable[[ReaderCall], None] | None = None
+    record_paths: Callable[[ReaderCall], Sequence[str] | None] | None = None
     path_function_names: Collection[str] = ()
-    """The calls of these functions stay as written, and are passed to record_paths."""
+    """The calls of these functions are passed to record_paths, whose result replaces their paths unless it is None."""
     query_function_names: Collection[str] = ()
     """A call of query or query_table that reads files becomes a subquery, if its name is among these."""
     _calls: list[tuple[Json, ReaderCall]] = field(default_factory=list)
@@ -103,9 +104,8 @@ class ReaderReplacer:
             self._calls.append((function, call))
             return self._build_reference(node, edits, call, function["function_name"])
         name = node["function"]["function_name"].lower() if node.get("type") == "TABLE_FUNCTION" else ""
-        if self.record_paths and name in self.path_function_names:
-            with suppress(PlanningError):  # DuckDB accepts arguments and matches that a reader's listing refuses.
-                self.record_paths(evaluate_reader_call(node["function"], self.binder))
+        if name in self.path_function_names and (sql := self._format_listed_call(name, node)):
+            return self._replace_table(node, edits, sql, name)
         if name in self.query_function_names and (sql := self._expand_query_call(name, node["function"], table_names)):
             return self._replace_table(node, edits, f"({sql})", name)
         if node.get("type") == "BASE_TABLE":
@@ -153,6 +153,29 @@ class ReaderReplacer:
             sql = union.join(f"FROM {quote_string(table)}" for table in tables)
         replaced = self.replace_readers(sql)
         return self.binder.print_query(self.binder.parse_query(replaced)) if replaced != sql else ""
+
+    def _format_listed_call(self, name: str, node: Json) -> str:
+        """Returns "" if the call stays as written. DuckDB's listing is later, and skips a directory after an error."""
+        assert self.record_paths is not None
+        function = node["function"]
+        try:
+            call = evaluate_reader_call({**function, "arguments": function["arguments"][:1]}, self.binder)
+            paths = self.record_paths(call)
+        except PlanningError as error:
+            if isinstance(error.__cause__, PermissionError):
+                raise
+            return ""  # DuckDB accepts arguments and matches that a reader's listing refuses.
+        if paths is None:
+            return ""
+        ordinality = " WITH ORDINALITY" * (node.get("with_ordinality") == "WITH_ORDINALITY")
+        if name == "glob" and len(function["arguments"]) == 1:  # One string keeps the syntax tree small.
+            text = quote_string(json.dumps(paths))
+            return f"(FROM system.main.unnest({text}::JSON::VARCHAR[]){ordinality} AS paths(file))"
+        arguments = [format_path_list(paths) if paths else "[]::VARCHAR[]"]
+        for argument in function["arguments"][1:]:
+            prefix = f"{quote_identifier(argument['name'])} := " if argument["name"] else ""
+            arguments.append(prefix + self.binder.print_expression({**argument["expression"], "alias": ""}))
+        return f"{name}({', '.join(arguments)}){ordinality}"
 
     def _build_reference(self, node: Json, edits: QueryEdits, call: ReaderCall, default_alias: str) -> Json:
         if node.get("with_ordinality") == "WITH_ORDINALITY":

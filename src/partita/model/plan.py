@@ -176,6 +176,8 @@ class Source(Record, frozen=True):
     """False if the script states the types, and so asks for the casts."""
     field_usage: FieldUsage = FieldUsage()
     call: SourceCall | None = None
+    spelled_paths: tuple[str, ...] | None = None
+    """For glob() and the like in SET VARIABLE, the paths that replace its patterns. Such a source is in no plan."""
     table_path: str = ""
     """The Delta table that the files belong to."""
     table_version: int = 0

@@ -12,6 +12,7 @@ import xxhash
 from partita.duckdb_adapter.reader_options import (
     PATH_FUNCTION_NAMES,
     READER_FORMATS,
+    SINGLE_FILE_FUNCTION_NAMES,
     evaluate_option,
     normalize_options,
 )
@@ -22,7 +23,7 @@ from partita.sources.delta_scan import resolve_delta_scan
 from partita.sources.errors import translate_duckdb_error
 from partita.sources.estimates import estimate_source
 from partita.sources.input_files import ANY_FORMAT, Listing, build_no_match_error, list_input_files
-from partita.sources.listing import make_absolute
+from partita.sources.listing import GLOB_CHARACTER, make_absolute
 from partita.sources.manifests import count_excess_bucket_rows, find_common_bucketing
 from partita.sources.resolved_inputs import ResolvedInputs
 from partita.sources.schema import ResolvedSchema, resolve_schema
@@ -98,14 +99,25 @@ def _list_once(arguments: tuple[str, tuple[str, ...], bool], resolved_inputs: Re
 def _resolve_paths(
     function_name: str, paths: Sequence[str], resolved_inputs: ResolvedInputs
 ) -> tuple[Source, tuple[InputFile, ...]]:
-    """The source has no columns. DuckDB expands paths itself, so the listing serves only the checks."""
+    """The source has no columns. Its listing has only files, so DuckDB itself expands a path of a directory."""
     is_parquet = function_name.startswith("parquet")
     file_format = "parquet" if is_parquet else "json" if "json" in function_name else ANY_FORMAT
     allows_empty_pattern = function_name in ("glob", "read_text", "read_blob")
     listing = _list_once((file_format, tuple(paths), allows_empty_pattern), resolved_inputs)
     call = SourceCall(function_name, tuple(map(make_absolute, paths)), {}, "")
     source = Source("parquet", describe_paths(paths), {}, (), len(listing.files), 0, 0, {}, call=call)
+    has_directory = any(_may_match_directory(function_name, path) for path in paths)
+    if any(map(GLOB_CHARACTER.search, paths)) and not has_directory and function_name not in SINGLE_FILE_FUNCTION_NAMES:
+        source = msgspec.structs.replace(source, spelled_paths=tuple(listing.schema_paths))
     return source, listing.files
+
+
+def _may_match_directory(function_name: str, pattern: str) -> bool:
+    """DuckDB's glob() also returns the directories that a last component without wildcards names."""
+    directory, name = os.path.split(pattern)
+    if function_name == "glob" and GLOB_CHARACTER.search(directory):
+        return not GLOB_CHARACTER.search(name)
+    return os.path.isdir(pattern) or name in ("", ".", "..")
 
 
 def _add_placeholder_columns(
