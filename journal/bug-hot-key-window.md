@@ -35,6 +35,7 @@ operator as well. Over 580 MB, such a rank and such a filter each took 3.1 to 3.
 references. With the divided SQL forced in inline tasks and every text taken for wide, 700 fuzzer seeds from 91300000 had no failure.
 
 **Still open** (`tests/known_issues/test_task_memory.py`). `string_agg` needs the values themselves. So do `list`, `mode` and
-`median`, unless references in lists are loaded and equal values share one, which was not built.
+`median`, unless references in lists are loaded and equal values share one, which was not built. `arg_max(text, key, 2)` returns such a list,
+and `arg_max_nulls_last` is not registered as a selection.
 
 **Tests.** `tests/execution/test_wide_sorts.py`.

@@ -1,4 +1,4 @@
-# The rows of shards depend on the number of slots (open)
+# The rows of shards depend on the number of slots (partly open)
 
 **Found by** a tester of the clients (a model). A tester of the planner's fixes (a model) found the `ASOF` case and both
 regressions of the failed attempt. 0.5.0 has the bug.
@@ -22,8 +22,17 @@ That made the ties reproducible, but it is reverted, because its regressions wer
 aggregates would still buffer their groups. For `ASOF`, a `TopK` per key and time on the right side would choose one row. It needs
 the same row id, and would add an operator to every sharded `ASOF JOIN`.
 
-**Cost.** The revert restores the earlier plans. Not timed.
+**Fix.** In a sharded job, a stage has fixed tasks if it or a later stage combines rows (`scheduler/sizing/fixed_tasks.py`). They are sized
+for a nominal cluster that follows from the stage's bytes, are not split for being slow, and the fallback plan depends on sizes alone.
+A first version still gave other ties in a second job, which read the first one's retained runs, so sharded jobs use no state.
+Five kinds of ties over 6 million rows differed between 1 and 4 slots before. They are now equal with 1, 3 and 4 slots, and down to 400 MB.
 
-**Tests.** `tests/known_issues/test_shard_values.py` shows the bug, and `tests/planner/test_shard_ties.py` fails with c21cd6a.
+**Cost.** Such a stage has 32 to 64 tasks for 32 to 1,000 MiB, and so cannot spread a slow function over a large cluster. A sharded job
+reuses nothing. Not timed: other tests shared the cores.
+
+**Still open.** Task boundaries still follow `--buckets`, `--task-size` and splits after a memory failure. By reading, a task
+that exceeds its memory budget also runs its query in other key ranges.
+
+**Tests.** `tests/scheduler/test_fixed_tasks.py`. `tests/known_issues/test_shard_values.py` shows the rest, and `tests/planner/test_shard_ties.py` fails with c21cd6a.
 With one input row group, most cases of the bug pass, because a single exchange file has the same order for any number of buckets.
 The aggregates `arg_max` and `mode` directly over a scan gave equal rows with 1 to 6 buckets, so they have no test.

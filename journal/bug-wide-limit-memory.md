@@ -14,5 +14,9 @@ now uses a stage's divided SQL.
 **Cost.** Such a job first fails several attempts: the test's jobs take about 22 s under 400 MiB. A task whose input exceeds its
 budget writes its rows to local disk.
 
+**Still open** (`tests/known_issues/test_task_memory.py`). With an `ENUM` or a nested sort key, DuckDB sorts the result's wide rows, because
+`has_exact_sort_key` does not cover those types. Extending it was not tried: an error there would misorder rows silently. With `COLLATE`,
+30,000 rows of 16 KB committed under 400 MiB.
+
 **Test.** `test_large_limit_of_computed_text_spills` in `tests/execution/test_wide_sorts.py`. Unlike the known issue's test, it
 runs the real command, because the inline runner has no retries. The memory limit and the sizes are the same.

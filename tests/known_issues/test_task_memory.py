@@ -13,7 +13,6 @@ from partita.model.task import QueryTask
 from tests.support.command import run_command
 from tests.support.inline import run_script
 from tests.support.oracle import run_in_duckdb
-from tests.support.outputs import write_output_with_manifest
 
 ROW_COUNT = 30_000
 ROWS = f"SELECT range AS id, 'hot' AS url, repeat(md5(id::VARCHAR), 250) AS text FROM range({ROW_COUNT})"

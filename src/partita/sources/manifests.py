@@ -91,4 +91,5 @@ def count_excess_bucket_rows(files: Sequence[CommittedFile | None]) -> int:
 
 def _compute_excess_share(counts: Counter[KeyRange]) -> float:
     count_per_key = median_low(count / (keys.end - keys.start) for keys, count in counts.items())
-    return max(count - count_per_key * (keys.end - keys.start) for keys, count in counts.items()) / (counts.total() or 1)
+    excess_count = max(count - count_per_key * (keys.end - keys.start) for keys, count in counts.items())
+    return excess_count / (counts.total() or 1)
