@@ -6,6 +6,7 @@ import ctypes
 import fcntl
 import mmap
 import os
+import select
 import signal
 import socket
 from collections.abc import AsyncIterator
@@ -28,12 +29,16 @@ class ExecutorHandle:
 
     def __init__(self, launcher: ExecutorLauncher) -> None:
         self._socket, executor_socket = socket.socketpair()
-        self._log_descriptor = _create_memory_file()
-        self._state_descriptor = _create_memory_file()
-        os.ftruncate(self._state_descriptor, RECORD_BYTES)
-        self.call_record = CallRecord(mmap.mmap(self._state_descriptor, RECORD_BYTES))
-        with executor_socket:
+        with executor_socket, contextlib.ExitStack() as resources:
+            resources.enter_context(self._socket)
+            self._log_descriptor = _create_memory_file()
+            resources.callback(os.close, self._log_descriptor)
+            self._state_descriptor = _create_memory_file()
+            resources.callback(os.close, self._state_descriptor)
+            os.ftruncate(self._state_descriptor, RECORD_BYTES)
+            self.call_record = CallRecord(mmap.mmap(self._state_descriptor, RECORD_BYTES))
             launcher.launch_executor(executor_socket, self._log_descriptor, self._state_descriptor)
+            resources.pop_all()
         self.prefetch_started_at = 0.0
         self._log_tail = b""
         self._process: psutil.Process | None = None
@@ -107,8 +112,13 @@ class ExecutorHandle:
 
     def send_signal(self, signal_number: int) -> None:
         if self._process is not None:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                self._process.send_signal(signal_number)
+            with contextlib.suppress(psutil.NoSuchProcess, ProcessLookupError):
+                try:
+                    self._process.send_signal(signal_number)
+                except OSError:
+                    # psutil reads /proc to rule out a reused process id. The socket closes once the process is reaped.
+                    if self._socket.fileno() >= 0 and not _has_peer_closed(self._socket):
+                        os.kill(self._process.pid, signal_number)
 
     def request_stack(self) -> None:
         os.ftruncate(self._state_descriptor, RECORD_BYTES)
@@ -125,6 +135,12 @@ class ExecutorHandle:
         os.close(self._log_descriptor)
         os.close(self._state_descriptor)
         self.send_signal(signal.SIGKILL)
+
+
+def _has_peer_closed(connection: socket.socket) -> bool:
+    poller = select.poll()
+    poller.register(connection, select.POLLHUP)
+    return bool(poller.poll(0))
 
 
 def _create_memory_file() -> int:

@@ -1,6 +1,7 @@
 """Runs attempts on warm executors, enforces their memory limits and replaces executors that die."""
 
 import asyncio
+import errno
 import logging
 import math
 import signal
@@ -28,6 +29,7 @@ _MAX_IDLE_MEMORY_SHARE = 0.6
 _MAX_IDLE_SECONDS = 60.0
 _MAX_START_FAILURES_PER_SLOT = 3
 _BLOCKED_CPU_SECONDS = 0.05
+_DESCRIPTOR_LIMIT_ERRNOS = (errno.EMFILE, errno.ENFILE)
 
 _logger = logging.getLogger(__name__)
 
@@ -109,7 +111,14 @@ class ExecutorPool:
         function_bytes = min(assignment.function_memory_bytes, memory_limit_bytes)
         max_idle_bytes = function_bytes + _MAX_IDLE_MEMORY_SHARE * (memory_limit_bytes - function_bytes)
         submission = storage_directory, assignment.attempt.job_id, assignment.attempt.submission_id
-        executor = self._take_executor(submission, max_idle_bytes)
+        try:
+            executor = self._take_executor(submission, max_idle_bytes)
+        except OSError as error:
+            if error.errno not in _DESCRIPTOR_LIMIT_ERRNOS:
+                raise
+            failure = AttemptFailure("storage", f"the worker cannot start an executor: {error.strerror}")
+            self._report_attempt(AttemptReport(assignment.attempt, failure=failure))
+            return
         if assignment.has_functions:
             self._owners[executor] = submission
         # The attempt may use the memory of its other slots, in which idle executors keep their buffers.
@@ -157,8 +166,13 @@ class ExecutorPool:
         return self._launch_executor()
 
     def _fill_slots(self) -> None:
-        while len(self._idle) + len(self._running) < self._slot_count:
-            self._idle.insert(0, self._launch_executor())
+        """A slot that stays empty for lack of file descriptors gets its executor from start_attempt."""
+        try:
+            while len(self._idle) + len(self._running) < self._slot_count:
+                self._idle.insert(0, self._launch_executor())
+        except OSError as error:
+            if error.errno not in _DESCRIPTOR_LIMIT_ERRNOS:
+                raise
 
     def _launch_executor(self) -> ExecutorHandle:
         executor = ExecutorHandle(self._launcher)
