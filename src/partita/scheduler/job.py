@@ -27,6 +27,8 @@ class Job:
         self.run: JobRun | None = None
         self.final_status: JobStatus | None = None
         """Set once a run of this driver has ended."""
+        self.final_state: JobState | None = None
+        """Set if the job has ended since this driver first read its history, also without a run."""
         self._history: JobHistory | None = None
         self._spec: JobSpec | None = None
         self._final_timeline: list[AttemptStatus] = []
@@ -155,6 +157,7 @@ class Job:
             elif self._history.has_outcome and self.final_status is None:
                 self._context.outbox.append(commands.NotifyJobFinished(self.job_id))
             return
+        self.final_state = history.job_state if history.has_outcome and self._history is not None else None
         self._history = history
         self._is_history_outdated |= self._requests.is_pending(commands.ReadHistory)
         self._requests.abandon_all()
@@ -264,7 +267,7 @@ class Job:
             self._requests.abandon_all()
             self._requests.submission_id = ""
             self._drop_run()
-            self._history = self._spec = self.final_status = None
+            self._history = self._spec = self.final_status = self.final_state = None
             self._is_history_outdated = False
         else:
             self._fail(history, event.message)

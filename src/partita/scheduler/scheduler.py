@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from partita.model.assignment import Attempt, AttemptFailure
 from partita.model.job import TaskManifest, TaskRecord
-from partita.model.status import AttemptStatus, JobStatus, WorkerStatus
+from partita.model.status import AttemptStatus, JobState, JobStatus, WorkerStatus
 from partita.scheduler import events
 from partita.scheduler.commands import Command, ConfirmRecord, ContinueWork, DisconnectWorker
 from partita.scheduler.config import SchedulerConfig
@@ -66,6 +66,11 @@ class Scheduler:
 
     def list_job_statuses(self) -> list[JobStatus]:
         return [job.get_status() for job in (*self._finished_jobs.values(), *self._jobs.values()) if job.has_status()]
+
+    def list_states_without_status(self) -> list[JobState]:
+        """Of the recent jobs that ended without a run of this scheduler, which list_job_statuses omits."""
+        jobs = (*self._finished_jobs.values(), *self._jobs.values())
+        return [job.final_state for job in jobs if job.final_state and not job.has_status()]
 
     def list_worker_statuses(self) -> list[WorkerStatus]:
         return [worker.get_status() for worker in self._pool.workers.values()]
@@ -257,7 +262,7 @@ class Scheduler:
 
     def _retire_job(self, job: Job) -> None:
         del self._jobs[job.job_id]
-        if job.final_status is not None:
+        if job.final_status is not None or job.final_state is not None:
             self._finished_jobs[job.job_id] = job
             if len(self._finished_jobs) > _MAX_FINISHED_JOB_COUNT:
                 del self._finished_jobs[next(iter(self._finished_jobs))]

@@ -27,15 +27,27 @@ _JOB_GAUGES = (
 )
 
 
-def format_metrics(epoch: int | None, jobs: Sequence[JobStatus], workers: Sequence[WorkerStatus]) -> bytes:
-    """epoch is None for a standby."""
-    return generate_latest(_StatusCollector(epoch, jobs, workers))
+def format_metrics(
+    epoch: int | None,
+    jobs: Sequence[JobStatus],
+    workers: Sequence[WorkerStatus],
+    other_job_states: Sequence[JobState] = (),
+) -> bytes:
+    """epoch is None for a standby. other_job_states has the state of each job without a status."""
+    return generate_latest(_StatusCollector(epoch, jobs, workers, other_job_states))
 
 
 class _StatusCollector(Collector):
-    def __init__(self, epoch: int | None, jobs: Sequence[JobStatus], workers: Sequence[WorkerStatus]) -> None:
+    def __init__(
+        self,
+        epoch: int | None,
+        jobs: Sequence[JobStatus],
+        workers: Sequence[WorkerStatus],
+        other_job_states: Sequence[JobState],
+    ) -> None:
         self._epoch = epoch
         self._jobs = jobs
+        self._job_states = [*(job.state for job in jobs), *other_job_states]
         self._workers = workers
 
     def collect(self) -> Iterator[Metric]:
@@ -47,7 +59,9 @@ class _StatusCollector(Collector):
             yield from self._collect_workers()
 
     def _collect_jobs(self) -> Iterator[Metric]:
-        yield _count_states("partita_jobs", "Unfinished and recently finished jobs.", get_args(JobState), self._jobs)
+        yield _count_states(
+            "partita_jobs", "Unfinished and recently finished jobs.", get_args(JobState), self._job_states
+        )
         unfinished_jobs = [job for job in self._jobs if job.state not in FINAL_JOB_STATES]
         for name, field, description in _JOB_GAUGES:
             gauge = GaugeMetricFamily(f"partita_job_{name}", description, labels=["job_id"])
@@ -57,7 +71,8 @@ class _StatusCollector(Collector):
             yield gauge
 
     def _collect_workers(self) -> Iterator[Metric]:
-        yield _count_states("partita_workers", "Connected and recently lost workers.", _WORKER_STATES, self._workers)
+        worker_states = [worker.state for worker in self._workers]
+        yield _count_states("partita_workers", "Connected and recently lost workers.", _WORKER_STATES, worker_states)
         workers = [worker for worker in self._workers if worker.state != "lost"]
         yield GaugeMetricFamily("partita_slots", "Task slots.", sum(worker.slot_count for worker in workers))
         busy_slot_count = sum(worker.busy_slot_count for worker in workers)
@@ -69,10 +84,8 @@ class _StatusCollector(Collector):
         yield attempts
 
 
-def _count_states(
-    name: str, description: str, states: Sequence[str], items: Sequence[JobStatus | WorkerStatus]
-) -> Metric:
-    counts: Counter[str] = Counter(item.state for item in items)
+def _count_states(name: str, description: str, states: Sequence[str], current_states: Sequence[str]) -> Metric:
+    counts = Counter(current_states)
     gauge = GaugeMetricFamily(name, description, labels=["state"])
     for state in states:
         gauge.add_metric([state], counts[state])

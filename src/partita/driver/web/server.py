@@ -103,7 +103,9 @@ class _Routes:
             scheduler = driver.scheduler
             alert_start = driver.get_time() - _LOST_WORKER_ALERT_SECONDS
             workers = scheduler.list_worker_statuses() + scheduler.list_lost_workers(since=alert_start)
-            body = format_metrics(driver.epoch.epoch, scheduler.list_job_statuses(), workers)
+            body = format_metrics(
+                driver.epoch.epoch, scheduler.list_job_statuses(), workers, scheduler.list_states_without_status()
+            )
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     async def get_cluster(self, request: web.Request) -> web.Response:
