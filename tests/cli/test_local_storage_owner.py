@@ -193,3 +193,29 @@ def test_change_of_the_owner_during_a_run_is_named(workspace):
     storage = PosixStorage(local_storage.storage.directory, local_storage.identity._replace(owner_id=54321))
     with pytest.raises(OSError, match="its owner has changed"):
         storage.list_directory("jobs")
+
+
+def test_local_run_serves_no_job_once_others_may_write_to_its_storage_directory(tmp_path):
+    for name in ("own", "other"):
+        (tmp_path / name).mkdir()
+    own, other = Workspace(tmp_path / "own"), Workspace(tmp_path / "other")
+    interrupt_job(other, CrashPoint.DECISION_AFTER_LINK)
+    command, driver = start_paused_job(own, CrashPoint.DECISION_BEFORE_LINK)
+    (own_directory,), (other_directory,) = own.list_local_storage(), other.list_local_storage()
+    (job_directory,) = other_directory.glob("jobs/*")
+    copy_directory(job_directory, own_directory / "jobs")
+    copy_directory(other_directory / f"work-{job_directory.name}", own_directory)
+    own_directory.chmod(0o770)
+    driver.kill()
+    result = finish_command(command)
+    assert (result.exit_code, own.output.exists(), other.output.exists()) == (5, False, False)
+    assert "other users may now write to it" in result.stderr
+
+
+def test_local_run_continues_after_a_grant_of_write_permission_without_search_permission(workspace):
+    command, driver = start_paused_job(workspace, CrashPoint.DECISION_BEFORE_LINK)
+    (directory,) = workspace.list_local_storage()
+    directory.chmod(0o720)
+    driver.resume()
+    assert finish_command(command).exit_code == 0
+    workspace.assert_output_is_exact()

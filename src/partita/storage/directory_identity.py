@@ -2,9 +2,13 @@
 
 import errno
 import os
+import stat
 from typing import NamedTuple, Self
 
-REPLACED_DIRECTORY_REASON = "another directory has replaced the storage directory, or its owner has changed"
+REPLACED_DIRECTORY_REASON = (
+    "another directory has replaced the storage directory, its owner has changed, or other users may now write to it"
+)
+_WRITE_ACCESS_MASKS = (stat.S_IWGRP | stat.S_IXGRP, stat.S_IWOTH | stat.S_IXOTH)
 
 
 class DirectoryIdentity(NamedTuple):
@@ -29,5 +33,6 @@ class DirectoryIdentity(NamedTuple):
         """Raise OSError for another directory. A remount can change the inode, so the private mode then decides."""
         actual = self.read_from_descriptor(descriptor)
         is_same = actual.inode == self.inode if actual.device == self.device else actual.mode == self.mode
-        if not is_same or actual.owner_id != self.owner_id:
+        has_new_writers = any(actual.mode & mask == mask != self.mode & mask for mask in _WRITE_ACCESS_MASKS)
+        if not is_same or has_new_writers or actual.owner_id != self.owner_id:
             raise OSError(errno.ESTALE, REPLACED_DIRECTORY_REASON, path)
