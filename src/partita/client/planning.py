@@ -62,9 +62,11 @@ def read_output_head(storage: PosixStorage, request: JobRequest, script: Script)
         return get_committer(request.settings).read_head(*location)
 
 
-def plan_request(storage: PosixStorage, request: JobRequest, script: Script, head: str) -> PlannedRequest:
+def plan_request(
+    storage: PosixStorage, request: JobRequest, script: Script, head: str, added_umask: int = 0
+) -> PlannedRequest:
     """The result is valid only if read_output_head returns head both before and after the call."""
-    job, sources = _plan_sources(storage, request, script)
+    job, sources = _plan_sources(storage, request, script, added_umask)
     replaces_files = request.overwrite and request.settings.table is None
     manifest = None
     if replaces_files:
@@ -114,7 +116,7 @@ def plan_request(storage: PosixStorage, request: JobRequest, script: Script, hea
 
 
 def _plan_sources(
-    storage: PosixStorage, request: JobRequest, script: Script
+    storage: PosixStorage, request: JobRequest, script: Script, added_umask: int
 ) -> tuple[PlannedJob, list[_ResolvedSource]]:
     """Also returns every source of the script, even if the optimizer removes its scans."""
     sources: list[_ResolvedSource] = []
@@ -139,7 +141,7 @@ def _plan_sources(
         job = plan_job(script, request.settings, resolve_and_record, has_state_directory=is_shared)
     if isinstance(job.plan.sink, TableSink):
         _check_read_versions(latest_tables, job.plan.sink)
-    sink = replace(job.plan.sink, umask=read_output_umask(storage, script.output_path))
+    sink = replace(job.plan.sink, umask=read_output_umask(storage, script.output_path) | added_umask)
     job = replace(job, plan=replace(job.plan, sink=sink, submitter=check_permissions(storage, job)))
     return job, sources
 

@@ -272,8 +272,12 @@ def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Su
         raise _build_job_id_error(spec, "belongs to an unfinished job with another --max-bad-files")
     if state == "failed":
         request.check_named_job_may_resume()
-    if _is_stopped(job) and not _has_same_input(job, plan_request(job.storage, request, script, head=""), script):
-        raise ChangedJobInputError(spec.job_id)
+    if _is_stopped(job):
+        # A failed job keeps its umask, so only a stricter one may change the fingerprint.
+        added_umask = job.store.read_plan_summary().sink.umask if state == "failed" else 0
+        planned = plan_request(job.storage, request, script, head="", added_umask=added_umask)
+        if not _has_same_input(job, planned, script):
+            raise ChangedJobInputError(spec.job_id)
     return _continue_job(job, request)
 
 

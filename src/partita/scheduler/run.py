@@ -218,7 +218,7 @@ class JobRun:
                 if (umask := self.graph.plan.sink.umask) & 0o040:
                     message += (
                         f". With the submitter's umask {umask:03o}, only the worker's user can read it. "
-                        "If the nodes run as different users, submit the job with umask 027."
+                        "If the nodes run as different users, submit a new job with umask 027."
                     )
                 self.fail(JobError(message, producer.task_id))
                 return
