@@ -368,7 +368,7 @@ def test_unreported_append_of_other_input_is_another_write(cluster, session, pat
 def test_unreported_append_is_not_repeated_after_another_file_has_arrived(cluster, session, path, reporter):
     def append_files(value, **options):
         duckdb.execute(f"COPY (SELECT {value} AS id) TO '{path}-{value}.parquet'")
-        session.sql(f"FROM '{path}-*.parquet'").write_delta(path, append=True, **options)
+        return session.sql(f"FROM '{path}-*.parquet'").write_delta(path, append=True, **options).job_id
 
     is_reported = reporter in ("submitter", "wait", "wait command")
     job_id = append_files(1) if reporter == "submitter" else commit_unreported_write(cluster, append_files, 1)
@@ -378,9 +378,11 @@ def test_unreported_append_is_not_repeated_after_another_file_has_arrived(cluste
         session.get_job(job_id).wait()
     elif reporter in ("status command", "wait command"):
         run_command(reporter.split()[0], job_id, "--storage", cluster.storage.directory)
-    with nullcontext() if is_reported else expect_refusal(job_id, "has not reported"):
+    with expect_refusal(job_id, "has already appended" if is_reported else "has not reported"):
         append_files(2)
-    assert read_ids(path) == ([1, 1, 2] if is_reported else [1])
+    assert read_ids(path) == [1]
+    append_files(2, job_id=path.parent.name)
+    assert read_ids(path) == [1, 1, 2]
 
 
 def test_unreported_update_of_an_empty_table_is_applied_once(cluster, session, path):

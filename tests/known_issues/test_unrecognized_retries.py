@@ -7,8 +7,6 @@ from contextlib import suppress
 
 import pytest
 
-import partita
-from partita.client.local_storage import LocalStorage
 from partita.model.errors import UsageError
 from tests.delta.test_overlapping_appends import append_query, write_batches
 from tests.delta.test_repeated_writes import cluster, commit_unreported_write, path, read_ids, session
@@ -27,29 +25,14 @@ def test_retry_over_a_copy_of_its_input_is_applied_once(cluster, session, path):
     assert read_ids(path) == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run that has exited leaves the same state")
-def test_retry_with_more_input_after_an_interrupted_exit_is_applied_once(tmp_path, monkeypatch):
-    def interrupt_cleanup(local_storage, remove_directory=LocalStorage._remove_directory):
-        remove_directory(local_storage)
-        raise KeyboardInterrupt
-
-    write_batches(path := tmp_path / "table", 1)
-    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt), partita.connect(slots=1) as session:
-        patch.setattr(LocalStorage, "_remove_directory", interrupt_cleanup)
-        append_query(session, path)
-    write_batches(path, 2)
-    with partita.connect(slots=1) as session, suppress(UsageError):
-        append_query(session, path)
-    assert read_ids(path).count(1) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the submitter's own wait leaves the same record")
-def test_retry_with_more_input_after_a_monitor_has_waited_is_applied_once(cluster, session, path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next night's append looks the same")
+@pytest.mark.parametrize("query", ["SELECT min(id) AS id FROM {new}", "FROM {new} WHERE id < year(current_date)"])
+def test_retry_with_an_aggregate_or_the_clock_is_applied_once_after_a_monitor_has_waited(cluster, session, path, query):
     write_batches(path, 1)
-    session.get_job(commit_unreported_write(cluster, append_query, session, path)).wait()
+    session.get_job(commit_unreported_write(cluster, append_query, session, path, query)).wait()
     write_batches(path, 2)
     with suppress(UsageError):
-        append_query(session, path)
+        append_query(session, path, query)
     assert read_ids(path).count(1) == 1
 
 

@@ -8,6 +8,7 @@ from partita.client.errors import AmbiguousWriteError, UnknownFunctionsError
 from partita.client.job import JobClient, add_output_size
 from partita.client.new_batches import has_listings, is_new_batch
 from partita.client.planning import PlannedRequest
+from partita.client.repeated_rows import repeats_appended_rows
 from partita.client.request import JobRequest
 from partita.client.write_digests import compute_directory_digest, compute_query_digest
 from partita.duckdb_adapter.front_end import has_clock_call, has_file_variable
@@ -120,6 +121,7 @@ def find_retried_job(
         if not job_ids:
             if request.may_accumulate:
                 _check_similar_write(storage, script, planned, writes)
+                _check_overlapping_append(storage, request, script, planned, writes)
             return None
         job = JobClient.find(storage, job_id := job_ids[-1])
         if job and job.store.read_existing_history().state in ("failed", "expired", "cancelled"):
@@ -185,6 +187,29 @@ def _check_similar_write(
             continue
         elif not (_is_reported(job) or is_new_batch(job, script, planned)):
             raise AmbiguousWriteError(job_id, f"its submitter has not reported it, {_CHANGED_REQUEST_REASON}")
+
+
+def _check_overlapping_append(
+    storage: PosixStorage,
+    request: JobRequest,
+    script: Script,
+    planned: PlannedRequest,
+    writes: Mapping[str, WriteIdentity],
+) -> None:
+    """Raises AmbiguousWriteError if planned would repeat rows of the latest append of its query, which is unnamed.
+
+    No record proves that a submitter has succeeded: it can be killed after its last write to storage.
+    """
+    spec = planned.spec
+    job_id = next((key for key in reversed(list(writes)) if writes[key].query_digest == spec.query_digest), None)
+    if request.overwrite or job_id is None or not writes[job_id].retry_digests:
+        return
+    if request.functions and writes[job_id].request_digest != spec.request_digest:
+        return  # Other code can compute other rows from the same files.
+    with open_mount(storage, spec.output_path) as location:
+        write = get_committer(request.settings).find_write(*location, job_id)
+    if write and write.manifest and repeats_appended_rows(script, planned, write.manifest):
+        raise AmbiguousWriteError(job_id, "it has already appended the rows of some of these input files")
 
 
 def _is_reported(job: JobClient) -> bool:

@@ -1,0 +1,119 @@
+"""An append without a job id reads files of an append whose submitter may have succeeded."""
+
+import os
+
+import duckdb
+import pytest
+
+import partita
+from partita.client.local_storage import LocalStorage
+from tests.delta.test_overlapping_appends import append_query, write_batches
+from tests.delta.test_repeated_writes import (
+    append_row,
+    cluster,
+    commit_unreported_write,
+    expect_refusal,
+    path,
+    read_ids,
+    session,
+)
+
+__all__ = ["cluster", "path", "session"]
+
+REASON = "has already appended"
+
+
+def write_file(file_path, query):
+    duckdb.execute(f"COPY (SELECT id::INTEGER AS id FROM ({query}) t(id)) TO '{file_path}'")
+
+
+def test_retry_with_more_input_is_refused_after_an_interrupted_exit(path, monkeypatch):
+    def interrupt_cleanup(local_storage, remove_directory=LocalStorage._remove_directory):
+        remove_directory(local_storage)
+        raise KeyboardInterrupt
+
+    write_batches(path, 1)
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt), partita.connect(slots=1) as session:
+        patch.setattr(LocalStorage, "_remove_directory", interrupt_cleanup)
+        append_query(session, path)
+    write_batches(path, 2)
+    with partita.connect(slots=1) as session:
+        with expect_refusal(reason=REASON) as error:
+            append_query(session, path)
+        append_query(session, path, job_id=error.value.job_id)
+    assert read_ids(path) == [1]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "FROM {new}",
+        "SELECT DISTINCT ON (id) id FROM {new} ANTI JOIN '{path}.lookup.parquet' USING (id)",
+        "SELECT DISTINCT id FROM {new} WHERE id NOT IN (FROM '{path}.lookup.parquet')",
+        "SELECT n.id FROM {new} JOIN '{path}.lookup.parquet' AS l ON n.id + 10 = l.id",
+        "FROM {new} WHERE id < (SELECT max(id) FROM '{path}.lookup.parquet')",
+    ],
+)
+@pytest.mark.parametrize("change", ["added", "removed", "rewritten"])
+def test_retry_with_changed_input_is_refused_after_a_monitor_has_waited(cluster, session, path, query, change):
+    write_file(f"{path}.lookup.parquet", "FROM range(10, 20)")
+    write_batches(path, 1, 2)
+    session.get_job(job_id := commit_unreported_write(cluster, append_query, session, path, query)).wait()
+    if change == "added":
+        write_batches(path, 3)
+    elif change == "removed":
+        os.remove(f"{path}-2.parquet")
+    else:
+        os.utime(f"{path}-2.parquet", (1, 1))
+    with expect_refusal(job_id, REASON):
+        append_query(session, path, query)
+    assert read_ids(path) == [1, 2]
+
+
+def test_append_of_a_table_that_has_grown_is_refused(session, path):
+    query = "FROM delta_scan('{path}-source')"
+    append_row(session, f"{path}-source")
+    append_query(session, path, query)
+    append_query(session, f"{path}-source", "SELECT 2 AS id")
+    with expect_refusal(reason=REASON):
+        append_query(session, path, query)
+    assert read_ids(path) == [1]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "FROM {new} WHERE id = (SELECT max(id) FROM {new})",
+        "FROM {new} WHERE id > (SELECT max(id) FROM {own})",
+        "FROM {new} QUALIFY id = max(id) OVER ()",
+        "FROM {new} ORDER BY id DESC LIMIT 1",
+        "SELECT max(id) AS id FROM {new} GROUP BY id > 0",
+        "FROM {new} SEMI JOIN '{path}.selected.parquet' USING (id)",
+        "FROM {new} JOIN '{path}.selected.parquet' USING (id)",
+        "FROM {new} ANTI JOIN '{path}.processed.parquet' USING (id)",
+        "FROM {new} EXCEPT FROM '{path}.processed.parquet'",
+        "SELECT n.id FROM {new} LEFT JOIN '{path}.processed.parquet' AS p USING (id) WHERE p.id IS NULL",
+        "FROM read_parquet(['{path}.empty.parquet', '{path}.selected.parquet'])",
+    ],
+)
+def test_nightly_append_of_other_rows_of_the_same_files_runs(session, path, query):
+    write_file(f"{path}.empty.parquet", "FROM range(0)")
+    append_row(session, path)
+    for night in (2, 3, 4):
+        write_batches(path, night)
+        write_file(f"{path}.selected.parquet", f"SELECT {night}")
+        write_file(f"{path}.processed.parquet", f"FROM range({night})")
+        append_query(session, path, query)
+    assert read_ids(path) == [1, 2, 3, 4]
+
+
+def test_loop_over_a_captured_parameter_may_read_the_same_files(cluster, path):
+    def append_sum(offset):
+        with partita.connect(cluster.storage.directory) as session:
+            session.create_function("add_offset", lambda value: value + offset, ["INTEGER"], "INTEGER")
+            append_query(session, path, "SELECT add_offset(id) AS id FROM {new}")
+
+    write_batches(path, 1)
+    append_sum(10)
+    append_sum(20)
+    assert read_ids(path) == [11, 21]
