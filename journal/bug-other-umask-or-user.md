@@ -5,8 +5,10 @@
 **Fixed.** `cluster start` exited with 70 after another user's `cluster stop`, because it appended to that user's log. It now
 renames such a log to `NAME.TOKEN.log`, and replaces the process record. Test: `tests/cli/test_shared_node_files.py`.
 
-**Open.** A failed job's `--job-id` is refused under another umask, which is part of the fingerprint. Ignoring it would publish
-files with mode bits that the new umask clears, and no other fix was tried. The message now names the umask.
-Test: `tests/known_issues/test_retry_umask.py`.
+A failed job's `--job-id` was refused under another umask, which is part of the fingerprint. The retry is now planned with the
+bits of both, so a more permissive one resumes the job, which keeps its own. Test: `tests/cli/test_retry_umask.py`.
+
+**Open.** A stricter umask is still refused: resuming would publish mode bits that it clears. The stored plan is immutable, and
+only the workers' user may change the modes of saved files. Test: `tests/known_issues/test_retry_umask.py`.
 
 **Cost.** Not measured.

@@ -1,11 +1,15 @@
-# A worker exits if it must start or signal an executor under EMFILE (open)
+# A worker exited if it had to start or signal an executor under EMFILE
 
 **Found by** a review of open reports (a model).
 
 **Cause.** A launch needs a socket pair and two memory files. Before a signal, psutil opens `/proc` to rule out a reused
-process id. Either `OSError` ends the executor pool.
+process id. Either `OSError` ended the executor pool.
 
-**Rejected, untried.** Ignoring a failed SIGKILL would leave the executor running, and `os.kill` alone could reach another
-process. Both operations need a retry, and a partial launch must close its descriptors.
+**Fix.** A failed launch closes its descriptors and leaves the slot empty. An attempt that cannot get an executor fails like one
+without storage, so it is retried until the stall timeout. A signal goes through `os.kill` while the executor's socket is open:
+the fork server closes its end right after it has reaped the process.
 
-**Test.** `tests/known_issues/test_descriptor_limit.py`, which injects the error.
+**Limits** (from the code). A worker still exits if its fork server dies under EMFILE, or if `/proc` cannot be opened for
+several new executors in a row.
+
+**Cost.** Not measured. **Test.** `tests/worker/test_descriptor_limit.py`, also with a real worker's `RLIMIT_NOFILE`.
