@@ -26,5 +26,6 @@ keys overlaps entirely. Any overlap: it refuses `WHERE day = (SELECT max(day) ..
 common file, the script is bound once more.
 
 **Tests.** `tests/delta/test_repeated_rows.py`. `test_unreported_append_is_not_repeated_after_another_file_has_arrived` required
-the doubled row after a report, and now requires the refusal, and that row under a new job id. 56 loops of three nights ran on real
+the doubled row after a report, and now requires the refusal, and that row under a new job id. Its
+local variant in `test_changed_retries.py` requires the refusal too. 56 loops of three nights ran on real
 processes, through the command and the Python API. Only the 8 that appended a growing directory without a filter were refused.

@@ -5,7 +5,6 @@ import os
 import shutil
 import subprocess
 import sys
-from contextlib import nullcontext
 from functools import partial
 
 import duckdb
@@ -205,9 +204,9 @@ def test_local_append_of_more_input_is_refused_after_a_job_on_a_cluster(cluster,
             append_files(local_session, 1)
         else:
             commit_unreported_write(cluster, append_files, session, 1)
-        with nullcontext() if is_first_local else expect_refusal(reason="another storage directory"):
+        with expect_refusal(reason="has already appended" if is_first_local else "another storage directory"):
             append_files(local_session, 2)
-    assert read_ids(path) == ([1, 1, 2] if is_first_local else [1])
+    assert read_ids(path) == [1]
 
 
 @pytest.mark.parametrize(
