@@ -296,3 +296,10 @@ def test_lenient_sniffer_reports_a_column_that_no_row_has():
     write_files("csv", 'host,"a"b",c\n' + 'x,"y,q",z,w\n' * 40)
     query = "SELECT host FROM read_csv('0.csv', null_padding = true, strict_mode = false)"
     assert run_query(query) == [("x",)] * 40
+
+
+@pytest.mark.parametrize(("field", "value"), [('"it\'s, a"', "it's, a"), ('"say ""hi"", a"', 'say "hi", a')])
+def test_lenient_sniffer_guesses_an_escape_that_changes_values(field, value):
+    write_files("csv", "id,text\n" + f"1,{field}\n" * 3)
+    check_bad_file("FROM read_csv('0.csv', strict_mode = false)", "Pass escape = '\"'")
+    assert run_query("FROM read_csv('0.csv', strict_mode = false, escape = '\"')") == [(1, value)] * 3

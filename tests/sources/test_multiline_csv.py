@@ -4,11 +4,19 @@ import hashlib
 import random
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
+from partita.model.errors import PlanningError
 from tests.support.command import run_command
+from tests.support.text_input import SAMPLED_ROW_COUNT, check_bad_file, run_query, write_files
 
 ROW_COUNT = 3000
+
+
+@pytest.fixture(autouse=True)
+def change_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
 
 
 def write_pages(path, suffix=""):
@@ -47,3 +55,67 @@ def test_unclosed_quote_after_multiline_value_fails_the_job(
     (tmp_path / "a.csv").write_text(f'id,text\n1,"a\nb"\n{row * 50_000}{malformed_row}\n{row * trailing_row_count}')
     assert "a.csv" in run_scan(tmp_path, reader_options, exit_code=1, select_list="*").stderr
     assert not (tmp_path / "output").exists()
+
+
+@pytest.mark.parametrize(
+    ("extension", "reader_options"),
+    [
+        ("csv", ""),
+        ("csv.zst", ""),
+        ("csv.gz", ", union_by_name = true"),
+        ("csv", ", ignore_errors = true"),
+        ("csv.zst", ", ignore_errors = true"),
+        ("csv", ", null_padding = true"),
+        ("csv", ", strict_mode = false"),
+        ("csv", ", parallel = false"),
+        ("csv", ", files_to_sniff = 1"),
+        ("csv", ", auto_detect = false, header = true, columns = {id: 'TEXT', text: 'TEXT'}"),
+    ],
+)
+def test_valid_file_is_neither_rejected_nor_skipped(tmp_path, extension, reader_options):
+    expected = [digest for name in "ab" for digest in write_pages(tmp_path / f"{name}.{extension}")]
+    run_scan(tmp_path, reader_options, "--max-bad-files=1")
+    assert sorted(pq.read_table(tmp_path / "output")["digest"].to_pylist()) == sorted(expected)
+
+
+def test_union_pads_rows_beside_a_quoted_line_break():
+    write_files("csv", 'a,b\n1,"x\ny"\n2\n', "a,c\n3,z\n")
+    actual = run_query("FROM read_csv('*.csv', union_by_name = true, null_padding = true)")
+    assert sorted(actual) == [(1, "x\ny", None), (2, None, None), (3, None, "z")]
+
+
+def test_only_the_malformed_file_is_skipped(tmp_path):
+    expected = [*write_pages("a.csv"), hashlib.md5(b"x").hexdigest()]
+    write_pages("b.csv", '1,"truncated')
+    (tmp_path / "c.csv").write_text("id,text\n1,x\n")
+    run_scan(tmp_path, ", sample_size = 100", "--max-bad-files=3")
+    assert pq.read_table("output")["digest"].to_pylist() == expected
+
+
+def test_variable_with_misread_line_breaks_is_refused():
+    write_pages("0.csv")
+    setup = "SET VARIABLE n = (SELECT count(text) FROM read_csv('0.csv', ignore_errors = true));"
+    with pytest.raises(PlanningError, match="Pass parallel = false"):
+        run_query("SELECT getvariable('n')", setup)
+    assert run_query("SELECT getvariable('n')", setup.replace("true", "true, parallel = false")) == [(ROW_COUNT,)]
+
+
+def test_long_last_line_crosses_a_buffer_boundary():
+    write_files("csv", "id,text\n" + f"1,{'x' * 877}\n" * SAMPLED_ROW_COUNT + f"2,{'x' * 12_000_000}\n")
+    check_bad_file("SELECT count(text) FROM '0.csv'", f"line {SAMPLED_ROW_COUNT + 2} .*max_line_size")
+    query = "SELECT count(text) FROM read_csv('0.csv', max_line_size = 13000000)"
+    assert run_query(query) == [(SAMPLED_ROW_COUNT + 1,)]
+
+
+@pytest.mark.parametrize("suffix", ['2,"truncated', '2, "a\n3,b\n', '"2,a\n3,b\n'])
+@pytest.mark.parametrize("options", ["", ", auto_detect = false, header = true, columns = {id: 'TEXT', text: 'TEXT'}"])
+def test_serial_reader_ends_inside_a_quoted_value(suffix, options):
+    write_files("csv", "id,text\n" + '1,"a,b"\n' * SAMPLED_ROW_COUNT + suffix)
+    query = f"SELECT count(text) FROM read_csv('0.csv', parallel = false{options})"
+    check_bad_file(query, f"line {SAMPLED_ROW_COUNT + 2} has a quote that is never closed")
+
+
+@pytest.mark.parametrize(("row", "row_count"), [("1,a\n", 2), ("1,a\n", SAMPLED_ROW_COUNT), ('1,"a\nb"\n', 2)])
+def test_serial_reader_inherits_the_quote_that_a_later_file_never_closes(row, row_count):
+    write_files("csv", 'id,text\n1,"a,b"\n', "id,text\n" + row * row_count + '2,"b\n3,c\n')
+    check_bad_file("FROM read_csv('*.csv', parallel = false, files_to_sniff = 1)", "never closed")

@@ -87,9 +87,12 @@ class CsvFile:
         options = self.options | self.format_dialect_options(dialect) | {"all_varchar": "true"}
         return self.format_call(options | overrides)
 
+    def list_used_names(self, dialect: Dialect) -> list[str]:
+        return [name for name in dialect.column_types if name.lower() not in self._unused_names]
+
     def differs_only_in_unused_columns(self, dialect: Dialect, other: Dialect) -> bool:
         """The two dialects must be known to read the file differently. Another row count affects every column."""
-        names = [quote_identifier(name) for name in dialect.column_types if name.lower() not in self._unused_names]
+        names = list(map(quote_identifier, self.list_used_names(dialect)))
         if len(names) == len(dialect.column_types):
             return False
         value_sql = f"row({', '.join(['0', *names])})"

@@ -17,6 +17,7 @@ _MAX_TITLE_LINE_COUNT = 4
 _MAX_PREAMBLE_LINE_COUNT = 30
 """Applies instead if a blank line, a comment or the column types confirm where the table starts."""
 _SAMPLE_ROW_COUNT = 100
+_STRICT_OPTIONS = {"ignore_errors": "false", "strict_mode": "true"}
 _MAX_ENTRY_LENGTH = 500
 _LIST_ENTRY = re.compile(
     r"\s*(([0-9.:]+\s+)?\S*(://|\w@\w|\w\.\w|\*\.\w|::)\S*|(\w+:)?([0-9a-fA-F:-]{16,}|[A-Z2-7]{32}))\s*(#.*)?"
@@ -58,6 +59,8 @@ def check_csv_guesses(file: CsvFile, dialect: Dialect) -> None:
         _check_padded_title(file, dialect, first_line)
     if "quote" not in file.options:
         _check_quote(file, dialect, first_line)
+    if dialect.quote and "strict_mode" in file.options and "escape" not in file.options:
+        _check_escape(file, dialect)
     if dialect.comment == "#" and "comment" not in file.options:
         lines = _add_unquoted_text(file.lines_sql, dialect)
         sql = f"SELECT line FROM {lines} WHERE unquoted_text SIMILAR TO '[^#]*[^#[:space:]]#.*' LIMIT 1"
@@ -130,10 +133,9 @@ def _check_single_column(file: CsvFile, dialect: Dialect) -> None:
 
 def _ignores_invalid_rows(file: CsvFile, dialect: Dialect) -> bool:
     """Whether the script states ignore_errors or strict_mode, and a strict read of file fails."""
-    strict_options = {"ignore_errors": "false", "strict_mode": "true"}
-    if not file.options.keys() & strict_options:
+    if not file.options.keys() & _STRICT_OPTIONS:
         return False
-    return hash_rows(file.connection, file.format_text_call(dialect, **strict_options), "row(*COLUMNS(*))") is None
+    return hash_rows(file.connection, file.format_text_call(dialect, **_STRICT_OPTIONS), "row(*COLUMNS(*))") is None
 
 
 def _check_field_count(file: CsvFile, dialect: Dialect) -> None:
@@ -255,6 +257,25 @@ def _check_quote(file: CsvFile, dialect: Dialect, first_line: str) -> None:
                 f"DuckDB would guess from earlier rows that the quotes in {line[:80]!r} are text. "
                 "Pass quote = '\"', or quote = '' if they are."
             )
+
+
+def _check_escape(file: CsvFile, dialect: Dialect) -> None:
+    """Under strict_mode = false every escape fits, so the sniffer may choose none, or the apostrophe."""
+    strict_file = CsvFile(file.connection, file.path, file.options | _STRICT_OPTIONS)
+    try:
+        strict = strict_file.sniff_dialect()
+    except CONTENT_ERRORS:
+        return
+    if strict.quote != dialect.quote or strict.escape == dialect.escape:
+        return
+    corrected = replace(dialect, escape=strict.escape or strict.quote)
+    calls = (file.format_text_call(dialect), file.format_text_call(corrected, **_STRICT_OPTIONS))
+    row_hash, strict_hash = (hash_rows(file.connection, call, "row(*COLUMNS(*))") for call in calls)
+    if strict_hash not in (None, row_hash) and not file.differs_only_in_unused_columns(dialect, corrected):
+        raise ValueError(
+            f"DuckDB would guess escape = {quote_string(dialect.escape)}, and change its quoted values. "
+            f"Pass escape = {quote_string(corrected.escape)}."
+        )
 
 
 def _count_rows(file: CsvFile, dialect: Dialect) -> int:

@@ -2,6 +2,8 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 
+from msgspec.structs import replace
+
 from partita.ir.quoting import quote_identifier, quote_string, quote_string_list
 from partita.model.plan import Column, Source
 
@@ -35,6 +37,10 @@ def format_reader_call(source: Source, paths: Sequence[str], file_number_column:
         f"(SELECT {', '.join(columns)} FROM {format_function_call(source.format, path_list, options)} "
         f"WHERE NOT starts_with({filename}, {quote_string(SCHEMA_PATH_PREFIX)}))"
     )
+
+
+def use_serial_reader(source: Source) -> Source:
+    return replace(source, options=source.options | {"parallel": "false"})
 
 
 def get_reader_options(source: Source) -> dict[str, str]:

@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Mapping, Sequence
 
 from partita.duckdb_adapter.file_system import PATH_PREFIX_LENGTH
-from partita.duckdb_adapter.reader_sql import format_reader_call
+from partita.duckdb_adapter.reader_sql import format_reader_call, use_serial_reader
 from partita.ir.quoting import quote_identifier, quote_string_list
 from partita.model.plan import POSITION_COLUMN, ROW_GROUP_ID_COLUMN, Source
 from partita.model.task import FileSplit
@@ -51,7 +51,8 @@ def _group_splits(splits: Sequence[FileSplit], can_share_reader: bool) -> list[l
     """Groups consecutive whole files, because the cost of a UNION ALL grows with the square of its branches."""
     groups = [[splits[0]]]
     for previous, split in itertools.pairwise(splits):
-        if can_share_reader and is_whole_file(previous) and is_whole_file(split):
+        has_same_reader = previous.file.needs_serial_reader == split.file.needs_serial_reader
+        if can_share_reader and has_same_reader and is_whole_file(previous) and is_whole_file(split):
             groups[-1].append(split)
         else:
             groups.append([split])
@@ -62,6 +63,7 @@ def _build_group_sql(
     source: Source, column_names: Sequence[str], group: Sequence[FileSplit], version_ids: Mapping[int, int]
 ) -> str:
     first = group[0]
+    source = use_serial_reader(source) if first.file.needs_serial_reader else source
     row_starts = list(itertools.accumulate(first.file.row_group_row_counts, initial=0))
     rows_sql = format_reader_call(source, [split.file.path for split in group])
     if POSITION_COLUMN in column_names or ROW_NUMBER in column_names or not is_whole_file(first):

@@ -15,6 +15,7 @@ from duckdb.sqltypes import DuckDBPyType
 
 from partita.duckdb_adapter.csv_dialects import CONTENT_ERRORS, CsvFile, Dialect, find_applied_dialect, hash_rows
 from partita.duckdb_adapter.csv_guesses import check_csv_guesses
+from partita.duckdb_adapter.csv_scanners import ScannerSelector
 from partita.duckdb_adapter.date_evidence import DateField, DateReaders
 from partita.duckdb_adapter.json_drift import JsonLossFormatter
 from partita.duckdb_adapter.reader_options import FILE_OPTIONS, evaluate_option
@@ -27,6 +28,7 @@ from partita.duckdb_adapter.reader_sql import (
     format_type_struct,
     get_reader_options,
     list_union_name_options,
+    use_serial_reader,
 )
 from partita.duckdb_adapter.text_casts import (
     EXCESS_PRECISION_PATTERNS,
@@ -82,6 +84,8 @@ class DriftFinder:
     def __init__(self, connection: duckdb.DuckDBPyConnection, source: Source) -> None:
         self.date_evidence: list[DateEvidence] = []
         """Of the files that have passed check_file. The caller must compare it with that of all other files."""
+        self.serial_paths: set[str] = set()
+        """The checked CSV files that must be read with parallel = false."""
         self._connection = connection
         self._source = source
         self._generated_names = frozenset(name.lower() for name in source.generated_column_names)
@@ -124,6 +128,13 @@ class DriftFinder:
         overrides = {"compression": "'uncompressed'"} if decompressed_path else {}
         has_own_names = bool(list_union_name_options(source))
         overrides |= self._truncate_names(readable_path, overrides) if has_own_names else self._first_name_options
+        if source.format == "csv":
+            file = CsvFile(self._connection, readable_path, self._reader_options | overrides, self._list_unused_names())
+            first = self._first_dialect[1] if self._guesses_dialect and self._first_dialect else None
+            selector = ScannerSelector(file, self.format_job_call(path), first, guesses_dialect=self._guesses_dialect)
+            if selector.needs_serial_reader():
+                self.serial_paths.add(path)
+                overrides["parallel"] = "false"
         if self._guesses_dialect:
             file = CsvFile(self._connection, readable_path, self._reader_options | overrides, self._list_unused_names())
             dialect = self._find_dialect(file, path)
@@ -153,6 +164,11 @@ class DriftFinder:
                 raise ValueError(self._format_loss(".".join(item.path), item.planned_type, value, item.remedy))
         return False
 
+    def format_job_call(self, path: str) -> str:
+        """Returns the FROM item with which a task reads the checked file at path."""
+        source = use_serial_reader(self._source) if path in self.serial_paths else self._source
+        return format_reader_call(source, [path])
+
     def is_readable_csv_file(self, path: str) -> bool:
         """Whether DuckDB reads all fields of the file under the script's options."""
         if self._source.format != "csv":
@@ -160,7 +176,7 @@ class DriftFinder:
         if "schema" in self._source.options:
             call = format_function_call("csv", format_path_list([path]), self._options | {"union_by_name": "true"})
         else:
-            call = format_reader_call(self._source, [path])
+            call = self.format_job_call(path)
         return hash_rows(self._connection, call, "row(*COLUMNS(*))") is not None
 
     def _find_date_evidence(self, path: str, readable_path: str, overrides: dict[str, str]) -> Iterator[DateEvidence]:
@@ -174,7 +190,7 @@ class DriftFinder:
                 if "columns" in source.options:
                     options["names"] = f"struct_keys({source.options['columns']})"
             text_call = format_function_call(source.format, format_path_list([readable_path]), options)
-            readers = DateReaders(self._connection, path, text_call, format_reader_call(source, [path]), is_json)
+            readers = DateReaders(self._connection, path, text_call, self.format_job_call(path), is_json)
             with suppress(*CONTENT_ERRORS):  # The file of a union lacks the column, or the scan reports the error.
                 if (evidence := readers.find_evidence(field)) and not self._is_excluded_file(path):
                     yield evidence
@@ -228,7 +244,7 @@ class DriftFinder:
         # Quotes around a value that needs none may be text, so there DuckDB's reading stands.
         values = (rf"""regexp_replace({quote_identifier(name)}, '^"([^"]+)"$', '\1')""" for name in names)
         value_sql = f"row({', '.join(['0', *values])})"
-        return find_applied_dialect(file, *self._first_dialect, format_reader_call(source, [path]), value_sql)
+        return find_applied_dialect(file, *self._first_dialect, self.format_job_call(path), value_sql)
 
     def _add_planned_types(self, dialect: Dialect) -> Dialect:
         """The sniffer gives VARCHAR to each column of a file that has only a header."""
@@ -261,14 +277,14 @@ class DriftFinder:
         if str(difference.planned_type) == "BOOLEAN" and self._has_true_in_schema_files(difference.path[0]):
             return False
         with suppress(*CONTENT_ERRORS):  # The scan reports them.
-            sql = f"SELECT {difference.confirmation_sql} FROM {format_reader_call(self._source, [path])} AS file"
+            sql = f"SELECT {difference.confirmation_sql} FROM {self.format_job_call(path)} AS file"
             return bool(self._connection.execute(sql).fetchall()[0][0])
         return False
 
     def _has_true_in_schema_files(self, column_name: str) -> bool:
         """Such a value proves that the column is boolean, also in a file that has only `no`."""
         for path in self._source.schema_paths:
-            sql = f"SELECT 1 FROM {format_reader_call(self._source, [path])} WHERE {quote_identifier(column_name)}"
+            sql = f"SELECT 1 FROM {self.format_job_call(path)} WHERE {quote_identifier(column_name)}"
             with suppress(*CONTENT_ERRORS):  # The check of that file reports them.
                 if self._connection.execute(f"{sql} LIMIT 1").fetchall():
                     return True

@@ -8,11 +8,14 @@ import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from partita.duckdb_adapter.csv_dialects import hash_rows
 from partita.duckdb_adapter.error_texts import PATH_ERRNOS, is_storage_fault, shorten_message
 from partita.duckdb_adapter.reader_options import evaluate_option, infer_codec
+from partita.duckdb_adapter.reader_sql import format_reader_call
 from partita.duckdb_adapter.schema_drift import DriftFinder
 from partita.duckdb_adapter.task_settings import UNSOUND_OPTIMIZERS
 from partita.duckdb_adapter.text_streams import decompress_chunks, has_content
+from partita.ir.quoting import quote_identifier
 from partita.model.date_formats import check_date_formats
 from partita.model.errors import DateFormatError, PlanningError, StorageUnavailableError
 from partita.model.plan import FileVersion, InputFile, Source
@@ -40,6 +43,13 @@ def check_variable_input(
                 _verify_page_checksums(path, used_names)
             if source.format == "parquet" or _verify_text_file(path, infer_codec(path, compression)):
                 finder.check_file(path)
+            if path in finder.serial_paths and "ignore_errors" in source.options:  # Otherwise DuckDB reports it.
+                names = (quote_identifier(item.name) for item in source.columns if item.name.lower() in used_names)
+                value_sql = f"row({', '.join(['0', *names])})"
+                calls = (format_reader_call(source, [path]), finder.format_job_call(path))
+                parallel_hash, serial_hash = (hash_rows(connection, call, value_sql) for call in calls)
+                if parallel_hash != serial_hash:
+                    raise ValueError("DuckDB would take lines of a quoted value for rows. Pass parallel = false.")
         except (ValueError, OSError, duckdb.Error) as error:
             is_outage = isinstance(error, OSError) and error.errno and error.errno not in PATH_ERRNOS
             if is_outage or (isinstance(error, duckdb.Error) and is_storage_fault(error)):

@@ -52,6 +52,8 @@ class FileSnapshot(Record, frozen=True, array_like=True):
     occurrence: int = 0
     """The number of earlier entries of the listing that have this path."""
     inode: int = 0
+    needs_serial_reader: bool = False
+    """DuckDB's parallel CSV reader would reject or misread the file's quoted line breaks."""
 
     @property
     def version_id(self) -> int:

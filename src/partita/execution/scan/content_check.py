@@ -33,6 +33,7 @@ class ContentChecker:
         self._stack = stack
         self._finder = DriftFinder(connection, source)
         self.date_evidence = self._finder.date_evidence
+        self.serial_paths = self._finder.serial_paths
         self._reads_values = source.has_detected_types or source.format == "csv"
         self._compression_option = evaluate_option(connection, source.options, "compression", "VARCHAR")
         self._context = context

@@ -47,6 +47,7 @@ class _SnapshotBuilder:
         self._source = plan.sources[task.source_index]
         self._context = context
         self._defects: dict[str, str] = {}
+        self._serial_paths: set[str] = set()
         self._expected_footer_bytes = thresholds.FOOTER_READ_BYTES
 
     def build_snapshots(self) -> TaskResult:
@@ -68,7 +69,8 @@ class _SnapshotBuilder:
             raise BadFileError(defects)
         if any(_can_change_undetected(statuses[path], started_ns) for path in new_paths):
             time.sleep(1)  # All tasks read after this, when a write gets later times.
-        omitted_paths = {*self._task.defects, *(item.path for item in date_evidence)}  # A catalog stores no evidence.
+        # A catalog stores no findings, so the next job must check these files again.
+        omitted_paths = {*self._task.defects, *self._serial_paths, *(item.path for item in date_evidence)}
         kept_entries = [
             entry
             for path, entry in entries.items()
@@ -137,6 +139,7 @@ class _SnapshotBuilder:
                         checker.check_parquet_file(entry.path, entry.schema_hash)
                     else:
                         checker.check_text_file(entry.path, entry.status.size_bytes)
+        self._serial_paths = checker.serial_paths
         return checker.date_evidence
 
     def _describe_file(self, file: InputFile, status: FileStatus | None, entry: CatalogEntry | None) -> FileSnapshot:
@@ -159,6 +162,7 @@ class _SnapshotBuilder:
             changed_ns=entry.status.changed_ns if entry else 0,
             occurrence=file.occurrence,
             inode=entry.status.inode if entry else 0,
+            needs_serial_reader=file.path in self._serial_paths,
         )
 
     @contextmanager

@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 
 from partita.duckdb_adapter.profile import read_probes
-from partita.duckdb_adapter.reader_sql import format_reader_call
+from partita.duckdb_adapter.reader_sql import format_reader_call, use_serial_reader
 from partita.duckdb_adapter.scan_sql import (
     ROW_INDEX_BITS,
     ROW_NUMBER,
@@ -257,8 +257,11 @@ class SourceRelation:
             ledger.inputs[self.name] += self.count_view(cursor, key_range)
         elif self._can_recount_text() and self._pipeline.is_sampled(1, _TEXT_COST_RATIO * self._source.estimated_bytes):
             self._context.counters.input_bytes += sum(split.file.size_bytes for split in self._splits)
-            paths = [split.file.path for split in self._pipeline.task.file_splits[self.name]]
-            ledger.inputs[self.name] = tally_query(cursor, format_reader_call(self._source, paths))
+            ledger.inputs[self.name] = Tally()
+            files = (split.file for split in self._pipeline.task.file_splits[self.name])
+            for is_serial, group in itertools.groupby(files, lambda file: file.needs_serial_reader):
+                source = use_serial_reader(self._source) if is_serial else self._source
+                ledger.inputs[self.name] += tally_query(cursor, format_reader_call(source, [f.path for f in group]))
         for tally in tallies:
             check_equal(f"reading {self._source.description} gave", tally, tallies[0])
         tallies.clear()
