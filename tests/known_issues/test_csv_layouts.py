@@ -41,12 +41,9 @@ def test_padded_title(content, expected_row):
     check_table_or_refusal(content, "header = true", expected_row)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB's skip does not count comment lines")
-@pytest.mark.parametrize(
-    "options", ["all_varchar = true", "auto_detect = false, header = true, columns = {w: 'VARCHAR', n: 'VARCHAR'}"]
-)
-def test_stated_skip_counts_stated_comments(options):
-    check_table_or_refusal(f"# a\n# b\nw,n\n{ROWS}", f"comment = '#', skip = 2, {options}", ("a", "1"))
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a table of only text may have several header lines")
+def test_stated_skip_counts_stated_comments_above_text():
+    check_table_or_refusal("# a\n# b\nw,kind\n" + "a,b\n" * 40, "comment = '#', skip = 2", ("a", "b"))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the script may intend to skip lines that resemble rows")

@@ -263,6 +263,9 @@ def test_scan_of_small_compressed_files_needs_little_memory(options):
     [
         ("# a\n# b\nw,n\n", "skip = 2", 0),
         ("# a\nw,n\n", "skip = 1, header = true", 0),
+        ("# a\n# b\nw,n\n", "skip = 2, all_varchar = true", 0),
+        ("# a\n# b\nw,n\n", "skip = 2, header = true, columns = {w: 'TEXT', n: 'TEXT'}", 0),
+        ("# a\n# b\nw,n\n", "skip = 2, header = true, columns = {w: 'TEXT', n: 'TEXT'}, auto_detect = false", 0),
         ("# a\nReport\n# b\nw,n\n", "skip = 3", 1),
     ],
 )
@@ -280,6 +283,8 @@ def test_stated_skip_counts_stated_comments(preamble, options, skip_count):
         ("# a\nw,n\n", "skip = 1, header = false, ignore_errors = true", 40),
         ("# a\nw,n\n", "skip = 1, header = false, all_varchar = true", 40),
         ("# a\nw,n\n", "skip = 1, header = false, columns = {w: 'VARCHAR', n: 'INTEGER'}", 40),
+        ("# a\nw,n\n", "skip = 1, all_varchar = true", 40),
+        ("# a\nReport\nw,n\n", "skip = 1, header = true, columns = {w: 'TEXT', n: 'TEXT'}, auto_detect = false", 40),
         ("# a\nname,2024\n", "skip = 1", 40),
         ("# a\nname,2024\n", "skip = 1, header = false", 40),
         ("# a\nReport,\nw,n\n", "skip = 1", 40),
@@ -298,8 +303,8 @@ def test_lenient_sniffer_reports_a_column_that_no_row_has():
     assert run_query(query) == [("x",)] * 40
 
 
-@pytest.mark.parametrize(("field", "value"), [('"it\'s, a"', "it's, a"), ('"say ""hi"", a"', 'say "hi", a')])
+@pytest.mark.parametrize(("field", "value"), [('"a, it\'s"', "a, it's"), ('"say ""hi"" b"', 'say "hi" b')])
 def test_lenient_sniffer_guesses_an_escape_that_changes_values(field, value):
-    write_files("csv", "id,text\n" + f"1,{field}\n" * 3)
+    write_files("csv", "id,text\n" + f"1,{field}\n" * 3000)
     check_bad_file("FROM read_csv('0.csv', strict_mode = false)", "Pass escape = '\"'")
-    assert run_query("FROM read_csv('0.csv', strict_mode = false, escape = '\"')") == [(1, value)] * 3
+    assert run_query("FROM read_csv('0.csv', strict_mode = false, escape = '\"')") == [(1, value)] * 3000

@@ -34,6 +34,7 @@ def check_csv_guesses(file: CsvFile, dialect: Dialect) -> None:
     """Raises ValueError with the guess and the option that overrides it."""
     if dialect.comment and dialect.skipped_line_count:
         _check_skipped_comments(file, dialect)
+        check_skipped_header(file, dialect)
     if len(dialect.column_types) == 1 and "columns" not in file.options:
         _check_single_column(file, dialect)
     is_header_guessed = dialect.has_header and "header" not in file.options
@@ -70,6 +71,20 @@ def check_csv_guesses(file: CsvFile, dialect: Dialect) -> None:
         _check_field_count(file, dialect)
 
 
+def check_skipped_header(file: CsvFile, dialect: Dialect) -> None:
+    """Raises ValueError if the line at offset skip has the stated column names, and the reader's header does not."""
+    if not dialect.has_header or not file.options.keys() & {*CSV_NAME_OPTIONS, "columns"}:
+        return
+
+    def has_column_names(offset: int) -> bool:
+        fields = dialect.split_line(file.find_line(offset=offset))
+        return [field.strip("\"' ").lower() for field in fields] == list(map(str.lower, dialect.column_types))
+
+    if has_column_names(dialect.skipped_line_count) and not has_column_names(file.count_leading_lines(dialect)):
+        texts = _read_unquoted_lines(file, dialect, dialect.skipped_line_count)
+        raise _build_skip_error(dialect, sum(not text.lstrip(" ").startswith(dialect.comment) for text in texts))
+
+
 def _check_skipped_comments(file: CsvFile, dialect: Dialect) -> None:
     """The sniffer or the script can count comment lines in skip. The reader does not, and then skips rows instead."""
     texts = _read_unquoted_lines(file, dialect, dialect.skipped_line_count + 1)
@@ -80,10 +95,14 @@ def _check_skipped_comments(file: CsvFile, dialect: Dialect) -> None:
     if not other_texts or not any(fields) or len(fields) != len(dialect.column_types):
         return
     if not file.options.keys() >= {"comment", "skip"} or _skips_typed_rows(file, dialect, other_texts[:-1]):
-        raise ValueError(
-            f"DuckDB would skip {dialect.skipped_line_count} lines in addition to its comments, and drop its first "
-            f"rows. Pass comment = {quote_string(dialect.comment)} and skip = {len(other_texts) - 1}."
-        )
+        raise _build_skip_error(dialect, len(other_texts) - 1)
+
+
+def _build_skip_error(dialect: Dialect, title_line_count: int) -> ValueError:
+    return ValueError(
+        f"DuckDB would skip {dialect.skipped_line_count} lines in addition to its comments, and drop its first "
+        f"rows. Pass comment = {quote_string(dialect.comment)} and skip = {title_line_count}."
+    )
 
 
 def _skips_typed_rows(file: CsvFile, dialect: Dialect, title_texts: Sequence[str]) -> bool:
@@ -92,6 +111,9 @@ def _skips_typed_rows(file: CsvFile, dialect: Dialect, title_texts: Sequence[str
     Without a header, or under only VARCHAR columns, a row cannot be distinguished from a header that the script
     intends to skip.
     """
+    if "all_varchar" in file.options:  # The detected types still distinguish a row from a header.
+        file = CsvFile(file.connection, file.path, file.options | {"all_varchar": "false"})
+        dialect = file.sniff_dialect()
     column_types = list(dialect.column_types.values())
     field_counts = {sum(map(bool, dialect.split_line(text))) for text in title_texts}
     if set(column_types) == {"VARCHAR"} or len(column_types) in field_counts:

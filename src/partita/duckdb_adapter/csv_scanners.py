@@ -40,7 +40,7 @@ class ScannerSelector:
             self._check_dropped_records()
             return False
         is_small = not self._codec and os.path.getsize(self._file.path) <= self._max_line_size
-        if (is_small and "null_padding" not in self._file.options) or not (dialect := self._dialect):
+        if (is_small and "null_padding" not in self._file.options) or not (dialect := self.dialect):
             return False
         lines = summarize_lines(self._file.path, self._codec, dialect.quote)
         if lines.max_line_bytes > self._max_line_size:
@@ -70,7 +70,7 @@ class ScannerSelector:
     def _check_dropped_records(self) -> None:
         """A malformed file can have another detected dialect than the one under which the job reads it."""
         if not self._ignores_errors:
-            for dialect in filter(None, dict.fromkeys([self._dialect, self._first_dialect])):
+            for dialect in filter(None, dict.fromkeys([self.dialect, self._first_dialect])):
                 self._check_suspect_record(dialect, self._summarize_records(dialect, is_strict=False))
 
     def _check_suspect_record(self, dialect: Dialect, records: RecordSummary) -> None:
@@ -136,7 +136,7 @@ class ScannerSelector:
         return own
 
     @cached_property
-    def _dialect(self) -> Dialect | None:
+    def dialect(self) -> Dialect | None:
         """None if DuckDB detects none, which the other checks report."""
         with suppress(*CONTENT_ERRORS):
             if self._guesses_dialect:

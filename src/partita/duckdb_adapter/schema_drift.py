@@ -14,7 +14,7 @@ import duckdb
 from duckdb.sqltypes import DuckDBPyType
 
 from partita.duckdb_adapter.csv_dialects import CONTENT_ERRORS, CsvFile, Dialect, find_applied_dialect, hash_rows
-from partita.duckdb_adapter.csv_guesses import check_csv_guesses
+from partita.duckdb_adapter.csv_guesses import check_csv_guesses, check_skipped_header
 from partita.duckdb_adapter.csv_scanners import ScannerSelector
 from partita.duckdb_adapter.date_evidence import DateField, DateReaders
 from partita.duckdb_adapter.json_drift import JsonLossFormatter
@@ -135,6 +135,8 @@ class DriftFinder:
             if selector.needs_serial_reader():
                 self.serial_paths.add(path)
                 overrides["parallel"] = "false"
+            if not self._guesses_dialect and file.options.keys() >= {"comment", "skip"} and selector.dialect:
+                check_skipped_header(file, selector.dialect)
         if self._guesses_dialect:
             file = CsvFile(self._connection, readable_path, self._reader_options | overrides, self._list_unused_names())
             dialect = self._find_dialect(file, path)
