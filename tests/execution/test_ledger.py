@@ -325,8 +325,8 @@ SUBSTITUTIONS = {
     ),
     "file of a snapshot": (
         "execution.scan.snapshot_task._SnapshotBuilder.build_snapshots",
-        "return snapshots",
-        "return snapshots[:1] * 3",
+        "snapshots=snapshots",
+        "snapshots=snapshots[:1] * 3",
         IDS,
         {},
     ),
