@@ -13,10 +13,11 @@ of the same column types, of which one is not `VARCHAR`.
 The first version also checked tables without a header. A tester (a model) found that it refused to skip the header `name,2024`,
 which has the types of a row.
 
-**Open.** With only `VARCHAR` columns, a skipped row cannot be distinguished from a header that the script intends to skip.
-The same holds for a table that is read without a header. Under `auto_detect = false`, no check reads the file.
-`tests/known_issues/test_csv_layouts.py` shows all three. Next, try to detect the header despite `header = false`, and refuse a
-`skip` that equals the number of lines up to and including it, if that drops typed rows.
+**Second fix.** Under `all_varchar`, the check detects the types itself. The job also fails if line `skip` has the stated column names
+and the reader's header does not, including under `auto_detect = false`.
+
+**Cannot be decided.** With only text and no stated names, or without a header, a skipped row looks like a header line that the script
+intends to skip: `# a`, `name,2024` with `skip = 1, header = false` is a correct job. `tests/known_issues/test_csv_layouts.py` shows both.
 
 **Cost.** One more detection, and two reads if the types agree, for a file whose table starts at that line. Not timed.
 

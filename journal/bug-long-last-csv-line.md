@@ -1,4 +1,4 @@
-# A very long line at the end of a CSV file is dropped (open)
+# A very long line at the end of a CSV file was dropped
 
 **Found by** a tester of the memory fixes (a model).
 
@@ -12,4 +12,9 @@ more frequent, and were undone.
 - `parallel = false` reports the line if a line break ends it, but otherwise drops one of 45 MB too, and has [other faults](bug-multiline-csv.md).
 - The length of the last physical line is no sufficient check. Rows were also lost if a quoted line break or a short row followed the long value.
 
-**Test.** `tests/known_issues/test_csv_scanner.py`
+**Fix.** The content check measures every physical line. If one exceeds `max_line_size`, Python's `csv` module finds the index of its
+record, and the file is bad if DuckDB neither reports an error nor returns a long row at that index.
+
+**Cost.** One pass over the bytes, shared with [the choice of the reader](bug-multiline-csv.md).
+
+**Test.** `test_long_last_line_crosses_a_buffer_boundary` in `tests/sources/test_multiline_csv.py`.

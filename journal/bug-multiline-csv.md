@@ -1,4 +1,4 @@
-# A valid CSV file of multi-line text is called unusable (open)
+# A valid CSV file of multi-line text was called unusable
 
 **Found by** a tester of the memory fixes (a model).
 
@@ -21,10 +21,22 @@ that to the fallback, but the regression test still failed without it.
 one needs 96. It also silently drops a last row whose quote is not closed. The two counts exposed each such loss among 4,000 random files,
 so we wrongly trusted them.
 
-**Cost of the revert.** The valid file fails the job or is skipped again, as in 0.5.0.
+**Related.** Under `ignore_errors` the wrong guess raised no error: DuckDB returned 30,497 rows for 30,000. A script that stated
+`parallel = false` lost all rows from an unclosed quote on.
 
-**Also open.** Under `ignore_errors` the wrong guess raises no error: DuckDB returned 30,497 rows
-for 30,000. The serial reader is no safe default there either: after one unclosed quote it dropped 53,426 valid rows instead of 2,536.
-A script that states `parallel = false` loses a truncated last row, as in DuckDB.
+**Fix.** The content check chooses the reader for each file (`csv_scanners.py`), and the snapshot records it. If a line has an odd number of
+quotes and the parallel reader fails, Python's `csv` module counts the records. The serial reader is used only if every quote is closed and
+it returns that count. Under `ignore_errors`, where nothing fails, it is used if all quotes are well-formed, and for a stream that DuckDB
+must decompress in the check, only if the parallel count is wrong. Under `parallel = false`, a file is bad if the module finds an unclosed quote and DuckDB omits that row.
 
-**Tests.** `tests/known_issues/test_csv_scanner.py` for the open bugs, and `tests/sources/test_multiline_csv.py` for the rows that the fallback lost.
+**Result.** Of 300 generated listings, all 161 correct ones stayed correct, 26 rejected and 4 misread ones became correct, and all 10 that
+lost rows now fail. The first version missed 3 of those, because a malformed file has another detected dialect than the one it inherits.
+
+**Open.** Under `ignore_errors`, the rows after an unclosed quote cannot be distinguished from a truncated multi-line value, and are dropped.
+Such a file keeps the parallel reader. An unclosed quote within the sample can make the sniffer take all quotes for text, which looks like
+an unquoted file. `SET VARIABLE` has no fallback: it is refused. The serial reader needs memory for a whole decompressed file.
+
+**Cost.** One more pass over the bytes of a CSV file that is compressed, exceeds 2 MB or is read under `null_padding`, and two counts if it has
+quoted line breaks. The `csv` module reads only the files described above. Those that need the serial reader stay out of the file catalog.
+
+**Tests.** `tests/sources/test_multiline_csv.py`, and `tests/known_issues/test_csv_scanner.py` for `ignore_errors`.

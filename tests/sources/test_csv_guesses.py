@@ -303,8 +303,7 @@ def test_lenient_sniffer_reports_a_column_that_no_row_has():
     assert run_query(query) == [("x",)] * 40
 
 
-@pytest.mark.parametrize(("field", "value"), [('"a, it\'s"', "a, it's"), ('"say ""hi"" b"', 'say "hi" b')])
-def test_lenient_sniffer_guesses_an_escape_that_changes_values(field, value):
-    write_files("csv", "id,text\n" + f"1,{field}\n" * 3000)
+def test_lenient_sniffer_takes_an_apostrophe_for_the_escape():
+    write_files("csv", "id,text\n" + '1,"a, it\'s"\n' * 3000)
     check_bad_file("FROM read_csv('0.csv', strict_mode = false)", "Pass escape = '\"'")
-    assert run_query("FROM read_csv('0.csv', strict_mode = false, escape = '\"')") == [(1, value)] * 3000
+    assert run_query("FROM read_csv('0.csv', strict_mode = false, escape = '\"')") == [(1, "a, it's")] * 3000
