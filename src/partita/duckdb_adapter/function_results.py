@@ -8,7 +8,7 @@ from contextlib import suppress
 from decimal import Decimal
 from fractions import Fraction
 from functools import partial
-from itertools import accumulate
+from itertools import accumulate, repeat
 from typing import Any
 
 import numpy as np
@@ -55,6 +55,9 @@ class ResultChecker:
             child._is_inferable for child in self._children.values()
         )
         """Whether the type that PyArrow infers from Python values of this type always holds them."""
+        self._has_local_time: bool = data_type.id in _TEMPORAL_TYPES.keys() - {"timestamp with time zone"} or any(
+            child._has_local_time for child in self._children.values()
+        )
         self._has_interval: bool = data_type.id == "interval" or any(c._has_interval for c in self._children.values())
 
     def convert_value(self, value: Any) -> Any:
@@ -99,7 +102,7 @@ class ResultChecker:
             for name, member in zip(self._match_fields(array.type.names), array.flatten(), strict=True):
                 self._children[name].check_array(member)
         elif self._type_id == "map" and pa.types.is_map(array.type):
-            entries = array.cast(pa.list_(pa.struct([array.type.key_field, array.type.item_field])))
+            entries = _convert_map_to_list(array)
             for checker, member in zip(self._children.values(), pc.list_flatten(entries).flatten(), strict=True):
                 checker.check_array(member)
         elif self._type_id == "map" and pa.types.is_struct(array.type):
@@ -128,6 +131,28 @@ class ResultChecker:
             first_value = next((value.as_py() for value in array if value.is_valid), None)
             if not isinstance(first_value, self._exact_classes):
                 self._convert_values(array.to_pylist())
+
+    def remove_time_zones(self, array: Any) -> Any:
+        """array has passed check_array. DuckDB would cast its timestamps to a type without a zone in the job's zone."""
+        if not self._has_local_time or "tz=" not in str(array.type):
+            return array
+        array = array.combine_chunks() if isinstance(array, pa.ChunkedArray) else array
+        if pa.types.is_dictionary(array.type):
+            return self.remove_time_zones(array.dictionary_decode())
+        if pa.types.is_timestamp(array.type):
+            return pc.local_timestamp(array)
+        if self._type_id in ("struct", "map") and pa.types.is_struct(array.type):
+            keys = self._match_fields(array.type.names) if self._type_id == "struct" else repeat("value")
+            members = [self._children[key].remove_time_zones(m) for key, m in zip(keys, array.flatten(), strict=False)]
+            return pa.StructArray.from_arrays(members, array.type.names, mask=array.is_null())
+        if self._type_id == "map" and pa.types.is_map(array.type):
+            entries = _convert_map_to_list(array)
+            columns = map(ResultChecker.remove_time_zones, self._children.values(), pc.list_flatten(entries).flatten())
+            return pa.MapArray.from_arrays(_compute_offsets(entries), *columns, mask=array.is_null())
+        if self._type_id in ("list", "array") and hasattr(array.type, "value_field"):
+            items = self._children["child"].remove_time_zones(pc.list_flatten(array))
+            return pa.ListArray.from_arrays(_compute_offsets(array), items, mask=array.is_null())
+        return array
 
     def check_columns(self, columns: Iterable[Any]) -> None:
         """For the type of a batch function, a list of rows."""
@@ -251,6 +276,15 @@ def _has_objects(values: Any) -> bool:
 
 def _build_offsets(values: Iterable[Any]) -> Any:
     return pa.array(accumulate((0 if value is None else len(value) for value in values), initial=0), pa.int32())
+
+
+def _compute_offsets(lists: Any) -> Any:
+    """Returns the offsets of lists within its flattened items."""
+    return pa.array(accumulate(pc.list_value_length(lists).fill_null(0).to_pylist(), initial=0), pa.int32())
+
+
+def _convert_map_to_list(array: Any) -> Any:
+    return array.cast(pa.list_(pa.struct([array.type.key_field, array.type.item_field])))
 
 
 def _fold_case(name: str) -> str:

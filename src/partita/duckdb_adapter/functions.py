@@ -167,6 +167,7 @@ def _adapt_arrow_function(
         if len(values) != len(arrays[0]):
             raise ResultTypeError(f"function {function.name} returned {len(values)} values for {len(arrays[0])} rows")
         check_result(checker.check_array, values)
+        values = check_result(checker.remove_time_zones, values)
         # DuckDB casts strings to every other return type.
         return values.cast(pa.json_()) if function.return_type.upper() == "JSON" else values
 
