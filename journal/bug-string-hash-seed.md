@@ -22,9 +22,14 @@ would fail every program that pins a seed and submits to workers without one. As
 differently from the workers, and the seed is not part of a function's identity.
 
 **A seed that only the program has.** Reproduced on a shared cluster: the job committed the workers' hashes. The stored code now holds
-a pinned seed, outside its digest. On a worker with another seed, its `hash()` of anything but numbers fails the job, except below a
+the program's seed. On a worker with another seed, its `hash()` of anything but numbers fails the job, except below a
 `__hash__` method (`test_hash_of_text_fails_the_job_if_only_the_program_has_a_hash_seed`). Other programs run as before. The cost was
 not measured. Passing the seed on would need a fork server for each seed.
 
-**Still open.** A program without a seed is not compared, because workers with a pinned seed were the correct setup of 0.5.0. Nor is a
-`hash()` in an installed package (`tests/known_issues/test_function_arguments.py`).
+**Mixed seeds.** A tester of the clients (a model) restarted a cluster with another seed, and a deduplication reused the old hashes. An
+unset seed of the program now counts as 0 in that comparison, and the seed is part of the `code_digest` of code that names `hash`
+(`test_hashes_of_another_seed_are_not_reused`). The digests that recognize a retry omit it. A program that calls `hash(text)` on workers
+with a pinned seed must now pin it too.
+
+**Still open.** The order of a `set` and a `hash()` in an installed package cannot be intercepted
+(`tests/known_issues/test_function_arguments.py`).

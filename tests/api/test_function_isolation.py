@@ -215,3 +215,29 @@ def test_hash_of_text_fails_the_job_if_only_the_program_has_a_hash_seed(tmp_path
             monkeypatch.setenv("PYTHONHASHSEED", "0")
             expected = int(subprocess.check_output([sys.executable, "-c", "print(hash('spam'))"]))
             assert compute_value(lambda _: hash("spam")) == expected
+
+
+def test_hash_of_text_fails_the_job_if_only_the_workers_have_a_hash_seed(tmp_path, monkeypatch):
+    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
+    with Cluster(tmp_path) as cluster:
+        cluster.start_driver()
+        cluster.start_worker(environment={"PYTHONHASHSEED": "42"})
+        cluster.wait_for_workers(1)
+        with partita.connect(cluster.storage.directory) as session:
+            session.create_function("hash_text", lambda text: hash(text), ["VARCHAR"], "BIGINT")
+            session.create_function("hash_directly", hash, ["VARCHAR"], "BIGINT")
+            for name in ("hash_text", "hash_directly"):
+                with pytest.raises(partita.JobFailedError, match="PYTHONHASHSEED=0, but this worker uses 42"):
+                    session.sql(f"SELECT {name}(range::VARCHAR) FROM range(2)").to_arrow()
+
+
+def test_hashes_of_another_seed_are_not_reused(tmp_path, monkeypatch):
+    pq.write_table(pa.table({"text": ["spam"]}), tmp_path / "words.parquet")
+    for seed in ("0", "42"):
+        monkeypatch.setenv("PYTHONHASHSEED", seed)
+        expected = int(subprocess.check_output([sys.executable, "-c", "print(hash('spam'))"]))
+        with partita.connect(slots=1) as session:
+            session.create_function("hash_text", lambda text: hash(text), ["VARCHAR"], "BIGINT", version="1")
+            hashes = session.read_parquet(tmp_path / "words.parquet").select("hash_text(text) AS value")
+            hashes.write_delta(tmp_path / "hashes", overwrite=True)
+            assert session.sql(f"FROM delta_scan('{tmp_path}/hashes')").to_arrow()["value"].to_pylist() == [expected]

@@ -113,9 +113,9 @@ def test_constant_call_uses_the_hash_seed_of_the_workers(tmp_path, monkeypatch):
         cluster.start_worker(environment={"PYTHONHASHSEED": "42"})
         cluster.wait_for_workers(1)
         with partita.connect(cluster.storage.directory) as session:
-            session.create_function("hash_text", lambda _: hash("spam"), ["BIGINT"], "BIGINT")
-            session.execute("SET VARIABLE spam_hash = hash_text(0)")
-            assert session.sql("FROM range(2) WHERE hash_text(range) = getvariable('spam_hash')").count() == 2
+            session.create_function("join_letters", lambda _: "".join(set("abcdefghij")), ["BIGINT"], "VARCHAR")
+            session.execute("SET VARIABLE letters = join_letters(0)")
+            assert session.sql("FROM range(2) WHERE join_letters(range) = getvariable('letters')").count() == 2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="type() calls no method of the placeholder")

@@ -57,7 +57,7 @@ from partita.duckdb_adapter.function_loader import complete_class, count_contain
 from partita.duckdb_adapter.function_states import StateQueue
 from partita.duckdb_adapter.function_structs import create_struct_class, get_struct_definition
 from partita.model.errors import UsageError
-from partita.model.function_environment import get_pinned_hash_seed
+from partita.model.function_environment import get_hash_seed
 
 _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep
 _PACKAGE_DIRECTORY_NAMES = {"site-packages", "dist-packages"}
@@ -98,6 +98,8 @@ def _serialize_with_modules(
                 f"the function cannot be sent to workers: {error}. Create connections, locks and models inside it."
             ) from error
         pickler.check_variables()
+    if pickler.hash_callers or value is hash:  # The results of another seed must not be reused.
+        digest = xxhash.xxh3_128_hexdigest(f"{digest} {get_hash_seed()}".encode())
     return code, digest, unordered_digest, similarity_digest
 
 
@@ -128,7 +130,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Those whose functions are all stored, including the ones that the job never calls."""
         self.functions: dict[types.FunctionType, None] = {}
         """Those that are stored by value, as an ordered set."""
-        self._hash_callers: dict[types.FunctionType, None] = {}
+        self.hash_callers: dict[types.FunctionType, None] = {}
         self._has_hash_methods = False
         self._installed_objects = InstalledObjects(_is_stored_module)
         self._state_queue: Any = _DeferredCall(StateQueue, ())
@@ -138,8 +140,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def serialize_value(self, value: object) -> bytes:
         # Pickle reduces each view after value, when its dictionary is complete.
-        if seed := get_pinned_hash_seed():
-            value = _DeferredCall(guard_hash_calls, (value, seed, self._hash_callers.keys()))
+        value = _DeferredCall(guard_hash_calls, (value, get_hash_seed(), self.hash_callers.keys()))
         self.dump(_DeferredCall(link_installed_modules, (value, self._overlays.values())))
         code = self._file.getvalue()
         if not self._has_hash_methods:
@@ -257,7 +258,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             variables = _DeferredCall(vars, (self._get_module_copy(function.__globals__, initial_globals),))
         names = list_code_names(code)
         if "hash" in names and code.co_name != "__hash__":
-            self._hash_callers[function] = None
+            self.hash_callers[function] = None
         if "globals" in names and (names | list_reached_names(function)).isdisjoint(_EVALUATOR_NAMES):
             submitted_names = frozenset(name for name in function.__globals__ if not name.startswith("__"))
             variables = _DeferredCall(guard_globals, (variables, submitted_names))

@@ -153,7 +153,7 @@ def guard_hash_calls(value: object, program_seed: str, functions: Iterable[Funct
         if not _is_numeric(item) and "__hash__" not in callers:
             message = (
                 f"the function calls hash(), and its program has PYTHONHASHSEED={program_seed}, but this worker uses "
-                f"{_HASH_SEED}. Give both the same value, or use hashlib or zlib.crc32."
+                f"{_HASH_SEED}. Unset counts as 0. Give both the same value, or use hashlib or zlib.crc32."
             )
             _unstored_read_errors.add(message)
             raise UsageError(message)
@@ -161,7 +161,7 @@ def guard_hash_calls(value: object, program_seed: str, functions: Iterable[Funct
 
     for function in functions if program_seed != _HASH_SEED else ():
         function.__globals__.setdefault("hash", compute_hash)
-    return value
+    return compute_hash if value is hash and program_seed != _HASH_SEED else value
 
 
 def _is_numeric(item: object) -> bool:

@@ -5,9 +5,5 @@ import os
 
 def get_hash_seed() -> str:
     """Returns the user's PYTHONHASHSEED, or 0 instead of a random one: hash(text) must not depend on the worker."""
-    return get_pinned_hash_seed() or "0"
-
-
-def get_pinned_hash_seed() -> str | None:
     seed = os.environ.get("PYTHONHASHSEED", "")
-    return str(int(seed)) if seed.isdecimal() else None
+    return str(int(seed)) if seed.isdecimal() else "0"
