@@ -8,14 +8,14 @@ import duckdb
 from partita.api.definition import Definition
 from partita.api.result_types import has_type
 from partita.duckdb_adapter.binder import Binder
-from partita.duckdb_adapter.front_end import is_unrepeatable_variable
+from partita.duckdb_adapter.front_end import SessionBinder, is_unrepeatable_variable
 from partita.duckdb_adapter.functions import register_functions, remove_function
 from partita.duckdb_adapter.script import parse_setup_statements
 from partita.duckdb_adapter.tokens import tokenize
 from partita.model.errors import PlanningError, UsageError
 from partita.model.functions import PythonFunction
 from partita.model.plan import Column
-from partita.sources.delta_scan import define_delta_scan_macro
+from partita.sources.resolve import resolve_source
 
 
 class Catalog:
@@ -27,6 +27,7 @@ class Catalog:
         )
         self.statements: list[str] = []
         self._binder = Binder(self.connection)
+        self._session_binder = SessionBinder(self._binder, resolve_source)
         self._functions: dict[str, Callable[[], PythonFunction]] = {}
         self._function_names: dict[str, str] = {}
         """As registered, by lower-case name."""
@@ -34,7 +35,6 @@ class Catalog:
         """The latest statement for each kind and lower-case name."""
 
     def add_statements(self, text: str) -> None:
-        self._define_delta_scan(text)
         for statement in parse_setup_statements(text):
             key = (statement.kind, statement.name.lower())
             if self._definitions.get(key) == statement.sql:
@@ -50,7 +50,7 @@ class Catalog:
                     f"variable {statement.name} uses FROM, the clock or random values, and each job would evaluate it "
                     "again. Compute a constant in Python, or set the variable in the script of Session.submit."
                 )
-            self._binder.run_statement(statement.sql)
+            self._session_binder.add_statement(statement)
             self.statements.append(statement.sql)
             if statement.kind in ("macro", "view"):
                 self._definitions[key] = statement.sql
@@ -83,10 +83,9 @@ class Catalog:
 
     def define_query(self, query: str, inputs: Sequence[Definition]) -> Definition:
         """Binds over empty views of the inputs, so that each reader lists its files only once."""
-        self._define_delta_scan(query)
         for item in inputs:
             self._binder.run_statement(item.format_empty_view())
-        columns = tuple(Column(*column) for column in self._binder.describe_query(f"FROM (\n{query}\n)"))
+        columns = tuple(Column(*column) for column in self._session_binder.describe_query(f"FROM (\n{query}\n)"))
         return Definition(query, tuple(inputs), columns)
 
     def check_columns(self, definition: Definition) -> None:
@@ -106,12 +105,6 @@ class Catalog:
         types = map(self.connection.sqltype, (*function.parameter_types, function.return_type))
         if function.kind == "arrow" and any(has_type(data_type, "variant") for data_type in types):
             raise PlanningError(f"the Arrow function {function.name} cannot receive or return VARIANT. Use JSON.")
-
-    def _define_delta_scan(self, text: str) -> None:
-        """Only on first use, because registering a Python function imports NumPy."""
-        if "delta_scan" in text.lower() and ("macro", "delta_scan") not in self._definitions:
-            define_delta_scan_macro(self.connection)
-            self._definitions["macro", "delta_scan"] = ""
 
 
 @contextmanager

@@ -86,9 +86,8 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
     binder = Binder(connection)
     binder.create_private_catalog()
     tables = _SourceTables(binder, resolve)
-    view_names = {statement.name.lower() for statement in script.setup_statements if statement.kind == "view"}
-    macro_names = {statement.name.lower() for statement in script.setup_statements if statement.kind == "macro"}
-    replacer = ReaderReplacer(binder, READER_FORMATS.keys() - macro_names, tables.create_table, view_names)
+    macro_names = _list_defined_names(script.setup_statements, "macro")
+    replacer = _build_replacer(binder, script.setup_statements, tables.create_table)
     path_replacer = replace(
         replacer,
         record_paths=tables.record_paths,
@@ -167,6 +166,62 @@ def _bind_query(
     return BoundQuery(plan, column_names, casts, find_read_columns(query, csv_sources, binder), large_integer_indexes)
 
 
+class SessionBinder:
+    """Binds the statements and queries of a session one at a time, with the columns that a job's readers would have."""
+
+    def __init__(self, binder: Binder, resolve: SourceResolver) -> None:
+        self._binder = binder
+        self._resolve = resolve
+        self._statements: list[SetupStatement] = []
+        self._table_names: dict[ReaderCall, str] = {}
+
+    def add_statement(self, statement: SetupStatement) -> None:
+        replacer = _build_replacer(self._binder, self._statements, self._update_table)
+        self._binder.run_statement(replacer.replace_in_statement(statement))
+        self._statements.append(statement)
+
+    def describe_query(self, query: str) -> list[tuple[str, str]]:
+        replacer = _build_replacer(self._binder, self._statements, self._update_table)
+        for used in _list_used_definitions(SetupStatement(kind="view", name="", sql="", body=query), self._statements):
+            replacer.replace_in_statement(used)  # Updates its tables, because their files may have changed.
+        return self._binder.describe_query(replacer.replace_readers(query))
+
+    def _update_table(self, call: ReaderCall) -> str:
+        name = self._table_names.setdefault(call, f"{SOURCE_TABLE_PREFIX}{len(self._table_names)}")
+        _create_source_table(self._binder, self._resolve, call, name)
+        return name
+
+
+def _build_replacer(
+    binder: Binder, statements: Sequence[SetupStatement], create_table: Callable[[ReaderCall], str]
+) -> ReaderReplacer:
+    reader_names = READER_FORMATS.keys() - _list_defined_names(statements, "macro")
+    return ReaderReplacer(binder, reader_names, create_table, _list_defined_names(statements, "view"))
+
+
+def _list_defined_names(statements: Sequence[SetupStatement], kind: str) -> set[str]:
+    return {statement.name.lower() for statement in statements if statement.kind == kind}
+
+
+def _create_source_table(
+    binder: Binder, resolve: SourceResolver, call: ReaderCall, name: str
+) -> tuple[Source, tuple[InputFile, ...]]:
+    function_name = call.function_name or infer_reader_name(call.paths[0])
+    if function_name is None:
+        raise PlanningError(
+            f"{call.paths[0]} is neither a view nor the path of a Parquet, CSV or JSON file. "
+            "For a directory, add /*.parquet; for another extension, call the reader, such as read_csv."
+        )
+    source, listing = resolve(binder.connection, function_name, call.paths, dict(call.options))
+    if any(column.name.lower().startswith(HIDDEN_COLUMN_PREFIX) for column in source.columns):
+        raise PlanningError(
+            f"{source.description} has a column named like one of Partita's own, __partita_*: rename it"
+        )
+    columns = ", ".join(f"{quote_identifier(column.name)} {column.type}" for column in source.columns)
+    binder.run_statement(f"CREATE OR REPLACE TABLE {name} ({columns})")
+    return source, listing
+
+
 class _SourceTables:
     def __init__(self, binder: Binder, resolve: SourceResolver) -> None:
         self._resolve = resolve
@@ -184,22 +239,11 @@ class _SourceTables:
 
     def create_table(self, call: ReaderCall) -> str:
         if call not in self._table_names:
-            function_name = call.function_name or infer_reader_name(call.paths[0])
-            if function_name is None:
-                raise PlanningError(
-                    f"{call.paths[0]} is neither a view nor the path of a Parquet, CSV or JSON file. "
-                    "For a directory, add /*.parquet; for another extension, call the reader, such as read_csv."
-                )
-            source, listing = self._resolve(self._binder.connection, function_name, call.paths, dict(call.options))
-            if any(column.name.lower().startswith(HIDDEN_COLUMN_PREFIX) for column in source.columns):
-                raise PlanningError(
-                    f"{source.description} has a column named like one of Partita's own, __partita_*: rename it"
-                )
-            self._table_names[call] = f"{SOURCE_TABLE_PREFIX}{len(self.sources)}"
+            name = f"{SOURCE_TABLE_PREFIX}{len(self.sources)}"
+            source, listing = _create_source_table(self._binder, self._resolve, call, name)
+            self._table_names[call] = name
             self.sources.append(source)
             self.listings.append(listing)
-            columns = ", ".join(f"{quote_identifier(column.name)} {column.type}" for column in source.columns)
-            self._binder.run_statement(f"CREATE TABLE {self._table_names[call]} ({columns})")
         return self._table_names[call]
 
     def check_variable_inputs(self, query: str, script: Script) -> None:

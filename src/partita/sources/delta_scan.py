@@ -7,10 +7,8 @@ from collections.abc import Mapping, Sequence
 import duckdb
 from msgspec.structs import replace
 
-from partita.duckdb_adapter.databases import borrow_database
 from partita.duckdb_adapter.reader_options import evaluate_option
 from partita.duckdb_adapter.reader_sql import format_schema_map, format_type_struct
-from partita.ir.quoting import format_empty_relation
 from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.model.plan import Column, InputFile, Source
 from partita.model.table import TableFile
@@ -88,20 +86,6 @@ def resolve_delta_scan(
         max_directory_entry_count=len(listing),
     )
     return source, listing
-
-
-def define_delta_scan_macro(connection: duckdb.DuckDBPyConnection) -> None:
-    """Lets a connection without the delta extension bind delta_scan, as a relation without rows."""
-
-    def format_query(path: str, version: int) -> str:
-        with borrow_database() as database:
-            source, _ = resolve_delta_scan(database, [path], {"version": str(version)} if version >= 0 else {}, {})
-        return f"FROM {format_empty_relation((column.name, column.type) for column in source.columns)}"
-
-    connection.create_function("__partita_delta_query", format_query)
-    connection.execute(
-        "CREATE MACRO delta_scan(path, version := -1) AS TABLE FROM query(__partita_delta_query(path, version))"
-    )
 
 
 def _normalize_partition_values(snapshot: TableSnapshot) -> Sequence[TableFile]:
