@@ -1,4 +1,4 @@
-# A diverged copy beside a moved table turns a commit into a failure (open)
+# A diverged copy beside a moved table turns a commit into a failure
 
 **Found by** a tester of the fixes for unknown outcomes (a model).
 
@@ -7,8 +7,16 @@ moves to another file system after the link. The committed job fails with "Run t
 
 **Cause.** `_withdraw_entry` takes any nearby table with the job's data directory and another entry for its version for the job's table.
 
-**Not fixed.** No fix was tried. Without that rule, a renamed table with another writer's version would give `unknown`, which
-`test_renamed_table_with_the_version_of_another_writer_proves_a_failure` and the simulator's checker forbid.
-The directory's inode in the commit intent could distinguish the two.
+A new table at the path with that version had the same effect.
 
-**Test.** `tests/known_issues/test_unknown_outcomes.py`.
+**Fix.** The intent records the inode number of the staged directory, which its rename keeps. Another writer's version proves a
+failure only in the table that has this directory. A driver that removes the directory after a conflict first records the conflict.
+
+**Rejected.** The table's own inode number is reused by a new table at its path, and a copy has the same table id.
+
+**Limit.** A clone of the file system keeps inode numbers.
+
+**Cost** (not timed). One `stat` for each version. If a takeover driver's mount generates other inode numbers, or 0.5.0 wrote
+the intent, a conflict after the verdict gives `unknown` instead of `failed`.
+
+**Test.** `tests/delta/test_commit_evidence.py`.

@@ -13,6 +13,10 @@ which it took for a moved table.
 
 **Test.** `test_guarantees_hold_for_every_version` in `tests/simulation/test_tables.py`.
 
-**Still open** (`tests/known_issues/test_remounted_tables.py`). Five of the seeds 0 to 5,999 end with an unneeded `unknown`. In 1416,
-2276, 4017 and 5054 the search for the renamed table ran during a remount; it still uses absolute paths. Seed 356 has a remount
-too, but the checker does not count the job's table as renamed. It was not diagnosed.
+**Second fix.** Five of the seeds 0 to 5,999 still ended with an unneeded `unknown`. In 1416, 2276, 4017 and 5054 the search for
+the renamed table ran during a remount. It now uses the open storage directory too, as does the search for a Parquet output.
+
+In seed 356 the remount was not the cause. One driver found the conflict and removed the job's data directory. A second one, whose
+mount had cached the absence of `_delta_log`, then found no evidence. The first now records the conflict (`bug-diverged-table-copy.md`).
+
+**Its test.** `tests/delta/test_commit_evidence.py`; a seed's schedule changes with the code.

@@ -14,8 +14,8 @@ the output. A restored intent excludes jobs that committed after its staging. A 
 another inode number, but a restore can reuse it.
 
 **Limits.** The job still commits if no later job wrote its path, since nothing outside the storage directory records a
-cancellation (`tests/known_issues/test_restored_storage.py`). A snapshot rollback that keeps change times is not noticed, so the
-overwrite replaces the later output (same test file): it cannot be told from a queued overwrite that was overtaken. The
+cancellation (`tests/known_issues/test_restored_storage.py`). A snapshot rollback that keeps change times is not noticed if
+a local run or another cluster wrote the later output: that cannot be told from a queued overwrite that was overtaken. The
 order of jobs depends on clocks.
 
 **Cost** (not timed). An overwrite reads its decisions once more, and the marker's status twice. An overtaken overwrite needs a
@@ -23,6 +23,10 @@ resume after a move between file systems or a recursive `chmod`, and so does a m
 
 **Test.** `tests/storage/test_restored_jobs.py`.
 
-**Also open.** A tester of this fix (a model) found that the output of a job that was resumed after the backup is still replaced:
-its start time comes from its restored records, which lack the resumption. No fix was attempted. A job that those records call
-failed, although the output names it, could count as later.
+**Second fix.** A tester of the first (a model) found that the output of a job that was resumed after the backup was still replaced,
+because its start time came from its restored records. An output whose commit intent the records lack now counts as later than
+the backup. That also reveals a rollback: the output records a hash of the storage directory's path and its marker's change time,
+which excludes other clusters and local runs. A hash of the first epoch record was rejected, because one unreadable file would then block every commit.
+
+**Its cost** (not timed). A cluster's overwrite reads the old manifest twice more. A restored overwrite also needs a resume if an
+earlier queued job committed after the backup, and so does an overtaken one if someone has deleted the other job's records.

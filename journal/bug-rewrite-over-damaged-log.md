@@ -13,7 +13,11 @@ removed. A damaged entry is now named before the intact checkpoint that differs 
 version's manifest lists, for which it reads all entries and their manifests. A checkpoint at the full refresh was rejected: it follows
 the commit, and would differ from the replay after the repair.
 
-**Limit.** Only the entry identifies a deletion vector that it attaches to an earlier file, so damage there still brings rows back, as can a repair after a
+**Third fix.** Only the entry identifies a deletion vector that it attaches to an earlier file, or another program's file. So every
+full refresh now writes a checkpoint after all, from which readers start. Its check ignores the files that precede the rewrite, and
+vacuum keeps the manifest that identifies the rewrite. A local full refresh waits for one more process.
+
+**Limit.** The checkpoint follows the commit. If it cannot be written, a repair still brings rows back, as it can after a
 rewrite by 0.5.0 or another program. The error says so if the table has a later version (`tests/known_issues/test_late_storage_changes.py`).
 
 **Cost** (not timed). A rewrite reads up to 20 entries and manifests, and replays the log once more.

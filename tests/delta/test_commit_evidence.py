@@ -203,3 +203,65 @@ def test_renamed_table_with_the_version_of_another_writer_proves_a_failure(job, 
     TableJob("SELECT 2 AS id", path).commit()
     path.rename(path.with_name("renamed"))
     assert job.publish().job_state == "failed"
+
+
+@pytest.mark.parametrize("copy_name", ["copy", "table"])
+def test_diverged_copy_of_a_moved_table_does_not_prove_a_failure(job, path, tmp_path, copy_name):
+    interrupt_commit(job, "link", "_delta_log")
+    shutil.copytree(path, copy_path := tmp_path / "copy")
+    TableJob("SELECT 2 AS id", copy_path).commit()
+    interrupt_commit(job, "write_file", "decision-1")
+    shutil.copytree(path, moved_path := tmp_path / "other/mount/moved")
+    shutil.rmtree(path)
+    copy_path.rename(tmp_path / copy_name)
+    assert_table_equals(moved_path, "SELECT 1 AS id")
+    assert job.publish().job_state == "unknown"
+
+
+def test_new_table_at_the_path_of_a_moved_table_does_not_prove_a_failure(path, tmp_path):
+    interrupt_commit(job := TableJob("SELECT 1 AS id", path), "write_file", "decision-1")
+    shutil.copytree(path, tmp_path / "other/mount/copy")
+    shutil.rmtree(path)
+    TableJob("SELECT 2 AS id", path).commit()
+    assert job.publish().job_state == "unknown"
+
+
+def test_conflict_is_a_failure_after_a_driver_has_removed_the_data_directory(job, path):
+    interrupt_commit(job, "link", "_delta_log")
+    TableJob("SELECT 2 AS id", path).commit()
+    interrupt_commit(job, "write_file", "decision-1")
+    assert len(os.listdir(path / "_data")) == 2
+    assert job.publish().job_state == "failed"
+
+
+@pytest.mark.parametrize(
+    ("call", "expected_state"),
+    [(None, "failed"), (("write_file", "verdict-"), "failed"), (("link", "_delta_log"), "unknown")],
+)
+def test_commit_creates_nothing_at_the_path_of_a_removed_table(job, path, call, expected_state):
+    if call:
+        interrupt_commit(job, *call)
+    shutil.rmtree(path)
+    assert (job.publish().job_state, path.exists()) == (expected_state, False)
+
+
+def test_absent_table_fails_no_job_while_a_cache_may_hide_it(job, path, monkeypatch):
+    monkeypatch.setattr(PosixStorage, "may_cache_entries", lambda _: True)
+    hidden_path = path.rename(path.with_name("hidden"))
+    with pytest.raises(StorageUnavailableError, match="the mount may hide it"):
+        job.publish()
+    hidden_path.rename(path)
+    assert job.publish().state == "committed"
+
+
+def test_renamed_table_is_found_during_a_remount(job, path):
+    class RemountedStorage(PosixStorage):
+        def list_directory(self, name):
+            if os.path.isabs(name):  # Only an open directory survives a lazy unmount.
+                raise FileNotFoundError(errno.ENOENT, "injected")
+            return super().list_directory(name)
+
+    interrupt_commit(job, "link", "_delta_log")
+    TableJob("SELECT 2 AS id", path).commit()
+    path.rename(path.with_name("renamed"))
+    assert publish_with(job, RemountedStorage(job.store.storage.directory)).job_state == "failed"

@@ -333,3 +333,30 @@ def test_entry_that_is_restored_after_a_full_refresh_adds_no_rows(path, intact, 
     DeltaTable(path).create_checkpoint()
     vacuum_table(path, 0)
     assert_table_equals(path, query)
+
+
+def test_deletion_vector_that_is_restored_after_a_full_refresh_adds_no_rows(crawl):
+    crawl.refresh_with_deletions()
+    entry_path = crawl.table_path / f"_delta_log/{1:020}.json"
+    intact_entry = entry_path.read_bytes()
+    change_entry(crawl.table_path, 1, lambda entry: entry.replace(b'"offset":1', b'"offset":3'))
+    row_count = crawl.run_job(full_refresh=True).row_count
+    entry_path.write_bytes(intact_entry)
+    assert_table_equals(crawl.table_path, crawl.query)
+    assert verify_path(crawl.table_path, None).problems == ()
+    assert crawl.run_job().reused_row_count == row_count
+    vacuum_table(crawl.table_path, 0)
+    assert crawl.run_job().reused_row_count == row_count
+    assert_table_equals(crawl.table_path, crawl.query)
+
+
+def test_entry_of_another_program_that_is_restored_after_a_full_refresh_adds_no_rows(path):
+    write_deltalake(path, pa.table({"id": [1]}))
+    change_entry(path, 0, lambda entry: entry.replace(b"part-", b"pars-"))
+    TableJob("SELECT 2::BIGINT AS id", path, full_refresh=True).commit()
+    change_entry(path, 0, lambda entry: entry.replace(b"pars-", b"part-"))
+    assert_table_equals(path, "SELECT 2 AS id")
+    TableJob("SELECT 3::BIGINT AS id", path).commit()
+    vacuum_table(path, 0)  # Removes the manifest of the full refresh.
+    assert verify_path(path, None).problems == ()
+    assert_table_equals(path, "SELECT 3 AS id")

@@ -11,7 +11,8 @@ from tests.support.in_process_cluster import InProcessCluster
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the damaged entry identifies the deletion vector")
-def test_deletion_vector_that_is_restored_after_a_full_refresh_adds_no_rows(tmp_path):
+def test_entry_that_is_restored_after_a_full_refresh_without_a_checkpoint_adds_no_rows(tmp_path, monkeypatch):
+    monkeypatch.setattr("partita.storage.committer.write_checkpoint_if_due", lambda *_: None)
     crawl = Crawl(tmp_path)
     crawl.refresh_with_deletions()
     entry_path = crawl.table_path / f"_delta_log/{1:020}.json"

@@ -2,7 +2,6 @@
 
 import errno
 import re
-import shutil
 from contextlib import suppress
 
 import duckdb
@@ -45,23 +44,6 @@ def test_glob_with_the_name_of_the_output_does_not_omit_it_during_an_overwrite(t
 def test_reader_that_skips_invalid_files_finds_no_unpublished_row(tmp_path):
     commit_intent(create_job(initialize_storage(tmp_path / "storage"), "job", tmp_path / "output"), [1])
     assert pyarrow.dataset.dataset(tmp_path, exclude_invalid_files=True).count_rows() == 0
-
-
-@expect_failure("the new table equals one in which another writer has won the version")
-def test_job_whose_table_moves_to_another_file_system_and_is_created_again_does_not_fail(tmp_path):
-    job = TableJob("SELECT 1 AS id", tmp_path / "table")
-    store, job.store = (
-        job.store,
-        JobStore(
-            intercept_once(job.store.storage, "write_file", "decision-1", fail_before(errno.EIO)), job.spec.job_id
-        ),
-    )
-    with suppress(StorageUnavailableError):
-        job.publish()
-    shutil.copytree(tmp_path / "table", tmp_path / "other/mount/copy")
-    shutil.rmtree(tmp_path / "table")
-    TableJob("SELECT 2 AS id", tmp_path / "table").commit()
-    assert publish_output(store, job.spec, store.read_history()).job_state != "failed"
 
 
 @expect_failure("deltalake's full vacuum deletes every file that PyArrow would list")

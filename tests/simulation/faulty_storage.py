@@ -6,7 +6,7 @@ import posixpath
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from partita.storage.interface import FileInfo, Item, Result
 from tests.simulation.client_cache import ClientCache
@@ -35,6 +35,7 @@ class FileService:
     rename_weight: int = 8
     token_count: int = 0
     has_client_caches: bool = False
+    inodes: dict[object, int] = field(default_factory=dict)
 
 
 @dataclass
@@ -104,7 +105,8 @@ class FaultyStorage:
     def get_info(self, path: str) -> FileInfo:
         node = self._call("stat", self._file_system.get_node, path)
         is_directory = isinstance(node, Directory)
-        info = FileInfo(is_directory, 0 if is_directory else len(node.data), node.modified_at, node.link_count)
+        inode = self._service.inodes.setdefault(node, len(self._service.inodes) + 1)
+        info = FileInfo(is_directory, 0 if is_directory else len(node.data), node.modified_at, node.link_count, inode)
         return self.mount.cache.read("attributes", node, info) if self.mount.cache else info
 
     def list_directory(self, path: str) -> list[str]:

@@ -176,7 +176,7 @@ class TableSchedule:
         def observe_change(name: str, paths: tuple[str, ...]) -> None:
             if name == "link" and (match := re.fullmatch(r".*/([^/]+)/decision-(\d+)", paths[-1])):
                 self._checker.check_decision(match[1], int(match[2]))
-            if paths[-1].startswith(TABLE_PATH) or "decision-1" in paths[-1] or "verdict" in paths[-1]:
+            if TABLE_PATH in paths[-1] or "decision-1" in paths[-1] or "verdict" in paths[-1]:
                 self._checker.check_tables()
                 while faults and random.random() < 0.4:
                     kernel.call_later(random.random() * 0.03, None, random.choice(faults))

@@ -10,8 +10,9 @@ from msgspec.structs import replace
 from partita.model.errors import PlanningError
 from partita.model.job import Cancellation, EpochRecord, Failure, Resumption
 from partita.storage.cluster import claim_epoch, find_latest_epoch_number, identify_storage
-from partita.storage.committer import publish_output
+from partita.storage.committer import find_earlier_commit, publish_output, record_earlier_commit
 from partita.storage.job_store import JobStore
+from partita.storage.mount import initialize_storage
 from partita.storage.restored_jobs import find_superseding_job_id
 from partita.storage.submission import submit_job
 from tests.support.cluster import wait_until
@@ -84,3 +85,43 @@ def test_job_of_an_earlier_release_is_superseded_only_after_a_restore(storage, o
     assert find_superseding_job_id(store, store.read_spec(), store.read_history()) is None
     restore_storage(storage)
     assert find_superseding_job_id(store, store.read_spec(), store.read_history()) == "new"
+
+
+def test_overwrite_keeps_a_later_output_after_a_snapshot_rollback(storage, output_path, monkeypatch):
+    # No system call sets a change time, so a constant simulates the snapshot.
+    monkeypatch.setattr("partita.storage.cluster._read_marker_change_time", lambda _: 1)
+    store = submit_overwrite(storage, "old", output_path)
+    back_up_storage(storage)
+    store.commit_latest_decision(Cancellation())
+    commit_job(submit_overwrite(storage, "new", output_path), [2])
+    restore_storage(storage)
+    with pytest.raises(PlanningError, match="the later job"):
+        commit_job(store, [1])
+    assert read_values(output_path) == [2]
+
+
+@pytest.mark.parametrize("is_commit_recorded", [False, True])
+def test_overwrite_keeps_the_output_of_a_job_resumed_after_the_backup(storage, output_path, is_commit_recorded):
+    resumed_store = submit_overwrite(storage, "resumed", output_path)
+    resumed_store.commit_latest_decision(Failure("stalled"))
+    cancelled_store = submit_overwrite(storage, "cancelled", output_path)
+    back_up_storage(storage)
+    cancelled_store.commit_latest_decision(Cancellation())
+    resumed_store.commit_latest_decision(Resumption(decided_at=time.time()))
+    commit_job(resumed_store, [2])
+    restore_storage(storage)
+    if is_commit_recorded:  # As gc does.
+        spec = resumed_store.read_spec()
+        record_earlier_commit(resumed_store, spec, find_earlier_commit(resumed_store, spec))
+    with pytest.raises(PlanningError, match="the later job"):
+        commit_job(cancelled_store, [1])
+    assert read_values(output_path) == [2]
+
+
+def test_queued_overwrite_replaces_the_output_of_another_cluster(storage, output_path, tmp_path):
+    other_storage = initialize_storage(tmp_path / "other-storage")
+    for item in (storage, other_storage):
+        claim_next_epoch(item)
+    store = submit_overwrite(storage, "queued", output_path)
+    commit_job(submit_overwrite(other_storage, "other", output_path), [2])
+    assert (commit_job(store, [1]).state, read_values(output_path)) == ("committed", [1])

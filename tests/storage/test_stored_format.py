@@ -33,6 +33,9 @@ from tests.support.jobs import commit_intent, commit_job, create_job, read_value
 
 EXPECTED_ROWS = [(key, 15 + key) for key in range(5)]
 VERSION_NAMES = sorted(os.listdir(FIXTURES_DIRECTORY))
+MIGRATED_VERSION_NAMES = VERSION_NAMES[:3]
+MIGRATED_FIXTURES = pytest.mark.parametrize("fixture_directory", MIGRATED_VERSION_NAMES, indirect=True)
+MIGRATED_SCENARIOS = pytest.mark.parametrize("scenario_cluster", MIGRATED_VERSION_NAMES[1:], indirect=True)
 
 
 @pytest.fixture(params=VERSION_NAMES)
@@ -103,6 +106,7 @@ def test_failed_job_resumes(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("has_new_file", [False, True])
+@MIGRATED_FIXTURES
 def test_repeated_job_id_resumes_unless_a_file_was_added(cluster, tmp_path, has_new_file):
     if has_new_file:
         edit_records(tmp_path, "spec", "input.parquet", "input*.parquet")
@@ -127,6 +131,7 @@ def reopen_failed_job(cluster, directory):
 
 
 @pytest.mark.parametrize(("is_input_changed", "expected_action"), [(False, "resumed"), (True, "submitted")])
+@MIGRATED_FIXTURES
 def test_repeated_request_continues_interrupted_job(cluster, tmp_path, is_input_changed, expected_action):
     spec = reopen_failed_job(cluster, tmp_path).read_spec()
     if is_input_changed:
@@ -137,6 +142,7 @@ def test_repeated_request_continues_interrupted_job(cluster, tmp_path, is_input_
 
 @pytest.mark.parametrize("is_output_present", [False, True])
 @pytest.mark.parametrize("is_committed_locally", [False, True])
+@MIGRATED_FIXTURES
 def test_interrupted_in_place_update_is_not_applied_again(cluster, tmp_path, is_output_present, is_committed_locally):
     store = find_job(cluster, "committed")
     if is_committed_locally:
@@ -159,6 +165,7 @@ def test_interrupted_in_place_update_is_not_applied_again(cluster, tmp_path, is_
 
 
 @pytest.mark.parametrize("pattern", ["input*", "./input*", "[i, and ]nput*"])
+@MIGRATED_FIXTURES
 def test_interrupted_job_reads_its_listing_from_its_working_directory(cluster, tmp_path, pattern):
     store = reopen_failed_job(cluster, tmp_path)
     edit_records(tmp_path, "spec", re.escape(f"{tmp_path}/input"), pattern)
@@ -174,12 +181,14 @@ def replace_input(store, directory, row_count):
     os.utime(directory / "input.parquet", (0, store.read_spec().submitted_at + 1))
 
 
+@MIGRATED_FIXTURES
 def test_interrupted_job_whose_input_changed_fails(cluster, tmp_path):
     replace_input(store := reopen_failed_job(cluster, tmp_path), tmp_path, 100)
     assert "input.parquet has changed" in continue_job(cluster, "wait", store, exit_code=1).stderr
     assert not (tmp_path / "output").exists()
 
 
+@MIGRATED_FIXTURES
 def test_resumed_job_reads_a_replaced_file(cluster, tmp_path):
     replace_input(store := find_job(cluster, "failed"), tmp_path, 100)
     continue_job(cluster, "resume", store)
@@ -187,6 +196,7 @@ def test_resumed_job_reads_a_replaced_file(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("reads_clock", [False, True])
+@MIGRATED_FIXTURES
 def test_new_clock_does_not_filter_the_partitions_of_the_earlier_clock(cluster, tmp_path, reads_clock):
     for day in (1, 2):
         (tmp_path / f"day={day}").mkdir()
@@ -202,6 +212,7 @@ def test_new_clock_does_not_filter_the_partitions_of_the_earlier_clock(cluster, 
 
 
 @pytest.mark.parametrize("value", ["year(current_date)", "(SELECT max(value) FROM '{}/input*.parquet')"])
+@MIGRATED_FIXTURES
 def test_new_value_of_a_variable_does_not_filter_the_earlier_listing(cluster, tmp_path, value):
     edit_records(tmp_path, "spec", "input.parquet'", "input*.parquet' WHERE value = getvariable('latest')")
     edit_records(tmp_path, "spec", '"script":"', f'"script":"SET VARIABLE latest = {value.format(tmp_path)};')
@@ -210,6 +221,7 @@ def test_new_value_of_a_variable_does_not_filter_the_earlier_listing(cluster, tm
     assert not (tmp_path / "output").exists()
 
 
+@MIGRATED_FIXTURES
 def test_resumed_job_fails_if_rows_may_have_moved_to_a_new_file(cluster, tmp_path):
     edit_records(tmp_path, "spec", "input.parquet", "input*.parquet")
     replace_input(store := find_job(cluster, "failed"), tmp_path, 10)
@@ -266,6 +278,7 @@ def refresh_table(cluster):
 
 
 @pytest.mark.parametrize("name", ["running_function"])
+@MIGRATED_SCENARIOS
 def test_unfinished_job_with_a_python_function_fails(scenario_cluster, name):
     result = continue_job(scenario_cluster, "wait", find_job(scenario_cluster, "running"), exit_code=1)
     assert "Python functions" in result.stderr and not Path("output").exists()
@@ -296,6 +309,7 @@ def commit_unreported_append(cluster, scenario):
 
 
 @pytest.mark.parametrize("name", ["publishing_append"])
+@MIGRATED_SCENARIOS
 def test_repeated_append_needs_a_job_id(scenario_cluster, name):
     job_id = commit_unreported_append(scenario_cluster, scenario := SCENARIOS[name])
     with connect_session(scenario_cluster) as session:
@@ -306,6 +320,7 @@ def test_repeated_append_needs_a_job_id(scenario_cluster, name):
 
 
 @pytest.mark.parametrize("name", ["publishing_append"])
+@MIGRATED_SCENARIOS
 def test_append_of_newer_input_is_a_new_write_after_gc(scenario_cluster, name):
     job_id = commit_unreported_append(scenario_cluster, scenario := SCENARIOS[name])
     row_count = len(read_scenario_rows(name))
@@ -324,6 +339,7 @@ def test_append_of_newer_input_is_a_new_write_after_gc(scenario_cluster, name):
 
 
 @pytest.mark.parametrize("name", ["failed_refresh"])
+@MIGRATED_SCENARIOS
 def test_table_is_refreshed_and_an_older_job_cannot_replace_it(scenario_cluster, name):
     run_command("verify", "table")
     store = find_job(scenario_cluster, "failed")

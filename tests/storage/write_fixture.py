@@ -1,4 +1,4 @@
-"""Writes the stored-format fixture of the current FORMAT_VERSION with real clusters.
+"""Writes the stored-format fixture of the highest header version with real clusters.
 
 At its top, one script has run twice: the first job committed, and the second failed with all its work saved. Each
 of SCENARIOS has its own storage directory, with a job that a crash of the driver left unfinished.
@@ -19,6 +19,7 @@ import partita
 from partita.model.job import FORMAT_VERSION, Failure
 from partita.model.settings import JobSettings
 from partita.storage.job_store import JobStore
+from partita.storage.records import EXTENDED_VERSION
 from tests.support.cluster import Cluster
 
 FIXTURES_DIRECTORY = Path(__file__).parent / "fixtures"
@@ -29,6 +30,8 @@ _RUN_WITH_FIXED_HOST_NAME = (
     "import runpy, socket, sys; socket.gethostname = lambda: 'node'; sys.argv = sys.argv[2:]; "
     "runpy.run_module(sys.argv[0], run_name='__main__')"
 )
+_PARENT_DIRECTORY = "/tmp"
+"""The tests replace this prefix in the records, so it must not depend on TMPDIR."""
 _REFRESH = {"output_format": "delta", "overwrite": True}
 _APPEND = {"output_format": "delta", "append": True}
 
@@ -114,17 +117,20 @@ def _write_scenario(directory, scenario):
 
 
 def main():
-    fixture_directory = FIXTURES_DIRECTORY / f"version{FORMAT_VERSION}"
+    fixture_directory = FIXTURES_DIRECTORY / f"version{max(FORMAT_VERSION, EXTENDED_VERSION)}"
     if fixture_directory.exists():
         if sys.argv[1:] != ["--replace"]:
             sys.exit(f"{fixture_directory} exists. Increase FORMAT_VERSION, or pass --replace if it is unreleased.")
         shutil.rmtree(fixture_directory)
     os.umask(0o027)
     ignored_names = ("secret", "*token*", "trash", "*.tmp", "*.log", "*.crash", "log-*", "partita-spill-*")
-    with tempfile.TemporaryDirectory() as directory:
+    with tempfile.TemporaryDirectory(dir=_PARENT_DIRECTORY) as directory:
         _write_finished_jobs(Path(directory))
         shutil.copytree(directory, fixture_directory, ignore=shutil.ignore_patterns(*ignored_names, "*unpublished*"))
-    with tempfile.TemporaryDirectory() as directory, tarfile.open(fixture_directory / ARCHIVE_NAME, "w:gz") as archive:
+    with (
+        tempfile.TemporaryDirectory(dir=_PARENT_DIRECTORY) as directory,
+        tarfile.open(fixture_directory / ARCHIVE_NAME, "w:gz") as archive,
+    ):
         for name, scenario in SCENARIOS.items():
             _write_scenario(path := Path(directory, name), scenario)
             archive.add(

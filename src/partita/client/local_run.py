@@ -18,6 +18,7 @@ from partita.model.status import FINAL_JOB_STATES, JobStatus
 from partita.storage.commit_directory import prepare_commit_directory
 from partita.storage.directory_identity import REPLACED_DIRECTORY_REASON
 from partita.storage.job_store import JobStore
+from partita.storage.publish import remove_published_markers
 
 
 class LocalRun:
@@ -53,6 +54,7 @@ class LocalRun:
             local_storage.discard_job(request.job_id)  # It was interrupted, so no command has reported an outcome.
             submission = submit_request(storage, request, script)
         if isinstance(submission, JobStatus):
+            remove_published_markers(storage, script.output_path)
             self.final_status = submission
             return None
         self._job = submission.job

@@ -176,6 +176,8 @@ class TableIntent(Record, frozen=True):
     """The appId of the entry's txn action. Empty in format version 2."""
     entry_hash: str = ""
     """The hash of the staged log entry. Empty before 0.6.0."""
+    directory_inode: int | None = None
+    """Of the staged directory. It distinguishes the table that received that directory from a copy."""
 
 
 class TableState(Record, frozen=True):

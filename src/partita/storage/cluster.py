@@ -1,8 +1,10 @@
 """The records through which the nodes of a cluster find and authenticate each other."""
 
+import os
 import secrets
 from contextlib import suppress
 
+import xxhash
 from msgspec.structs import replace
 
 from partita.model.errors import CorruptRecordError, FormatVersionError, UsageError
@@ -67,6 +69,12 @@ def identify_storage(storage: Storage, record: EpochRecord) -> EpochRecord:
             storage.create_directory(layout.COPY_MARKER_PATH)
     record = replace(record, storage_path=storage.resolve_path(""), storage_inode=_read_inode(storage))
     return replace(record, marker_changed_ns=_read_marker_change_time(storage))
+
+
+def compute_storage_digest(storage: Storage) -> str:
+    """Return a value that a snapshot rollback keeps and a copy changes, or "" if the copy marker is absent."""
+    changed_ns = _read_marker_change_time(storage)
+    return xxhash.xxh3_64_hexdigest(os.fsencode(f"{storage.get_real_path('')} {changed_ns}")) if changed_ns else ""
 
 
 def _read_marker_change_time(storage: Storage) -> int:

@@ -43,7 +43,7 @@ from partita.storage.output_path import check_committed_output, check_existing_o
 from partita.storage.posix import PosixStorage
 from partita.storage.publish import publish_directory
 from partita.storage.reserve import retry_with_reserved_space
-from partita.storage.restored_jobs import find_superseding_job_id
+from partita.storage.restored_jobs import find_superseding_job_id, read_storage_tag
 from partita.storage.staged_files import link_files
 from partita.storage.staging import (
     JobResult,
@@ -126,6 +126,8 @@ def stage_output(
     Pass the result to JobStore.commit_decision. Raises LostOutputFilesError or PlanningError.
     """
     result = JobResult(_add_replaced_writes(store.storage, spec), plan, output_files, row_ledger, snapshots)
+    if spec.settings.table is None:
+        result = result._replace(storage_tag=read_storage_tag(store.storage))
     if spec.overwrite and (job_id := find_superseding_job_id(store, spec, store.read_history())):
         raise PlanningError(
             f"cannot publish output {spec.output_path}: the later job {job_id} has written it, and the storage "
@@ -194,7 +196,9 @@ def record_earlier_commit(store: JobStore, spec: JobSpec, intent: CommitIntent) 
 def write_table_checkpoint(store: JobStore, history: JobHistory) -> None:
     """Call after the job's outcome is recorded, so that no client of a shared cluster waits for it."""
     if history.state == "committed" and (table := history.intents[-1].table):
-        write_checkpoint_if_due(store.storage, store.read_spec().output_path, table.change.version, table.umask)
+        spec = store.read_spec()
+        is_full_refresh = bool(spec.settings.table and spec.settings.table.full_refresh)
+        write_checkpoint_if_due(store.storage, spec.output_path, table.change.version, table.umask, is_full_refresh)
 
 
 def _correct_failure(store: JobStore, spec: JobSpec, decision: RunDecision) -> RunDecision:

@@ -117,6 +117,15 @@ def open_mount(storage: Storage, output_path: str) -> Iterator[tuple[Storage, st
         yield root, os.path.relpath(storage.get_real_path(output_path), storage_path)
 
 
+def is_output_present(storage: Storage, output_path: str) -> bool:
+    """Also returns True for an inaccessible path, whose next use reports the error."""
+    with open_mount(storage, output_path) as location:
+        try:
+            return is_present(*location)
+        except (NotADirectoryError, PermissionError) as error:
+            return isinstance(error, PermissionError)
+
+
 @contextmanager
 def open_output_parent(storage: Storage, output_path: str, read_umask: Callable[[], int]) -> Iterator[Storage]:
     """Create and open the parent of output_path. Raises PlanningError if it is in an output or a table.

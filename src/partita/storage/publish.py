@@ -18,7 +18,7 @@ import re
 import time
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from functools import cached_property
+from functools import cached_property, partial
 
 from msgspec.structs import replace
 
@@ -47,7 +47,7 @@ from partita.storage.output_manifest import (
     parse_writes,
     read_output_head,
 )
-from partita.storage.output_path import check_replaceable, open_mount, open_output_parent
+from partita.storage.output_path import check_replaceable, is_output_present, open_mount, open_output_parent
 from partita.storage.real_paths import resolve_real_path
 from partita.storage.records import create_exclusively, read_recomputable_record
 from partita.storage.replaced_outputs import create_tombstone
@@ -63,8 +63,10 @@ _REFUSED_ERRNOS = (
 )
 _FORMAT_2_OUTPUT_FILE = re.compile(r"(.*)/[^/]*[-_]([0-9a-f]{16})(_train)?\.parquet")
 _GUARD_COMMIT_ID = re.compile(rf"{re.escape(layout.REPLACEMENT_GUARD_INFIX)}([0-9a-f]{{16}})\.")
+_RELEASED_NAME = ".released"
 _UNRECORDED_REASON = "it already exists, its parent is not writable, or the file system is full."
 _LOST_DIRECTORY_REASON = "its staged directory was removed from storage. Resume the job."
+REPLACED_TABLE_REASON = "the table was removed or replaced while the job ran. Run the job again."
 CACHE_TIMEOUT_SECONDS = 32
 
 _Refusal = OSError | PlanningError
@@ -91,18 +93,51 @@ def is_publication_undone(store: JobStore, spec: JobSpec, history: JobHistory) -
     return read_output_head(store.storage, spec.output_path) != intent.commit_id
 
 
-def list_nearby_paths(storage: Storage, table_path: str) -> Iterator[str]:
-    """Yield the entries of the table's parent, then the table's name in the directories next to that parent."""
+def remove_published_markers(storage: Storage, output_path: str) -> None:
+    """Remove the markers of the output's own commit, which remain if its driver was killed and its records deleted."""
+    with suppress(OSError):  # No outcome depends on it.
+        if (header := find_manifest_header(storage, output_path)) and layout.TOKEN_PATTERN.fullmatch(header.commit_id):
+            _remove_markers(storage, output_path, header.commit_id)
+
+
+def list_nearby_paths(root: Storage, output_path: str) -> Iterator[str]:
+    """Yield the entries of the output's parent, then the output's name in the directories next to that parent.
+
+    The arguments come from open_mount, and the results are relative to root too.
+    """
 
     def list_paths(directory: str) -> list[str]:
         with suppress(*UNUSABLE_PATH_ERRORS):
-            return [posixpath.join(directory, entry) for entry in sorted(storage.list_directory(directory))]
+            return [posixpath.join(directory, entry) for entry in sorted(root.list_directory(directory))]
         return []
 
-    parent, name = posixpath.split(table_path)
-    yield from (siblings := list_paths(parent))
-    grandparent = posixpath.dirname(parent)
+    parent, name = posixpath.split(posixpath.normpath(root.resolve_path(output_path)))
+    yield from (siblings := list_paths(posixpath.relpath(parent, root.resolve_path(""))))
+    grandparent = posixpath.relpath(posixpath.dirname(parent), root.resolve_path(""))
     yield from (posixpath.join(directory, name) for directory in (*siblings, grandparent, *list_paths(grandparent)))
+
+
+def confirm_absence(storage: Storage, staged_path: str, output_path: str, is_found: Callable[[], bool]) -> bool:
+    """Return whether is_found fails although the caches have expired. Raises OSError until then."""
+    if is_found():
+        return False
+    _check_caches_expired(storage, staged_path, output_path)
+    return not is_found()
+
+
+def _check_caches_expired(storage: Storage, staged_path: str, output_path: str) -> None:
+    """No revalidation reaches a FUSE client's own cache. The timeout starts at the first call with staged_path."""
+    if not storage.may_cache_entries():
+        return
+    path, parent = f"{staged_path}.missed", posixpath.dirname(staged_path)
+    with ignore_full_storage():
+        if not is_present(storage, path):
+            storage.create_empty_file(path)
+        storage.update_modification_time(parent)  # To read the file service's clock.
+        missed_at, now = (storage.get_info(item).modified_at for item in (path, parent))
+        if abs(now - missed_at) < CACHE_TIMEOUT_SECONDS:
+            reason = f"the output does not record its job, and the mount may hide it for {CACHE_TIMEOUT_SECONDS} s"
+            raise OSError(errno.EAGAIN, reason, output_path)
 
 
 def _find_read_commit_id(store: JobStore, spec: JobSpec) -> str | None:
@@ -122,6 +157,18 @@ def _format_marker_names(output_path: str, commit_id: str) -> tuple[str, ...]:
     marker_name = layout.REPLACEMENT_MARKER_PREFIX + commit_id + layout.format_marker_suffix(name)
     guarded_names = dict.fromkeys((name, name.replace("=", "-")))
     return marker_name, *(layout.format_guard_directory_name(item, commit_id) for item in guarded_names)
+
+
+def _remove_markers(storage: Storage, output_path: str, commit_id: str) -> None:
+    for name in _format_marker_names(output_path, commit_id):
+        remove_tree(storage, f"{posixpath.dirname(output_path)}/{name}")
+
+
+def _release_markers(storage: Storage, output_path: str, commit_id: str) -> None:
+    """Allow the next job that publishes to output_path to remove them."""
+    guard_name = _format_marker_names(output_path, commit_id)[1]
+    with suppress(FileNotFoundError):
+        storage.create_empty_file(f"{posixpath.dirname(output_path)}/{guard_name}/{_RELEASED_NAME}")
 
 
 def _format_backup_name(index: int, intent: CommitIntent) -> str:
@@ -181,10 +228,8 @@ class _Publication:
             if not is_published and not self._is_aborted():
                 if self._is_lost():
                     return self._fail_without_restore(_LOST_DIRECTORY_REASON)
-                if self._spec.settings.table is None and not self._is_recorded_by_output():  # A table's log decides.
-                    self._check_caches_expired()
-                    if not self._is_recorded_by_output():
-                        return self._build_unknown_outcome()
+                if self._spec.settings.table is None and self._confirm_absence(self._is_recorded_by_output):
+                    return self._build_unknown_outcome()  # For a table, its log decides.
                 is_published = True
             self._storage.sync_directory(self._staging_parent)
         except FileNotFoundError:
@@ -233,29 +278,14 @@ class _Publication:
         )
 
     def _is_recorded_by_output(self) -> bool:
-        with open_mount(self._storage, self._spec.output_path) as location:
-            manifest = find_current_manifest(*location)
-        if manifest is not None and self._records_job(manifest):
-            return True
-        for path in list_nearby_paths(self._storage, self._storage.get_real_path(self._spec.output_path)):
-            with suppress(OSError):  # Someone may have renamed the output.
-                if (header := find_manifest_header(self._storage, path)) and header.commit_id == self._intent.commit_id:
-                    return True
+        with open_mount(self._storage, self._spec.output_path) as (root, output_path):
+            if (manifest := find_current_manifest(root, output_path)) and self._records_job(manifest):
+                return True
+            for path in list_nearby_paths(root, output_path):
+                with suppress(OSError):  # Someone may have renamed the output.
+                    if (header := find_manifest_header(root, path)) and header.commit_id == self._intent.commit_id:
+                        return True
         return False
-
-    def _check_caches_expired(self) -> None:
-        """Raise OSError while a FUSE client's own cache, which no revalidation reaches, may hide the output."""
-        if not self._storage.may_cache_entries():
-            return
-        path = f"{self._staged_path}.missed"
-        with ignore_full_storage():
-            if not is_present(self._storage, path):
-                self._storage.create_empty_file(path)
-            self._storage.update_modification_time(self._staging_parent)  # To read the file service's clock.
-            missed_at, now = (self._storage.get_info(item).modified_at for item in (path, self._staging_parent))
-            if abs(now - missed_at) < CACHE_TIMEOUT_SECONDS:
-                reason = f"the output does not record its job, and the mount may hide it for {CACHE_TIMEOUT_SECONDS} s"
-                raise OSError(errno.EAGAIN, reason, self._spec.output_path)
 
     def _records_job(self, manifest: OutputManifest) -> bool:
         if not self._spec.request_digest and manifest.job_id == self._spec.job_id:  # The id may have been reused.
@@ -360,6 +390,8 @@ class _Publication:
     def _rename_to_output(self) -> None:
         if damage := _describe_staged_damage(self._storage, self._staged_path):
             raise PlanningError(damage)
+        if self._intent.table and self._intent.table.change.version:
+            self._check_table_exists()
         name = posixpath.basename(self._spec.output_path)
         if not self._spec.overwrite:
             self._occupy_start_path()
@@ -372,6 +404,15 @@ class _Publication:
             reach_crash_point(CrashPoint.PUBLISH_BEFORE_RENAME)
             parent.rename(self._storage.resolve_path(self._staged_path), name)
             reach_crash_point(CrashPoint.PUBLISH_AFTER_RENAME)
+
+    def _check_table_exists(self) -> None:
+        """Only version 0 may create the table's directory."""
+        table_path = posixpath.dirname(posixpath.dirname(self._spec.output_path))
+        if self._confirm_absence(partial(is_output_present, self._storage, table_path)):
+            raise PlanningError(REPLACED_TABLE_REASON)
+
+    def _confirm_absence(self, is_found: Callable[[], bool]) -> bool:
+        return confirm_absence(self._storage, self._staged_path, self._spec.output_path, is_found)
 
     def _rename_to_backup(self, parent: Storage, name: str) -> None:
         """Leaves an output whose job the staged manifest does not record. The next intent then records it."""
@@ -451,11 +492,9 @@ class _Publication:
         def remove_marker() -> None:
             if is_output_moved:
                 self._storage.revalidate(self._spec.output_path)
-            if not is_output_moved or is_present(self._storage, self._spec.output_path):
-                parent_path = posixpath.dirname(self._spec.output_path)
-                for commit_id in self._commit_ids:
-                    for name in _format_marker_names(self._spec.output_path, commit_id):
-                        remove_tree(self._storage, f"{parent_path}/{name}")
+            is_kept = is_output_moved and not is_present(self._storage, self._spec.output_path)
+            for commit_id in self._commit_ids:
+                (_release_markers if is_kept else _remove_markers)(self._storage, self._spec.output_path, commit_id)
 
         if self._spec.overwrite:
             _capture_refusal(remove_marker)
@@ -472,7 +511,9 @@ class _Publication:
                         remove_tree(self._storage, path)
 
     def _is_orphaned(self, commit_id: str, guard_paths: Sequence[str]) -> bool:
-        """Return whether this job replaced that commit's output, or only the guard files link to its manifest."""
+        """Return whether the guard is released, this job replaced its commit, or only guards link to its manifest."""
+        if is_present(self._storage, f"{guard_paths[0]}/{_RELEASED_NAME}"):
+            return True
         for path in filter(self._holds_old_output, self._backup_paths):
             if (manifest := find_manifest_header(self._storage, path)) and manifest.commit_id == commit_id:
                 return True

@@ -23,7 +23,7 @@ Value = TypeVar("Value")
 _MAGIC = b"partita"
 _ZLIB_HEADER = b"\x78\x01"
 _EARLIER_HEADERS = tuple(b"%s %d " % (_MAGIC, version) for version in range(1, FORMAT_VERSION))
-_EXTENDED_VERSION = 4
+EXTENDED_VERSION = 4
 _EXTENDED_RECORD_TYPES = (CommitIntent, EpochRecord, JobSpec, Resumption)
 """They have fields that 0.5.0 lacks. With its version in their header, it would report them as corrupt."""
 _LOSS_ERRNOS = (errno.EIO, errno.ENXIO, errno.ESTALE, errno.EBADF, errno.EBADMSG, errno.EUCLEAN)
@@ -42,7 +42,7 @@ def unframe_payload(path: str, data: bytes) -> bytes:
     fields = header.split(b" ")
     if len(fields) != 3 or fields[0] != _MAGIC or not fields[1].isdigit():
         raise CorruptRecordError(path, "the header line is missing")
-    check_format_version(path, int(fields[1]), max(FORMAT_VERSION, _EXTENDED_VERSION))
+    check_format_version(path, int(fields[1]), max(FORMAT_VERSION, EXTENDED_VERSION))
     if fields[2] != xxhash.xxh3_64_hexdigest(payload).encode():
         raise CorruptRecordError(path, "the checksum does not match")
     return payload
@@ -64,7 +64,7 @@ def encode_record(record: object) -> bytes:
     payload = msgspec.json.encode(record)
     if len(payload) > thresholds.MAX_PLAIN_RECORD_BYTES:
         payload = zlib.compress(payload, 1)
-    return frame_payload(payload, _EXTENDED_VERSION if isinstance(record, _EXTENDED_RECORD_TYPES) else FORMAT_VERSION)
+    return frame_payload(payload, EXTENDED_VERSION if isinstance(record, _EXTENDED_RECORD_TYPES) else FORMAT_VERSION)
 
 
 def decode_record(path: str, data: bytes, record_type: type[Value] | Any) -> Value:

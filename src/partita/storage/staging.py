@@ -60,6 +60,8 @@ class JobResult(NamedTuple):
     snapshots: Sequence[Sequence[FileSnapshot]]
     """By source."""
     has_linked_files: bool = False
+    storage_tag: str = ""
+    """The prefix of the job's value in OutputManifest.writes."""
 
 
 class StagedContent(NamedTuple):
@@ -131,6 +133,9 @@ def stage_directory(
         _finish_directories(job_directory, list_directories(staging.path, content.files), plan.sink.umask)
         if content.private_files:
             job_directory.sync_directory("")
+        if intent.table:
+            table = msgspec.structs.replace(intent.table, directory_inode=job_directory.get_info(staging.path).inode)
+            intent = msgspec.structs.replace(intent, table=table)
     reach_crash_point(CrashPoint.STAGING_AFTER_MANIFEST)
     return intent
 
@@ -229,7 +234,7 @@ def select_output_files(output_files: Sequence[OutputFile]) -> list[OutputFile]:
 
 
 def _encode_manifests(result: JobResult, content: StagedContent, intent: CommitIntent) -> dict[str, bytes]:
-    spec, plan, _, row_ledger, snapshots, _ = result
+    spec, plan, _, row_ledger, snapshots, *_ = result
     manifest_files = tuple(itertools.starmap(_describe_output_file, content.files.items()))
     manifest = OutputManifest(
         format_version=FORMAT_VERSION,
@@ -254,7 +259,7 @@ def _encode_manifests(result: JobResult, content: StagedContent, intent: CommitI
             if content.table_state is None or (_is_unnamed_append(spec) and source.format != "table")
         ),
         user=spec.user,
-        writes=spec.earlier_writes | {spec.job_id: spec.write_identity.format_text()},
+        writes=spec.earlier_writes | {spec.job_id: result.storage_tag + spec.write_identity.format_text()},
         table=content.table_state,
         skipped_files={file.path: file.defect for files in snapshots for file in files if file.defect},
         sample=next((source.file_sample for source in plan.sources if source.file_sample), None),

@@ -23,10 +23,13 @@ _POINTER_NAME = "_last_checkpoint"
 _logger = logging.getLogger(__name__)
 
 
-def write_checkpoint_if_due(storage: Storage, table_path: str, version: int, umask: int) -> None:
-    """No guarantee depends on a checkpoint, so a failure is only logged, and the next version gets one instead."""
+def write_checkpoint_if_due(storage: Storage, table_path: str, version: int, umask: int, is_full_refresh: bool) -> None:
+    """The version is already committed, so a failure is only logged.
+
+    A full refresh may have superseded a damaged entry. Its checkpoint keeps a repair of that entry from adding rows.
+    """
     try:
-        if _is_checkpoint_due(storage, table_path, version):
+        if _is_checkpoint_due(storage, table_path, version, 1 if is_full_refresh else _MAX_ENTRY_COUNT):
             arguments = (storage.resolve_path(""), table_path, str(version), str(umask))
             subprocess.run([sys.executable, "-Pm", __name__, *arguments], capture_output=True, text=True, check=True)
     except (OSError, subprocess.CalledProcessError) as error:
@@ -34,9 +37,9 @@ def write_checkpoint_if_due(storage: Storage, table_path: str, version: int, uma
         _logger.warning("checkpoint not written", extra={"table_path": table_path, "reason": reason})
 
 
-def _is_checkpoint_due(storage: Storage, table_path: str, version: int) -> bool:
+def _is_checkpoint_due(storage: Storage, table_path: str, version: int, max_entry_count: int) -> bool:
     checkpoints = log.list_log(storage, table_path).checkpoints
-    if version - max(checkpoints, default=0) >= _MAX_ENTRY_COUNT:
+    if version - max(checkpoints, default=0) >= max_entry_count:
         return True
     paths = [log.get_entry_path(table_path, item) for item in range(max(checkpoints, default=-1) + 1, version + 1)]
     return sum(storage.get_info(path).size_bytes for path in paths) > thresholds.MAX_REPLAYED_LOG_BYTES

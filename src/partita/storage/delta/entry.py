@@ -29,7 +29,7 @@ from partita.storage.staging import JobResult, StagedContent, format_file_stem
 
 
 def arrange_version(result: JobResult, commit_id: str) -> StagedContent:
-    spec, plan, output_files, row_ledger, snapshots, _ = result
+    spec, plan, output_files, row_ledger, snapshots, *_ = result
     assert isinstance(plan.sink, TableSink)
     table = plan.sink.table
     compared_files, removed_files = (

@@ -1,5 +1,6 @@
 """Finds damage in a table's log that decoding does not show. The manifest of each version has the hash of its entry."""
 
+import dataclasses
 import itertools
 from collections.abc import Iterator
 from contextlib import suppress
@@ -52,8 +53,7 @@ def check_log(
     # A damaged entry comes first, because an intact checkpoint of it differs from the replay too.
     for damage in sorted(_list_damage(table, snapshot, first_version), key=lambda damage: damage.version):
         versions = (version for version in listing.versions if damage.version < version <= first_needed_version)
-        manifests = (log.read_version_manifest(table, "", version) for version in versions)
-        if any(item and item.table and item.table.change.operation == "rewrite" for item in manifests):
+        if any(_is_rewrite(table, version) for version in versions):
             continue
         if is_full_refresh and damage.remedy == _REWRITE_REMEDY:
             return
@@ -69,6 +69,11 @@ def list_hidden_files(table: Storage, snapshot: TableSnapshot) -> Iterator[Table
         for file in manifest.files if manifest else ():
             if file.path.startswith("part-") and (path := f"{directory}/{file.path}") not in live_paths:
                 yield TableFile(path, file.size_bytes, 0)
+
+
+def _is_rewrite(table: Storage, version: int) -> bool:
+    manifest = log.read_version_manifest(table, "", version)
+    return bool(manifest and manifest.table and manifest.table.change.operation == "rewrite")
 
 
 def _list_damage(table: Storage, snapshot: TableSnapshot, first_version: int) -> list[_Damage]:
@@ -124,6 +129,12 @@ def _check_checkpoint(table: Storage, snapshot: TableSnapshot) -> Iterator[_Dama
                 if _matches_replay(snapshot, replayed):
                     return
                 is_damaged = True
+                if _is_rewrite(table, version):  # It has not removed the files of an entry that was repaired later.
+                    paths = {file.log_path for file in read_snapshot(table, "", version - 1).files}
+                    paths -= {file.log_path for file in snapshot.files}
+                    files = tuple(file for file in replayed.files if file.log_path not in paths)
+                    if _matches_replay(snapshot, dataclasses.replace(replayed, files=files)):
+                        return
     if is_damaged:
         description = f"{listing.checkpoints[version][0]}: does not match the entries that it summarizes"
         yield _Damage(version, description, _CHECKPOINT_REMEDY)

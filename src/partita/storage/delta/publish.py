@@ -10,7 +10,9 @@ log has it. Only that log shows whether the link published the version, or took 
 import errno
 import posixpath
 import time
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -25,12 +27,17 @@ from partita.storage.delta.staged_entry import StagedEntry
 from partita.storage.interface import Storage, is_present, list_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.layout import TEMPORARY_SUFFIX
-from partita.storage.output_path import open_mount, open_output_parent
-from partita.storage.publish import UNUSABLE_PATH_ERRORS, list_nearby_paths, publish_directory
+from partita.storage.output_path import is_output_present, open_mount
+from partita.storage.publish import (
+    REPLACED_TABLE_REASON,
+    UNUSABLE_PATH_ERRORS,
+    confirm_absence,
+    list_nearby_paths,
+    publish_directory,
+)
 from partita.storage.records import create_exclusively
 from partita.storage.reserve import NO_SPACE_ERRNOS, ignore_full_storage
 
-_REPLACED_REASON = "the table was removed or replaced while the job ran. Run the job again."
 _MOVED_REASON = (
     "the table was removed or replaced during the commit. Run the job again, unless the table was moved and its log "
     "has a txn action with this job's id."
@@ -112,6 +119,7 @@ class _VersionPublication:
         self._commit_id = intent.commit_id
         self._intent = intent.table
         self._verdict_path = f"{store.record_directory}/verdict-{intent.commit_id}"
+        self._conflict_name = f"conflict-{intent.commit_id}"
         self._staged_entry = StagedEntry(store, intent)
         self.version = intent.table.change.version
         self._entry_path = log.get_entry_path("", self.version)
@@ -122,11 +130,11 @@ class _VersionPublication:
         """Return why the version can never be published, or "" once it is. Raises OSError if that is unknown."""
         if self._staged_entry.is_withdrawn():
             return self._withdraw_entry()
-        if not is_present(self._storage, self._table_path) and self._staged_entry.is_linked():
+        if self._confirm_absence(partial(is_output_present, self._storage, self._table_path)):
             return self._withdraw_entry()
         try:
-            data_path = f"{self._table_path}/{log.DATA_DIRECTORY}"
-            with open_output_parent(self._storage, data_path, lambda: self._intent.umask) as table:
+            self._storage.revalidate(self._table_path)
+            with self._storage.open_directory(self._table_path) as table:
                 verdict = self.commit_verdict(self._find_refusal(table))
                 return self._apply_refusal(table, verdict) if verdict else self._commit_entry(table)
         except (PlanningError, NotADirectoryError):
@@ -172,7 +180,7 @@ class _VersionPublication:
             if self.version == 0:
                 return "the path now holds files that are not a Delta table" if _has_other_files(table, "") else ""
             if not self._has_previous_entry(table):
-                return _REPLACED_REASON
+                return REPLACED_TABLE_REASON
             if table.is_writable(log.LOG_DIRECTORY):
                 return ""
         return f"the driver has no permission for its {log.LOG_DIRECTORY}"
@@ -183,13 +191,13 @@ class _VersionPublication:
         return False
 
     def _commit_entry(self, table: Storage) -> str:
-        if self._is_directory_removed(table):
+        if self._confirm_absence(partial(self._has_directory, table)):
             return self._withdraw_entry()
         self._prepare_table(table)
         if self._read_checkpointed_outcome(table) is not None:
             has_entry, is_applied = self._read_evidence(table)
             if is_applied is not None:
-                return self._finish_commit(table, has_entry, is_applied)
+                return self._decide_outcome(table, has_entry, is_applied)
         if self._staged_entry.is_damaged() and not is_present(table, self._entry_path):
             return self._withdraw_entry(_DAMAGED_ENTRY_REASON)
         self._link_entry(table)
@@ -200,11 +208,16 @@ class _VersionPublication:
                 return _LOST_ENTRY_REASON
             raise
         _refresh_log_listing(table)
-        return self._finish_commit(table, has_entry, self._read_checkpointed_outcome(table))
+        return self._decide_outcome(table, has_entry, self._read_checkpointed_outcome(table))
 
     def _is_version_absent(self, table: Storage) -> bool:
         _refresh_log_listing(table)
         return max(log.list_versions(table, ""), default=-1) < self.version
+
+    def _decide_outcome(self, table: Storage, has_entry: bool, is_applied: bool | None) -> str:
+        if has_entry or is_applied or self._is_original(table):
+            return self._finish_commit(table, has_entry, is_applied)
+        return self._withdraw_entry()
 
     def _finish_commit(self, table: Storage, has_entry: bool, is_applied: bool | None) -> str:
         table.sync_directory(log.LOG_DIRECTORY)
@@ -217,7 +230,10 @@ class _VersionPublication:
                 table.update_modification_time(self._entry_path)
                 remove_entries(table, "", [log.get_pending_path(self.version)])
             return ""
-        remove_entries(table, "", [self._directory])
+        with ignore_full_storage(), self._store.open_record_directory() as records:
+            records.create_empty_file(self._conflict_name)  # Without the directory, nothing identifies this table.
+            records.sync_directory("")
+            remove_entries(table, "", [self._directory])
         return _CONFLICT_REASON
 
     def _link_entry(self, table: Storage) -> None:
@@ -265,40 +281,49 @@ class _VersionPublication:
             return None  # The txn action may have expired, and cleanup starts with the oldest entries.
         return snapshot.transactions.get(write_id) == self.version
 
-    def _is_directory_removed(self, table: Storage) -> bool:
-        """Only a link that takes the directory's name proves it. Vacuum keeps the directory of every version."""
+    def _has_directory(self, table: Storage) -> bool:
+        """Vacuum keeps the directory of every version. 0.5.0 put a file in place of a removed one."""
         table.revalidate(self._directory)
-        if not is_present(table, self._directory):
-            table.create_directory(log.DATA_DIRECTORY, self._intent.umask)
-            with suppress(FileExistsError):
-                table.link(self._storage.resolve_path(self._verdict_path), self._directory)
-        return not table.get_info(self._directory).is_directory
+        return is_present(table, self._directory) and table.get_info(self._directory).is_directory
+
+    def _is_original(self, table: Storage) -> bool:
+        """Another writer's version in a copy, or in a new table, proves nothing about the job's table."""
+        return self._has_directory(table) and table.get_info(self._directory).inode == self._intent.directory_inode
+
+    def _confirm_absence(self, is_found: Callable[[], bool]) -> bool:
+        if is_found():
+            return False
+        with suppress(FileNotFoundError):
+            if self._staged_entry.is_linked():  # A withdrawal can then no longer prevent the commit.
+                return True
+        return confirm_absence(self._storage, self._staged_entry.path, self._table_path, is_found)
+
+    def _find_outcome(self) -> str | None:
+        """Search the tables at and near the path. Return the result of run, or None if none of them proves it."""
+        with open_mount(self._storage, self._table_path) as (root, table_path):
+            has_conflict = False
+            for path in list_nearby_paths(root, table_path):
+                with suppress(*UNUSABLE_PATH_ERRORS), root.open_directory(path) as table:
+                    table.get_info(self._directory)
+                    has_version = is_present(table, self._entry_path)
+                    has_entry, is_applied = self._read_evidence(table)
+                    if has_entry or is_applied:
+                        return self._finish_commit(table, has_entry, is_applied)
+                    has_conflict |= (has_version or is_applied is not None) and self._is_original(table)
+        with self._store.open_record_directory() as records:  # Last, because it precedes the directory's removal.
+            return _CONFLICT_REASON if has_conflict or is_present(records, self._conflict_name) else None
 
     def _withdraw_entry(self, reason: str = _MOVED_REASON) -> str:
         """For a table that has left its path, or a damaged entry. Any other hard link raises the link count too."""
         with ignore_full_storage():
-            if verdict := self.commit_verdict(_REPLACED_REASON):
+            if verdict := self.commit_verdict(REPLACED_TABLE_REASON):
                 return verdict
         is_withdrawn = self._staged_entry.withdraw()
-        table_path = self._storage.get_real_path(self._table_path)
-        for path in list_nearby_paths(self._storage, table_path):
-            with suppress(*UNUSABLE_PATH_ERRORS), self._storage.open_directory(path) as table:
-                has_directory = table.get_info(self._directory).is_directory
-                if any(evidence := self._read_evidence(table)):
-                    return self._finish_commit(table, *evidence)
-                # A table that lacks the version may be a backup from before the link.
-                if reason == _MOVED_REASON and has_directory and not self._is_version_absent(table):
-                    reason = _REPLACED_REASON
+        if (outcome := self._find_outcome()) is not None:
+            return outcome
         if is_withdrawn:
-            # After a conflict, a driver or vacuum removes the job's directory from the table.
-            with (
-                open_mount(self._storage, self._table_path) as (root, relative_path),
-                suppress(*UNUSABLE_PATH_ERRORS),
-                root.open_directory(relative_path) as table,
-            ):
-                if reason == _MOVED_REASON and not self._is_version_absent(table):
-                    return f"another writer committed it first, or {reason}"
             return reason
+        table_path = self._storage.get_real_path(self._table_path)
         raise OSError(
             f"the table {self._table_path} was moved during the commit, and only its log shows the outcome. "
             f"Create a symbolic link to it, with any new name, in {posixpath.dirname(table_path)}. If it was deleted, "
