@@ -1,7 +1,6 @@
 """Inputs that are not yet read as they should be."""
 
 import itertools
-import os
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -81,22 +80,13 @@ def test_rewrite_with_equal_size_and_modification_time_before_the_snapshot_loses
         assert (100,) in read_rows()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The statuses equal those after a chmod or an equal copy")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The statuses equal those after a chmod")
 @pytest.mark.parametrize("extension", ["parquet", "csv"])
-@pytest.mark.parametrize("change", ["rewrite", "rename"])
-def test_replacement_with_equal_size_and_time_during_the_scan_repeats_no_rows(tmp_path, monkeypatch, extension, change):
-    def change_input():
-        if change == "rewrite":
-            write_files(extension, 1)
-        else:
-            paths = ["moved", *sorted(Path().glob(f"*.{extension}")), "moved"]
-            for target_path, source_path in itertools.pairwise(paths):
-                os.rename(source_path, target_path)
-
+def test_rewrite_with_equal_size_and_time_during_the_scan_repeats_no_rows(tmp_path, monkeypatch, extension):
     cluster, query = InProcessCluster(tmp_path / "storage"), f"SELECT id FROM '*.{extension}'"
     write_files(extension)
     job, expected = submit_query(cluster, query), read_rows(query)
-    change_before_reads(monkeypatch, cluster, change_input, [1])
+    change_before_reads(monkeypatch, cluster, lambda: write_files(extension, 1), [1])
     with suppress_changed_input_error():
         cluster.run_job(job)
         assert read_rows() == expected

@@ -1,8 +1,7 @@
-"""A new change time or inode number of an input file neither fails a running job nor repeats a task."""
+"""A new change time of an input file neither fails a running job nor repeats a task."""
 
 import itertools
 import os
-import shutil
 
 import duckdb
 import pyarrow as pa
@@ -81,14 +80,8 @@ def move_and_restore_file(path):
     os.rename("moved", path)
 
 
-def replace_with_copy(path):
-    os.rename(shutil.copy2(path, "copy"), path)
-
-
 @pytest.mark.parametrize("extension", ["parquet", "csv"])
-@pytest.mark.parametrize(
-    "change_file", [change_permissions, create_and_remove_link, move_and_restore_file, replace_with_copy]
-)
+@pytest.mark.parametrize("change_file", [change_permissions, create_and_remove_link, move_and_restore_file])
 def test_metadata_changes_repeat_no_read(tmp_path, monkeypatch, extension, change_file):
     def count_reads(storage_name, change_input):
         cluster = InProcessCluster(tmp_path / storage_name)

@@ -220,9 +220,10 @@ class JobClient:
         if history.state == "running" and max_bad_files != previous.max_bad_files:
             raise UsageError(f"job {self.spec.job_id} is running with --max-bad-files {previous.max_bad_files}")
         replaced_files = self.find_replaced_files() if history.state == "failed" else previous.replaced_files
+        inodes = self._find_replaced_inodes() if history.state == "failed" else previous.replaced_inodes
         with self._report_unknown_outcome():
             resumption = Resumption(
-                get_user_name(), time.time(), max_bad_files, replaced_files, settings or previous.settings
+                get_user_name(), time.time(), max_bad_files, replaced_files, settings or previous.settings, inodes
             )
             history = self.store.commit_latest_decision(resumption)
         if history.state in ("cancelled", "expired"):
@@ -240,6 +241,15 @@ class JobClient:
         except MigrationError:  # The migration will check the input.
             return {}
         return find_replaced_files(job, self.spec.script)
+
+    def _find_replaced_inodes(self) -> dict[str, int]:
+        from partita.sources.changes import find_replaced_inodes
+
+        try:
+            job = PlannedJob(self.store.read_plan(), self.store.read_listings())
+        except MigrationError:  # An earlier release stored no inode numbers.
+            return {}
+        return find_replaced_inodes(job, self.storage.resolve_path(layout.JOBS_DIRECTORY))
 
     def attach_submitter(self) -> bool:
         """Makes this client the submitter of an unnamed write. Returns False if another client holds that lock.

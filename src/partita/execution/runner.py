@@ -118,7 +118,7 @@ def _verify_input_files(task: QueryTask, plan: Plan, context: TaskContext) -> No
     sources = [plan.sources[each.source_index] for each in stage_inputs if isinstance(each, ScanInput | FetchInput)]
     if any(source.format == "table" for source in sources):  # Its files never change.
         return
-    split_versions = [(split.file.path, split.file.version) for splits in task.file_splits.values() for split in splits]
+    files = [split.file for splits in task.file_splits.values() for split in splits]
     schema_versions = [entry for source in sources for entry in source.schema_versions.items()]
     entry_count = max((source.max_directory_entry_count for source in plan.sources), default=0)
-    verify_unchanged(split_versions + schema_versions, context, entry_count)
+    verify_unchanged([(file.path, file.version) for file in files] + schema_versions, context, entry_count, files)

@@ -268,6 +268,8 @@ class Resumption(Record, frozen=True, tag="resume"):
     """The input files that this run reads in another version than the listed one, by path."""
     settings: RunSettings | None = None
     """None keeps those of the specification."""
+    replaced_inodes: dict[str, int] = {}
+    """The inode numbers of the input files that have replaced listed ones, by path."""
 
 
 class Expiration(Record, frozen=True, tag="gc"):

@@ -86,6 +86,8 @@ class InputFile(Record, frozen=True, omit_defaults=True):
     """The number of earlier entries of the listing that have this path."""
     directories: dict[str, FileStatus] | None = None
     """The ancestors that no earlier file of the job has, at the submission. They tell a removal from a stale mount."""
+    inode: int = 0
+    """From the time of the listing, or 0 if it is unknown."""
 
 
 def estimate_listing_bytes(files: Sequence[InputFile]) -> int:

@@ -48,12 +48,14 @@ class FileSnapshot(Record, frozen=True, array_like=True):
     """Why the job skips the file. It keeps its routing keys, so that the positions of other files stay valid."""
     table_file: TableFile | None = None
     changed_ns: int = 0
-    """With inode, shows a replacement that keeps size_bytes, modified_ns and the footer. Neither fails a job."""
+    """With inode, shows a replacement that keeps size_bytes, modified_ns and the footer. It fails no job."""
     occurrence: int = 0
     """The number of earlier entries of the listing that have this path."""
     inode: int = 0
     needs_serial_reader: bool = False
     """DuckDB's parallel CSV reader would reject or misread the file's quoted line breaks."""
+    directory_inode: int = 0
+    """That of the parent at the submission, or 0 if the submitter saw another inode."""
 
     @property
     def version_id(self) -> int:
@@ -178,7 +180,7 @@ class SnapshotTask(Record, frozen=True, tag="snapshot"):
     adjacent_files: tuple[InputFile, ...] = ()
     """In the listing. They can show that the file system of a missing file is mounted."""
     directories: dict[str, FileStatus] = {}
-    """The ancestors of the files of defects, from InputFile.directories."""
+    """The parents of files and the ancestors of the files of defects, from InputFile.directories."""
 
 
 class SupersededResult(Record, frozen=True):

@@ -8,6 +8,7 @@ from partita.duckdb_adapter.script import parse_script
 from partita.model.errors import PlanningError
 from partita.model.plan import FileVersion, InputFile, PlannedJob, Source
 from partita.model.plan_summary import ListedFile
+from partita.sources.inodes import get_directory_inode, is_replaced
 from partita.sources.resolve import resolve_source
 from partita.sources.versions import find_changes, read_file_statuses
 from partita.storage.delta.log import list_versions
@@ -36,6 +37,21 @@ def find_replaced_files(job: PlannedJob, script_text: str) -> dict[str, FileVers
     if job.plan.pins_clock and has_file_variable(parse_script(script_text)):
         raise ChangedInputError(min(replaced_files), "SET VARIABLE may have read its earlier content")
     return replaced_files
+
+
+@translate_storage_errors()
+def find_replaced_inodes(job: PlannedJob, storage_path: str) -> dict[str, int]:
+    """Returns Resumption.replaced_inodes. It refuses nothing, because such a file may be a restored one."""
+    files = (file for listing in job.listings for file in listing)
+    directories = dict(item for file in files if file.directories for item in file.directories.items())
+    inodes = {}
+    for source, listing in zip(job.plan.sources, job.listings, strict=True):
+        listed_inodes = {file.path: file.inode for file in listing if file.inode}
+        statuses = read_file_statuses(list(listed_inodes), source.max_directory_entry_count)
+        for (path, inode), status in zip(listed_inodes.items(), statuses, strict=True):
+            if status and is_replaced(path, status.inode, inode, get_directory_inode(path, directories), storage_path):
+                inodes[path] = status.inode
+    return inodes
 
 
 def find_changed_paths(job: PlannedJob, submitted_files: Mapping[str, ListedFile], submitted_at: float) -> set[str]:

@@ -50,7 +50,10 @@ class Listing:
 
     def replace_statuses(self, new_statuses: Mapping[str, FileStatus]) -> "Listing":
         statuses = {path: new_statuses.get(path, status) for path, status in self.statuses.items()}
-        files = tuple(replace(file, planned_version=statuses[file.path].version) for file in self.files)
+        files = tuple(
+            replace(file, planned_version=statuses[file.path].version, inode=statuses[file.path].inode)
+            for file in self.files
+        )
         return dataclasses.replace(self, files=files, statuses=statuses)
 
 
@@ -131,7 +134,9 @@ def _build_listing(match_patterns: Callable[[], _Matches], previous: Listing | N
     schema_paths = matches.spelled_paths
     _remove_placeholders(matches, statuses)
     committed_files = list(map(matches.committed_by_path.get, matches.spelled_paths))
-    files = [InputFile(path, planned_version=statuses[path].version) for path in matches.paths]
+    files = [
+        InputFile(path, planned_version=statuses[path].version, inode=statuses[path].inode) for path in matches.paths
+    ]
     if matches.committed_by_path:
         files = list(map(_add_manifest_entry, files, committed_files))
     if len(set(matches.paths)) < len(files):

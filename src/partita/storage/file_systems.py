@@ -8,12 +8,19 @@ from typing import NamedTuple
 
 _OCTAL_ESCAPE = re.compile(rb"\\([0-7]{3})")
 _LOCAL_FILE_SYSTEMS = frozenset({"btrfs", "ext2", "ext3", "ext4", "f2fs", "overlay", "tmpfs", "xfs", "zfs"})
+_STABLE_INODE_FILE_SYSTEMS = _LOCAL_FILE_SYSTEMS - {"overlay"} | {"ceph", "fuse.mfs", "lustre"}
 _NON_ATOMIC_FILE_SYSTEMS = frozenset({"gcsfuse", "geesefs", "goofys", "rclone", "s3fs", "seaweedfs"})
 
 
 class Mount(NamedTuple):
     file_system: str
     options: list[str]
+    source: str
+
+    @property
+    def has_stable_inodes(self) -> bool:
+        """Whether a file is known to keep its inode number. A FUSE or SMB client may generate one for each lookup."""
+        return self.file_system in _STABLE_INODE_FILE_SYSTEMS or self.source.startswith("mfs#")
 
     @property
     def is_local(self) -> bool:
@@ -49,13 +56,13 @@ def read_mount_table() -> bytes:
 
 def find_file_system(path: Path, mount_table: bytes) -> str | None:
     """Returns the type of the innermost mount that contains path."""
-    mount = _find_mount(path, mount_table)
+    mount = find_mount(path, mount_table)
     return mount.file_system if mount else None
 
 
 def find_mount_hazard(path: Path, mount_table: bytes) -> str | None:
     """Returns why the mount breaks the commit protocol between machines, although a probe on one machine may pass."""
-    mount = _find_mount(path, mount_table)
+    mount = find_mount(path, mount_table)
     if mount is None:
         return None
     if mount.file_system.removeprefix("fuse.") in _NON_ATOMIC_FILE_SYSTEMS:
@@ -73,10 +80,11 @@ def parse_mount_table(mount_table: bytes) -> dict[str, Mount]:
     for fields in map(bytes.split, mount_table.splitlines()):
         if len(fields) >= 4 and not fields[0].startswith(b"#"):
             mount_point = os.fsdecode(_OCTAL_ESCAPE.sub(lambda match: bytes([int(match[1], 8)]), fields[1]))
-            mounts[os.path.normpath(mount_point)] = Mount(os.fsdecode(fields[2]), os.fsdecode(fields[3]).split(","))
+            source, _, file_system, options = map(os.fsdecode, fields[:4])
+            mounts[os.path.normpath(mount_point)] = Mount(file_system, options.split(","), source)
     return mounts
 
 
-def _find_mount(path: Path, mount_table: bytes) -> Mount | None:
+def find_mount(path: Path, mount_table: bytes) -> Mount | None:
     mounts = parse_mount_table(mount_table)
     return next((mounts[parent] for parent in map(str, (path, *path.parents)) if parent in mounts), None)

@@ -13,6 +13,7 @@ from partita.model.errors import BadFileError, InputFileError, StorageUnavailabl
 from partita.model.plan import FileVersion
 from partita.model.task import FileSnapshot
 from partita.sources.defects import MISSING_DEFECT
+from partita.sources.inodes import is_replaced
 from partita.sources.versions import describe_version_change, read_file_statuses, read_file_version
 from partita.storage.file_systems import is_on_network_mount
 from partita.storage.mount_points import check_mounted
@@ -25,7 +26,7 @@ _METADATA_THREAD_COUNT = 32
 @contextmanager
 def open_unchanged(snapshot: FileSnapshot, context: TaskContext) -> Iterator[tuple[int, ParquetFooter]]:
     """Opens a Parquet file and checks, on the open descriptor, that it is the file of the snapshot."""
-    with open_version(snapshot.path, snapshot.version, context) as descriptor:
+    with open_version(snapshot.path, snapshot.version, context, snapshot) as descriptor:
         with translate_input_errors(snapshot.path, context), track_read(snapshot.path):
             footer = read_footer(descriptor, snapshot.size_bytes, snapshot.row_groups.size_bytes)
         if footer.compute_hash() != snapshot.footer_hash:
@@ -34,29 +35,48 @@ def open_unchanged(snapshot: FileSnapshot, context: TaskContext) -> Iterator[tup
 
 
 @contextmanager
-def open_version(path: str, version: FileVersion, context: TaskContext) -> Iterator[int]:
+def open_version(
+    path: str, version: FileVersion, context: TaskContext, snapshot: FileSnapshot | None = None
+) -> Iterator[int]:
     """Yields a descriptor, because a file object would add an fstat call, which is a round trip."""
     with translate_input_errors(path, context):
         descriptor = os.open(path, os.O_RDONLY)
     try:
         with translate_input_errors(path, context), track_read(path):
-            _check_version(path, version, read_file_version(descriptor))
+            status = os.stat(descriptor)
+            _check_version(path, version, FileVersion(status.st_size, status.st_mtime_ns))
+            if snapshot:
+                check_inode(path, status.st_ino, snapshot.inode, snapshot.directory_inode, context)
         yield descriptor
     finally:
         os.close(descriptor)
 
 
 def verify_unchanged(
-    versions: Sequence[tuple[str, FileVersion]], context: TaskContext, max_directory_entry_count: int = 0
+    versions: Sequence[tuple[str, FileVersion]],
+    context: TaskContext,
+    max_directory_entry_count: int = 0,
+    snapshots: Sequence[FileSnapshot] = (),
 ) -> None:
-    """Called after the last read, because a file may be rewritten while a task reads it."""
+    """Called after the last read, because a file may be rewritten while a task reads it.
+
+    snapshots give the inode numbers of files in versions.
+    """
     if not versions:
         return
     with translate_input_errors(versions[0][0], context):
         statuses = read_file_statuses([path for path, _ in versions], max_directory_entry_count)
+    snapshots_by_path = {snapshot.path: snapshot for snapshot in snapshots}
     for (path, version), status in zip(versions, statuses, strict=True):
         with translate_input_errors(path, context):
             _check_version(path, version, status.version if status else read_file_version(path))
+            if status and (snapshot := snapshots_by_path.get(path)):
+                check_inode(path, status.inode, snapshot.inode, snapshot.directory_inode, context)
+
+
+def check_inode(path: str, inode: int, expected_inode: int, directory_inode: int, context: TaskContext) -> None:
+    if is_replaced(path, inode, expected_inode, directory_inode, str(context.job_directory)):
+        raise build_change_error(path, "it was replaced by another file")
 
 
 def map_concurrently(

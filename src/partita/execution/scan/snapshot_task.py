@@ -15,6 +15,7 @@ from partita.execution.read_errors import track_read
 from partita.execution.scan.content_check import ContentChecker
 from partita.execution.scan.snapshot import (
     build_change_error,
+    check_inode,
     map_concurrently,
     open_version,
     translate_input_errors,
@@ -26,6 +27,7 @@ from partita.model.errors import BadFileError, InputFileError
 from partita.model.plan import FileStatus, FileVersion, InputFile, Plan
 from partita.model.task import FileSnapshot, RowGroups, SnapshotTask, TaskResult
 from partita.sources.defects import MISSING_DEFECT, check_defect_unrefuted, check_directory_submitted, is_defect_current
+from partita.sources.inodes import get_directory_inode
 from partita.sources.read_access import ReadAccess
 from partita.sources.versions import find_changes, read_file_statuses
 from partita.storage.file_systems import is_on_same_mount
@@ -88,6 +90,10 @@ class _SnapshotBuilder:
             statuses = read_file_statuses(paths, self._source.max_directory_entry_count, check_file)
             for path, change in find_changes(files, statuses).items():
                 raise build_change_error(path, change)
+            for file, status in zip(files, statuses, strict=True):
+                if status and status.inode != file.inode:
+                    directory_inode = get_directory_inode(file.path, self._task.directories)
+                    check_inode(file.path, status.inode, file.inode, directory_inode, self._context)
         for path in (path for path, status in zip(paths, statuses, strict=True) if status is None):
             with self._collect_defects(path):
                 raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT))
@@ -150,6 +156,7 @@ class _SnapshotBuilder:
         ):
             self._defects[file.path], entry = "it differs from the file that its _manifest.json describes", None
         version = status.version if status else file.planned_version or FileVersion(0, 0)
+        has_listed_inode = entry and entry.status.inode == file.inode
         return FileSnapshot(
             path=file.path,
             size_bytes=version.size_bytes,
@@ -163,6 +170,7 @@ class _SnapshotBuilder:
             occurrence=file.occurrence,
             inode=entry.status.inode if entry else 0,
             needs_serial_reader=file.path in self._serial_paths,
+            directory_inode=get_directory_inode(file.path, self._task.directories) if has_listed_inode else 0,
         )
 
     @contextmanager

@@ -453,5 +453,7 @@ def _can_add_to_output(task_set: TaskSet, plan: Plan) -> bool:
 
 
 def _replace_version(file: InputFile, options: Resumption) -> InputFile:
+    if inode := options.replaced_inodes.get(file.path):
+        file = msgspec.structs.replace(file, inode=inode)
     version = options.replaced_files.get(file.path)
     return msgspec.structs.replace(file, planned_version=version) if version else file

@@ -1,5 +1,6 @@
 """What a complete task set wrote, and what a set reads. These values are immutable, so any thread may use them."""
 
+import os
 import sys
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -115,7 +116,8 @@ class ResolvedSet:
         defects = {file.path: self.skipped_files[file.path] for file in files if file.path in self.skipped_files}
         start, end = key_range.start, key_range.end
         adjacent_files = (*self.listing[max(start - 1, 0) : start], *self.listing[end : end + 1])
-        ancestors = (str(parent) for path in defects for parent in PurePath(path).parents)
+        ancestors = [str(parent) for path in defects for parent in PurePath(path).parents]
+        ancestors += (str(PurePath(path)) for path in dict.fromkeys(os.path.dirname(file.path) for file in files))
         directories = {path: self.directories[path] for path in ancestors if path in self.directories}
         return SnapshotTask(self.plan_index, files, defects, adjacent_files=adjacent_files, directories=directories)
 
