@@ -1,4 +1,4 @@
-# A running job read two contents of one file (open)
+# A running job read two contents of one file (partly open)
 
 **Found by** a tester (a model). 0.5.0 refused such a job above 5,000 files, along with every `chmod`.
 
@@ -20,8 +20,19 @@ to compare with, so every `chmod` counted as a rewrite. A tester of the change (
 The chaos scenarios had reported the breach of P3, and were wrongly changed from hard links to symbolic links. They use hard links again.
 
 **Rejected unbuilt.** A hash of every file in the first snapshot would read all columns of the input, and miss a replacement before
-that stage. Failing a job on a new inode number would also fail it after `rsync -a`, and where machines see different inode numbers.
+that stage. Without that hash, a new change time has no content to be compared with.
+
+**Fix for replacements.** The listing records each file's inode number, and tasks compare it in the `stat` calls that they already make.
+A difference fails the job only if the file system is known to keep inode numbers, the file's directory has its submitted inode number,
+and a local file system also holds the storage directory, so that it is no copy on each machine. A resumed run records the new
+numbers and reads those files again. It refuses nothing for them, because a restored bad file looks the same. This was run on ext4 and, for
+the comparison alone, between two MooseFS mounts. The other file systems in the list were not tested.
+
+**Cost of the fix.** An equal copy that is renamed over an input file now fails the job, so `test_metadata_changes_repeat_no_read` lost that
+case. `test_incomparable_inodes_repeat_no_read` keeps it where inode numbers prove nothing. `resume` reads all statuses twice. Not timed.
+
+**Still open.** A rewrite in place, a new file that gets the freed inode number, and a replaced directory.
 
 **Cost of the revert.** A rewrite during the scan goes unnoticed again. That is much rarer than a `chmod` or a hard link.
 
-**Tests.** `tests/state/test_input_metadata_changes.py`; the open cases are in `tests/known_issues/test_input_listings.py`.
+**Tests.** `tests/state/test_input_metadata_changes.py` and `test_replaced_inodes.py`; the open cases are in `tests/known_issues/test_input_listings.py`.

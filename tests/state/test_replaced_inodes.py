@@ -112,7 +112,7 @@ def test_incomparable_inodes_repeat_no_read(tmp_path, monkeypatch, query, file_s
 
 @pytest.mark.parametrize(
     ("entry", "expected"),
-    [("mfs#master:9421 / fuse", True), ("/dev/sda / xfs", True), ("other / fuse", False), ("none / overlay", False)],
+    [(r"mfs\043host:9421 / fuse", True), ("/dev/sda / xfs", True), ("other / fuse", False), ("none / overlay", False)],
 )
 def test_mount_table_shows_stable_inodes(entry, expected):
     assert find_mount(Path("/data"), f"{entry} rw 0 0".encode()).has_stable_inodes == expected

@@ -79,8 +79,9 @@ def parse_mount_table(mount_table: bytes) -> dict[str, Mount]:
     mounts = {}
     for fields in map(bytes.split, mount_table.splitlines()):
         if len(fields) >= 4 and not fields[0].startswith(b"#"):
-            mount_point = os.fsdecode(_OCTAL_ESCAPE.sub(lambda match: bytes([int(match[1], 8)]), fields[1]))
-            source, _, file_system, options = map(os.fsdecode, fields[:4])
+            source, mount_point, file_system, options = (
+                os.fsdecode(_OCTAL_ESCAPE.sub(lambda match: bytes([int(match[1], 8)]), field)) for field in fields[:4]
+            )
             mounts[os.path.normpath(mount_point)] = Mount(file_system, options.split(","), source)
     return mounts
 
