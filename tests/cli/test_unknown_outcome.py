@@ -47,3 +47,25 @@ def test_backup_of_a_renamed_staging_directory_without_its_output_has_an_unknown
             run_command("resume", "night", *storage_options, exit_code=2)
             with partita.connect(cluster.storage.directory) as session:
                 assert session.get_job("night").cancel() is False
+
+
+def test_unnamed_overwrite_does_not_continue_an_unknown_job_that_the_output_records(tmp_path):
+    workspace = Workspace(tmp_path)
+    (archive_path := tmp_path / "archive/old/rows").parent.mkdir(parents=True)
+    (other_script_path := tmp_path / "other.sql").write_text(
+        f"COPY (SELECT 1) TO '{workspace.output}' (FORMAT parquet)"
+    )
+    with Cluster(tmp_path) as cluster:
+        storage_options = ("--storage", cluster.storage.directory)
+        arguments = workspace.get_arguments(*storage_options, "--overwrite", "--json")
+        driver = cluster.start_driver(crash_point=CrashPoint.PUBLISH_AFTER_RENAME.value)
+        cluster.start_worker()
+        job_id = json.loads(run_command(*arguments, "--detach").stdout)["job_id"]
+        driver.wait_for_crash_point()
+        workspace.output.rename(archive_path)
+        cluster.start_driver()
+        run_command("wait", job_id, *storage_options, exit_code=5)
+        archive_path.rename(workspace.output)
+        run_command("run", other_script_path, *storage_options, "--overwrite")
+        assert json.loads(run_command(*arguments).stdout)["job_id"] != job_id
+        workspace.assert_output_is_exact()

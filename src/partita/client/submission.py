@@ -48,7 +48,7 @@ from partita.model.functions import PythonFunction
 from partita.model.job import Failure, JobSpec
 from partita.model.status import JobStatus
 from partita.sources.changes import ChangedInputError
-from partita.storage.committer import check_output_path, get_committer
+from partita.storage.committer import check_output_path, find_earlier_commit, get_committer
 from partita.storage.hot_key_values import create_value_file
 from partita.storage.interface import translate_storage_errors
 from partita.storage.posix import PosixStorage
@@ -330,7 +330,8 @@ def _can_continue(job: JobClient, max_bad_files: int) -> bool:
     history = job.store.read_existing_history()
     if history.is_final or is_publication_undone(job.store, job.spec, history):
         return False
-    if history.job_state == "unknown" and not job.spec.has_generated_id:  # Only resume publishes a named job again.
+    # Only resume publishes a named job again. One that its output records would commit without writing.
+    if history.job_state == "unknown" and (not job.spec.has_generated_id or find_earlier_commit(job.store, job.spec)):
         return False
     options, replaced_files = history.get_run_options(job.spec), job.find_replaced_files()
     return history.state == "failed" or (options.max_bad_files, options.replaced_files) == (
