@@ -35,6 +35,7 @@ an ambiguous file beside two that prove different formats.
 The other 22 showed no disproving date in the excerpts that we inspected.
 
 **Cost.** Under these options, one more read of a CSV file for each used date column, and three if its dates do not start with a year of
-four digits. Only such dates cost JSON reads. Their files stay out of the file catalog, so every job checks them. Not timed.
+four digits. Only such dates cost JSON reads. Their files stay out of the file catalog, so every job checks them.
+A scan of a 170 MB union took 2.4 s instead of 1.7 s with ISO dates, and 5.0 s instead of 2.3 s with day-first ones (best of 2, busy machine).
 
 **Tests.** `tests/sources/test_date_orders.py`

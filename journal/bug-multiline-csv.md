@@ -38,5 +38,7 @@ an unquoted file. `SET VARIABLE` has no fallback: it is refused. The serial read
 
 **Cost.** One more pass over the bytes of a CSV file that is compressed, exceeds 2 MB or is read under `null_padding`, and two counts if it has
 quoted line breaks. The `csv` module reads only the files described above. Those that need the serial reader stay out of the file catalog.
+Scans of about 170 MB (best of 2, busy machine): 2.1 s before and after without line breaks, 1.1 s to 2.0 s with them, 1.6 s to 4.6 s with
+them under `ignore_errors`, and 1.9 s to 6.5 s under `parallel = false`.
 
 **Tests.** `tests/sources/test_multiline_csv.py`, and `tests/known_issues/test_csv_scanner.py` for `ignore_errors`.

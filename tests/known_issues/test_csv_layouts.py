@@ -50,3 +50,10 @@ def test_stated_skip_counts_stated_comments_above_text():
 @pytest.mark.parametrize(("preamble", "skip_count"), [("# a\n", 1), ("# a\n# b\nw,n\n", 3)])
 def test_stated_skip_counts_stated_comments_without_header(preamble, skip_count):
     check_table_or_refusal(preamble + ROWS, f"comment = '#', skip = {skip_count}, header = false", ("a", 1))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="under null_padding a header may be shorter than its rows"
+)
+def test_title_under_null_padding():
+    check_table_or_refusal(f"Report\nw,n\n{ROWS}", "null_padding = true", ("a", 1))

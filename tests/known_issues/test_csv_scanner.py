@@ -16,3 +16,11 @@ def test_rows_after_an_unclosed_quote_under_ignore_errors(tmp_path, monkeypatch,
     query = f"SELECT count(text) FROM read_csv('0.csv', ignore_errors = true, parallel = {is_parallel})"
     with suppress(BadFileError):
         assert run_query(query) == [(SAMPLED_ROW_COUNT + 100,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the quotes of a malformed file may be text")
+def test_unclosed_quote_within_the_sample(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    write_files("csv", 'id,text\n1,"a\nb,c"\n2,"truncated')
+    with suppress(BadFileError):
+        assert run_query("FROM '0.csv'")[0] == (1, "a\nb,c")

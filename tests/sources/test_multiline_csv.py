@@ -3,6 +3,7 @@
 import hashlib
 import random
 
+import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -119,3 +120,11 @@ def test_serial_reader_ends_inside_a_quoted_value(suffix, options):
 def test_serial_reader_inherits_the_quote_that_a_later_file_never_closes(row, row_count):
     write_files("csv", 'id,text\n1,"a,b"\n', "id,text\n" + row * row_count + '2,"b\n3,c\n')
     check_bad_file("FROM read_csv('*.csv', parallel = false, files_to_sniff = 1)", "never closed")
+
+
+@pytest.mark.parametrize("delimiter", ["chr(10)", "chr(0)", "''", "'||'", "'§'", r"'\t'"])
+@pytest.mark.parametrize("options", ["header = false", "auto_detect = false, columns = {line: 'TEXT'}"])
+def test_serial_reader_accepts_a_list_with_a_literal_quote(delimiter, options):
+    write_files("csv", 'a\n5" disk\n\nb\n')
+    query = f"FROM read_csv('0.csv', parallel = false, delim = {delimiter}, {options})"
+    assert run_query(query) == duckdb.sql(query).fetchall()

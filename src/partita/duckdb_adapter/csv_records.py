@@ -56,7 +56,8 @@ def summarize_records(
     """With is_strict, also stops at a closing quote that does not end its field."""
     summary, record_line_count, record_size = RecordSummary(), 0, 0
     skipped_count, has_header = dialect.skipped_line_count, dialect.has_header
-    delimiter = dialect.delimiter if len(dialect.delimiter) == 1 else "\x1f"  # The csv module needs one character.
+    # The csv module needs one character that is no line break.
+    delimiter = dialect.delimiter if len(dialect.delimiter) == 1 and dialect.delimiter not in "\r\n" else "\x1f"
 
     def iterate_lines(stream: io.TextIOWrapper) -> Iterator[str]:
         nonlocal record_line_count, record_size
