@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from partita.model.errors import PlanningError, StorageUnavailableError
 from partita.storage.committer import check_output_path, publish_output
+from partita.storage.delta.publish import publish_version
 from partita.storage.delta.vacuum import vacuum_table
 from partita.storage.job_store import JobStore
 from partita.storage.posix import PosixStorage
@@ -265,3 +266,11 @@ def test_renamed_table_is_found_during_a_remount(job, path):
     TableJob("SELECT 2 AS id", path).commit()
     path.rename(path.with_name("renamed"))
     assert publish_with(job, RemountedStorage(job.store.storage.directory)).job_state == "failed"
+
+
+def test_refused_link_stays_a_failure_if_its_decision_cannot_be_written(job, path):
+    client = intercept_once(job.store.storage, "link", "_delta_log", fail_before(errno.EDQUOT))
+    publish_version(JobStore(client, job.spec.job_id), job.spec, job.decide_commit())
+    assert (history := job.publish()).job_state == "failed"
+    assert "quota" in history.failure_message
+    assert_table_equals(path, "SELECT 0 AS id")

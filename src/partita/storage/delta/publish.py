@@ -46,6 +46,7 @@ _MOVED_REASON = (
 _CONFLICT_REASON = "another writer committed it first. Run the job again."
 _DAMAGED_ENTRY_REASON = "its staged log entry was damaged in the storage directory. Resume the job."
 _LOST_ENTRY_REASON = "its staged log entry was removed from the storage directory. Resume the job."
+_REFUSED_REASON = "the file system was full, a quota was reached or permission was denied. Repair that, then resume."
 _TXN_RETENTION_PROPERTY = "delta.setTransactionRetentionDuration"
 _PERMANENT_ERRNOS = (*NO_SPACE_ERRNOS, errno.EXDEV, errno.EPERM, errno.EACCES)
 
@@ -129,7 +130,7 @@ class _VersionPublication:
     def run(self) -> str:
         """Return why the version can never be published, or "" once it is. Raises OSError if that is unknown."""
         if self._staged_entry.is_withdrawn():
-            return self._withdraw_entry()
+            return self._withdraw_entry(_REFUSED_REASON if self._staged_entry.is_refused() else _MOVED_REASON)
         if self._confirm_absence(partial(is_output_present, self._storage, self._table_path)):
             return self._withdraw_entry()
         try:
@@ -142,6 +143,7 @@ class _VersionPublication:
         except OSError as error:
             if error.errno not in _PERMANENT_ERRNOS or not self._staged_entry.withdraw():
                 raise
+            self._staged_entry.mark_refused()
             remedy = "Free space" if error.errno in NO_SPACE_ERRNOS else "Repair the table's log directory"
             return f"{error.strerror}. {remedy}, then resume the job."
 

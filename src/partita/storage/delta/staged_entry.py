@@ -12,9 +12,11 @@ from partita.model.job import CommitIntent
 from partita.storage.delta.log import STAGED_ENTRY_NAME, compute_entry_hash
 from partita.storage.interface import Storage, is_present
 from partita.storage.job_store import JobStore
-from partita.storage.layout import SECOND_LINK_SUFFIX
+from partita.storage.layout import OUTPUT_MANIFEST_NAME, SECOND_LINK_SUFFIX
+from partita.storage.reserve import ignore_full_storage
 from partita.storage.staging import get_private_path
 
+_REFUSED_SUFFIX = ".refused"
 _OWN_LINK_COUNT = 2
 _PROBE_COUNT = 3
 """Odd, so that a repeated call starts in the other state. Only its first count may be a new one."""
@@ -29,6 +31,7 @@ class StagedEntry:
         self._record_directory, self._expected_hash = store.record_directory, intent.table.entry_hash
         self._name = get_private_path(intent.staging_directory, STAGED_ENTRY_NAME)
         self._second_name, self._withdrawn_name = self._name + SECOND_LINK_SUFFIX, f"{self._name}.withdrawn"
+        self._manifest_name = get_private_path(intent.staging_directory, OUTPUT_MANIFEST_NAME)
         self._has_format_2 = not intent.table.write_id
         """Its second name lies in the version's directory, so the count never reaches 1."""
         self.path = f"{store.job_directory}/{self._name}"
@@ -43,6 +46,14 @@ class StagedEntry:
             directory.get_info(self._withdrawn_name if self._has_format_2 else self._second_name)
             return not is_present(directory, self._name)
         return False
+
+    def mark_refused(self) -> None:
+        """Renames a link that is no longer needed, because a quota may allow no new name."""
+        with suppress(FileNotFoundError), ignore_full_storage():
+            self._storage.rename(f"{self._directory_path}/{self._manifest_name}", self.path + _REFUSED_SUFFIX)
+
+    def is_refused(self) -> bool:
+        return is_present(self._storage, self.path + _REFUSED_SUFFIX)
 
     def is_damaged(self) -> bool:
         with suppress(FileNotFoundError, PermissionError):
