@@ -6,7 +6,7 @@ from itertools import takewhile
 
 from partita.client.errors import AmbiguousWriteError, UnknownFunctionsError
 from partita.client.job import JobClient, add_output_size
-from partita.client.new_batches import has_listings, is_new_batch
+from partita.client.new_batches import has_listings, is_new_batch, may_repeat_resumed_job
 from partita.client.planning import PlannedRequest
 from partita.client.repeated_rows import repeats_appended_rows
 from partita.client.request import JobRequest
@@ -187,6 +187,8 @@ def _check_similar_write(
             continue
         elif not (_is_reported(job) or is_new_batch(job, script, planned)):
             raise AmbiguousWriteError(job_id, f"its submitter has not reported it, {_CHANGED_REQUEST_REASON}")
+        elif may_repeat_resumed_job(job, planned):
+            raise AmbiguousWriteError(job_id, "it was resumed with the current versions of its replaced input files")
 
 
 def _check_overlapping_append(

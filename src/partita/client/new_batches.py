@@ -31,6 +31,23 @@ def is_new_batch(job: JobClient, script: Script, planned: PlannedRequest) -> boo
     )
 
 
+def may_repeat_resumed_job(job: JobClient, planned: PlannedRequest) -> bool:
+    """Whether planned may have the input that job was resumed with. The retry digest lacks its replaced files."""
+    replaced_files = job.store.read_existing_history().get_run_options(job.spec).replaced_files
+    if not replaced_files:
+        return False
+    versions = {file.path: file.planned_version for file in planned.other_inputs}
+    if any(versions.pop(path, None) != version for path, version in replaced_files.items()):
+        return False
+    if not has_listings(job):
+        return True
+    listed_files = {file.path: file for _, listing in job.store.read_submitted_inputs() for file in listing}
+    return all(
+        path in listed_files and (version is None or listed_files[path].is_unchanged(version, job.spec.submitted_at))
+        for path, version in versions.items()
+    )
+
+
 @translate_storage_errors()
 def has_listings(job: JobClient) -> bool:
     """gc removes the listings of a finished job."""

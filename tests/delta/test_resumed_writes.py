@@ -1,0 +1,57 @@
+"""An unnamed write is repeated after resume has committed it with a repaired input file."""
+
+import os
+
+import duckdb
+import pytest
+
+import partita
+from partita.storage.job_store import JobStore
+from partita.storage.layout import LISTINGS_NAME
+from tests.delta.test_changed_retries import NightlyOutput
+from tests.delta.test_overlapping_appends import append_query, write_batches
+from tests.delta.test_repeated_writes import cluster, expect_refusal, path, read_ids, session
+from tests.support.command import run_command
+
+__all__ = ["cluster", "path", "session"]
+
+
+def resume_after_repair(cluster, path, write_rows):
+    write_batches(path, 1, 2, 3)
+    os.truncate(f"{path}-2.parquet", 20)
+    with pytest.raises(partita.JobFailedError) as error:
+        write_rows()
+    write_batches(path, 2)
+    run_command("resume", error.value.status.job_id, "--storage", cluster.storage.directory)
+    return error.value.status.job_id
+
+
+@pytest.mark.parametrize("has_listings", [False, True])
+@pytest.mark.parametrize("kind", ["append", "table update", "parquet update"])
+def test_resumed_write_is_applied_once(cluster, session, path, kind, has_listings):
+    def write_sum():
+        query = f"SELECT sum(id)::INTEGER AS id FROM '{path}-[0-9].parquet'"
+        if kind == "append":
+            append_query(session, path, query)
+        else:
+            output.write_query(query + " UNION ALL FROM {own}")
+
+    output = NightlyOutput(session, path, kind != "parquet update")
+    output.add_ids([0])
+    job_id = resume_after_repair(cluster, path, write_sum)
+    if not has_listings:
+        cluster.storage.remove_file(f"{JobStore(cluster.storage, job_id).record_directory}/{LISTINGS_NAME}")
+    with expect_refusal(job_id, "was resumed"):
+        write_sum()
+    assert output.read_ids() == [0, 6]
+
+
+def test_next_batch_runs_with_a_repaired_lookup_file(cluster, session, path):
+    def append_batch():
+        append_query(session, path, "FROM '{path}.batch.parquet' ANTI JOIN {new} USING (id)")
+
+    duckdb.execute(f"COPY (SELECT 7 AS id) TO '{path}.batch.parquet'")
+    resume_after_repair(cluster, path, append_batch)
+    duckdb.execute(f"COPY (SELECT 8 AS id) TO '{path}.batch.parquet'")
+    append_batch()
+    assert read_ids(path) == [7, 8]
