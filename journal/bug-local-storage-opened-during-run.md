@@ -8,9 +8,10 @@
 
 **Fix.** They also fail if the group or others have gained write and search permission. The run exits with 5, and its retry
 follows `bug-local-storage-permission-change.md`. `chmod g+w` alone gives mode 720, which grants no access, so the run continues.
+Under umask 002 the entries are group-writable, so search permission alone counts, also at the start of a run.
 
 **Rejected.** Restoring the mode: a job may have been added before.
 
 **Cost.** Such a run loses its saved work. There is no further system call.
 
-**Tests.** The last two in `tests/cli/test_local_storage_owner.py`.
+**Tests.** The last three in `tests/cli/test_local_storage_owner.py`.

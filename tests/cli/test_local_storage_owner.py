@@ -219,3 +219,18 @@ def test_local_run_continues_after_a_grant_of_write_permission_without_search_pe
     driver.resume()
     assert finish_command(command).exit_code == 0
     workspace.assert_output_is_exact()
+
+
+@pytest.mark.parametrize(("umask", "is_trusted"), [(0o002, False), (0o022, True)])
+def test_searchable_directory_is_trusted_only_without_writable_entries(workspace, umask, is_trusted):
+    previous_umask = os.umask(umask)
+    try:
+        local_storage = LocalStorage(str(workspace.output))
+    finally:
+        os.umask(previous_umask)
+    local_storage.release_lock()
+    os.chmod(local_storage.storage.directory, 0o750)
+    with nullcontext() if is_trusted else pytest.raises(OSError, match="other users may now write to it"):
+        local_storage.storage.list_directory("jobs")
+    LocalStorage(str(workspace.output)).release_lock()
+    assert any(workspace.output.parent.glob(".partita-local-*-untrusted-*")) != is_trusted

@@ -32,6 +32,7 @@ from partita.storage.real_paths import resolve_real_path
 from partita.storage.submission import get_user_name, list_job_ids, list_open_job_ids
 
 _HOST_LOCK_PREFIX = "lock-"
+_SHARED_WRITE_BITS = stat.S_IWGRP | stat.S_IWOTH
 _ACTIVITY_TIMEOUT_SECONDS = 6.0
 """Three of the periods in which a driver rewrites its activity file."""
 _ACTIVITY_POLL_SECONDS = 0.2
@@ -74,7 +75,8 @@ class LocalStorage:
                 os.rename(directory, new_path := f"{directory}-untrusted-{PosixStorage(directory).generate_token()}")
                 _logger.warning("%s: %s, so no saved work is used. Remove %s", output_path, reason, new_path)
                 return self._open_directory(directory, output_path, may_replace=False)
-            self.identity = DirectoryIdentity.read_from_descriptor(descriptor)
+            write_bits = os.fstat(self._host_lock.fileno()).st_mode & _SHARED_WRITE_BITS
+            self.identity = DirectoryIdentity.read_from_descriptor(descriptor)._replace(entry_write_bits=write_bits)
             self.storage = initialize_storage(directory, identity=self.identity)
             self._locks = locks.pop_all()
 
@@ -270,7 +272,10 @@ def _is_own_directory(descriptor: int, parent: str) -> bool:
 
 def _is_private_directory(descriptor: int, parent: str) -> bool:
     """On a mount that stores no modes, a new private file has the same write bits."""
-    if not (write_bits := os.fstat(descriptor).st_mode & (stat.S_IWGRP | stat.S_IWOTH)):
+    mode = os.fstat(descriptor).st_mode
+    with suppress(FileNotFoundError):  # Each search bit makes the write bit to its left effective for the entries.
+        mode |= mode << 1 & os.lstat(layout.JOBS_DIRECTORY, dir_fd=descriptor).st_mode
+    if not (write_bits := mode & _SHARED_WRITE_BITS):
         return True
     status = _stat_new_private_file(parent)
     return status is not None and status.st_mode & write_bits == write_bits

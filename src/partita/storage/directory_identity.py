@@ -16,6 +16,8 @@ class DirectoryIdentity(NamedTuple):
     inode: int
     owner_id: int
     mode: int
+    entry_write_bits: int = 0
+    """S_IWGRP and S_IWOTH of its entries. Search permission for the directory makes them effective."""
 
     @classmethod
     def read_from_descriptor(cls, descriptor: int) -> Self:
@@ -33,6 +35,7 @@ class DirectoryIdentity(NamedTuple):
         """Raise OSError for another directory. A remount can change the inode, so the private mode then decides."""
         actual = self.read_from_descriptor(descriptor)
         is_same = actual.inode == self.inode if actual.device == self.device else actual.mode == self.mode
-        has_new_writers = any(actual.mode & mask == mask != self.mode & mask for mask in _WRITE_ACCESS_MASKS)
+        actual_mode, initial_mode = actual.mode | self.entry_write_bits, self.mode | self.entry_write_bits
+        has_new_writers = any(actual_mode & mask == mask != initial_mode & mask for mask in _WRITE_ACCESS_MASKS)
         if not is_same or has_new_writers or actual.owner_id != self.owner_id:
             raise OSError(errno.ESTALE, REPLACED_DIRECTORY_REASON, path)
