@@ -11,8 +11,8 @@
 The simulator's checker now allows `unknown` per commit, not per path or schedule, and requires its message to name the backup.
 Also: the output size counts only current task results, so a recomputed file is counted once, and `gc` reports no job as "failed".
 
-**Cost.** The record's directory stays beside the output until someone removes it.
+**Cost.** The record's directory stays beside the output until someone removes it. In the tests it has about 120 kB, of which
+14 kB belong to the job; the listing grows with the input. Removing the record after a retention period was rejected: nothing else
+records the id, so a later retry would publish again.
 
 **Tests.** `tests/cli/test_interrupted_publication.py`, `tests/cli/test_unknown_outcome.py`, `tests/simulation/test_checker.py`.
-
-**Not fixed.** `partita_jobs` omits a job whose commit a driver only finishes after a takeover, which is how `unknown` usually arises.

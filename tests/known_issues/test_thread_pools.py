@@ -1,0 +1,17 @@
+"""A thread pool starts a thread during a temporary memory limit."""
+
+import subprocess
+import sys
+
+import pytest
+
+from tests.control.test_threads import MEMORY_LIMIT_PROGRAM
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="Thread.start waits for a dead thread")
+def test_concurrent_storage_calls_run_after_a_temporary_memory_limit():
+    program = "from partita.storage.posix import PosixStorage" + MEMORY_LIMIT_PROGRAM.replace(
+        "start_daemon_call(abs, -7).result()", "PosixStorage('/').run_concurrently(int, int)"
+    )
+    result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True, timeout=20)
+    assert result.stdout == "[0, 0]\n", result.stderr
