@@ -9,6 +9,9 @@ have that type.
 
 **Fix.** The check covers every source.
 
+**The fuzzer** had compared such a union with DuckDB's rounded output (seed 8 of `parquet`). If that output holds the reported
+integer in rounded form, the fuzzer now repeats the job without the check, and all rows must still match.
+
 **Cost.** Three more binds for such a source. Not timed.
 
 **Test.** `test_rounded_integer_in_a_union_of_signed_and_unsigned_parquet_columns` in `tests/sources/test_changed_values.py`.
