@@ -37,10 +37,10 @@ def write_file(path, query):
     duckdb.execute(f"COPY ({query}) TO '{path}'")
 
 
-def submit_earlier_job(cluster, query, setup="", overwrite=False):
+def submit_earlier_job(cluster, query, setup="", overwrite=False, **settings):
     text = f"{setup} COPY ({query}) TO '{cluster.directory}/output' (FORMAT parquet)"
-    job = plan_job(parse_script(text), JobSettings())
-    spec = build_job_spec("night", text, JobSettings(), job, partita_version="0.5.0", overwrite=overwrite)
+    job = plan_job(parse_script(text), JobSettings(**settings))
+    spec = build_job_spec("night", text, JobSettings(**settings), job, partita_version="0.5.0", overwrite=overwrite)
     submit_job(cluster.storage, replace(spec, result_version=1), job)
     return JobStore(cluster.storage, "night")
 
@@ -93,6 +93,32 @@ def test_overwrite_that_cannot_match_its_output_is_migrated(cluster):
     write_file("other/a.parquet", "SELECT 1 AS id")
     submit_earlier_job(cluster, "FROM 'other/*.parquet'", overwrite=True)
     assert finish_job(cluster) == [(1,)]
+
+
+def submit_sampled_job(cluster):
+    for index in range(4):
+        write_file(f"in/{index}.parquet", f"SELECT {index} AS id")
+    return submit_earlier_job(cluster, "FROM 'in/*.parquet'", sampled_file_share=0.5)
+
+
+def change_after_submission(path, store):
+    submitted_ns = store.read_spec().submitted_at * 1e9
+    wait_until(lambda: os.chmod(path, 0o644) or os.stat(path).st_ctime_ns > submitted_ns, "a later change time")
+
+
+def test_sample_ignores_a_later_file(cluster):
+    store = submit_sampled_job(cluster)
+    write_file("in/7.parquet", "SELECT 7 AS id")
+    change_after_submission("in/7.parquet", store)
+    assert finish_job(cluster) == [(1,), (3,)]
+
+
+def test_sample_is_not_sampled_again(cluster):
+    store = submit_sampled_job(cluster)
+    for index in (0, 2):
+        change_after_submission(f"in/{index}.parquet", store)
+    with pytest.raises(PlanningError, match="its sample would have other files"):
+        migrate_job(store)
 
 
 def test_file_that_the_earlier_listing_omitted_fails_the_job(cluster):

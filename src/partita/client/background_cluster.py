@@ -90,6 +90,11 @@ class BackgroundCluster:
                     processes[path.stem] = process
         return processes
 
+    def write_file(self, name: str, data: bytes) -> None:
+        """Replaces a file of node_directory. The storage directory's group can read it under any umask."""
+        (self.node_directory / name).unlink(missing_ok=True)  # Another user may own it.
+        self._storage.write_file(f"{self.node_directory.name}/{name}", data)
+
     @contextmanager
     def _lock_records(self) -> Iterator[None]:
         """A simultaneous start would overwrite the records, and stop would then miss their nodes."""
@@ -107,8 +112,7 @@ class BackgroundCluster:
         return False
 
     def _start_node(self, name: str, command: list[str]) -> subprocess.Popen[bytes]:
-        log_path, record_path = self.node_directory / f"{name}.log", self.node_directory / f"{name}.json"
-        record_path.unlink(missing_ok=True)  # Another user may own it.
+        log_path = self.node_directory / f"{name}.log"
         if log_path.exists() and log_path.stat().st_uid != os.geteuid():
             log_path.rename(self.node_directory / f"{name}.{self._storage.generate_token()}.log")
         with open(log_path, "ab") as log:
@@ -116,7 +120,7 @@ class BackgroundCluster:
                 command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd=os.sep, start_new_session=True
             )
         try:
-            record_path.write_bytes(msgspec.json.encode(NodeRecord(child.pid, command)))
+            self.write_file(f"{name}.json", msgspec.json.encode(NodeRecord(child.pid, command)))
         except BaseException:
             child.kill()  # stop finds a node only by its record.
             child.wait()

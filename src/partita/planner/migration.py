@@ -75,9 +75,8 @@ def migrate_job(store: JobStore) -> None:
         current_paths.update(file.path for file in listing)
         later_paths = _select_later_paths([file.path for file in listing if file.path not in submitted_files], spec)
         _check_schema(source, summary.sources, has_later_files=bool(later_paths))
-        if spec.settings.sampled_file_share is None:  # The stored listing of a sample must not be sampled again.
-            # An older file that the stored listing lacks stays, and fails the job unless a filter prunes it again.
-            listing = tuple(file for file in listing if file.path not in later_paths) or listing
+        # An older file that the stored listing lacks stays, and fails the job unless a filter prunes it again.
+        listing = tuple(file for file in listing if file.path not in later_paths) or listing
         return replace(source, file_count=len(listing)), listing
 
     os.chdir(_find_base_directory(inputs, is_home=False))
@@ -98,6 +97,9 @@ def migrate_job(store: JobStore) -> None:
         raise _ChangedMeaningError(f"input file {min(paths)} has changed since, or was not in the job's listing")
     for source in filter(has_later_version, job.plan.sources if paths else ()):
         raise ChangedInputError(min(paths), f"the table {source.description} has another latest version")
+    planned_paths = {file.path for listing in job.listings for file in listing}
+    if spec.settings.sampled_file_share is not None and planned_paths != submitted_files.keys():
+        raise _ChangedMeaningError("its sample would have other files")
     plan = replace(job.plan, sink=replace(job.plan.sink, umask=summary.sink.umask), submitter=summary.submitter)
     store.commit_migrated_job(replace(job, plan=plan))
 

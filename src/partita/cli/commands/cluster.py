@@ -63,15 +63,14 @@ def run_command(arguments: argparse.Namespace) -> None:
         web_address = arguments.web or f"127.0.0.1:{_choose_web_port(port_path)}"
         limit_arguments = [] if arguments.state_limit is None else ["--state-limit", str(arguments.state_limit)]
         status = cluster.start(options.get_cluster_size(arguments), ["--web", web_address, *limit_arguments])
-        cluster.options_path.unlink(missing_ok=True)  # Another user may own it.
-        cluster.options_path.write_text(json.dumps({name: getattr(arguments, name) for name in _SAVED_OPTION_NAMES}))
+        saved_options = {name: getattr(arguments, name) for name in _SAVED_OPTION_NAMES}
+        cluster.write_file(cluster.options_path.name, json.dumps(saved_options).encode())
         process_ids = {name: process.pid for name, process in cluster.find_processes().items()}
         result = {"process_ids": process_ids, "web_url": status.driver.web_url}
         slot_count = sum(worker.slot_count for worker in status.workers)
         text = f"cluster ready: {len(status.workers)} workers, {slot_count} slots\nlogs: {cluster.node_directory}"
         if status.driver.web_url:
-            port_path.unlink(missing_ok=True)  # Another user may own it.
-            port_path.write_text(str(urlsplit(status.driver.web_url).port))
+            cluster.write_file(port_path.name, str(urlsplit(status.driver.web_url).port).encode())
             text += f"\nweb UI: {status.driver.web_url}"
     print_result(format_json(result) if arguments.json else text)
 
