@@ -12,7 +12,7 @@ What the reviewer changed is marked *added*, and had [a second review](#second-r
 | Its fault only shortened an output file | It has flipped a bit since 3296cb3, but replaces one name only, so an early link stays intact. *Added:* a schedule that damages the file itself. Damaged pages are [an open bug](bug-damaged-output-page.md). | A commit that compares only sizes passed 400 random schedules. The new schedule fails without the footer check. |
 | The night test ran sequences until it passed | Restored: ten fixed sequences, among them the first six, require all earlier events ("retained scans" are now "files in retained runs"). Three runs in different directories, on shared cores, gave equal counts of every event. | A version id without the file's size, times, footer and inode fails seed 1 |
 | Shared reads got other data and settings (4168a30) | Restored beside the newer test (72aee87), as an expected failure: the ratio is 4.9, against a limit of 2. Each job's value check bypasses the cache on purpose. A wrong output still fails the test. | Without the cache, the newer test gives 3.1 against 1.6 |
-| The limits of `benchmarks/full_scale` | Restored (1102f37); only the later scenario `disk-bound` keeps 3,600 s. The misses are documented. The benchmark was not run again, so its 65 lost attempts stay unexplained. | An invented delay of 0.3 s exits with 1, and 0.2 s with 0 |
+| The limits of `benchmarks/full_scale` | Restored (1102f37); only the later scenario `disk-bound` keeps 3,600 s. The misses are documented. At 43962c9, one run each of `killed-driver`, `refresh` and `five-jobs` on an overloaded machine committed every job with no lost attempt, so the earlier 65 stay unexplained. The longest event was 1.53 s and the slowest status 2.99 s, both in `killed-driver`. | An invented delay of 0.3 s exits with 1, and 0.2 s with 0 |
 | Two expectations of `tools/chaos` (d3aaa90) | Both were wrong, and their replacements are as strict. `--max-bad-files 0` overrides a drawn 3, under which skipping is right. Only the stall timeout's message starts with "stalled for". | *Added:* a history with another message breaks P4 |
 | The fuzzer tolerated `skipped_row_error` | Restored (573f28d) | Tolerating it fails `test_differential.py` |
 | The fault campaign always exited with 0 | Restored (1102f37). It shows [an open bug](bug-unsampled-decoder-fault.md). | 2 of 267 faults of `filter` commit, and it exits with 1 |
