@@ -28,7 +28,7 @@ A first version still gave other ties in a second job, which read the first one'
 Five kinds of ties over 6 million rows differed between 1 and 4 slots before. They are now equal with 1, 3 and 4 slots, and down to 400 MB.
 
 **Cost.** Such a stage has 32 to 64 tasks for 32 to 1,000 MiB, and so cannot spread a slow function over a large cluster. A sharded job
-reuses nothing. Not timed: other tests shared the cores.
+reuses nothing. With 4 slots, the job above took 7.8, 6.9 and 7.6 s before, and 10.5, 10.0 and 9.1 s after (alternating runs).
 
 **Still open.** Task boundaries still follow `--buckets`, `--task-size` and splits after a memory failure. By reading, a task
 that exceeds its memory budget also runs its query in other key ranges.
