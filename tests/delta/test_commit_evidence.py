@@ -268,8 +268,9 @@ def test_renamed_table_is_found_during_a_remount(job, path):
     assert publish_with(job, RemountedStorage(job.store.storage.directory)).job_state == "failed"
 
 
-def test_refused_link_stays_a_failure_if_its_decision_cannot_be_written(job, path):
-    client = intercept_once(job.store.storage, "link", "_delta_log", fail_before(errno.EDQUOT))
+@pytest.mark.parametrize("call", [("link", "_delta_log"), ("write_file", "verdict-")])
+def test_refused_link_stays_a_failure_if_its_decision_cannot_be_written(job, path, call):
+    client = intercept_once(job.store.storage, *call, fail_before(errno.EDQUOT))
     publish_version(JobStore(client, job.spec.job_id), job.spec, job.decide_commit())
     assert (history := job.publish()).job_state == "failed"
     assert "quota" in history.failure_message

@@ -318,7 +318,7 @@ class _VersionPublication:
     def _withdraw_entry(self, reason: str = _MOVED_REASON) -> str:
         """For a table that has left its path, or a damaged entry. Any other hard link raises the link count too."""
         with ignore_full_storage():
-            if verdict := self.commit_verdict(REPLACED_TABLE_REASON):
+            if verdict := self.commit_verdict(REPLACED_TABLE_REASON if reason == _MOVED_REASON else reason):
                 return verdict
         is_withdrawn = self._staged_entry.withdraw()
         if (outcome := self._find_outcome()) is not None:
