@@ -1,7 +1,7 @@
 """The DuckDB database of an executor process. Tasks with equal job settings share one."""
 
 import functools
-import itertools
+import shutil
 from collections import OrderedDict
 from collections.abc import Hashable, Iterator
 from contextlib import contextmanager
@@ -18,16 +18,18 @@ from partita.duckdb_adapter.task_settings import CONNECTION_STATEMENTS, SINK_STA
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.context import TaskContext
 from partita.execution.exchange.reader import TailCache
-from partita.ir.quoting import quote_string
+from partita.execution.spill import translate_spill_errors
+from partita.execution.spill_file_system import SPILL_DIRECTORY_URL, SpillFileSystem
 from partita.model.plan import Plan
 
 CursorRole = Literal["stage", "narrow", "check", "positions", "scan", "exchange", "sink"]
 
 _DATABASE_SETTINGS = TASK_SETTINGS | TRANSPORT_SETTINGS
 _MAX_SESSION_COUNT = 8
+_MAX_SPILL_DISK_SHARE = 0.9
+"""Of the free space. This is DuckDB's default, which it cannot compute for a URL."""
 
 _sessions: OrderedDict[Hashable, "Session"] = OrderedDict()
-_session_numbers = itertools.count()
 _unused_databases: list[duckdb.DuckDBPyConnection] = []
 
 
@@ -36,9 +38,10 @@ class Session:
 
     def __init__(self, plan: Plan, context: TaskContext) -> None:
         self._database = _unused_databases.pop() if _unused_databases else duckdb.connect(config=_DATABASE_SETTINGS)
-        # Databases use the same temporary file names, so each needs its own directory.
-        temporary_directory = context.spill_directory / f"duckdb-{next(_session_numbers)}"
-        self._database.execute(f"SET temp_directory = {quote_string(str(temporary_directory))}")
+        self._stream_errors: list[Exception] = []
+        self.spill_files = SpillFileSystem(context.spill_directory, self._stream_errors)
+        self._database.register_filesystem(self.spill_files)
+        self._database.execute(f"SET temp_directory = '{SPILL_DIRECTORY_URL}'")  # File names differ by database.
         for statement in plan.setup_statements if plan.functions else ():
             self._database.execute(statement)  # A function's arguments keep the time zone of its registration.
         register_functions(self._database, plan.functions, context.job_directory)
@@ -46,10 +49,9 @@ class Session:
         self.get_checked_kinds = functools.lru_cache(lambda job_directory, stage_index: set[Hashable]())
         """Returns the mutable set of the kinds of row groups that the value check has covered in this executor."""
         self._setup_statements = plan.setup_statements
-        self._map_directory = context.spill_directory if context.has_repeated_map_keys else None
+        self._map_files = self.spill_files if context.has_repeated_map_keys else None
         self._memory_limit_bytes = 0
         self._cursors: dict[tuple[CursorRole, int], Cursor] = {}
-        self._stream_errors: list[Exception] = []
         self.file_system = VirtualFileSystem(self._stream_errors)
         self._database.register_filesystem(self.file_system)
 
@@ -63,7 +65,7 @@ class Session:
                 *(SINK_STATEMENTS if role == "sink" else self._setup_statements),
             ):
                 connection.execute(statement)
-            self._cursors[role, index] = Cursor(connection, self._stream_errors, self._map_directory)
+            self._cursors[role, index] = Cursor(connection, self._stream_errors, self._map_files)
         return self._cursors[role, index]
 
     def begin_task(self, context: TaskContext) -> None:
@@ -71,6 +73,9 @@ class Session:
         if limit_bytes != self._memory_limit_bytes:
             self._database.execute(f"SET memory_limit = '{limit_bytes} bytes'")
             self._memory_limit_bytes = limit_bytes
+        with translate_spill_errors(context.spill_directory):
+            max_spill_bytes = int(shutil.disk_usage(context.spill_directory).free * _MAX_SPILL_DISK_SHARE)
+        self._database.execute(f"SET max_temp_directory_size = '{max_spill_bytes} bytes'")
 
     def end_task(self) -> None:
         """Raises the first exception of a stream that DuckDB read, which DuckDB itself reports only as text."""

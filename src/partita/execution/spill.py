@@ -13,7 +13,7 @@ from partita.model.errors import LocalDiskError
 
 
 @contextmanager
-def _translate_errors(spill_directory: Path) -> Iterator[None]:
+def translate_spill_errors(spill_directory: Path) -> Iterator[None]:
     try:
         yield
     except OSError as error:
@@ -25,21 +25,21 @@ class SpillFile:
 
     def __init__(self, batches: Iterable[pa.RecordBatch], spill_directory: Path) -> None:
         self._directory = spill_directory
-        with _translate_errors(spill_directory):
+        with translate_spill_errors(spill_directory):
             self._file = tempfile.NamedTemporaryFile(dir=spill_directory)  # noqa: SIM115
         self._messages: list[tuple[pa.Schema, int, int]] = []
         """The schema, size and checksum of each batch."""
         self.row_count = 0
         # An error of the iterator is not one of the local disk.
         for batch in batches:
-            with _translate_errors(spill_directory):
+            with translate_spill_errors(spill_directory):
                 self._file.write(message := batch.serialize())
                 self._file.flush()
             self.row_count += len(batch)
             self._messages.append((batch.schema, len(message), xxhash.xxh3_64_intdigest(message)))
 
     def read_batches(self) -> Iterator[pa.RecordBatch]:
-        with _translate_errors(self._directory), pa.OSFile(self._file.name) as source:
+        with translate_spill_errors(self._directory), pa.OSFile(self._file.name) as source:
             for schema, size_bytes, checksum in self._messages:
                 if xxhash.xxh3_64_intdigest(message := source.read_buffer(size_bytes)) != checksum:
                     raise OSError("a spilled batch does not match its checksum")
@@ -51,7 +51,7 @@ class ValueFile:
 
     def __init__(self, spill_directory: Path) -> None:
         self._directory = spill_directory
-        with _translate_errors(spill_directory):
+        with translate_spill_errors(spill_directory):
             self._file = tempfile.TemporaryFile(dir=spill_directory)  # noqa: SIM115
         self._size_bytes = 0
 
@@ -72,13 +72,13 @@ class ValueFile:
         return self._write_values(values, self._size_bytes)[0]
 
     def read_values(self, references: Iterable[str | bytes | None]) -> list[bytes | None]:
-        with _translate_errors(self._directory):
+        with translate_spill_errors(self._directory):
             return [None if reference is None else self._read_value(reference) for reference in references]
 
     def _write_values(self, values: Iterable[bytes | None], offset: int) -> tuple[list[bytes | None], int]:
         """Returns the references, and the offset after the last value."""
         references: list[bytes | None] = []
-        with _translate_errors(self._directory):
+        with translate_spill_errors(self._directory):
             for value in values:
                 checksum = xxhash.xxh3_64_intdigest(value or b"")
                 references.append(None if value is None else b"%d %d %d" % (offset, len(value), checksum))

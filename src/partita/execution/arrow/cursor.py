@@ -1,11 +1,8 @@
 """A DuckDB connection that reads and returns streams of Arrow batches in transport encoding."""
 
 import functools
-import tempfile
 from collections.abc import Callable, Generator, Iterable, Iterator
-from contextlib import contextmanager
-from pathlib import Path
-from typing import IO
+from contextlib import closing, contextmanager
 
 import duckdb
 import numpy as np
@@ -24,6 +21,7 @@ from partita.duckdb_adapter.task_settings import SMALL_SORT_STATEMENTS, VECTOR_F
 from partita.execution.arrow.fingerprint import DIGEST_BITS
 from partita.execution.arrow.maps import derive_map_type, derive_remainder_type, format_merge, has_storable_map
 from partita.execution.arrow.string_views import copy_views
+from partita.execution.spill_file_system import SpillFileSystem, generate_file_url
 from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.plan import ROW_INDEX_COLUMN, Column
 
@@ -38,9 +36,12 @@ _FILTER_ESTIMATE_DIVISOR = 5
 
 class Cursor:
     def __init__(
-        self, connection: duckdb.DuckDBPyConnection, stream_errors: list[Exception], map_directory: Path | None = None
+        self,
+        connection: duckdb.DuckDBPyConnection,
+        stream_errors: list[Exception],
+        map_files: SpillFileSystem | None = None,
     ) -> None:
-        """With map_directory, the maps of a stream pass through Parquet files there. See REPEATED_MAP_KEY_MESSAGE."""
+        """With map_files, the maps of a stream pass through Parquet files there. See REPEATED_MAP_KEY_MESSAGE."""
         self.connection = connection
         self.get_transport = functools.lru_cache(maxsize=256)(functools.partial(Transport, connection))
         """Takes a tuple of columns."""
@@ -49,8 +50,8 @@ class Cursor:
         self._view_keys: dict[str, object] = {}
         """The arguments that define the view of each of _sources."""
         self._is_vector_filling_enabled = True
-        self._map_directory = map_directory
-        self._map_files: dict[str, IO[bytes]] = {}
+        self._map_files = map_files
+        self._map_urls: dict[str, str] = {}
 
     def define_view(self, name: str, query: str) -> None:
         """Only the queries that read the view bind it, which for a scan means opening files."""
@@ -74,7 +75,7 @@ class Cursor:
         check_batches is the last step before DuckDB.
         """
         transport, select_list = self.get_transport(columns), ", ".join(quote_identifier(c.name) for c in columns)
-        if self._map_directory and any(map(has_storable_map, transport.schema.types)):
+        if self._map_files and any(map(has_storable_map, transport.schema.types)):
             self._define_map_view(name, transport, lambda: check_batches(map(copy_views, open_batches())))
             return
         view_key, row_number = (columns, view_schema, checks_sequence), f"({ROW_INDEX_COLUMN} >> {DIGEST_BITS}) + 1"
@@ -123,14 +124,22 @@ class Cursor:
     def release_streams(self) -> None:
         for name in self._sources:
             self.release_stream(name)
-        self._map_files.clear()
+        for name in list(self._map_urls):
+            self._remove_map_file(name)
+
+    def _remove_map_file(self, name: str) -> None:
+        if self._map_files and name in self._map_urls:
+            self._map_files.rm(self._map_urls.pop(name))
 
     def _define_map_view(self, name: str, transport: Transport, open_batches: BatchOpener) -> None:
         """DuckDB reads the maps from a Parquet file, and all other values from a stream."""
         fields = list(transport.schema)
         map_schema = pa.schema((f.name, derive_map_type(f.type)) for f in fields if has_storable_map(f.type))
-        file = self._map_files[name] = tempfile.NamedTemporaryFile(dir=self._map_directory)  # noqa: SIM115
-        with pq.ParquetWriter(file.name, map_schema) as writer:
+        assert self._map_files is not None
+        url = generate_file_url()
+        self._remove_map_file(name)
+        self._map_urls[name] = url
+        with closing(self._map_files.open(url, "wb")) as file, pq.ParquetWriter(file, map_schema) as writer:
             for batch in open_batches():
                 writer.write_batch(batch.select(map_schema.names).cast(map_schema))
         schema = pa.schema(field.with_type(derive_remainder_type(field.type)) for field in fields)
@@ -143,7 +152,7 @@ class Cursor:
             for index, field in enumerate(fields)
         )
         # The subquery hides virtual columns such as filename.
-        maps = f"(FROM read_parquet([{{'filename': {quote_string(file.name)}}}], hive_partitioning = false))"
+        maps = f"(FROM read_parquet([{{'filename': {quote_string(url)}}}], hive_partitioning = false))"
         rows = f"(SELECT {values} FROM {maps} AS maps POSITIONAL JOIN {quote_identifier(source_name)} AS remainder)"
         self.define_view(name, transport.build_decode_query(rows))
 

@@ -10,6 +10,7 @@ from typing import IO
 
 import duckdb
 import pyarrow as pa
+import xxhash
 
 from partita.duckdb_adapter.error_texts import is_storage_fault, shorten_message
 from partita.duckdb_adapter.reader_options import evaluate_option, infer_codec
@@ -17,11 +18,13 @@ from partita.duckdb_adapter.schema_drift import DriftFinder
 from partita.duckdb_adapter.text_streams import decompress_chunks, has_content
 from partita.execution.context import TaskContext
 from partita.execution.scan.table_timestamps import check_table_timestamps
-from partita.model.errors import LocalDiskError, PermanentTaskError, StorageUnavailableError
+from partita.execution.spill import translate_spill_errors
+from partita.model.errors import PermanentTaskError, StorageUnavailableError
 from partita.model.plan import Source
 
 _MAX_COPY_BYTES = 2 << 30
 _MAX_COPY_DISK_SHARE = 1 / 64
+_VERIFICATION_READ_BYTES = 256 << 10
 
 
 class ContentChecker:
@@ -40,6 +43,7 @@ class ContentChecker:
         self._connection = connection
         self._table_columns = source.columns if source.table_path else ()
         self._lossless_schemas: set[Hashable] = set()
+        self._copy_checksum = xxhash.xxh3_64()
 
     def check_parquet_file(self, path: str, schema: Hashable) -> None:
         if schema not in self._lossless_schemas:
@@ -57,8 +61,14 @@ class ContentChecker:
         spare_bytes = shutil.disk_usage(self._context.spill_directory).free * _MAX_COPY_DISK_SHARE
         max_copy_bytes = min(spare_bytes, _MAX_COPY_BYTES) if self._reads_values and codec == "gzip" else 0
         is_copied = self._copy_chunks(decompress_chunks(path, codec, size_bytes), max_copy_bytes)
-        if not is_copied or has_content(self._copy.name, os.path.getsize(self._copy.name)):
-            self._check_values(path, self._copy.name if is_copied else path)
+        if not is_copied:
+            self._check_values(path, path)
+            return
+        try:
+            if has_content(self._copy.name, os.path.getsize(self._copy.name)):
+                self._check_values(path, self._copy.name)
+        finally:
+            self._verify_copy()  # A corrupt copy could hide a defect of the file, or show one that it does not have.
 
     @cached_property
     def _copy(self) -> IO[bytes]:
@@ -68,16 +78,25 @@ class ContentChecker:
     def _copy_chunks(self, chunks: Iterable[pa.Buffer], max_copy_bytes: float) -> bool:
         """Consumes all chunks, and returns whether the copy is complete."""
         total_bytes = copied_bytes = 0
+        self._copy_checksum.reset()
         for chunk in chunks:
             total_bytes += len(chunk)
             self._context.counters.progress_bytes += len(chunk)
-            try:
-                if total_bytes <= max_copy_bytes:
+            if total_bytes <= max_copy_bytes:
+                self._copy_checksum.update(chunk)
+                with translate_spill_errors(self._context.spill_directory):
                     copied_bytes += os.pwrite(self._copy.fileno(), chunk, copied_bytes)
-            except OSError as error:
-                raise LocalDiskError(f"cannot write to {self._context.spill_directory}: {error}") from error
         self._copy.truncate(copied_bytes)
         return copied_bytes == total_bytes
+
+    def _verify_copy(self) -> None:
+        checksum, offset = xxhash.xxh3_64(), 0
+        with translate_spill_errors(self._context.spill_directory):
+            while chunk := os.pread(self._copy.fileno(), _VERIFICATION_READ_BYTES, offset):
+                checksum.update(chunk)
+                offset += len(chunk)
+            if checksum.digest() != self._copy_checksum.digest():
+                raise OSError("the decompressed copy of an input file does not match its checksum")
 
     def _check_values(self, path: str, readable_path: str) -> bool:
         """Returns whether the file's schema alone shows that no value is lost."""

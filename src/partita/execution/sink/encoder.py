@@ -5,7 +5,6 @@ Long strings and blobs go to parquet/text_writer.py.
 """
 
 import json
-import uuid
 from collections.abc import Iterator, Mapping
 from functools import partial
 
@@ -23,6 +22,7 @@ from partita.execution.parquet.assembly import CODEC_IDS, ChunkWriter, FileAssem
 from partita.execution.parquet.schema import SchemaNode, encode_schema
 from partita.execution.parquet.text_writer import write_text_chunk
 from partita.execution.parquet.types import can_pyarrow_write, convert_array, get_parquet_type
+from partita.execution.spill_file_system import SpillFileSystem, generate_file_url
 from partita.ir.quoting import quote_string
 from partita.model import thresholds
 from partita.model.plan import Column, ParquetOptions
@@ -45,6 +45,7 @@ class Encoder:
         columns: tuple[Column, ...],
         options: ParquetOptions,
         context: TaskContext,
+        spill_files: SpillFileSystem,
         has_page_checksums: bool = False,
     ):
         self._cursor = cursor
@@ -53,7 +54,7 @@ class Encoder:
         self._has_page_checksums = has_page_checksums
         self._column_indexes: Mapping[str, int] = {}
         self._digests = np.zeros(0, np.uint64)
-        self._context = context
+        self._spill_files = spill_files
         fields = cursor.get_transport(columns).plain_fields if options.compression in _PYARROW_CODECS else {}
         self._pyarrow_names = [name for name, field in fields.items() if can_pyarrow_write(field)]
         self._duckdb_columns = tuple(column for column in columns if column.name not in self._pyarrow_names)
@@ -160,13 +161,13 @@ class Encoder:
         self._cursor.define_stream_view(_RELATION, self._duckdb_columns, table.to_batches)
         # For a NULL array, DuckDB writes one definition level per element, which other readers reject.
         query = self._cursor.get_transport(self._duckdb_columns).build_list_query(_RELATION)
-        path = self._context.spill_directory / f"{uuid.uuid4()}.parquet"
+        url = generate_file_url()
         try:
-            self._cursor.connection.execute(f"COPY ({query}) TO {quote_string(str(path))} ({options})")
+            self._cursor.connection.execute(f"COPY ({query}) TO {quote_string(url)} ({options})")
             self._cursor.release_stream(_RELATION)
-            return pa.py_buffer(path.read_bytes())
+            return pa.py_buffer(self._spill_files.read_file(url))
         finally:
-            path.unlink(missing_ok=True)  # ext4 writes a file to disk at once if COPY truncates it.
+            self._spill_files.rm(url)
 
     def _describe_geometry_columns(self, table: pa.Table, content: pa.Buffer) -> dict[str, str]:
         """Returns OutputFile.geometry_columns, without the parts of an entry that depend on the rows."""

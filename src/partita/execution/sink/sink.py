@@ -45,7 +45,8 @@ def write_output(batches: Batches, sink: Sink, pipeline: Pipeline) -> tuple[Outp
 
 def request_empty_file(sink: Sink, key_range: KeyRange, pipeline: Pipeline) -> FileRequest:
     """No row means no partition directory, so the file keeps the partition columns."""
-    encoder = Encoder(pipeline.session.get_cursor("sink"), sink.columns, sink.options, pipeline.context)
+    session = pipeline.session
+    encoder = Encoder(session.get_cursor("sink"), sink.columns, sink.options, pipeline.context, session.spill_files)
     return FileRequest(encoder.write_schema, key_range, "")
 
 
@@ -81,7 +82,9 @@ def divide_into_files(batches: Batches, sink: Sink, key_range: KeyRange, pipelin
     indexes = [i for i, column in enumerate(sink.columns) if options.write_partition_columns or column not in keys]
     columns = tuple(sink.columns[index] for index in indexes)
     # A refresh reads single pages of a table's files, so it cannot use their whole-file checksums.
-    encoder = Encoder(cursor, columns, options, context, has_page_checksums=isinstance(sink, TableSink))
+    encoder = Encoder(
+        cursor, columns, options, context, pipeline.session.spill_files, has_page_checksums=isinstance(sink, TableSink)
+    )
     column_indexes = {column.name: index for index, column in enumerate(sink.columns)}
     key_indexes = {name: index for name, index in column_indexes.items() if index not in indexes}
     row_group_indexes, directory_check = itertools.count(), DirectoryCheck(keys, cursor)
