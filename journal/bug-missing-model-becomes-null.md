@@ -31,7 +31,11 @@ error now also fails the job if the call names no local variable, the code befor
 around it returns `None` (`tests/api/test_missing_models.py`; its bodies were also run on Python 3.12 to 3.14). Only a failed row is
 analyzed, once for each instruction. The cost was not measured.
 
-**Still open.** After other code, such as `re.sub(..., text)`, the row may be in a global variable that the callee reads. After
+**Lazy loaders.** A tester of this fix (a model) still got NULL after a guard that read a constant, after an import in the body, and below
+`if MODEL is None`. The code before the call may now read immutable globals, import, and use `re`, `json`, `math` and `unicodedata`. A test of a
+constant directly before the call is no path around it (same tests; the cost was not measured). The expected failure now uses `shlex`.
+
+**Still open.** After other code, such as `clean(text)`, the row may be in a global variable that the callee reads. After
 `return 0`, the callee may be a helper that rejects the row.
 
 **Rejected without an implementation.** Failing a job in which every call raised. 0.5.0 promises NULL for an input of one invalid

@@ -33,3 +33,12 @@ with a pinned seed must now pin it too.
 
 **Still open.** The order of a `set` and a `hash()` in an installed package cannot be intercepted
 (`tests/known_issues/test_function_arguments.py`).
+
+**Later finds** of a tester of the fixes (a model). `hash` as a value, such as a default argument, escaped the guard and the digest. It is
+now replaced wherever it is stored. A seed that the program assigned after `create_function` failed a constant call, whose process now
+gets the seed of the stored code (`test_program_may_assign_a_hash_seed_before_a_constant_call`). The cost was not measured.
+
+**Left as known issues.** Hashes that a program without a seed has computed match no worker's, as in 0.5.0. They are plain integers, and
+failing every `hash(text)` of such a program would fail an ordinary deduplication. With differing seeds, the guard also fails a function
+whose result no seed changes. Removing it would restore the reuse of another seed's hashes, which is worse. An assignment to
+`os.environ` counts as the program's seed, because local workers inherit it.

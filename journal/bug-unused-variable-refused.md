@@ -24,3 +24,8 @@ After any other lookup the placeholder records its error, which fails the task (
 job. Arithmetic, ordering and `int()` raised a plain `TypeError`, which a handler could turn into a value; they now fail the job too (same
 test). `is`, `type` and `callable` cannot be intercepted. `is None` is right, since `None` is never omitted. All of these need a lookup that
 the submission does not recognize, such as `inspect.getattr_static` (`tests/known_issues/test_function_arguments.py`).
+
+**Unrelated lookups.** A tester of the clients (a model) was refused for `getattr(page, "title", None)` beside an unused lock. A `getattr` now
+counts only in a function that also names the module, the variable or `dir`; the placeholder covers the others
+(`test_module_with_an_unused_lock_may_call_getattr_on_another_object`). `vars` and `__dict__` are still refused for any receiver, because a
+loop over their values commonly applies `type` or `callable`.

@@ -226,18 +226,29 @@ def test_hash_of_text_fails_the_job_if_only_the_workers_have_a_hash_seed(tmp_pat
         with partita.connect(cluster.storage.directory) as session:
             session.create_function("hash_text", lambda text: hash(text), ["VARCHAR"], "BIGINT")
             session.create_function("hash_directly", hash, ["VARCHAR"], "BIGINT")
-            for name in ("hash_text", "hash_directly"):
+            session.create_function("hash_default", lambda text, digest=hash: digest(text), ["VARCHAR"], "BIGINT")
+            for name in ("hash_text", "hash_directly", "hash_default"):
                 with pytest.raises(partita.JobFailedError, match="PYTHONHASHSEED=0, but this worker uses 42"):
                     session.sql(f"SELECT {name}(range::VARCHAR) FROM range(2)").to_arrow()
 
 
-def test_hashes_of_another_seed_are_not_reused(tmp_path, monkeypatch):
+@pytest.mark.parametrize("function", [lambda text: hash(text), lambda text, digest=hash: digest(text)])
+def test_hashes_of_another_seed_are_not_reused(tmp_path, monkeypatch, function):
     pq.write_table(pa.table({"text": ["spam"]}), tmp_path / "words.parquet")
     for seed in ("0", "42"):
         monkeypatch.setenv("PYTHONHASHSEED", seed)
         expected = int(subprocess.check_output([sys.executable, "-c", "print(hash('spam'))"]))
         with partita.connect(slots=1) as session:
-            session.create_function("hash_text", lambda text: hash(text), ["VARCHAR"], "BIGINT", version="1")
+            session.create_function("hash_text", function, ["VARCHAR"], "BIGINT", version="1")
             hashes = session.read_parquet(tmp_path / "words.parquet").select("hash_text(text) AS value")
             hashes.write_delta(tmp_path / "hashes", overwrite=True)
             assert session.sql(f"FROM delta_scan('{tmp_path}/hashes')").to_arrow()["value"].to_pylist() == [expected]
+
+
+def test_program_may_assign_a_hash_seed_before_a_constant_call(monkeypatch):
+    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
+    with partita.connect(slots=1) as session:
+        session.create_function("count_words", lambda text: len({*map(hash, text.split())}), ["VARCHAR"], "BIGINT")
+        monkeypatch.setenv("PYTHONHASHSEED", "42")
+        session.execute("SET VARIABLE word_count = count_words('a b a')")
+        assert session.sql("SELECT getvariable('word_count')").to_arrow()[0].to_pylist() == [2]

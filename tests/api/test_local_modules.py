@@ -179,3 +179,11 @@ def test_caught_use_of_an_unpicklable_module_variable_fails_the_job(tmp_path, ex
     result = subprocess.run([sys.executable, "-c", program], cwd=tmp_path, capture_output=True, text=True, check=False)
     assert "JobFailedError" in result.stderr
     assert "reads words.LOCKS" in result.stderr
+
+
+@pytest.mark.parametrize("expression", ["getattr(row, 'real', None)", "getattr(row, name)"])
+def test_module_with_an_unused_lock_may_call_getattr_on_another_object(tmp_path, expression):
+    modules = {"fields.py": f"import threading\nLOCK = threading.Lock()\ndef get_field(row, name): return {expression}"}
+    assert (
+        pickle.loads(store_function(tmp_path, modules, "import fields", "lambda: fields.get_field(5, 'real')"))() == 5
+    )

@@ -10,7 +10,8 @@ from partita.model.errors import FunctionError
 from partita.model.functions import PythonFunction
 
 HELPERS = """
-STATE = []
+import re
+STATE, MODEL, MIN_LENGTH = [], None, 1
 def load(*_): raise ValueError("no model")
 def predict(text): return load().predict(text)
 def parse_state(): return int(STATE.pop())
@@ -26,6 +27,12 @@ LOADER_BODIES = [
     "if text:\n  return load()(text)",
     "return predict(text) if isinstance(text, str) else None",
     "text = text[:100]\n return predict(text)",
+    "global MODEL\n if not text: return None\n if MODEL is None: MODEL = load()\n return MODEL(text)",
+    "global MODEL\n if not text: return None\n if not MODEL: MODEL = load()\n return MODEL(text)",
+    "if not text: return None\n import operator\n return operator.call(load)(text)",
+    "if not text: return None\n from operator import call\n return call(load)(text)",
+    "if len(text) < MIN_LENGTH: return None\n return load()(text)",
+    "words = re.findall('[a-z]+', text)\n return load()(words)",
 ]
 ROW_BODIES = [
     "if text.isdigit(): return 1\n return load()",
@@ -49,6 +56,12 @@ ROW_BODIES = [
     "assert text.isdigit(), load()\n return 1",
     "copy = text\n return [int(copy) for _ in 'a']",
     "copy = text\n return eval('int(copy)')",
+    "if not text.isdigit() or MODEL: load()\n return 1",
+    "if not text.isdigit() and MODEL is None: load()\n return 1",
+    "if MODEL if text.isdigit() else MIN_LENGTH: load()\n return 1",
+    "if len(text) == MIN_LENGTH: load()\n return 1",
+    "import random\n random.Random(text)\n return load()",
+    "import operator as value\n value = text\n return int(value)",
 ]
 """Whether these raise depends on the row, or cannot be decided."""
 

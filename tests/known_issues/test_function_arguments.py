@@ -2,7 +2,7 @@
 
 import importlib
 import pickle
-import re
+import shlex
 import sqlite3
 import subprocess
 import sys
@@ -96,7 +96,7 @@ def test_function_loads_a_pickle_that_names_a_stored_class(tmp_path):
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the error cannot be told from one of the row")
 def test_model_that_is_missing_after_another_call_with_the_row_fails_the_job(tmp_path):
     def find_label(text):
-        words = re.findall("[a-z]+", text)
+        words = shlex.split(text)
         return sqlite3.connect(tmp_path / "absent" / "model.db").execute("SELECT ?", words)
 
     with partita.connect(slots=1) as session:
@@ -123,3 +123,25 @@ def test_type_of_an_unpicklable_module_variable_is_kept(tmp_path):
     modules = {"guards.py": "import threading\nLOCKS = [threading.Lock()]"}
     function = "lambda: type(inspect.getattr_static(guards, 'LOCKS')) is list"
     assert pickle.loads(store_function(tmp_path, modules, "import guards, inspect", function))()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stored hash cannot be distinguished from an integer")
+def test_function_finds_a_hash_that_a_program_without_a_seed_computed(tmp_path, monkeypatch):
+    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
+    code = store_function(tmp_path, {}, "HASHES = {hash('spam')}", "lambda: hash('spam') in HASHES")
+    monkeypatch.setenv("PYTHONHASHSEED", "0")  # That of an executor.
+    assert call_twice(code, tmp_path) == "[True, True]"
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="the use of a hash is not traced")
+def test_result_that_no_seed_changes_is_computed_with_another_seed(tmp_path, monkeypatch):
+    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
+    code = store_function(tmp_path, {}, "", "lambda: len({hash('spam'), hash('spam')})")
+    monkeypatch.setenv("PYTHONHASHSEED", "42")
+    assert call_twice(code, tmp_path) == "[1, 1]"
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="the argument of vars may be the module")
+def test_module_with_an_unused_lock_may_call_vars(tmp_path):
+    modules = {"guards.py": "import threading\nLOCK, LIMIT = threading.Lock(), 5\ndef get_fields(row): vars(row)"}
+    assert pickle.loads(store_function(tmp_path, modules, "import guards", "lambda: guards.LIMIT"))() == 5

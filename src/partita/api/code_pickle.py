@@ -48,6 +48,7 @@ from partita.duckdb_adapter.function_classes import (
 from partita.duckdb_adapter.function_globals import (
     ModuleOverlay,
     add_installed_names,
+    build_hash_function,
     create_unstored_variable,
     guard_globals,
     guard_hash_calls,
@@ -98,7 +99,7 @@ def _serialize_with_modules(
                 f"the function cannot be sent to workers: {error}. Create connections, locks and models inside it."
             ) from error
         pickler.check_variables()
-    if pickler.hash_callers or value is hash:  # The results of another seed must not be reused.
+    if pickler.hash_callers or pickler.stores_hash:  # The results of another seed must not be reused.
         digest = xxhash.xxh3_128_hexdigest(f"{digest} {get_hash_seed()}".encode())
     return code, digest, unordered_digest, similarity_digest
 
@@ -131,6 +132,8 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.functions: dict[types.FunctionType, None] = {}
         """Those that are stored by value, as an ordered set."""
         self.hash_callers: dict[types.FunctionType, None] = {}
+        self.stores_hash = False
+        """Whether the builtin is among the values. The digests reduce it again, and must not include the seed."""
         self._has_hash_methods = False
         self._installed_objects = InstalledObjects(_is_stored_module)
         self._state_queue: Any = _DeferredCall(StateQueue, ())
@@ -165,6 +168,9 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
                 check_module_lookup(function)
 
     def reducer_override(self, item: Any) -> Any:
+        if item is hash and not self.stores_hash:
+            self.stores_hash = True
+            return build_hash_function, (get_hash_seed(),)
         if isinstance(item, CACHE_WRAPPER_TYPE) and not _is_importable_by_workers(item):
             # cloudpickle stores a functools.cache wrapper by name. Each executor gets an empty cache instead.
             added_names = vars(item).keys() - vars(functools.cache(item.__wrapped__)).keys()

@@ -17,7 +17,8 @@ from partita.duckdb_adapter.function_calls import CACHE_WRAPPER_TYPE
 from partita.model.errors import UsageError
 
 _DYNAMIC_ASSIGNMENT_NAMES = ("globals", "locals", "vars", "exec", "modules")
-_DYNAMIC_LOOKUP_NAMES = ("getattr", "vars", "globals", "__dict__", "getmembers", "attrgetter")
+_DYNAMIC_LOOKUP_NAMES = ("vars", "globals", "__dict__", "getmembers")
+_ATTRIBUTE_LOOKUP_NAMES = ("getattr", "attrgetter")
 _IMPORT_TIMEOUT_SECONDS = 120
 _IMPORT_PROGRAM = """
 import importlib, json, os, sys
@@ -95,11 +96,23 @@ def check_unstored_variables(function: types.FunctionType, errors: Mapping[tuple
     for (module_name, name), error in errors.items():
         # An import in the body loads the worker's module, which has the variable.
         is_named = name in _find_attribute_names(function) and module_name not in _list_imported_names(function)
-        if is_named or not list_code_names(function.__code__).isdisjoint(_DYNAMIC_LOOKUP_NAMES):
+        if is_named or _may_look_up_variable(function, module_name, name):
             raise UsageError(
                 f"the function cannot be sent to workers, because {function.__qualname__} may read "
                 f"{module_name}.{name}: {error}. Create that value inside the function, or delete the variable."
             )
+
+
+def _may_look_up_variable(function: types.FunctionType, module_name: str, name: str) -> bool:
+    """A getattr counts only if function also names the module, the variable or dir."""
+    names = list_code_names(function.__code__).union(function.__code__.co_freevars)
+    if not names.isdisjoint(_DYNAMIC_LOOKUP_NAMES):
+        return True
+    return not names.isdisjoint(_ATTRIBUTE_LOOKUP_NAMES) and (
+        not names.isdisjoint(("dir", module_name.rpartition(".")[2]))
+        or any(function.__globals__.get(alias) is sys.modules[module_name] for alias in names)
+        or any(name in code.co_consts for code in _walk_code(function.__code__))
+    )
 
 
 def check_module_lookup(function: types.FunctionType) -> None:

@@ -308,20 +308,20 @@ def _is_loader_error(error: BaseException) -> bool:
     return False
 
 
-def _list_user_frames(error: BaseException) -> Iterator[tuple[types.CodeType, int]]:
-    """Yields the code and the offset that raised error in each frame. A timeout may interrupt any, so it has none."""
+def _list_user_frames(error: BaseException) -> Iterator[tuple[types.FrameType, int]]:
+    """Yields each frame with the offset that raised error. A timeout may interrupt any, so it has none."""
     entry = None if isinstance(error, FunctionTimeout) else error.__traceback__
     while entry:
         is_raised_again = entry.tb_next and entry.tb_next.tb_frame is entry.tb_frame
         if not is_raised_again and not _is_adapter_frame(entry.tb_frame.f_code.co_filename):
-            yield entry.tb_frame.f_code, entry.tb_lasti
+            yield entry.tb_frame, entry.tb_lasti
         entry = entry.tb_next
 
 
 def _precedes_argument_use(error: BaseException) -> bool:
     """Whether the function raised before its first use of an argument, as it does when it loads a model."""
-    for code, offset in _list_user_frames(error):
-        dependent_offset, forwarding_offsets = _find_argument_offsets(code)
+    for frame, offset in _list_user_frames(error):
+        dependent_offset, forwarding_offsets = _find_argument_offsets(frame.f_code)
         if offset not in forwarding_offsets:
             return offset < dependent_offset
     return False

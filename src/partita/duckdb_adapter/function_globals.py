@@ -4,7 +4,7 @@ import importlib
 import pickle
 import sys
 import traceback
-from collections.abc import Iterable, Iterator, MutableMapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, MutableMapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from numbers import Number
@@ -146,7 +146,12 @@ def create_unstored_variable(qualified_name: str) -> object:
 
 def guard_hash_calls(value: object, program_seed: str, functions: Iterable[FunctionType]) -> object:
     """Returns value. If this process has another seed, a hash() in functions that depends on it fails the job."""
+    for function in functions if program_seed != _HASH_SEED else ():
+        function.__globals__.setdefault("hash", build_hash_function(program_seed))
+    return value
 
+
+def build_hash_function(program_seed: str) -> Callable[[object], int]:
     def compute_hash(item: object) -> int:
         # Loading rebuilds each set and dict, so a __hash__ method may use any seed.
         callers = (frame.f_code.co_name for frame, _ in traceback.walk_stack(sys._getframe()))
@@ -159,9 +164,7 @@ def guard_hash_calls(value: object, program_seed: str, functions: Iterable[Funct
             raise UsageError(message)
         return hash(item)
 
-    for function in functions if program_seed != _HASH_SEED else ():
-        function.__globals__.setdefault("hash", compute_hash)
-    return compute_hash if value is hash and program_seed != _HASH_SEED else value
+    return hash if program_seed == _HASH_SEED else compute_hash
 
 
 def _is_numeric(item: object) -> bool:

@@ -30,6 +30,7 @@ class FunctionProcess:
         self._load_callables, self._timeout_seconds = load_callables, timeout_seconds
         self._connection: Connection | None = None
         self._lock = threading.Lock()
+        self._hash_seed = get_hash_seed()  # The stored code holds this seed, and the program may assign another.
 
     def call_function(self, name: str, *arguments: Any) -> Any:
         with self._lock:
@@ -51,7 +52,7 @@ class FunctionProcess:
         with child_connection:
             descriptor = child_connection.fileno()
             command = [sys.executable, "-P", "-m", __name__, str(descriptor)]
-            environment = os.environ | {"PYTHONHASHSEED": get_hash_seed()}
+            environment = os.environ | {"PYTHONHASHSEED": self._hash_seed}
             process = subprocess.Popen(command, stdin=subprocess.DEVNULL, pass_fds=[descriptor], env=environment)
         weakref.finalize(connection, _stop_process, process)
         connection.send(sys.path)
