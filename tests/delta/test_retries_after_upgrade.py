@@ -125,6 +125,8 @@ def test_job_id_without_a_permanent_txn_action_outlives_vacuum_and_log_cleanup(p
         if release == "0.4.0":
             remove_txn_action(entry_path)
         session.sql(f"FROM delta_scan('{path}')").write_delta(path, overwrite=True, full_refresh=True)
+        for name in (f"{1:020}.checkpoint.parquet", "_last_checkpoint"):  # It would keep the txn action.
+            (path / "_delta_log" / name).unlink()
         partita.vacuum_table(path, 0)
         remove_txn_action(entry_path)
         expire_log(path)
