@@ -72,3 +72,21 @@ def test_view_follows_its_files(session):
     with pytest.raises(partita.PlanningError, match="define the dataset again"):
         outdated.to_arrow()
     assert session.sql("FROM pages").to_arrow().to_pylist() == [{"score": 0.6, "id": 3}]
+
+
+@pytest.mark.parametrize("prefix", ["CREATE VIEW", "create /* */ temp view if not exists"])
+def test_view_follows_its_computed_path(session, prefix):
+    pq.write_table(pa.table({"score": [1]}), "old.parquet")
+    pq.write_table(pa.table({"score": [0.6], "id": [3]}), "new.parquet")
+    session.create_function("get_path", lambda _: "old.parquet", ["INTEGER"], "VARCHAR")
+    session.execute(f"{prefix} pages AS FROM read_parquet(get_path(1))")
+    session.create_function("get_path", lambda _: "new.parquet", ["INTEGER"], "VARCHAR", replace=True)
+    assert session.sql("FROM pages").to_arrow().to_pylist() == [{"score": 0.6, "id": 3}]
+
+
+def test_view_is_refused_only_when_a_dataset_uses_it(session):
+    Path("pages.csv").write_text("id\n1\n")
+    session.execute("CREATE VIEW pages AS FROM read_csv('pages.csv', store_rejects = true)")
+    assert session.read_csv("pages.csv").count() == 1
+    with pytest.raises(partita.PlanningError, match="store_rejects"):
+        session.sql("FROM pages")

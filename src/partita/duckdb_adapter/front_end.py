@@ -27,7 +27,7 @@ from partita.duckdb_adapter.large_integers import find_large_integer_columns
 from partita.duckdb_adapter.reader_calls import ReaderCall
 from partita.duckdb_adapter.reader_options import PATH_FUNCTION_NAMES, READER_FORMATS, infer_reader_name
 from partita.duckdb_adapter.readers import SOURCE_TABLE_PREFIX, ReaderReplacer
-from partita.duckdb_adapter.script import Script, SetupStatement
+from partita.duckdb_adapter.script import Script, SetupStatement, format_redefinition
 from partita.duckdb_adapter.session_settings import capture_settings, is_semantic_setting
 from partita.duckdb_adapter.tokens import TABLE_KEYWORDS, tokenize
 from partita.duckdb_adapter.utc_offsets import check_time_columns
@@ -177,13 +177,18 @@ class SessionBinder:
 
     def add_statement(self, statement: SetupStatement) -> None:
         replacer = _build_replacer(self._binder, self._statements, self._update_table)
-        self._binder.run_statement(replacer.replace_in_statement(statement))
+        try:
+            sql = replacer.replace_in_statement(statement)
+        except PlanningError:  # A job refuses only the views that it uses.
+            sql = statement.sql
+        self._binder.run_statement(sql)
         self._statements.append(statement)
 
     def describe_query(self, query: str) -> list[tuple[str, str]]:
         replacer = _build_replacer(self._binder, self._statements, self._update_table)
-        for used in _list_used_definitions(SetupStatement(kind="view", name="", sql="", body=query), self._statements):
-            replacer.replace_in_statement(used)  # Updates its tables, because their files may have changed.
+        used = _list_used_definitions(SetupStatement(kind="view", name="", sql="", body=query), self._statements)
+        for statement in filter(used.__contains__, self._statements):  # Their paths and files may have changed.
+            self._binder.run_statement(format_redefinition(replacer.replace_in_statement(statement)))
         return self._binder.describe_query(replacer.replace_readers(query))
 
     def _update_table(self, call: ReaderCall) -> str:

@@ -119,6 +119,16 @@ def _parse_setup_statement(text: str, tokens: Sequence[Token]) -> SetupStatement
     )
 
 
+def format_redefinition(sql: str) -> str:
+    """Returns a CREATE VIEW or CREATE MACRO statement with OR REPLACE, which excludes IF NOT EXISTS."""
+    tokens = [token for token in tokenize(sql) if token.kind != "comment"]
+    words = [token.word for token in tokens]
+    end = next(index for index, word in enumerate(words) if word not in _CREATE_MODIFIERS) + 1
+    name_token = tokens[end + 3 if words[end : end + 3] == ["IF", "NOT", "EXISTS"] else end]
+    kind = " ".join(word for word in words[:end] if word not in ("CREATE", "OR", "REPLACE"))
+    return f"CREATE OR REPLACE {kind} {sql[name_token.start :]}"
+
+
 def _parse_definition(text: str, sql: str, tokens: Sequence[Token]) -> SetupStatement:
     """Parses tokens that start at MACRO, FUNCTION or VIEW."""
     name_index = 4 if [token.word for token in tokens[1:4]] == ["IF", "NOT", "EXISTS"] else 1
