@@ -18,7 +18,7 @@ from partita.control.client import DriverClient
 from partita.control.errors import DriverUnavailableError
 from partita.control.messages import ClusterStatus
 from partita.control.spawn import build_module_command
-from partita.model.errors import UsageError
+from partita.model.errors import StorageUnavailableError, UsageError
 from partita.model.record import Record
 from partita.storage.posix import PosixStorage
 
@@ -136,7 +136,7 @@ class BackgroundCluster:
                         with open(self.node_directory / f"{name}.log", "rb") as log:
                             last_line = format_log_tail(log.fileno()).rpartition("\n")[2]
                         raise ClusterStartError(f"{name} exited with status {child.returncode}: {last_line}")
-                with suppress(DriverUnavailableError):
+                with suppress(DriverUnavailableError, StorageUnavailableError):  # The driver replaces a lost epoch.
                     status = driver.get_cluster_status()
                     if sum(worker.state == "active" for worker in status.workers) >= worker_count:
                         return status

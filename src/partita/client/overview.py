@@ -11,9 +11,9 @@ from partita.model.errors import CorruptRecordError, FormatVersionError, JobNotF
 from partita.model.job import JobSpec
 from partita.model.record import Record
 from partita.model.status import JobStatus, WorkerStatus
-from partita.storage.interface import skip_inaccessible_job
 from partita.storage.job_store import JobStore
 from partita.storage.posix import PosixStorage
+from partita.storage.records import skip_inaccessible_job
 from partita.storage.submission import list_job_ids, list_open_job_ids
 
 
@@ -39,7 +39,7 @@ def read_overview(storage: PosixStorage, finished_job_limit: int | None) -> Clus
     @contextmanager
     def skip_unreadable_job(job_id: str) -> Iterator[None]:
         try:
-            with skip_inaccessible_job(job_id, job_errors):
+            with skip_inaccessible_job(storage, job_id, job_errors):
                 yield
         except (CorruptRecordError, FormatVersionError, JobNotFoundError) as error:
             job_errors.append(str(error))

@@ -11,8 +11,9 @@ from partita.storage import layout
 from partita.storage.acknowledgements import is_claimed
 from partita.storage.cleanup import clean_up_job, discard_directory, empty_trash
 from partita.storage.committer import find_earlier_commit, record_earlier_commit
-from partita.storage.interface import Storage, list_if_present, skip_inaccessible_job, translate_storage_errors
+from partita.storage.interface import Storage, list_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
+from partita.storage.records import skip_inaccessible_job
 from partita.storage.replaced_outputs import remove_replaced_output
 from partita.storage.reserve import NO_SPACE_ERRNOS
 from partita.storage.state.store import StateStore
@@ -43,7 +44,7 @@ def collect_garbage(
     report = CollectionReport([], [], [])
     for job_id in list_job_ids(storage):
         try:
-            with skip_inaccessible_job(job_id, report.problems):
+            with skip_inaccessible_job(storage, job_id, report.problems):
                 _collect_job(JobStore(storage, job_id), now, retention_seconds, force, report)
         except (CorruptRecordError, FormatVersionError, JobNotFoundError) as error:
             report.problems.append(f"job {job_id} was skipped: {error}")

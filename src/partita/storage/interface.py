@@ -143,14 +143,3 @@ def is_present(storage: Storage, path: str) -> bool:
     except FileNotFoundError:
         return False
     return True
-
-
-@contextmanager
-def skip_inaccessible_job(job_id: str, messages: list[str]) -> Iterator[None]:
-    """Append a permission error to messages, so that one job's records do not end a loop over all jobs."""
-    try:
-        yield
-    except StorageUnavailableError as error:
-        if not isinstance(error.__cause__, PermissionError):
-            raise
-        messages.append(f"job {job_id} was skipped: {error.__cause__}")

@@ -5,19 +5,19 @@ import math
 import posixpath
 import time
 import zlib
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import Any, TypeVar
 
 import msgspec
 import xxhash
 
 from partita.model import thresholds
-from partita.model.errors import CorruptRecordError, FormatVersionError
+from partita.model.errors import CorruptRecordError, FormatVersionError, StorageUnavailableError
 from partita.model.job import FORMAT_VERSION, CommitIntent, EpochRecord, JobSpec, Resumption
 from partita.storage.crash_points import CrashPoint, reach_crash_point
-from partita.storage.interface import Storage, read_if_present
-from partita.storage.layout import TEMPORARY_SUFFIX
+from partita.storage.interface import Storage, read_if_present, translate_storage_errors
+from partita.storage.layout import EPOCHS_DIRECTORY, TEMPORARY_SUFFIX
 
 Value = TypeVar("Value")
 _MAGIC = b"partita"
@@ -147,6 +147,20 @@ def probe_write(directory: Storage) -> None:
     name = f"probe.{directory.generate_token()}{TEMPORARY_SUFFIX}"
     directory.write_file(name, _MAGIC)
     directory.remove_file(name)
+
+
+@contextmanager
+def skip_inaccessible_job(storage: Storage, job_id: str, messages: list[str]) -> Iterator[None]:
+    """Append the error of a forbidden or lost record to messages, so that one job does not end a loop over all jobs."""
+    try:
+        yield
+    except StorageUnavailableError as error:
+        if isinstance(error.__cause__, OSError) and error.__cause__.errno in _LOSS_ERRNOS:
+            with translate_storage_errors(), storage.open_directory(EPOCHS_DIRECTORY) as directory:
+                probe_write(directory)  # An outage fails this call too.
+        elif not isinstance(error.__cause__, PermissionError):
+            raise
+        messages.append(f"job {job_id} was skipped: {error.__cause__}")
 
 
 def replace_file(storage: Storage, path: str, data: bytes) -> None:

@@ -1,0 +1,15 @@
+# One lost record disabled gc, status or cluster start
+
+**Found by** a tester of the operator's tools (a model).
+
+**Symptom.** MooseFS lost the chunk of an old job's specification. `gc` and `status` then always exited with 5 and named no file.
+After the loss of the latest epoch record, `cluster start` killed the driver that was about to replace it.
+
+**Cause.** These commands took every I/O error for an outage.
+
+**Fix.** `gc` and `status` name and skip the job if a write to the storage directory succeeds. `cluster start` keeps waiting for
+its driver, for at most its usual 60 s.
+
+**Cost.** One probe write for each such job. Not timed.
+
+**Test.** `tests/storage/test_lost_records.py`.
