@@ -330,8 +330,11 @@ def _can_continue(job: JobClient, max_bad_files: int) -> bool:
     history = job.store.read_existing_history()
     if history.is_final or is_publication_undone(job.store, job.spec, history):
         return False
-    # Only resume publishes a named job again. One that its output records would commit without writing.
-    if history.job_state == "unknown" and (not job.spec.has_generated_id or find_earlier_commit(job.store, job.spec)):
+    if history.job_state == "unknown" and not job.spec.has_generated_id:  # Only resume publishes a named job again.
+        return False
+    is_plain_overwrite = job.spec.overwrite and not job.spec.retry_digests
+    must_write = history.state == "failed" or (history.state == "running" and is_plain_overwrite)
+    if must_write and find_earlier_commit(job.store, job.spec):  # The job would commit without writing.
         return False
     options, replaced_files = history.get_run_options(job.spec), job.find_replaced_files()
     return history.state == "failed" or (options.max_bad_files, options.replaced_files) == (
