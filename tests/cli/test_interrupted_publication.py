@@ -64,6 +64,18 @@ def test_job_with_an_unknown_outcome_keeps_its_id_and_is_not_resumed(workspace, 
     assert (workspace.output / "_manifest.json").read_text() == manifest
 
 
+def test_each_retry_with_a_generated_job_id_reports_the_unknown_outcome(workspace):
+    interrupt_job(workspace, CrashPoint.PUBLISH_AFTER_RENAME)
+    shutil.rmtree(workspace.output)
+    (record_path,) = workspace.directory.glob(".partita-local-*/jobs/*")
+    for _ in range(2):
+        run_command(*workspace.get_arguments(*SMALL_CLUSTER, "--job-id", record_path.name), exit_code=5)
+        assert not workspace.output.exists()
+    run_job(workspace)
+    workspace.assert_output_is_exact()
+    assert workspace.list_local_storage() == []
+
+
 def test_retry_waits_for_the_cache_timeout_of_a_network_mount(workspace, monkeypatch):
     def expire_cache(seconds):
         (path,) = find_commit_directory(workspace).glob("*.missed")

@@ -26,6 +26,7 @@ class LocalRun:
         self._cluster = cluster
         self._local_storage: LocalStorage | None = None
         self._job: JobClient | None = None
+        self._requested_job_id: str | None = None
         self._is_storage_reachable = True
         self.final_status: JobStatus | None = None
         """After close, None means that the job was interrupted before its outcome."""
@@ -35,6 +36,7 @@ class LocalRun:
     def submit(self, request: JobRequest) -> Submission | None:
         """Returns None and sets final_status if an earlier run has applied the request."""
         script = parse_request(request)
+        self._requested_job_id = request.job_id
         local_storage = self._local_storage = LocalStorage(script.output_path)
         storage = local_storage.storage
         local_storage.remove_cancelled_jobs()
@@ -113,7 +115,7 @@ class LocalRun:
                     self._job.acknowledge_outcome()
             if self.final_status is not None and _has_failed_without_saved_work(self.final_status):
                 local_storage.discard_job(self.final_status.job_id)
-        if local_storage.close(reported_job_id):
+        if local_storage.close(reported_job_id, self._requested_job_id):
             self.kept_directory = local_storage.storage.directory
 
     def discard_saved_work(self) -> None:

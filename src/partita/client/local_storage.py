@@ -106,11 +106,11 @@ class LocalStorage:
             if JobStore(self.storage, job_id).read_history().job_state == "cancelled":
                 self._remove_job(job_id)
 
-    def close(self, reported_job_id: str | None = None) -> bool:
+    def close(self, reported_job_id: str | None = None, requested_job_id: str | None = None) -> bool:
         """Returns whether an unfinished job remains. The cluster must have stopped.
 
-        Keeps only such jobs, the record of a named job whose outcome is unknown, and the record of an unnamed write
-        until its run passes reported_job_id.
+        Keeps only such jobs, the record of an unnamed write until its run passes reported_job_id, and that of a job
+        whose outcome is unknown if the job is named or either parameter is its id.
         """
         try:
             unfinished_job_ids = self.finish_commits()
@@ -120,7 +120,9 @@ class LocalStorage:
                 write_table_checkpoint(store, history)
             remove_commit_directory(self.storage, {history.published_commit_id for history in histories.values()})
             kept_stores = [
-                store for store, history in histories.items() if _is_needed_by_retry(store, history, reported_job_id)
+                store
+                for store, history in histories.items()
+                if _is_needed_by_retry(store, history, reported_job_id, requested_job_id)
             ]
             with suppress(OSError, StorageUnavailableError):  # The next run removes what remains.
                 for store, history in histories.items():
@@ -206,8 +208,11 @@ class LocalStorage:
         return history
 
 
-def _is_needed_by_retry(store: JobStore, history: JobHistory, reported_job_id: str | None) -> bool:
-    if history.job_state == "unknown" and not store.read_spec().has_generated_id:
+def _is_needed_by_retry(
+    store: JobStore, history: JobHistory, reported_job_id: str | None, requested_job_id: str | None
+) -> bool:
+    is_current_job = store.job_id in (reported_job_id, requested_job_id)
+    if history.job_state == "unknown" and (is_current_job or not store.read_spec().has_generated_id):
         return True  # No output records the job id, so its retry would run as a new job.
     if history.state != "committed":
         return not history.is_final
