@@ -7,6 +7,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
 
+import partita
+
 ZONE = "Pacific/Chatham"
 """13:45 ahead of UTC in January."""
 TIMESTAMP = "TIMESTAMPTZ '2026-01-01 00:00:00+00'"
@@ -62,3 +64,16 @@ def test_zoned_column_of_map_batches_keeps_its_date(session, zone):
     session.execute("SET TimeZone = 'America/New_York'")
     rows = session.sql("FROM range(1)").map_batches(lambda _: table, pa.schema({"day": pa.date32()}))
     assert rows.to_arrow()[0].to_pylist() == [datetime.date(2026, 1, 2)]
+
+
+@pytest.mark.parametrize("zone", ["Europe/London", "Australia/Sydney"])
+def test_zoned_result_has_daylight_saving_time_after_2037(session, zone):
+    days = [datetime.date(2026, 7, 1), datetime.date(2050, 1, 1), datetime.date(2050, 7, 1), None]
+    times = pa.array([day and datetime.datetime.combine(day, datetime.time(), zoneinfo.ZoneInfo(zone)) for day in days])
+    session.create_function("get_day", lambda _: times, ["BIGINT"], "DATE", kind="arrow")
+    assert session.sql("SELECT get_day(range) FROM range(4)").to_arrow()[0].to_pylist() == days
+    rows = session.sql("FROM range(1)").map_batches(lambda _: {"day": times}, pa.schema({"day": pa.date32()}))
+    assert rows.to_arrow()[0].to_pylist() == days
+    session.create_function("get_time", lambda _: times[2:3], ["BIGINT"], "TIMESTAMP", kind="arrow")
+    with pytest.raises(partita.JobFailedError, match=r"2050-07-01 00:00:00.* is not a value of type TIMESTAMP"):
+        session.sql("SELECT get_time(range) FROM range(1)").to_arrow()

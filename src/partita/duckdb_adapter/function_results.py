@@ -17,6 +17,7 @@ import pyarrow.compute as pc
 from duckdb.sqltypes import DuckDBPyType
 
 from partita.duckdb_adapter.arrow_arguments import has_nanoseconds
+from partita.duckdb_adapter.arrow_time_zones import compute_in_own_zone
 from partita.duckdb_adapter.function_calls import ResultTypeError
 
 _INTEGER_TYPE_IDS = frozenset(
@@ -116,7 +117,8 @@ class ResultChecker:
             self._children["child"].check_array(pc.list_flatten(array))
         elif self._type_id in _TEMPORAL_TYPES and pa.types.is_temporal(array.type):
             if not _holds_temporal_type(_TEMPORAL_TYPES[self._type_id], array.type):
-                self._convert_values(array.cast(pa.string()).to_pylist())  # Python's types lack nanoseconds.
+                texts = compute_in_own_zone(lambda times: times.cast(pa.string()), array)
+                self._convert_values(texts.to_pylist())  # Python's types lack nanoseconds.
         elif self._type_id == "interval" and array.type == pa.duration("ns"):
             try:
                 array.cast(pa.duration("us"))
@@ -140,7 +142,7 @@ class ResultChecker:
         if pa.types.is_dictionary(array.type):
             return self.remove_time_zones(array.dictionary_decode())
         if pa.types.is_timestamp(array.type):
-            return pc.local_timestamp(array)
+            return compute_in_own_zone(pc.local_timestamp, array)
         if self._type_id in ("struct", "map") and pa.types.is_struct(array.type):
             keys = self._match_fields(array.type.names) if self._type_id == "struct" else repeat("value")
             members = [self._children[key].remove_time_zones(m) for key, m in zip(keys, array.flatten(), strict=False)]
@@ -158,6 +160,10 @@ class ResultChecker:
         """For the type of a batch function, a list of rows."""
         for checker, column in zip(self._children["child"]._children.values(), columns, strict=True):
             checker.check_array(column)
+
+    def remove_column_time_zones(self, columns: Iterable[Any]) -> list[Any]:
+        """Like remove_time_zones, for the type of a batch function."""
+        return list(map(ResultChecker.remove_time_zones, self._children["child"]._children.values(), columns))
 
     def check_interval_columns(self, columns: Iterable[Any]) -> None:
         """Like check_columns, for columns of the declared Arrow types. Of those, DuckDB truncates only intervals."""

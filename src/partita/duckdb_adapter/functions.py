@@ -192,7 +192,7 @@ def _adapt_batch_function(
             checker.check_interval_columns(output.columns)
             return output
         checker.check_columns(output.columns)
-        return output.cast(output_schema)
+        return pa.table(checker.remove_column_time_zones(output.columns), output.schema.names).cast(output_schema)
 
     def call_with_rows(rows: Any) -> Any:
         batch = pa.RecordBatch.from_struct_array(rows)
