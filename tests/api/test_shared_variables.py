@@ -202,9 +202,10 @@ def test_environment_is_not_stored(tmp_path, monkeypatch):
 
 OPTIONS_MODULE = """
 class Option:
-    def __init__(self, name): self.name = name
-UNSET, DEFAULT = object(), Option("default")
-def list_options(): return [UNSET, DEFAULT]
+    def __init__(self, name): self.name, self.rules = name, {"words": []}
+UNSET, DEFAULT, PLAIN = object(), Option("default"), Option("plain")
+del PLAIN.rules
+def list_options(): return [UNSET, DEFAULT, PLAIN]
 """
 
 
@@ -212,7 +213,12 @@ def list_options(): return [UNSET, DEFAULT]
     ("statement", "expression", "expected"),
     [
         ("", "[list_options()[0] is UNSET, list_options()[1] is DEFAULT]", [True, True]),
+        ("", "list_options()[2] is PLAIN", True),
         ("DEFAULT.name = 'changed'", "DEFAULT.name", "changed"),
+        ("DEFAULT.rules['words'].append('spam')", "DEFAULT.rules['words']", ["spam"]),
+        ("WORDS = DEFAULT.rules['words']", "DEFAULT.rules['words'] is WORDS and list_options()[0] is UNSET", True),
+        ("ADDED = options.ADDED = Option(''); ADDED.rules = DEFAULT.rules", "ADDED.rules is DEFAULT.rules", True),
+        ("DEFAULT.rules['cycle'] = DEFAULT.rules", "DEFAULT.rules['cycle'] is DEFAULT.rules", True),
         ("ADDED = options.ADDED = Option('added')", "ADDED.name", "added"),
     ],
 )

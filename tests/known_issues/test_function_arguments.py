@@ -31,21 +31,6 @@ def test_globals_is_passed_to_another_module_that_calls_eval(tmp_path):
     assert pickle.loads(code)() == 5
 
 
-@pytest.mark.xfail(strict=True, raises=(subprocess.CalledProcessError, AttributeError), reason="it cannot be pickled")
-@pytest.mark.parametrize(
-    "statement",
-    [
-        "call.lock = threading.RLock()",
-        "call.namespace, LOCK = globals(), threading.RLock()",
-        "Wrapper.__reduce__ = lambda _: (pkgutil.resolve_name, ('__main__:call',))",
-    ],
-    ids=["like_ttl_cache", "like_validate_call", "like_curry"],
-)
-def test_object_of_a_decorator_is_stored(tmp_path, statement):
-    definitions = "import pkgutil, threading\nclass Wrapper:\n def __call__(self): return 5\ncall = Wrapper()\n"
-    assert pickle.loads(store_function(tmp_path, {}, definitions + statement, "lambda: call()"))() == 5
-
-
 @pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="the program may have assigned it itself")
 def test_program_may_call_a_function_that_assigns_a_variable_of_an_imported_module(tmp_path):
     modules = {"state.py": "MODEL = None", "loader.py": "import state\ndef load(): state.MODEL = state.MODEL or 5"}
@@ -80,8 +65,8 @@ def test_nested_function_sees_an_indirect_change_of_its_module_variable(tmp_path
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its attributes may be shared with other stored objects")
-def test_installed_object_with_a_container_keeps_its_identity(tmp_path):
-    source = "class Option: pass\nUNSET = Option()\nUNSET.names = []\ndef get_default(): return UNSET"
+def test_installed_object_with_another_instance_keeps_its_identity(tmp_path):
+    source = "class Option: pass\nUNSET = Option()\nUNSET.parent = Option()\ndef get_default(): return UNSET"
     definitions = "sys.path.append('site-packages')\nfrom options import UNSET, get_default"
     code = store_function(tmp_path, {"site-packages/options.py": source}, definitions, "lambda: get_default() is UNSET")
     assert call_twice(code, tmp_path / "site-packages") == "[True, True]"

@@ -33,6 +33,7 @@ from partita.api.code_variables import (
     list_code_names,
     list_reached_names,
 )
+from partita.api.decorator_objects import DecoratorObjects
 from partita.api.installed_objects import InstalledObjects
 from partita.api.unordered_digest import JoinedStringHasher, UnorderedHasher
 from partita.duckdb_adapter.function_calls import CACHE_WRAPPER_TYPE, restore_cache_wrapper
@@ -81,12 +82,17 @@ def serialize_code(value: object) -> tuple[bytes, str, str, str]:
 def _serialize_with_modules(
     value: object, modules: list[types.ModuleType], *, omits_unpicklable: bool = False
 ) -> tuple[bytes, str, str, str]:
+    create_pickler = functools.partial(_CodePickler, modules, omits_unpicklable=omits_unpicklable)
     with _register_modules(modules):
         try:
-            pickler = _CodePickler(modules, omits_unpicklable=omits_unpicklable)
+            pickler = create_pickler()
             code = pickler.serialize_value(value)
             if any("__subclasses__" in list_code_names(function.__code__) for function in pickler.functions):
-                pickler = _CodePickler(modules, omits_unpicklable=omits_unpicklable, stores_subclasses=True)
+                pickler = create_pickler(stores_subclasses=True)
+                code = pickler.serialize_value(value)
+            if pickler.installed_objects.has_shared_container(pickler.memo.copy().keys()):
+                pickler = create_pickler(stores_subclasses=pickler.stores_subclasses)
+                pickler.installed_objects.copies_containers = True
                 code = pickler.serialize_value(value)
             digest = unordered_digest = similarity_digest = xxhash.xxh3_128_hexdigest(code)
             # Pickle reaches deeper. Its bytes may differ for equal code, never the reverse.
@@ -122,7 +128,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
     ) -> None:
         self._file = io.BytesIO()
         super().__init__(self._file)
-        self._local_modules, self._stores_subclasses = set(local_modules), stores_subclasses
+        self._local_modules, self.stores_subclasses = set(local_modules), stores_subclasses
         self._modules: dict[int, _DeferredCall] = {}
         """The module that holds the copy of each dictionary of global variables, by the dictionary's id."""
         self._overlays: dict[types.ModuleType, _DeferredCall] = {}
@@ -135,7 +141,8 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.stores_hash = False
         """Whether the builtin is among the values. The digests reduce it again, and must not include the seed."""
         self._has_hash_methods = False
-        self._installed_objects = InstalledObjects(_is_stored_module)
+        self.installed_objects = InstalledObjects(_is_stored_module)
+        self._decorator_objects = DecoratorObjects()
         self._state_queue: Any = _DeferredCall(StateQueue, ())
         self._probe = _VariableProbe(local_modules) if omits_unpicklable else None
         self._pickle_errors: dict[tuple[str, str], str] = {}
@@ -188,7 +195,11 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         return self._reduce_class(item, *reduction) if len(reduction) > 2 else reduction
 
     def _reduce_instance(self, item: Any) -> Any:
-        reduction = self._installed_objects.reduce_object(item) or _reduce_standard_object(item)
+        if _is_named_wrapper(item):
+            self._decorator_objects.record_locks(vars(item).values())
+            return object.__new__, (type(item),), item.__getstate__()
+        reduction = self.installed_objects.reduce_object(item) or self._decorator_objects.reduce_object(item)
+        reduction = reduction or _reduce_standard_object(item)
         if reduction is not NotImplemented or not self._has_stored_setstate(type(item)):
             return reduction
         if isinstance(reduction := item.__reduce_ex__(self.proto), str) or len(reduction) not in (3, 4, 5):
@@ -213,7 +224,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             hashed_state = {name: _get_member_attributes(member) for name, member in cls.__members__.items()}
             attributes |= _remove_unpicklable_attributes(cls, hashed_state.values())
             rest = *rest[:-1], functools.partial(set_enum_state, rest[-1])
-        elif self._stores_subclasses and not issubclass(cls, type):
+        elif self.stores_subclasses and not issubclass(cls, type):
             # Loading creates classes in another order, and some of them twice. The unused copy gets only definition.
             definition[3] = definition[3] | {"__subclasses__": classmethod(type.__subclasses__)}
             list_method = functools.partial(list_subclasses, cls, type.__subclasses__(cls))
@@ -258,6 +269,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         code, initial_globals, *other_arguments = arguments
         self.functions[function] = None
         if (module := _get_module(function)) and not _is_stored_module(module.__name__):
+            self._decorator_objects.record_closure_locks(function)
             overlay = self._overlays.setdefault(module, _DeferredCall(ModuleOverlay, (initial_globals,)))
             variables = _DeferredCall(add_installed_names, (overlay, list_reached_names(function)))
         else:
@@ -317,8 +329,6 @@ def _reduce_standard_object(item: Any) -> Any:
         return type(item), (item.__origin__,)
     if type(item) is msgspec.Meta:
         return functools.partial(msgspec.Meta, **dict(item.__rich_repr__())), ()
-    if _is_named_wrapper(item):
-        return object.__new__, (type(item),), item.__getstate__()
     return NotImplemented
 
 

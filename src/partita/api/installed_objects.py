@@ -1,10 +1,10 @@
 """Pickles by name the objects of installed modules whose copies would behave differently."""
 
+import copy
 import functools
-import pickle
 import pkgutil
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Set
 from types import ModuleType
 from typing import Any
 
@@ -26,6 +26,15 @@ class InstalledObjects:
             for module_name, name in _PROCESS_OBJECTS
             if (module := self._modules.get(module_name)) and name in vars(module)
         }
+        self.copies_containers = False
+        """Whether an object that has a container is always stored by value."""
+        self._container_ids: list[int] = []
+        """Of the containers of the objects that are stored by name."""
+
+    def has_shared_container(self, stored_ids: Set[int]) -> bool:
+        """Whether storing by name has separated a container from another reference to it."""
+        unique_ids = set(self._container_ids)
+        return len(unique_ids) < len(self._container_ids) or not stored_ids.isdisjoint(unique_ids)
 
     def reduce_object(self, item: object) -> Any:
         """Returns None for an object that is stored by value."""
@@ -33,8 +42,12 @@ class InstalledObjects:
             return pkgutil.resolve_name, (name,)
         cls = type(item)
         is_importable = getattr(self._modules.get(cls.__module__), "__dict__", {}).get(cls.__name__) is cls
-        if is_importable and format_sentinel(item) and (variable := self._variables.get(id(item))):
-            return resolve_sentinel, (*variable, pickle.dumps(item))
+        if is_importable and (variable := self._variables.get(id(item))) and format_sentinel(item):
+            attributes = vars(item) if cls.__dictoffset__ else {}
+            container_ids = list(_list_container_ids(tuple(attributes.values())))
+            if not (container_ids and self.copies_containers):
+                self._container_ids += container_ids
+                return resolve_sentinel, (*variable, cls, copy.deepcopy(attributes))
         return None
 
     @functools.cached_property
@@ -45,3 +58,11 @@ class InstalledObjects:
             for module_name, module in reversed(self._modules.items())
             for name, value in reversed(vars(module).copy().items())
         }
+
+
+def _list_container_ids(value: Any) -> Iterator[int]:
+    if type(value) in (list, dict):
+        yield id(value)
+    if type(value) in (list, dict, tuple):
+        for item in value.values() if type(value) is dict else value:
+            yield from _list_container_ids(item)

@@ -113,19 +113,28 @@ def _compute_digest(value: object) -> int | None:
 
 
 def format_sentinel(value: object) -> str | None:
-    """Returns the attributes of value as text, if it is compared by identity and they are all scalars."""
+    """Returns the attributes of value as text, if it is compared by identity and they are all plain data."""
     if all(getattr(type(value), name) is getattr(object, name) for name in _VALUE_METHODS):
-        with suppress(TypeError):  # A native object, or one with values in __slots__.
+        with suppress(TypeError, RecursionError):  # A native object, values in __slots__, or a reference cycle.
             reduction: Any = value.__reduce_ex__(pickle.DEFAULT_PROTOCOL)
             arguments, attributes = reduction[1], {**(reduction[2] or {})}
-            if len(arguments) == 1 and all(type(item) in _SCALAR_TYPES for item in attributes.values()):
+            if len(arguments) == 1 and _is_plain_data(attributes):
                 return repr(attributes)
     return None
 
 
-def resolve_sentinel(module_name: str, name: str, pickled_copy: bytes) -> object:
+def _is_plain_data(value: Any) -> bool:
+    """A set is not, because its text and its pickle differ between processes."""
+    if type(value) in (list, tuple, dict):
+        return all(map(_is_plain_data, value.items() if type(value) is dict else value))
+    return type(value) in _SCALAR_TYPES
+
+
+def resolve_sentinel(module_name: str, name: str, cls: Any, attributes: dict[str, object]) -> object:
     """Returns the variable of the worker's module, or the copy if the program has changed or assigned it."""
-    stored = pickle.loads(pickled_copy)
+    stored = cls.__new__(cls)
+    if attributes:
+        (stored.__setstate__ if hasattr(cls, "__setstate__") else vars(stored).update)(attributes)
     with suppress(Exception):  # An import may raise anything, and the function may not need the module.
         imported = vars(importlib.import_module(module_name)).get(name)
         if type(imported) is type(stored) and format_sentinel(imported) == format_sentinel(stored):
