@@ -33,3 +33,7 @@ change of the stored copy was rejected, because a private cache changes it. Each
 **Reverted.** The check of indirect changes failed a job whose program had filled the cache of an installed memoizing decorator, as a
 tester of the fixes (a model) showed. A cache cannot be distinguished from other state, so indirect changes are a known issue again.
 Test: `test_program_may_fill_the_cache_of_an_installed_decorator`.
+
+**Another failed attempt.** Loading imported the module, copied the stored dictionary's items into the worker's, and shared that. An
+indirect change was then seen. But a loader that tests the dictionary and also fills a list no longer ran, and a correct program returned 0
+instead of 5. The attempt was discarded.

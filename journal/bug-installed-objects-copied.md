@@ -19,3 +19,7 @@ with other attributes (`tests/known_issues/test_function_arguments.py`).
 **Cost.** One pass over the variables of all imported modules if the function reaches a possible sentinel. Not measured.
 
 **Test.** `tests/api/test_shared_variables.py`.
+
+**Containers.** Attributes may now also be lists, tuples and dictionaries of scalars. If another stored object refers to one of these
+containers, the function is pickled again with copies, as before. An attribute that is a set or another instance still causes a copy, and
+the expected failure now has one. The cost was not measured.

@@ -25,3 +25,7 @@ a cache that a trial call has filled, and stays open with setters and computed d
 
 The container check was reverted. A tester of the fixes (a model) showed that it refused a function that imports a registry and its plugin,
 whose import repeats the change on the worker. Test: `test_function_may_import_a_plugin_that_the_program_has_imported`.
+
+Another attempt stored each local module that a function's body imports, and returned that copy from the function's `__import__`. The program's
+change was then seen. But a loader that only the worker imports filled the worker's copy, and a correct program returned 0 instead of 5.
+`sys.modules` cannot hold the copy, because each function has its own. The attempt was discarded.
