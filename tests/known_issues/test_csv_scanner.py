@@ -1,10 +1,11 @@
-"""Valid rows that DuckDB's CSV readers drop as part of an invalid one."""
+"""Quotes and multi-line values that neither of DuckDB's CSV readers handles."""
 
 from contextlib import suppress
 
 import pytest
 
 from partita.model.errors import BadFileError
+from tests.support.multiline_csv import run_scan, write_large_file, write_pages
 from tests.support.text_input import SAMPLED_ROW_COUNT, run_query, write_files
 
 
@@ -24,3 +25,35 @@ def test_unclosed_quote_within_the_sample(tmp_path, monkeypatch):
     write_files("csv", 'id,text\n1,"a\nb,c"\n2,"truncated')
     with suppress(BadFileError):
         assert run_query("FROM '0.csv'")[0] == (1, "a\nb,c")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lines may be those of a truncated multi-line value")
+def test_rows_after_an_unclosed_quote_without_strict_mode(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    write_files("csv", "id,text\n" + '1,"a,b"\n' * SAMPLED_ROW_COUNT + '2,"a\n3,b\n')
+    with suppress(BadFileError):
+        assert (3, "b") in run_query("FROM read_csv('0.csv', strict_mode = false)")
+
+
+@pytest.mark.xfail(strict=True, raises=BadFileError, reason="the detected dialect has no quote")
+def test_first_quote_follows_the_sample_under_null_padding(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    write_files("csv", "id,text\n" + "1,a\n" * SAMPLED_ROW_COUNT + '2,"a\nb"\n')
+    assert run_query("FROM read_csv('0.csv', null_padding = true)")[-1] == (2, "a\nb")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no exact reader is compared with the parallel one")
+@pytest.mark.parametrize(("path", "parameter_name"), [("a.csv", "prefix"), ("a.csv.gz", "suffix")])
+def test_multiline_values_beside_a_malformed_row_under_ignore_errors(tmp_path, monkeypatch, path, parameter_name):
+    monkeypatch.chdir(tmp_path)
+    write_pages(path, **{parameter_name: '1,"a,b"\n' * SAMPLED_ROW_COUNT + '1,"say "hi" there"\n'})
+    reader = f"""read_csv('{path}', ignore_errors = true, all_varchar = true, quote = '"', escape = '"')"""
+    with suppress(BadFileError):
+        assert run_query(f"FROM {reader} WHERE id LIKE 'some words%'") == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the serial reader holds a decompressed file in memory")
+def test_large_compressed_file_with_invalid_text_is_skipped(tmp_path):
+    (tmp_path / "a.csv").write_text('id,text\n1,"a,b"\n')
+    write_large_file(tmp_path / "b.csv.zst", b"1,\xff\n")
+    run_scan(tmp_path, "", "--task-memory=600MB", "--max-bad-files=1")

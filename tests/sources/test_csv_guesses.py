@@ -285,6 +285,8 @@ def test_stated_skip_counts_stated_comments(preamble, options, skip_count):
         ("# a\nw,n\n", "skip = 1, header = false, columns = {w: 'VARCHAR', n: 'INTEGER'}", 40),
         ("# a\nw,n\n", "skip = 1, all_varchar = true", 40),
         ("# a\nReport\nw,n\n", "skip = 1, header = true, columns = {w: 'TEXT', n: 'TEXT'}, auto_detect = false", 40),
+        ("# a\nw,n\nword,count\n", "skip = 1, header = true, names = ['w', 'n']", 40),
+        ("# a\nw,n\nword,count\n", "skip = 1, header = true, columns = {w: 'TEXT', n: 'INT'}, auto_detect = false", 40),
         ("# a\nname,2024\n", "skip = 1", 40),
         ("# a\nname,2024\n", "skip = 1, header = false", 40),
         ("# a\nReport,\nw,n\n", "skip = 1", 40),
@@ -307,3 +309,9 @@ def test_lenient_sniffer_takes_an_apostrophe_for_the_escape():
     write_files("csv", "id,text\n" + '1,"a, it\'s"\n' * 3000)
     check_bad_file("FROM read_csv('0.csv', strict_mode = false)", "Pass escape = '\"'")
     assert run_query("FROM read_csv('0.csv', strict_mode = false, escape = '\"')") == [(1, "a, it's")] * 3000
+
+
+@pytest.mark.parametrize("options", ["", ", escape = '\"'"])
+def test_lenient_reader_keeps_doubled_quotes(options):
+    write_files("csv", "id,text\n" + '1,"say ""hi"" b"\n' * 3000)
+    assert run_query(f"FROM read_csv('0.csv', strict_mode = false{options})") == [(1, 'say "hi" b')] * 3000

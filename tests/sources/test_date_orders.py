@@ -142,3 +142,15 @@ def test_files_of_different_tasks_fail_each_run_and_are_not_skipped(tmp_path):
         result = run_command("run", "job.sql", "--slots=1", "--max-bad-files=20", cwd=tmp_path, exit_code=1)
         assert "'%m/%d/%Y'" in result.stderr
         assert not Path("output").exists()
+
+
+def test_stray_value_among_ambiguous_dates_is_dropped_if_another_file_proves_the_format():
+    write_dates(["13/01/2024"], ["12/01/2024", "12/01/2024", "01/14/2024"])
+    rows = run_query(f"SELECT day FROM {LENIENT_CSV[:-1]}, files_to_sniff = 1)")
+    assert rows == [(date(2024, 1, day),) for day in (13, 12, 12)]
+
+
+def test_file_that_would_lose_most_dates_fails_although_another_proves_the_format():
+    write_dates(["13/01/2024"], [f"01/{day:02}/2024" for day in range(1, 32)])
+    with pytest.raises(DateFormatError, match=r"1\.csv"):
+        run_query(f"SELECT day FROM {LENIENT_CSV[:-1]}, files_to_sniff = 1)")

@@ -1,40 +1,19 @@
 """CSV files whose quoted text has lines that look like rows."""
 
 import hashlib
-import random
 
 import duckdb
-import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 from partita.model.errors import PlanningError
-from tests.support.command import run_command
+from tests.support.multiline_csv import ROW_COUNT, run_scan, write_large_file, write_pages
 from tests.support.text_input import SAMPLED_ROW_COUNT, check_bad_file, run_query, write_files
-
-ROW_COUNT = 3000
 
 
 @pytest.fixture(autouse=True)
 def change_directory(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-
-
-def write_pages(path, suffix=""):
-    """Writes about 20 MB, and returns the digest of each text."""
-    generator = random.Random(1)
-    lines = ["some words " * 3 + separator + "more words " * 3 for separator in (",", "", "")]
-    texts = ["\n".join(generator.choices(lines, k=generator.randrange(80, 120))) for _ in range(ROW_COUNT)]
-    rows = "".join(f'{index},"{text}"\n' for index, text in enumerate(texts))
-    with pa.output_stream(path) as stream:
-        stream.write(f"id,text\n{rows}{suffix}".encode())
-    return [hashlib.md5(text.encode()).hexdigest() for text in texts]
-
-
-def run_scan(directory, reader_options, *arguments, exit_code=0, select_list="md5(text) AS digest"):
-    query = f"SELECT {select_list} FROM read_csv('*.csv*'{reader_options})"
-    (directory / "job.sql").write_text(f"COPY ({query}) TO 'output' (FORMAT parquet)")
-    return run_command("run", "job.sql", "--slots=1", *arguments, cwd=directory, exit_code=exit_code)
 
 
 @pytest.mark.parametrize("suffix", ['1,"truncated', '1,"truncated\n', "1,two,fields\n"])
@@ -128,3 +107,44 @@ def test_serial_reader_accepts_a_list_with_a_literal_quote(delimiter, options):
     write_files("csv", 'a\n5" disk\n\nb\n')
     query = f"FROM read_csv('0.csv', parallel = false, delim = {delimiter}, {options})"
     assert run_query(query) == duckdb.sql(query).fetchall()
+
+
+@pytest.mark.parametrize(("extension", "suffix"), [("gz", b"2,a\n"), ("zst", b"2,a,\n3,a,b\n4\n")])
+def test_large_compressed_file_is_streamed_under_ignore_errors(tmp_path, extension, suffix):
+    write_large_file(f"a.csv.{extension}", suffix)
+    run_scan(tmp_path, ", ignore_errors = true", "--task-memory=600MB", select_list="count(text) AS row_count")
+    assert pq.read_table("output")["row_count"].to_pylist() == [1_500_002]
+
+
+def test_large_compressed_file_with_an_excess_field_is_skipped(tmp_path):
+    (tmp_path / "a.csv").write_text('id,text\n1,"a,b"\n')
+    write_large_file("b.csv.zst", b"1,a,b\n")
+    run_scan(tmp_path, "", "--task-memory=600MB", "--max-bad-files=1", select_list="text")
+    assert pq.read_table("output")["text"].to_pylist() == ["a,b"]
+
+
+def test_quote_after_two_spaces_is_text():
+    write_files("csv", 'id,text\n1,"a,b"\n2,  "indented\n' + "3,some plain text\n" * 200_000)
+    assert run_query("SELECT count(text) FROM read_csv('0.csv', parallel = false)") == [(200_002,)]
+
+
+def test_serial_reader_inherits_a_quote_that_stays_open_beyond_max_line_size():
+    write_files("csv", 'id,text\n1,"a,b"\n', "id,text\n" + "1,a\n" * 100 + '2,"b\n' + "3,some plain text\n" * 200_000)
+    check_bad_file("SELECT count(text) FROM read_csv('*.csv', parallel = false)", "line 102 .*Close its quotes")
+
+
+@pytest.mark.parametrize(
+    "suffix", ['1,"say "hi" there"\n', f"1,{'x' * 2_100_000}\n", '1,"truncated'], ids=["quote", "size", "truncation"]
+)
+def test_malformed_row_after_misread_values_fails_under_ignore_errors(suffix):
+    write_pages("0.csv", suffix)
+    query = """FROM read_csv('0.csv', ignore_errors = true, all_varchar = true, quote = '"', escape = '"')"""
+    check_bad_file(query, "would misread the multi-line values")
+
+
+@pytest.mark.parametrize("malformed_row", ['1,"say "hi" there"\n', f"1,{'x' * 2_100_000}\n"], ids=["quote", "size"])
+def test_malformed_row_among_correctly_read_values_is_ignored(malformed_row):
+    rows = '1,"a\nb"\nx,invalid id\n2\n' + f"3,{'x' * 100}\n" * 100_000
+    write_files("csv", f"id,text\n{rows}{malformed_row}{rows}")
+    query = "SELECT count(id), count(text) FROM read_csv('0.csv', ignore_errors = true, types = {id: 'INTEGER'})"
+    assert run_query(query) == [(200_002, 200_002)]

@@ -4,6 +4,7 @@ import operator
 import re
 from collections import Counter
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import replace
 from typing import Any
 
@@ -72,7 +73,7 @@ def check_csv_guesses(file: CsvFile, dialect: Dialect) -> None:
 
 
 def check_skipped_header(file: CsvFile, dialect: Dialect) -> None:
-    """Raises ValueError if the line at offset skip has the stated column names, and the reader's header does not."""
+    """Raises ValueError if the line at offset skip has the stated column names, and the reader's header is a row."""
     if not dialect.has_header or not file.options.keys() & {*CSV_NAME_OPTIONS, "columns"}:
         return
 
@@ -82,7 +83,12 @@ def check_skipped_header(file: CsvFile, dialect: Dialect) -> None:
 
     if has_column_names(dialect.skipped_line_count) and not has_column_names(file.count_leading_lines(dialect)):
         texts = _read_unquoted_lines(file, dialect, dialect.skipped_line_count)
-        raise _build_skip_error(dialect, sum(not text.lstrip(" ").startswith(dialect.comment) for text in texts))
+        title_texts = [text for text in texts if not text.lstrip(" ").startswith(dialect.comment)]
+        options = {name: value for name, value in file.options.items() if name not in ("auto_detect", "columns")}
+        detected_file = CsvFile(file.connection, file.path, options)
+        with suppress(*CONTENT_ERRORS):  # Only detected types distinguish a row from a second header line.
+            if _skips_typed_rows(detected_file, detected_file.sniff_dialect(), title_texts):
+                raise _build_skip_error(dialect, len(title_texts))
 
 
 def _check_skipped_comments(file: CsvFile, dialect: Dialect) -> None:

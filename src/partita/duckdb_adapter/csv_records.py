@@ -26,7 +26,7 @@ class RecordSummary:
     """Describes the records after the header, up to the first that is unclosed or oversized."""
 
     field_counts: Counter[int] = field(default_factory=Counter)
-    """The number of records by their number of fields, which is 0 for a blank line."""
+    """The number of records by their number of fields, which is 0 for a blank line, and omits empty excess fields."""
     line_count: int = 0
     has_quoted_line_break: bool = False
     has_unclosed_quote: bool = False
@@ -56,6 +56,7 @@ def summarize_records(
     """With is_strict, also stops at a closing quote that does not end its field."""
     summary, record_line_count, record_size = RecordSummary(), 0, 0
     skipped_count, has_header = dialect.skipped_line_count, dialect.has_header
+    column_count = len(dialect.column_types)
     # The csv module needs one character that is no line break.
     delimiter = dialect.delimiter if len(dialect.delimiter) == 1 and dialect.delimiter not in "\r\n" else "\x1f"
 
@@ -70,7 +71,9 @@ def summarize_records(
             if record_size > max_line_size:
                 summary.has_oversized_record = True
                 raise csv.Error
-            yield line.replace(dialect.delimiter, delimiter) if len(dialect.delimiter) > 1 else line
+            line = line.replace(dialect.delimiter, delimiter) if len(dialect.delimiter) > 1 else line
+            # For DuckDB, unlike under skipinitialspace, a quote after two spaces opens no value.
+            yield line if delimiter == " " else line.replace(f"  {dialect.quote}", f"\ufffd{dialect.quote}")
         if record_line_count:
             summary.has_unclosed_quote = True
             raise csv.Error
@@ -93,8 +96,10 @@ def summarize_records(
                     skipped_count -= 1
                 elif has_header:
                     has_header = not fields
-                else:
+                elif any(fields[column_count:]):
                     summary.field_counts[len(fields)] += 1
+                else:
+                    summary.field_counts[min(len(fields), column_count)] += 1
     except csv.Error:
         summary.has_misplaced_quote = not summary.has_oversized_record
     finally:

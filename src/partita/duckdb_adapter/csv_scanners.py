@@ -12,19 +12,25 @@ from typing import Any
 
 import duckdb
 
-from partita.duckdb_adapter.csv_dialects import CONTENT_ERRORS, DELIMITER_OPTIONS, CsvFile, Dialect
+from partita.duckdb_adapter.csv_dialects import CONTENT_ERRORS, DELIMITER_OPTIONS, CsvFile, Dialect, hash_rows
 from partita.duckdb_adapter.csv_records import RecordSummary, summarize_lines, summarize_records
 from partita.duckdb_adapter.reader_options import evaluate_option, infer_codec
+from partita.duckdb_adapter.reader_sql import format_reader_call, use_serial_reader
 from partita.ir.quoting import quote_identifier
+from partita.model.plan import Source
 
 _DEFAULT_MAX_LINE_SIZE = 2_000_000
 _ENCODINGS = {"utf-8": "utf-8-sig", "utf-16": "utf-16-le"}
 
 
 class ScannerSelector:
-    def __init__(self, file: CsvFile, job_call: str, first_dialect: Dialect | None, *, guesses_dialect: bool) -> None:
-        """job_call reads file as a task does, and may inherit first_dialect from the first file of the listing."""
-        self._job_call = job_call
+    def __init__(
+        self, file: CsvFile, source: Source, path: str, first_dialect: Dialect | None, *, guesses_dialect: bool
+    ) -> None:
+        """file reads path, or a decompressed copy of it. A task may inherit first_dialect from source's first file."""
+        self._job_call = format_reader_call(source, [path])
+        self._serial_job_call = format_reader_call(use_serial_reader(source), [path])
+        self._job_codec = infer_codec(path, evaluate_option(file.connection, source.options, "compression", "VARCHAR"))
         self._first_dialect = first_dialect
         self._file = file
         self._guesses_dialect = guesses_dialect
@@ -35,7 +41,7 @@ class ScannerSelector:
         )
 
     def needs_serial_reader(self) -> bool:
-        """Returns False if the script states parallel = false. Raises ValueError if a record would be dropped."""
+        """Returns False if the script states parallel = false. Raises ValueError if a record would be misread."""
         if self._evaluate_option("parallel", type_name="BOOLEAN") is False:
             self._check_dropped_records()
             return False
@@ -56,16 +62,48 @@ class ScannerSelector:
         """Returns False for a malformed file, from which the serial reader could drop more rows."""
         is_lenient = self._ignores_errors or self._evaluate_option("strict_mode", type_name="BOOLEAN") is False
         records = self._summarize_records(dialect, is_strict=is_lenient)
-        if not records.has_quoted_line_break or records.has_misplaced_quote or records.has_oversized_record:
+        if not records.has_quoted_line_break:
+            return False
+        valid_count = self._count_valid_records(records, dialect)
+        if records.has_misplaced_quote or records.has_oversized_record:
+            if self._ignores_errors and not self._job_codec:
+                self._check_leading_rows(dialect, valid_count, records.line_count + 1)
             return False
         if not self._ignores_errors:
-            return self._count_rows(dialect, parallel="false") == _count_records(records, dialect)
-        if not self._codec:
+            is_valid = valid_count == _count_records(records, dialect)
+            return is_valid and self._count_rows(dialect, parallel="false") == valid_count
+        if not self._job_codec:
             return True
         # The serial reader may lack the memory for a compressed file that the parallel one reads correctly.
+        return self._count_rows(dialect) != valid_count
+
+    def _count_valid_records(self, records: RecordSummary, dialect: Dialect) -> int:
+        """Counts the records whose number of fields DuckDB accepts under the script's options."""
         column_count = len(dialect.column_types)
-        min_count = 1 if self._evaluate_option("null_padding", type_name="BOOLEAN") else column_count
-        return self._count_rows(dialect) != sum(records.field_counts[n] for n in range(min_count, column_count + 1))
+        accepts_fewer = self._evaluate_option("null_padding", type_name="BOOLEAN")
+        accepts_more = self._evaluate_option("strict_mode", type_name="BOOLEAN") is False
+        return _count_records(records, dialect) - sum(
+            record_count
+            for field_count, record_count in records.field_counts.items()
+            if (0 < field_count < column_count and not accepts_fewer)
+            or (field_count > column_count and not accepts_more)
+        )
+
+    def _check_leading_rows(self, dialect: Dialect, record_count: int, malformed_line_number: int) -> None:
+        """Compares both readers on the record_count well-formed records, for which the serial one is exact."""
+        connection, calls = self._file.connection, (self._job_call, self._serial_job_call)
+        value_sql = f"row({', '.join(['0', *map(quote_identifier, self._file.list_used_names(dialect))])})"
+        unconverted, converted = (hash_rows(connection, self._serial_job_call, sql) for sql in ("0", value_sql))
+        if not unconverted or not converted:
+            return
+        # Each row that a conversion drops may be one of those records, and the limit must not exceed them.
+        row_count = max(0, converted[0][0] - max(0, unconverted[0][0] - record_count))
+        hashes = [hash_rows(connection, f"(FROM {call} LIMIT {row_count})", value_sql) for call in calls]
+        if None not in hashes and hashes[0] != hashes[1]:
+            raise ValueError(
+                f"the row that starts in line {malformed_line_number} has a misplaced quote or exceeds max_line_size, "
+                "and DuckDB would misread the multi-line values before it. Correct that row."
+            )
 
     def _check_dropped_records(self) -> None:
         """A malformed file can have another detected dialect than the one under which the job reads it."""
@@ -79,14 +117,17 @@ class ScannerSelector:
             _count_records(records, dialect),
             f"the row that starts in line {records.line_count + 1}",
         )
-        if records.has_unclosed_quote:
+
+        def is_truncated() -> bool:
             row_count = self._fetch_count(f"SELECT count(*) FROM {self._job_call}")
-            if row_count is not None and row_count <= record_count:
-                raise ValueError(f"{location} has a quote that is never closed. Correct the file.")
+            return row_count is not None and row_count <= record_count
+
+        if records.has_unclosed_quote and is_truncated():
+            raise ValueError(f"{location} has a quote that is never closed. Correct the file.")
         if records.has_oversized_record:
             row_sql = f"FROM {self._format_call(dialect)} LIMIT 1 OFFSET {record_count}"
             is_long = f"strlen(concat(*COLUMNS(*))) >= {self._max_line_size // 2}"  # Escapes can halve a value.
-            if self._fetch_count(f"SELECT count(*) FROM ({row_sql}) WHERE {is_long}") == 0:
+            if is_truncated() or self._fetch_count(f"SELECT count(*) FROM ({row_sql}) WHERE {is_long}") == 0:
                 raise ValueError(
                     f"{location} exceeds {self._max_line_size:,} bytes. Close its quotes, or raise max_line_size."
                 )

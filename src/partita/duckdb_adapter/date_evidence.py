@@ -6,9 +6,11 @@ the CSV rows that contradict its guess. It reports none of these formats.
 
 import re
 from collections import Counter, defaultdict
+from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import datetime
+from functools import lru_cache
 
 import duckdb
 
@@ -69,10 +71,11 @@ class DateReaders:
         formats = tuple(sorted(name for name, count in parsed_counts.items() if count == max_count))
         if formats[0].startswith("%Y"):
             return None
-        drops_dates = any(count < max_count and actual <= expected[name] for name, count in parsed_counts.items())
-        applied_formats = tuple(filter(is_applied, formats)) if actual.total() and not drops_dates else ()
+        lossy_formats = [name for name in parsed_counts if name not in formats and actual <= expected[name]]
+        applied_formats = tuple(filter(is_applied, formats)) if actual.total() and not lossy_formats else ()
+        partial_formats = tuple(sorted(name for name in lossy_formats if 2 * parsed_counts[name] > max_count))
         field_name = field.column_name + field.json_path[1:].replace('"', "")
-        return DateEvidence(self.path, field_name, field.option_name, formats, applied_formats)
+        return DateEvidence(self.path, field_name, field.option_name, formats, applied_formats, partial_formats)
 
     def _count_dates(self, call: str, field: DateField) -> tuple[Counter[str], Counter[str]]:
         """Returns the number of values and the sum of their rows' weights, by the text of the date without its time."""
@@ -85,10 +88,12 @@ class DateReaders:
         return Counter({row[0]: row[1] for row in rows}), Counter({row[0]: row[2] for row in rows})
 
 
-def _parse_date(text: str) -> dict[str, str]:
+@lru_cache(maxsize=1 << 15)
+def _parse_date(text: str) -> Mapping[str, str]:
     """Returns the ISO date under each format that parses text."""
     separator, dates = re.sub(r"\d", "", text)[0], {}
-    for date_format in (template.replace("-", separator) for template in _FORMAT_TEMPLATES):
+    year_code = "%Y" if re.search(r"\d{4}", text) else "%y"  # strptime caches only 5 compiled formats.
+    for date_format in (template.replace("-", separator) for template in _FORMAT_TEMPLATES if year_code in template):
         with suppress(ValueError):
             dates[date_format] = datetime.strptime(text, date_format).date().isoformat()
     return dates

@@ -131,7 +131,7 @@ class DriftFinder:
         if source.format == "csv":
             file = CsvFile(self._connection, readable_path, self._reader_options | overrides, self._list_unused_names())
             first = self._first_dialect[1] if self._guesses_dialect and self._first_dialect else None
-            selector = ScannerSelector(file, self.format_job_call(path), first, guesses_dialect=self._guesses_dialect)
+            selector = ScannerSelector(file, source, path, first, guesses_dialect=self._guesses_dialect)
             if selector.needs_serial_reader():
                 self.serial_paths.add(path)
                 overrides["parallel"] = "false"
