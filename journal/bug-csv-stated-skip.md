@@ -14,7 +14,12 @@ The first version also checked tables without a header. A tester (a model) found
 which has the types of a row.
 
 **Second fix.** Under `all_varchar`, the check detects the types itself. The job also fails if line `skip` has the stated column names
-and the reader's header does not, including under `auto_detect = false`.
+and the reader's header does not, including under `auto_detect = false`. A tester of the CSV fixes (a model) found that this refused
+a header followed by a line of units, so the detected types must now also show that rows are skipped.
+
+**Open, not attempted.** The author noticed two more first lines that become the header. `sep=,` does under `ignore_errors` with
+`strict_mode = false`, which drops all columns but two. Under `auto_detect = false`, an unstated comment does, or a blank line after a stated one.
+`tests/known_issues/test_csv_layouts.py` shows them.
 
 **Cannot be decided.** With only text and no stated names, or without a header, a skipped row looks like a header line that the script
 intends to skip: `# a`, `name,2024` with `skip = 1, header = false` is a correct job. `tests/known_issues/test_csv_layouts.py` shows both.

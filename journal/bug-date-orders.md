@@ -28,6 +28,14 @@ agree with the job's reader (`date_evidence.py`). In JSON each date is weighted 
 swapped with each other. The driver intersects the formats over the files, and fails the job if the reader agrees with none that remains.
 Files that a partition or `filename` filter excludes, and columns that are only tested for NULL, do not count.
 
+**Faults of that fix**, found by a tester of the CSV fixes (a model). Under `ignore_errors`, one month-first value among a file's ambiguous dates
+failed the job, although 19 other files proved the day-first guess. Such rows are now dropped if another file proves the reader's format, and
+that format parses most dates of this file. Parsing with six formats also overflowed `strptime`'s cache of five. With three formats for each text
+and a cache of results, 20 files of 17,000 distinct dates take 9.3 s, and 4.3 s with `dateformat` (one run, busy machine).
+
+**Open.** A month-first file of mostly ambiguous dates, beside files that prove day-first, looks like one with stray values. Under `ignore_errors`
+its dates are swapped or dropped, as in DuckDB (`tests/known_issues/test_csv_options.py`).
+
 **Cannot be decided.** If no text disproves the guess, as in `01-02-2024` alone or `16-01-24`, the job returns DuckDB's reading. So it does for
 an ambiguous file beside two that prove different formats.
 

@@ -26,19 +26,39 @@ so we wrongly trusted them.
 
 **Fix.** The content check chooses the reader for each file (`csv_scanners.py`), and the snapshot records it. If a line has an odd number of
 quotes and the parallel reader fails, Python's `csv` module counts the records. The serial reader is used only if every quote is closed and
-it returns that count. Under `ignore_errors`, where nothing fails, it is used if all quotes are well-formed, and for a stream that DuckDB
-must decompress in the check, only if the parallel count is wrong. Under `parallel = false`, a file is bad if the module finds an unclosed quote and DuckDB omits that row.
+it returns that count. Under `ignore_errors`, where nothing fails, it is used if all quotes are well-formed, and for a compressed file
+only if the parallel count is wrong. Under `parallel = false`, a file is bad if the module finds an unclosed quote and DuckDB omits that row.
 
 **Result.** Of 300 generated listings, all 161 correct ones stayed correct, 26 rejected and 4 misread ones became correct, and all 10 that
 lost rows now fail. The first version missed 3 of those, because a malformed file has another detected dialect than the one it inherits.
 
+**Faults of that fix**, found by a tester of the CSV fixes (a model):
+
+- A valid `.csv.gz` of 300 MB ran out of memory under `ignore_errors`, because the check saw only its decompressed copy. The codec of the
+  original path now decides. A malformed `.csv.zst` did so in the serial count, which now runs only if all field counts are valid.
+- `skipinitialspace` opened a quoted value after two spaces, where DuckDB reads text, so an intact file was bad. Only one space is skipped now.
+- Under `parallel = false`, a later file lost 200,001 rows after a quote that stayed open beyond `max_line_size`. The check now counts the
+  rows of the job's own call.
+- Under `ignore_errors`, one malformed row kept the parallel reader, which invented rows. An uncompressed file is now bad if the two readers
+  differ in the used columns before that row. Two earlier versions compared rows beyond it, because they overlooked rows that a conversion
+  drops, and an excess field of one space. None of 157 generated files with invalid rows is refused. This costs four reads of such a file (not timed).
+
 **Open.** Under `ignore_errors`, the rows after an unclosed quote cannot be distinguished from a truncated multi-line value, and are dropped.
 Such a file keeps the parallel reader. An unclosed quote within the sample can make the sniffer take all quotes for text, which looks like
-an unquoted file. `SET VARIABLE` has no fallback: it is refused. The serial reader needs memory for a whole decompressed file.
+an unquoted file. `SET VARIABLE` has no fallback: it is refused. The serial reader needs memory for a whole decompressed file,
+so a large one with invalid UTF-8 fails the job instead of being skipped. Catching that error would also skip valid files.
+
+Rows are still invented after the first malformed row, where neither reader is exact, in a malformed compressed file, for which the comparison
+lacks the memory, and in a query that uses no column. Three more cases were reproduced, without an attempt at a fix:
+
+- Under `ignore_errors`, the parallel reader drops the unquoted rows after `"say "hi" there"`, which the serial one keeps. No line has an odd
+  number of quotes, so finding it takes a parse of every file.
+- `strict_mode = false` merges the rows after an unclosed quote into its value.
+- Under `null_padding`, an intact file is bad if its first quote follows the sample and encloses a line break.
 
 **Cost.** One more pass over the bytes of a CSV file that is compressed, exceeds 2 MB or is read under `null_padding`, and two counts if it has
 quoted line breaks. The `csv` module reads only the files described above. Those that need the serial reader stay out of the file catalog.
 Scans of about 170 MB (best of 2, busy machine): 2.1 s before and after without line breaks, 1.1 s to 2.0 s with them, 1.6 s to 4.6 s with
 them under `ignore_errors`, and 1.9 s to 6.5 s under `parallel = false`.
 
-**Tests.** `tests/sources/test_multiline_csv.py`, and `tests/known_issues/test_csv_scanner.py` for `ignore_errors`.
+**Tests.** `tests/sources/test_multiline_csv.py`, and `tests/known_issues/test_csv_scanner.py` for the open cases.

@@ -57,3 +57,12 @@ def test_large_compressed_file_with_invalid_text_is_skipped(tmp_path):
     (tmp_path / "a.csv").write_text('id,text\n1,"a,b"\n')
     write_large_file(tmp_path / "b.csv.zst", b"1,\xff\n")
     run_scan(tmp_path, "", "--task-memory=600MB", "--max-bad-files=1")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no check parses a file without odd quote counts")
+def test_rows_after_an_unescaped_quote_under_ignore_errors(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    write_files("csv", "id,text\n" + '1,"a,b"\n' * SAMPLED_ROW_COUNT + '2,"say "hi" there"\n' + "3,a\n" * 100)
+    with suppress(BadFileError):
+        rows = run_query("SELECT count(text) FROM read_csv('0.csv', ignore_errors = true)")
+        assert rows == [(SAMPLED_ROW_COUNT + 100,)]

@@ -142,9 +142,11 @@ def test_malformed_row_after_misread_values_fails_under_ignore_errors(suffix):
     check_bad_file(query, "would misread the multi-line values")
 
 
-@pytest.mark.parametrize("malformed_row", ['1,"say "hi" there"\n', f"1,{'x' * 2_100_000}\n"], ids=["quote", "size"])
-def test_malformed_row_among_correctly_read_values_is_ignored(malformed_row):
+@pytest.mark.parametrize(
+    ("middle_row", "last_row"), [("", '1,"say "hi" there"\n'), (f"1,{'x' * 2_100_000}\n", "")], ids=["quote", "size"]
+)
+def test_malformed_row_among_correctly_read_values_is_ignored(middle_row, last_row):
     rows = '1,"a\nb"\nx,invalid id\n2\n' + f"3,{'x' * 100}\n" * 100_000
-    write_files("csv", f"id,text\n{rows}{malformed_row}{rows}")
+    write_files("csv", f"id,text\n{rows}{middle_row}{rows}{last_row}")
     query = "SELECT count(id), count(text) FROM read_csv('0.csv', ignore_errors = true, types = {id: 'INTEGER'})"
     assert run_query(query) == [(200_002, 200_002)]

@@ -72,8 +72,9 @@ def summarize_records(
                 summary.has_oversized_record = True
                 raise csv.Error
             line = line.replace(dialect.delimiter, delimiter) if len(dialect.delimiter) > 1 else line
-            # For DuckDB, unlike under skipinitialspace, a quote after two spaces opens no value.
-            yield line if delimiter == " " else line.replace(f"  {dialect.quote}", f"\ufffd{dialect.quote}")
+            if dialect.quote and delimiter != " ":  # DuckDB skips one space, and only before an opening quote.
+                line = (delimiter + line).replace(f"{delimiter} {dialect.quote}", delimiter + dialect.quote)[1:]
+            yield line
         if record_line_count:
             summary.has_unclosed_quote = True
             raise csv.Error
@@ -86,7 +87,6 @@ def summarize_records(
                 delimiter=delimiter,
                 quotechar=dialect.quote or None,
                 escapechar=dialect.escape if dialect.escape not in ("", dialect.quote) else None,
-                skipinitialspace=delimiter != " ",  # DuckDB accepts a space before an opening quote.
                 strict=is_strict,
             ):
                 summary.line_count += record_line_count
