@@ -1,8 +1,11 @@
 """Reader options under which a job differs from DuckDB, or shares its misreading."""
 
+from contextlib import suppress
+
 import duckdb
 import pytest
 
+from partita.model.errors import DateFormatError
 from tests.support.text_input import run_query, write_files
 
 
@@ -39,3 +42,11 @@ def test_later_file_quotes_values_that_need_no_quotes():
 def test_comment_has_as_many_fields_as_the_table():
     write_files("csv", "# a,b,c\n# d\nid,url,title\n1,u,x\n2,v,y\n")
     assert run_query("FROM read_csv('0.csv', ignore_errors = true)") == [(1, "u", "x"), (2, "v", "y")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the contradicting date may be a stray value")
+def test_month_first_file_beside_a_day_first_one_under_ignore_errors():
+    write_files("csv", "id,day\n1,13/01/2024\n", "id,day\n" + "".join(f"1,01/{day:02}/2024\n" for day in range(1, 14)))
+    with suppress(DateFormatError):
+        rows = run_query("SELECT month(day) FROM read_csv('*.csv', ignore_errors = true, files_to_sniff = 1)")
+        assert rows == [(1,)] * 14
