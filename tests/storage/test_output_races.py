@@ -93,7 +93,7 @@ def test_staging_fails_while_a_resent_link_leaves_the_manifest_cached_as_absent(
     intents = commit_intent(store, [1]).intents if is_restaged else store.read_history().intents
     with pytest.raises(FileNotFoundError if is_restaged else StorageUnavailableError):
         if is_restaged:
-            restage_output(caching_store, intents[0], f"{store.job_directory}/{intents[0].staging_directory}")
+            restage_output(caching_store, intents[0], f"{store.job_directory}/{intents[0].staging_directory}", ())
         else:
             commit_intent(caching_store, [1])
     assert store.read_history().intents == intents

@@ -71,7 +71,7 @@ def test_reader_that_filters_on_the_absent_partition_fails(storage, tmp_path):
 def test_overwrite_removes_the_guard_of_a_job_whose_records_are_gone(storage, tmp_path, name, stopped_before):
     commit_job(create_job(storage, "old", path := tmp_path / "lake" / name), [1])
     if stopped_before == "removal":
-        with mock.patch("partita.storage.publish.remove_tree"):
+        with mock.patch("partita.storage.publish._remove_marker_directory"):
             commit_job(job := create_job(storage, "new", path, overwrite=True), [3])
     else:
         job = interrupt_overwrite(storage, path, stopped_before)

@@ -125,3 +125,12 @@ def test_queued_overwrite_replaces_the_output_of_another_cluster(storage, output
     store = submit_overwrite(storage, "queued", output_path)
     commit_job(submit_overwrite(other_storage, "other", output_path), [2])
     assert (commit_job(store, [1]).state, read_values(output_path)) == ("committed", [1])
+
+
+def test_overwrite_fails_if_its_output_becomes_a_symbolic_link_loop(storage, output_path):
+    claim_next_epoch(storage)
+    store = submit_overwrite(storage, "night", output_path)
+    history = commit_intent(store, [1])
+    output_path.parent.mkdir(parents=True, exist_ok=True)
+    output_path.symlink_to(output_path.name)
+    assert publish_output(store, store.read_spec(), history).job_state == "failed"

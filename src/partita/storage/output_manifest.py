@@ -3,6 +3,7 @@
 Its lists are encoded and decoded in pieces: one call for a million files would hold the driver's GIL for a second.
 """
 
+import errno
 import io
 import posixpath
 from contextlib import suppress
@@ -117,10 +118,13 @@ def find_output_write(storage: Storage, output_path: str, job_id: str) -> Applie
 
 def find_current_manifest(storage: Storage, output_path: str) -> OutputManifest | None:
     """Like find_output_manifest, but bypasses a cached entry of the output."""
-    with suppress(PermissionError):  # The check of the output path reports it.
+    try:
         storage.revalidate(output_path)
         return find_output_manifest(storage, output_path)
-    return None
+    except OSError as error:
+        if isinstance(error, PermissionError) or error.errno == errno.ELOOP:  # The check of the output path reports it.
+            return None
+        raise
 
 
 def parse_writes(manifest: OutputManifest) -> dict[str, WriteIdentity]:

@@ -9,7 +9,8 @@ that it was published rather than removed, and without that evidence the outcome
 With overwrite, the old output first moves to a backup directory. From the publishing rename on, that is never empty, so
 a late driver cannot move the new output there. If another job takes the path between the two renames, the intent is
 aborted and followed by a new one, which has its own backup directory. A job that fails after it has moved an
-output renames it back, and then occupies the backup's name with a file.
+output renames it back, and then occupies the backup's name with a file. A new intent also follows if the staged
+manifest does not record the moved output's job.
 """
 
 import errno
@@ -34,7 +35,7 @@ from partita.model.job import (
     UnknownOutcome,
 )
 from partita.storage import layout
-from partita.storage.cleanup import remove_entries, remove_tree
+from partita.storage.cleanup import remove_entries
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.interface import Storage, is_present, list_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
@@ -64,7 +65,9 @@ _REFUSED_ERRNOS = (
 _FORMAT_2_OUTPUT_FILE = re.compile(r"(.*)/[^/]*[-_]([0-9a-f]{16})(_train)?\.parquet")
 _GUARD_COMMIT_ID = re.compile(rf"{re.escape(layout.REPLACEMENT_GUARD_INFIX)}([0-9a-f]{{16}})\.")
 _RELEASED_NAME = ".released"
+_MAX_MARKER_REMOVAL_ATTEMPTS = 4
 _UNRECORDED_REASON = "it already exists, its parent is not writable, or the file system is full."
+_CONCURRENT_COMMIT_REASON = "another job has committed it during the replacement."
 _LOST_DIRECTORY_REASON = "its staged directory was removed from storage. Resume the job."
 REPLACED_TABLE_REASON = "the table was removed or replaced while the job ran. Run the job again."
 CACHE_TIMEOUT_SECONDS = 32
@@ -132,12 +135,26 @@ def _check_caches_expired(storage: Storage, staged_path: str, output_path: str) 
     path, parent = f"{staged_path}.missed", posixpath.dirname(staged_path)
     with ignore_full_storage():
         if not is_present(storage, path):
-            storage.create_empty_file(path)
+            _create_timestamp_file(storage, path, staged_path + layout.FENCE_SUFFIX)
         storage.update_modification_time(parent)  # To read the file service's clock.
         missed_at, now = (storage.get_info(item).modified_at for item in (path, parent))
         if abs(now - missed_at) < CACHE_TIMEOUT_SECONDS:
             reason = f"the output does not record its job, and the mount may hide it for {CACHE_TIMEOUT_SECONDS} s"
             raise OSError(errno.EAGAIN, reason, output_path)
+
+
+def _create_timestamp_file(storage: Storage, path: str, fence_path: str) -> None:
+    """On full storage, path becomes a link to fence_path if that exists."""
+    try:
+        storage.create_empty_file(path)
+    except OSError as error:
+        if _is_out_of_space(error):
+            with suppress(FileNotFoundError, PermissionError):
+                storage.update_modification_time(fence_path)
+                with suppress(FileExistsError):
+                    storage.link(fence_path, path)
+                return
+        raise
 
 
 def _find_read_commit_id(store: JobStore, spec: JobSpec) -> str | None:
@@ -161,7 +178,26 @@ def _format_marker_names(output_path: str, commit_id: str) -> tuple[str, ...]:
 
 def _remove_markers(storage: Storage, output_path: str, commit_id: str) -> None:
     for name in _format_marker_names(output_path, commit_id):
-        remove_tree(storage, f"{posixpath.dirname(output_path)}/{name}")
+        _remove_marker_directory(storage, f"{posixpath.dirname(output_path)}/{name}")
+
+
+def _remove_marker_directory(storage: Storage, path: str) -> None:
+    """Keeps the files of other programs, and their parent directories."""
+    for _ in range(_MAX_MARKER_REMOVAL_ATTEMPTS):  # A late driver can add an entry after the listing.
+        try:
+            with storage.open_directory(path, follow_symlinks=False) as directory:
+                for name in directory.list_directory(""):
+                    if name in (layout.REPLACEMENT_GUARD_NAME, _RELEASED_NAME):
+                        with suppress(FileNotFoundError, IsADirectoryError):
+                            directory.remove_file(name)
+                            continue
+                    _remove_marker_directory(directory, name)
+            return storage.remove_directory(path)
+        except (FileNotFoundError, NotADirectoryError):
+            return None
+        except OSError as error:
+            if error.errno != errno.ENOTEMPTY:
+                raise
 
 
 def _release_markers(storage: Storage, output_path: str, commit_id: str) -> None:
@@ -250,11 +286,13 @@ class _Publication:
             return Published(time.time())
         with self._storage.open_directory(self._staging_parent) as directory:
             reason = read_recomputable_record(directory, posixpath.basename(self._reason_path))
-        if self._spec.overwrite and reason is None:
+        has_concurrent_commit = reason is not None and reason.startswith(_CONCURRENT_COMMIT_REASON.encode())
+        if self._spec.overwrite and (reason is None or has_concurrent_commit):
             if damage := _describe_staged_damage(self._storage, self._aborted_path):
                 return self._fail_without_restore(damage)
-            self._remove_marker()
-            return restage_output(self._store, self._intent, self._aborted_path)
+            if not has_concurrent_commit:  # Otherwise the output path stays absent until the next intent.
+                self._remove_marker()
+            return restage_output(self._store, self._intent, self._aborted_path, self._backup_paths)
         message = reason.decode() if reason else _UNRECORDED_REASON
         may_have_backup = self._spec.overwrite and (not reason or BACKUP_NOTICE in message)
         if may_have_backup and (self._restore_output() or not reason):
@@ -508,7 +546,7 @@ class _Publication:
                 paths = [f"{parent_path}/{item}" for item in names]
                 if name == names[1] and self._is_orphaned(match[1], paths[1:]):
                     for path in (paths[0], *reversed(paths[1:])):
-                        remove_tree(self._storage, path)
+                        _remove_marker_directory(self._storage, path)
 
     def _is_orphaned(self, commit_id: str, guard_paths: Sequence[str]) -> bool:
         """Return whether the guard is released, this job replaced its commit, or only guards link to its manifest."""
@@ -551,6 +589,7 @@ class _Publication:
             self._check_commit_id(manifest)
         elif manifest and self._is_unrecorded(manifest.job_id):
             self._check_replaceable(self._storage, self._backup_paths[-1])
+            raise PlanningError(_CONCURRENT_COMMIT_REASON)
 
     def _check_commit_id(self, manifest: ManifestHeader | None) -> None:
         if (manifest.commit_id if manifest else "") != self._spec.preconditions.commit_id:

@@ -147,14 +147,21 @@ def list_replaced_writes(storage: Storage, output_path: str) -> dict[str, str]:
     return {job_id: msgspec.structs.replace(write, is_replaced=True).format_text() for job_id, write in writes.items()}
 
 
-def restage_output(store: JobStore, intent: CommitIntent, aborted_path: str) -> CommitIntent:
-    """Link the files of an aborted directory into a new one, whose manifest has the output's writes. Raises OSError."""
+def restage_output(
+    store: JobStore, intent: CommitIntent, aborted_path: str, backup_paths: Sequence[str]
+) -> CommitIntent:
+    """Link the files of an aborted directory into a new one. Raises OSError.
+
+    The new manifest has the writes of the output, and those of the outputs in backup_paths.
+    """
     source = store.storage.resolve_path(aborted_path)
     data = store.storage.read_file(f"{source}/{layout.OUTPUT_MANIFEST_NAME}")
     manifest = msgspec.json.decode(data, type=OutputManifest)
     names = sorted(list_output_names(manifest))
     if (spec := store.read_spec()).request_digest and not spec.needs_migration:
-        writes = manifest.writes | list_replaced_writes(store.storage, spec.output_path)
+        writes = dict(manifest.writes)
+        for path in (*map(store.storage.resolve_path, backup_paths), spec.output_path):
+            writes |= list_replaced_writes(store.storage, path)
         del writes[spec.job_id]  # It must stay the last.
         writes[spec.job_id] = manifest.writes[spec.job_id]
         data = encode_output_manifest(msgspec.structs.replace(manifest, writes=writes))

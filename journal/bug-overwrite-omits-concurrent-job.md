@@ -1,0 +1,17 @@
+# An overwrite did not record a job that committed just before its rename
+
+**Found by** a tester of the publication fixes (a model).
+
+**Symptom.** The retry of the replaced job ran again, and replaced the later job's rows.
+
+**Cause.** The overwrite found the unrecorded job in its backup directory, and published its staged manifest anyway.
+
+**Fix.** It aborts the intent. The next one also records the writes of its backup directories, and the marker stays meanwhile.
+
+**Failed attempt.** Moving the output back before the next intent: a third job often takes the path first. In 25 rounds of four
+simultaneous publications, the final manifests lacked 32 jobs before the fix, 13 with that attempt, and none with the fix.
+
+**Cost** (not timed). In this race the path is absent during one more staging. If the next intent fails, the old output stays in
+the backup directory that the message names.
+
+**Test.** `tests/storage/test_changes_during_replacement.py`.
