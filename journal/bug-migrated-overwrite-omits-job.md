@@ -3,8 +3,8 @@
 **Found by** the simulator, in 4 of the seeds 900,000 to 905,999.
 
 **Cause.** An overwrite of an earlier release does not stage its manifest again for an output that appeared after its staging.
-If that output's driver has not recorded its outcome, nothing shows the commit. Simulated jobs have no request digest, so they take this path.
+If that output's driver has not recorded its outcome, nothing shows the commit. Simulated jobs take this path with `--migrated`.
 
-**Not fixed.** No fix was tried. Three of the seeds were replayed with a digest, and passed. The simulated jobs should get one.
+**Not fixed.** No fix was tried. With request digests, now the default of the simulator, those seeds pass.
 
 **Test.** `tests/known_issues/test_migrated_overwrites.py`.

@@ -16,10 +16,10 @@ _BUGS = PLANTED_BUGS | PLANTED_TABLE_BUGS
 
 
 def run_seed(
-    bug_name: str | None, has_table: bool, has_state: bool, seed: int, is_verbose: bool = False
+    bug_name: str | None, has_table: bool, has_state: bool, has_digests: bool, seed: int, is_verbose: bool = False
 ) -> ScheduleResult:
     with _BUGS[bug_name]() if bug_name else nullcontext():
-        return run_schedule(seed, is_verbose, has_table, has_state)
+        return run_schedule(seed, is_verbose, has_table, has_state, has_digests)
 
 
 def main() -> int:
@@ -30,10 +30,12 @@ def main() -> int:
     parser.add_argument("--bug", choices=_BUGS, help="plant this bug, which the checker should report")
     parser.add_argument("--table", action="store_true", help="simulate the writers of a Delta table, and vacuum")
     parser.add_argument("--state", action="store_true", help="simulate jobs that share retained runs")
+    parser.add_argument("--migrated", action="store_true", help="simulate jobs without a request digest")
     parser.add_argument("--replay", type=int, metavar="SEED")
     arguments = parser.parse_args()
+    run_configured_seed = partial(run_seed, arguments.bug, arguments.table, arguments.state, not arguments.migrated)
     if arguments.replay is not None:
-        result = run_seed(arguments.bug, arguments.table, arguments.state, arguments.replay, is_verbose=True)
+        result = run_configured_seed(arguments.replay, is_verbose=True)
         print(f"trace {result.trace_digest}: {result.violation or 'no violation'}")
         return int(result.violation is not None)
 
@@ -42,9 +44,7 @@ def main() -> int:
     violation_count = 0
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     with Pool(arguments.processes) as pool:
-        for result in pool.imap(
-            partial(run_seed, arguments.bug, arguments.table, arguments.state), seeds, chunksize=20
-        ):
+        for result in pool.imap(run_configured_seed, seeds, chunksize=20):
             counters += result.counters
             if result.violation is not None:
                 violation_count += 1

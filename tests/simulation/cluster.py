@@ -63,6 +63,8 @@ class Cluster:
             stall_timeout_seconds=random.choice([8.0, 3600.0]),
             max_bad_files=random.choice([0, len(workload.damaged_files)]) if workload.damaged_files else 0,
         )
+        if self.world.has_request_digests:  # Each workload is another request, also under a reused job id.
+            spec = replace(spec, request_digest=f"{len(self.world.jobs):08x}{len(self.world.removed_jobs):08x}")
         self.world.jobs[job_id] = SimulatedJob(spec, workload)
         self.world.counters[f"{workload.shape} plan"] += 1
         return job_id

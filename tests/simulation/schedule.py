@@ -38,10 +38,10 @@ def create_world(seed: int, is_verbose: bool = False) -> Iterator[World]:
 
 
 def run_schedule(
-    seed: int, is_verbose: bool = False, has_table: bool = False, has_state: bool = False
+    seed: int, is_verbose: bool = False, has_table: bool = False, has_state: bool = False, has_digests: bool = True
 ) -> ScheduleResult:
     with create_world(seed, is_verbose) as world:
-        violation = None
+        violation, world.has_request_digests = None, has_digests
         try:
             (run_table_writers if has_table else run_jobs_with_state if has_state else _run_jobs_under_faults)(world)
         except Violation as error:

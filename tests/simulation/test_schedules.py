@@ -35,8 +35,9 @@ REQUIRED_EVENTS = (
 
 
 @pytest.mark.parametrize("first_seed", [0, 250])
-def test_guarantees_hold(first_seed: int) -> None:
-    results = [run_schedule(seed) for seed in range(first_seed, first_seed + 250)]
+@pytest.mark.parametrize("has_digests", [True, False])
+def test_guarantees_hold(first_seed: int, has_digests: bool) -> None:
+    results = [run_schedule(seed, has_digests=has_digests) for seed in range(first_seed, first_seed + 250)]
     assert {result.seed: result.violation for result in results if result.violation} == {}
     counters = sum((result.counters for result in results), Counter())
     assert [event for event in REQUIRED_EVENTS if not counters[event]] == []
@@ -87,5 +88,11 @@ def test_replay_is_exact_in_another_process() -> None:
     assert len(set(digests)) == 20
 
 
-def test_in_place_update_ends_if_the_replaced_manifest_becomes_unreadable():
-    assert not run_schedule(98304582).violation
+@pytest.mark.parametrize("has_digests", [True, False])
+def test_in_place_update_ends_if_the_replaced_manifest_becomes_unreadable(has_digests):
+    assert not run_schedule(98304582, has_digests=has_digests).violation
+
+
+def test_driver_on_full_storage_waits_for_the_cache_timeout():
+    result = run_schedule(907261)
+    assert result.violation is None and result.counters["fill_storage"]

@@ -41,6 +41,8 @@ class World:
         self.change_observers: list[Callable[[str, tuple[str, ...]], None]] = []
         self.service = FileService(self.kernel, self.file_system, self.counters, self.change_observers, Process("io"))
         self.fault_rates = FaultRates()
+        self.has_request_digests = True
+        """False simulates jobs of format versions 1 and 2, whose publication does not use the output's writes."""
         self.jobs: dict[str, SimulatedJob] = {}
         self.removed_jobs: list[SimulatedJob] = []
         """Their ids have been used again."""
