@@ -1,5 +1,6 @@
 """A path reads all files and outputs that it stands for, with their partition columns."""
 
+import errno
 import gzip
 import os
 import shutil
@@ -119,6 +120,33 @@ def test_output_of_another_file_with_the_name_of_a_match_is_read(cluster):
     write_files_and_output(cluster)
     duckdb.execute("COPY (SELECT 4 AS night, 'text' AS text) TO 'night-1.parquet'")
     write_output(cluster, "SELECT night FROM 'night-1.parquet'", "clean/other.parquet")
+    assert read_rows(cluster, "FROM 'clean/*.parquet'") == [(1,), (2,), (3,), (4,)]
+
+
+def write_output_of_upstream_file(cluster, name):
+    write_files_and_output(cluster)
+    os.mkdir("upstream")
+    duckdb.execute(f"COPY (SELECT 4 AS night) TO 'upstream/{name}.parquet'")
+    write_output(cluster, "FROM 'upstream/*.parquet'", "clean/other.parquet")
+
+
+def test_output_of_another_file_with_the_name_and_size_of_a_match_is_read(cluster):
+    write_output_of_upstream_file(cluster, "night-1")
+    assert os.path.getsize("upstream/night-1.parquet") == os.path.getsize("clean/night-1.parquet")
+    assert read_rows(cluster, "FROM 'clean/*.parquet'") == [(1,), (2,), (3,), (4,)]
+
+
+@pytest.mark.parametrize(
+    ("name", "error"), [("night-1", OSError(errno.ENOTCONN, "outage")), ("raw", AssertionError("lstat would block"))]
+)
+def test_matched_output_is_read_while_the_mount_of_its_inputs_is_unavailable(cluster, monkeypatch, name, error):
+    def read_link_status(path, read_real_status=os.lstat, **options):
+        if os.path.basename(path) == "upstream":
+            raise error
+        return read_real_status(path, **options)
+
+    write_output_of_upstream_file(cluster, name)
+    monkeypatch.setattr(os, "lstat", read_link_status)
     assert read_rows(cluster, "FROM 'clean/*.parquet'") == [(1,), (2,), (3,), (4,)]
 
 
