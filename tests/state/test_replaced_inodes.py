@@ -7,8 +7,12 @@ from pathlib import Path
 
 import pytest
 
+from partita.client.request import JobRequest
 from partita.model.errors import PermanentTaskError
+from partita.model.settings import JobSettings
 from partita.sources import inodes
+from partita.sources.changes import ChangedInputError
+from partita.storage import layout
 from partita.storage.file_systems import find_mount
 from tests.state.test_input_metadata_changes import (
     FILE_COUNT,
@@ -29,7 +33,10 @@ def query(request, tmp_path, monkeypatch):
     os.mkdir("in")
     for index in range(FILE_COUNT):
         write_file(f"in/{index}.{request.param}", 100 + index, 200 + index)
-    return f"SELECT id FROM 'in/*.{request.param}'"
+    if request.param == "parquet":
+        return "SELECT id FROM 'in/*.parquet'"
+    write_file("schema.csv", 400, 401)  # resume refuses the replacement of a file that supplies the schema.
+    return "SELECT id FROM read_csv(['schema.csv', 'in/*.csv'], files_to_sniff = 1)"
 
 
 def set_file_system(monkeypatch, file_system):
@@ -74,8 +81,11 @@ def test_replacement_before_the_snapshot_fails_the_job(tmp_path, query):
         cluster.run_job(job)
 
 
-@pytest.mark.parametrize("change_input", [replace_files_with_copies, replace_directory_with_copy])
-def test_resume_accepts_restored_files_beside_a_new_one(tmp_path, query, change_input):
+@pytest.mark.parametrize(
+    ("change_input", "adds_file"),
+    [(lambda: None, True), (replace_files_with_copies, False), (replace_directory_with_copy, True)],
+)
+def test_resume_accepts_restored_files(tmp_path, query, change_input, adds_file):
     cluster, expected = InProcessCluster(tmp_path / "storage"), read_rows(query)
     job, path = submit_query(cluster, query), max(Path("in").iterdir())
     path.rename("moved")
@@ -83,10 +93,66 @@ def test_resume_accepts_restored_files_beside_a_new_one(tmp_path, query, change_
         cluster.run_job(job)
     os.rename("moved", path)
     change_input()
-    write_file(str(path.with_stem("new")), 300, 301)
+    if adds_file:
+        write_file(str(path.with_stem("new")), 300, 301)
     job.resume()
     cluster.run_job(job)
     assert read_rows() == expected
+
+
+def test_retry_of_an_interrupted_local_run_reads_equal_copies(tmp_path, query):
+    cluster = InProcessCluster(tmp_path / f"{layout.LOCAL_STORAGE_PREFIX}output")
+    job_id = submit_query(cluster, query).spec.job_id
+    replace_files_with_copies()
+    job = submit_query(cluster, query)
+    assert job.spec.job_id == job_id
+    cluster.run_job(job)
+    assert read_rows() == read_rows(query)
+
+
+def assert_resume_is_refused(cluster, job, reason):
+    with pytest.raises(PermanentTaskError, match=REPLACEMENT_ERROR):
+        cluster.run_job(job)
+    with pytest.raises(ChangedInputError, match=reason):
+        job.resume()
+
+
+def replace_file(path):
+    write_file(path.name, 300, 301)
+    os.rename(path.name, path)
+
+
+@pytest.mark.parametrize("move_rows", [os.rename, shutil.copy])
+def test_resume_refuses_a_rotation_to_an_unlisted_name(tmp_path, query, move_rows):
+    cluster = InProcessCluster(tmp_path / "storage")
+    job, path = submit_query(cluster, query), max(Path("in").iterdir())
+    move_rows(path, path.with_stem("unlisted"))
+    replace_file(path)
+    assert_resume_is_refused(cluster, job, "now matches other files")
+
+
+def test_resume_refuses_a_replacement_that_a_variable_may_have_read(tmp_path, query):
+    cluster = InProcessCluster(tmp_path / "storage")
+    copy = f"COPY (SELECT id - getvariable('v') FROM ({query})) TO '{tmp_path}/output' (FORMAT parquet)"
+    job = cluster.submit_request(JobRequest(f"SET VARIABLE v = (SELECT max(id) FROM ({query})); {copy}", JobSettings()))
+    replace_file(max(Path("in").iterdir()))
+    assert_resume_is_refused(cluster, job, "SET VARIABLE may have read its earlier content")
+
+
+@pytest.mark.parametrize(
+    ("pattern", "text", "reason"),
+    [("a.csv", "b,a\n1,2\n", "so has the schema"), ("*.csv", "a;b\n1;2\n", "the schema was detected in it")],
+)
+def test_resume_refuses_a_replacement_with_another_header_or_dialect(tmp_path, monkeypatch, pattern, text, reason):
+    monkeypatch.chdir(tmp_path)
+    set_file_system(monkeypatch, "ext4")
+    for name, content in (("a.csv", "a,b\n1,2\n"), ("b.csv", "a,b\n3,4\n"), ("new", text)):
+        Path(name).write_text(content)
+        os.utime(name, ns=(1, 1))
+    cluster = InProcessCluster(tmp_path / "storage")
+    job = submit_query(cluster, f"FROM '{pattern}'")
+    os.rename("new", "a.csv")
+    assert_resume_is_refused(cluster, job, reason)
 
 
 @pytest.mark.parametrize(

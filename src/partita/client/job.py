@@ -219,8 +219,9 @@ class JobClient:
         check_max_bad_files(max_bad_files)
         if history.state == "running" and max_bad_files != previous.max_bad_files:
             raise UsageError(f"job {self.spec.job_id} is running with --max-bad-files {previous.max_bad_files}")
+        # The inode numbers are read first, so that the checks of find_replaced_files cover every accepted one.
+        inodes = self.find_replaced_inodes() if history.state == "failed" else previous.replaced_inodes
         replaced_files = self.find_replaced_files() if history.state == "failed" else previous.replaced_files
-        inodes = self._find_replaced_inodes() if history.state == "failed" else previous.replaced_inodes
         with self._report_unknown_outcome():
             resumption = Resumption(
                 get_user_name(), time.time(), max_bad_files, replaced_files, settings or previous.settings, inodes
@@ -240,9 +241,9 @@ class JobClient:
             job = PlannedJob(self.store.read_plan(), self.store.read_listings())
         except MigrationError:  # The migration will check the input.
             return {}
-        return find_replaced_files(job, self.spec.script)
+        return find_replaced_files(job, self.spec.script, self.storage.resolve_path(layout.JOBS_DIRECTORY))
 
-    def _find_replaced_inodes(self) -> dict[str, int]:
+    def find_replaced_inodes(self) -> dict[str, int]:
         from partita.sources.changes import find_replaced_inodes
 
         try:

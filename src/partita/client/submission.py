@@ -314,7 +314,14 @@ def _continue_job(job: JobClient, request: JobRequest) -> Submission:
     """A job that a cluster is running keeps its settings, so there only the wait has those of request."""
     history = job.store.read_existing_history()
     spec = msgspec.structs.replace(job.spec, **msgspec.structs.asdict(request.run_settings))
-    if history.state == "running" and job.is_local and history.apply_run_settings(job.spec) != spec:
+    if (
+        history.state == "running"
+        and job.is_local
+        and (
+            history.apply_run_settings(job.spec) != spec
+            or job.find_replaced_inodes() != history.get_run_options(job.spec).replaced_inodes
+        )
+    ):
         history = job.store.commit_decision(history, Failure("the local run was interrupted", time.time()))
     job.spec = spec
     if history.state == "failed":

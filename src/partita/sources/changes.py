@@ -24,24 +24,29 @@ class ChangedInputError(PlanningError):
 
 
 @translate_storage_errors()
-def find_replaced_files(job: PlannedJob, script_text: str) -> dict[str, FileVersion]:
-    """Returns the current version of each listed file that has another one. Tasks report those that are missing."""
+def find_replaced_files(job: PlannedJob, script_text: str, storage_path: str) -> dict[str, FileVersion]:
+    """Returns the current version of each listed file that has another one. Tasks report those that are missing.
+
+    A file of which only the inode number differs is not returned, but is checked too, since its content may differ.
+    """
     sources = [item for item in zip(job.plan.sources, job.listings, strict=True) if item[0].format != "table"]
     changes = [_read_changed_versions(source, listing) for source, listing in sources]
     replaced_files = {path: version for versions in changes for path, version in versions.items()}
-    if not replaced_files:
+    replaced_paths = replaced_files.keys() | find_replaced_inodes(job, storage_path)
+    if not replaced_paths:
         return {}
     # Rows may have moved between a replaced file and a file of any source that its listing lacks.
-    for (source, _), versions in zip(sources, changes, strict=True):
-        _check_source_unchanged(source, versions.keys(), min(versions or replaced_files))
+    for source, listing in sources:
+        paths = replaced_paths.intersection(file.path for file in listing)
+        _check_source_unchanged(source, paths, min(paths or replaced_paths))
     if job.plan.pins_clock and has_file_variable(parse_script(script_text)):
-        raise ChangedInputError(min(replaced_files), "SET VARIABLE may have read its earlier content")
+        raise ChangedInputError(min(replaced_paths), "SET VARIABLE may have read its earlier content")
     return replaced_files
 
 
 @translate_storage_errors()
 def find_replaced_inodes(job: PlannedJob, storage_path: str) -> dict[str, int]:
-    """Returns Resumption.replaced_inodes. It refuses nothing, because such a file may be a restored one."""
+    """Returns Resumption.replaced_inodes. find_replaced_files checks whether the plan fits these files."""
     files = (file for listing in job.listings for file in listing)
     directories = dict(item for file in files if file.directories for item in file.directories.items())
     inodes = {}
