@@ -38,6 +38,15 @@ def evaluate_variable(query):
     return run_query("SELECT getvariable('v') AS v", f"SET VARIABLE v = ({query});")[0][0]
 
 
+def inject_listing_error(monkeypatch, directory, code):
+    def open_directory(path, open_real_directory=os.scandir):
+        if directory in str(path):
+            raise OSError(code, os.strerror(code), path)
+        return open_real_directory(path)
+
+    monkeypatch.setattr(os, "scandir", open_directory)
+
+
 def submit_query(cluster, value, query):
     script = f"SET VARIABLE v = ({value}); COPY ({query}) TO '{os.path.abspath('clean')}' (FORMAT parquet)"
     return cluster.submit_request(JobRequest(script, JobSettings(), overwrite=True))
@@ -78,6 +87,10 @@ def submit_query(cluster, value, query):
         "SELECT count(*) FROM glob('in/*')",
         "SELECT list(file) FROM glob('i?/day=0')",
         "SELECT count(*) FROM read_text('absent/*')",
+        "SELECT list(filename) FROM read_blob('i?/day=0')",
+        "SELECT count(*) FROM read_text(['i?/day=0', 'in/*/a.json'])",
+        "SELECT COLUMNS(*) + (SELECT count(*) FROM glob('in/*/*.parquet')) FROM (SELECT 5 AS a)",
+        "SELECT max(a) FROM (SELECT COLUMNS('a') || (FROM glob('in/*/a*.json')) FROM glob('in/*/*.json') t(a))",
     ],
 )
 def test_variable_equals_duckdbs(query):
@@ -85,10 +98,13 @@ def test_variable_equals_duckdbs(query):
 
 
 @pytest.mark.parametrize("function_name", ["glob", "read_blob", "parquet_file_metadata"])
-@pytest.mark.parametrize("entry", ["dangling link", "work file", "Delta table"])
-def test_matches_that_a_reader_refuses_are_accepted(function_name, entry):
+@pytest.mark.parametrize("entry", ["dangling link", "lost+found", "work file", "Delta table"])
+def test_matches_that_a_reader_refuses_are_accepted(monkeypatch, function_name, entry):
     if entry == "dangling link":
         os.symlink("absent", "in/day=0/link.parquet")
+    elif entry == "lost+found":
+        os.mkdir("in/lost+found")
+        inject_listing_error(monkeypatch, "in/lost+found", errno.EACCES)
     elif entry == "work file":
         os.mkdir("in/_temporary")
         write_ids("in/_temporary/a.parquet", 2)
@@ -108,13 +124,8 @@ def test_query_table_accepts_a_qualified_view_name(view_name):
 @pytest.mark.parametrize(("code", "error_type"), [(errno.EIO, StorageUnavailableError), (errno.EACCES, PlanningError)])
 @pytest.mark.parametrize("function_name", ["glob", "read_blob", "parquet_metadata"])
 def test_directory_that_cannot_be_listed_is_not_skipped(monkeypatch, function_name, code, error_type):
-    def open_directory(path, open_real_directory=os.scandir):
-        if "day=1" in str(path):
-            raise OSError(code, os.strerror(code))
-        return open_real_directory(path)
-
     with monkeypatch.context() as patch, pytest.raises(error_type):
-        patch.setattr(os, "scandir", open_directory)
+        inject_listing_error(patch, "day=1", code)
         evaluate_variable(f"SELECT count(*) FROM {function_name}('in/*/*.parquet')")
 
 

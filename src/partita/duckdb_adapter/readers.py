@@ -10,7 +10,6 @@ from partita.duckdb_adapter.binder import Binder, find_expressions
 from partita.duckdb_adapter.query_edits import QueryEdits
 from partita.duckdb_adapter.reader_calls import ReaderCall, evaluate_reader_call
 from partita.duckdb_adapter.reader_options import infer_reader_name
-from partita.duckdb_adapter.reader_sql import format_path_list
 from partita.duckdb_adapter.script import SetupStatement
 from partita.duckdb_adapter.tokens import (
     TABLE_KEYWORDS,
@@ -122,6 +121,10 @@ class ReaderReplacer:
             # DuckDB names a column without an alias after the text of its expression.
             if not item["alias"] and item["class"] != "STAR" and item != original:
                 if any(star["columns"] for star in find_expressions(item, "STAR")):
+                    replacer = replace(self, path_function_names=())
+                    if replacer._visit(original, QueryEdits(edits.query), table_names, has_outer_query) == original:
+                        item.update(original)  # Only path functions were replaced, which DuckDB can list itself.
+                        continue
                     raise UnsupportedQueryError(
                         "COLUMNS beside a subquery that calls a reader",
                         "the names of its results are not known",
@@ -162,7 +165,8 @@ class ReaderReplacer:
             call = evaluate_reader_call({**function, "arguments": function["arguments"][:1]}, self.binder)
             paths = self.record_paths(call)
         except PlanningError as error:
-            if isinstance(error.__cause__, PermissionError):
+            cause = error.__cause__
+            if isinstance(cause, PermissionError) and "lost+found" not in PurePosixPath(str(cause.filename)).parts:
                 raise
             return ""  # DuckDB accepts arguments and matches that a reader's listing refuses.
         if paths is None:
@@ -171,7 +175,8 @@ class ReaderReplacer:
         if name == "glob" and len(function["arguments"]) == 1:  # One string keeps the syntax tree small.
             text = quote_string(json.dumps(paths))
             return f"(FROM system.main.unnest({text}::JSON::VARCHAR[]){ordinality} AS paths(file))"
-        arguments = [format_path_list(paths) if paths else "[]::VARCHAR[]"]
+        text = quote_string(json.dumps([{"filename": path} for path in paths]))  # DuckDB expands no glob in a struct.
+        arguments = [f"{text}::JSON::STRUCT(filename VARCHAR)[]" if paths else "[]::VARCHAR[]"]
         for argument in function["arguments"][1:]:
             prefix = f"{quote_identifier(argument['name'])} := " if argument["name"] else ""
             arguments.append(prefix + self.binder.print_expression({**argument["expression"], "alias": ""}))

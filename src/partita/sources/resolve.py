@@ -41,7 +41,7 @@ def resolve_source(
     if function_name == "delta_scan":
         return resolve_delta_scan(connection, paths, options, resolved_inputs.table_versions)
     if function_name in PATH_FUNCTION_NAMES:
-        return _resolve_paths(function_name, paths, resolved_inputs)
+        return _resolve_paths(connection, function_name, paths, resolved_inputs)
     file_format = READER_FORMATS[function_name]
     options = normalize_options(function_name, options)
     if not paths:
@@ -97,7 +97,7 @@ def _list_once(arguments: tuple[str, tuple[str, ...], bool], resolved_inputs: Re
 
 
 def _resolve_paths(
-    function_name: str, paths: Sequence[str], resolved_inputs: ResolvedInputs
+    connection: duckdb.DuckDBPyConnection, function_name: str, paths: Sequence[str], resolved_inputs: ResolvedInputs
 ) -> tuple[Source, tuple[InputFile, ...]]:
     """The source has no columns. Its listing has only files, so DuckDB itself expands a path of a directory."""
     is_parquet = function_name.startswith("parquet")
@@ -106,17 +106,25 @@ def _resolve_paths(
     listing = _list_once((file_format, tuple(paths), allows_empty_pattern), resolved_inputs)
     call = SourceCall(function_name, tuple(map(make_absolute, paths)), {}, "")
     source = Source("parquet", describe_paths(paths), {}, (), len(listing.files), 0, 0, {}, call=call)
-    has_directory = any(_may_match_directory(function_name, path) for path in paths)
+    has_directory = any(_may_match_directory(connection, function_name, path) for path in paths)
     if any(map(GLOB_CHARACTER.search, paths)) and not has_directory and function_name not in SINGLE_FILE_FUNCTION_NAMES:
         source = msgspec.structs.replace(source, spelled_paths=tuple(listing.schema_paths))
     return source, listing.files
 
 
-def _may_match_directory(function_name: str, pattern: str) -> bool:
+def _may_match_directory(connection: duckdb.DuckDBPyConnection, function_name: str, pattern: str) -> bool:
     """DuckDB's glob() also returns the directories that a last component without wildcards names."""
     directory, name = os.path.split(pattern)
     if function_name == "glob" and GLOB_CHARACTER.search(directory):
         return not GLOB_CHARACTER.search(name)
+    if (
+        function_name in ("read_blob", "read_text")
+        and GLOB_CHARACTER.search(directory)
+        and not GLOB_CHARACTER.search(name)
+    ):
+        rows = connection.execute("FROM system.main.glob(?)", [pattern]).fetchall()
+        if any(os.path.isdir(path) for (path,) in rows):
+            return True
     return os.path.isdir(pattern) or name in ("", ".", "..")
 
 
