@@ -15,10 +15,15 @@ its second run. So an output whose manifest names other matches as inputs is ref
 Directories with other names are skipped as in DuckDB.
 
 **Regression.** A tester of the clients (a model) renamed the directory, or reached it through a symbolic link, and the second run
-doubled its rows, because the paths were compared as text. An input now counts as a match if it has its real path, or its name and size.
-If all inputs were removed since, the output is read, as DuckDB would read its file: a compaction looks the same as a nightly overwrite.
+doubled its rows, because the paths were compared as text. An input now counts as a match if it has its real path, or its name, size and footer hash.
+Without that hash, a tester of the input checks (a model) had unrelated small files refused. That tester also found that resolving the
+inputs' real paths failed a job while their mount was unavailable. Now an input is resolved only if it or its directory has the name of a match,
+and an error is ignored. With such a name, a mount that hangs still blocks the submission.
 
-**Cost.** One listing and two reads of the manifest for each such output, and the real path of each of its input directories.
+**Still open.** If all inputs were removed since, the output is read, as DuckDB would read its file: a compaction looks the same as a nightly
+overwrite. No fix was tried (`tests/known_issues/test_input_listings.py`).
+
+**Cost.** One listing and two reads of the manifest for each such output, and the footer of each match with an input's name and size.
 
 **Tests.** `tests/sources/test_omitted_files.py`: `test_glob_reads_an_output_that_is_named_like_a_file_once` and
-`test_ambiguous_match_of_an_output_is_refused`, and the two after it.
+`test_ambiguous_match_of_an_output_is_refused`, and the four after it.

@@ -25,11 +25,11 @@ that stage. Without that hash, a new change time has no content to be compared w
 **Fix for replacements.** The listing records each file's inode number, and tasks compare it in the `stat` calls that they already make.
 A difference fails the job only if the file system is known to keep inode numbers, the file's directory has its submitted inode number,
 and a local file system also holds the storage directory, so that it is no copy on each machine. A resumed run records the new
-numbers and reads those files again. It refuses nothing for them, because a restored bad file looks the same. This was run on ext4 and, for
+numbers and reads those files again. It [checks them](bug-resume-after-rotation.md) like other replaced files. This was run on ext4 and, for
 the comparison alone, between two MooseFS mounts. The other file systems in the list were not tested.
 
 **Cost of the fix.** An equal copy that is renamed over an input file now fails the job, so `test_metadata_changes_repeat_no_read` lost that
-case. `test_incomparable_inodes_repeat_no_read` keeps it where inode numbers prove nothing. `resume` reads all statuses twice. Not timed.
+case. `test_incomparable_inodes_repeat_no_read` keeps it where inode numbers prove nothing.
 
 **Still open.** A rewrite in place, a new file that gets the freed inode number, and a replaced directory.
 

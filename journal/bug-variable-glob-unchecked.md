@@ -16,6 +16,10 @@ the versions afterwards, and exits with 5 unless a filter excludes the changed f
 returned no directories, so that a job committed wrong rows. `glob([])`, `query_table('main.view')` and globs over dangling links,
 work files or Delta files were refused. A comparison with DuckDB over 27 patterns later showed that `glob('*/name')` returns directories too.
 
+**Regressions,** found by a tester of the input checks (a model). An unreadable `lost+found` and `COLUMNS` beside such a call were refused, and
+`read_blob('*/name')` omitted directories. These calls now stay as written. `explain` with `read_text` over 30,000 files took 11.0 s instead of
+0.5.0's 1.5 s. With the paths in one string instead of a list literal, it takes 2.5 s (single runs).
+
 **Wrong guess.** That retries and resumption were affected too. They already distrust every variable with a `FROM` clause. The new listings
 stay out of the retry digest, where a further match would make a retry a new write.
 

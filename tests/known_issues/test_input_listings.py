@@ -8,7 +8,7 @@ import duckdb
 import pytest
 
 from partita.client.request import JobRequest
-from partita.model.errors import PermanentTaskError
+from partita.model.errors import PermanentTaskError, PlanningError
 from partita.model.settings import JobSettings
 from partita.sources import input_files, resolved_inputs
 from tests.state.test_input_metadata_changes import (
@@ -125,3 +125,20 @@ def test_glob_in_a_variable_matches_only_files_that_the_query_reads(tmp_path, mo
     script = f"{setup}; COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)"
     cluster.run_job(cluster.submit_request(JobRequest(script, JobSettings())))
     assert duckdb.sql(f"FROM '{tmp_path}/output/*.parquet'").fetchall() == [(0,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A compaction leaves the same manifest and files")
+def test_nightly_job_does_not_read_its_own_output_after_all_its_inputs_were_removed(tmp_path):
+    cluster = InProcessCluster(tmp_path / "storage")
+    script = f"COPY (SELECT id FROM '*.parquet') TO '{tmp_path}/clean.parquet' (FORMAT parquet)"
+    write_file("night-1.parquet", 100)
+    cluster.run_request(JobRequest(script, JobSettings()))
+    Path("night-1.parquet").unlink()
+    write_file("night-2.parquet", 200)
+    try:
+        cluster.run_request(JobRequest(script, JobSettings(), overwrite=True))
+    except PlanningError as error:
+        if "a glob matches the output" not in str(error):
+            raise
+    else:
+        assert read_rows("FROM 'clean.parquet/*.parquet'") == [(200,)]
