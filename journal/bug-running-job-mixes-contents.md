@@ -31,7 +31,9 @@ the comparison alone, between two MooseFS mounts. The other file systems in the 
 **Cost of the fix.** An equal copy that is renamed over an input file now fails the job, so `test_metadata_changes_repeat_no_read` lost that
 case. `test_incomparable_inodes_repeat_no_read` keeps it where inode numbers prove nothing.
 
-**Still open.** A rewrite in place, a new file that gets the freed inode number, and a replaced directory.
+**Still open.** A rewrite in place, a new file that gets the freed inode number, and a replaced directory. Reading the code (a model) found
+another: every task detects the dialect in the sampled CSV files, but compares only their versions. A replacement after that file's own scan swapped
+day and month in another file. A fix needs their inode numbers in the stored plan, and was not tried.
 
 **Cost of the revert.** A rewrite during the scan goes unnoticed again. That is much rarer than a `chmod` or a hard link.
 
