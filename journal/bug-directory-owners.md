@@ -11,6 +11,10 @@
 there. The driver needs write access for each later output, and a mode without the bits 022 has only one writer, also
 with an ACL. A sticky, group-writable parent would serve both users, but breaks the promise about the umask.
 
+**Attempts**, with system calls as two unprivileged users, under both umasks. If the submitter creates the parent, the driver cannot
+write to it. An ACL entry for the driver sets the group's mode bits, and clearing those disables the entry. The driver's `chown` to
+the submitter fails with EPERM.
+
 **Cost** (not timed). One `lstat` for each process of root in another user's storage directory.
 
 **Tests.** `tests/storage/test_file_modes.py` and `tests/known_issues/test_directory_owners.py`.

@@ -34,8 +34,10 @@ operator as well. Over 580 MB, such a rank and such a filter each took 3.1 to 3.
 **Aggregates.** `max(text)` becomes `arg_max(reference, rank)`, `count` counts ranks, and `arg_max` and `any_value` select
 references. With the divided SQL forced in inline tasks and every text taken for wide, 700 fuzzer seeds from 91300000 had no failure.
 
-**Still open** (`tests/known_issues/test_task_memory.py`). `string_agg` needs the values themselves. So do `list`, `mode` and
-`median`, unless references in lists are loaded and equal values share one, which was not built. `arg_max(text, key, 2)` returns such a list,
-and `arg_max_nulls_last` is not registered as a selection.
+`arg_max_nulls_last` selects a reference too, and `arg_max(text, key, n)` a list of them, which the task loads like single ones.
+The former is still no selection in the registry, because late materialization would then skip rows with a NULL key. Neither was timed.
+
+**Still open** (`tests/known_issues/test_task_memory.py`). `string_agg` needs the values themselves. So do `mode` and `median`, unless
+equal values share one reference. `list`, `max(text, n)` and `arg_max(x, key, n)` of a nested `x` were not tried.
 
 **Tests.** `tests/execution/test_wide_sorts.py`.

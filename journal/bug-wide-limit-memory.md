@@ -14,9 +14,12 @@ now uses a stage's divided SQL.
 **Cost.** Such a job first fails several attempts: the test's jobs take about 22 s under 400 MiB. A task whose input exceeds its
 budget writes its rows to local disk.
 
-**Still open** (`tests/known_issues/test_task_memory.py`). With an `ENUM` or a nested sort key, DuckDB sorts the result's wide rows, because
-`has_exact_sort_key` does not cover those types. Extending it was not tried: an error there would misorder rows silently. With `COLLATE`,
-30,000 rows of 16 KB committed under 400 MiB.
+**`ENUM` and nested keys.** At first DuckDB still sorted the result's wide rows by such a key. The executor's merge sort now accepts
+them if every member has an exact sort key (`is_merge_sortable`), and the limit ranks a nested key like text. Over 12 such types
+with NULLs, NaN and -0.0, in all four directions, `create_sort_key` gave the ranks of `ORDER BY`. `has_exact_sort_key` is unchanged,
+because five other modules rely on it. With `COLLATE`, 30,000 rows of 16 KB committed under 400 MiB.
+
+**Still open** (`tests/known_issues/test_task_memory.py`). DuckDB sorts the rows if a key holds another type, such as `INTERVAL`.
 
 **Test.** `test_large_limit_of_computed_text_spills` in `tests/execution/test_wide_sorts.py`. Unlike the known issue's test, it
 runs the real command, because the inline runner has no retries. The memory limit and the sizes are the same.

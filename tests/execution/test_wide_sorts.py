@@ -20,6 +20,7 @@ from tests.support.outputs import write_output_with_manifest
 IS_CHANGED = f"text[:32] > lag(text) {BY_ID}"
 RANK = "row_number() OVER (PARTITION BY url ORDER BY day * row_count, id)"
 NEARBY = "OVER (PARTITION BY url ORDER BY id ROWS 2 PRECEDING)"
+SPARSE_ID = "nullif(id, 1000)"
 NESTED_COLUMNS = """
   repeat(['a', 'a', 'b', '', NULL][id % 17 % 5 + 1], 8000) AS boilerplate,
   reverse(text) AS html,
@@ -69,6 +70,12 @@ def pages_path(tmp_path_factory):
         f"SELECT id, arg_max(text, id) {NEARBY}, arg_min_null(page, id) {NEARBY} FROM pages",
         f"SELECT id, max_by(id, text) {NEARBY}, arg_min(tokens, text) {NEARBY}, any_value(text) {NEARBY} FROM pages",
         f"SELECT id, max(html) {NEARBY}, max(text) {NEARBY}, max(text, 2) {NEARBY} FROM pages",
+        f"SELECT id, arg_max_nulls_last(text, {SPARSE_ID}) {NEARBY}, arg_min_nulls_last(page, id) {NEARBY} FROM pages",
+        f"SELECT id, arg_max(text, {SPARSE_ID}, 2) {NEARBY}, min_by(encode(text), id, 3) {NEARBY} FROM pages",
+        f"SELECT id, arg_min_nulls_last(boilerplate, {SPARSE_ID}, 2) FILTER (day = 1) {NEARBY} FROM pages",
+        f"SELECT id, arg_max(text, html, 2) {NEARBY}, arg_min_nulls_last(html, text, 2) {NEARBY} FROM pages",
+        f"SELECT id, html, arg_max(tokens, id, 2) {NEARBY}, arg_max_nulls_last(html, text) {NEARBY} FROM pages",
+        f"SELECT id, html, arg_max(text, id, 2) {NEARBY}, string_agg(text) {NEARBY} FROM pages",
     ],
 )
 def test_divided_sql_matches_duckdb(query, pages_path, tmp_path):
@@ -124,6 +131,8 @@ def hot_key_path(tmp_path_factory):
     ("query", "expected_values"),
     [
         (f"SELECT (max(text) {BY_ID})::INTEGER FROM pages", range(30000)),
+        (f"SELECT (arg_max_nulls_last(text, id) {NEARBY})::INTEGER FROM pages", range(30000)),
+        (f"SELECT list_max(arg_max(text, id, 2) {NEARBY})::INTEGER FROM pages", range(30000)),
         (f"SELECT count(DISTINCT text) {BY_ID} FROM pages", range(1, 30001)),
         ("SELECT rank() OVER (PARTITION BY url ORDER BY text), html FROM pages", range(1, 30001)),
         ("SELECT rank() OVER (PARTITION BY boilerplate ORDER BY id) FROM pages", range(1, 30001)),
@@ -170,3 +179,32 @@ def test_retry_with_divided_sql_matches_duckdb(query, pages_path, tmp_path, monk
     with mock.patch.object(stage_query, "run_wide_sort", wraps=run_wide_sort) as sort:
         check_query(query, pages_path, tmp_path)
     assert sort.called
+
+
+@pytest.mark.parametrize("key", ["url::ENUM('hot', 'cold')", "[id // 7]", "{'text': text}"])
+def test_large_limit_by_an_enum_or_a_nested_key_spills(key, hot_key_path, tmp_path, monkeypatch):
+    monkeypatch.setattr("tests.support.inline.QueryTask", partial(QueryTask, memory_failure_count=1))
+    query = f"SELECT id, url, text FROM '{hot_key_path}' ORDER BY {key}, text LIMIT 29999"
+    run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)", JobSettings(), memory_limit_bytes=400 << 20)
+    assert pq.read_table(tmp_path / "output", columns=["id"])[0].to_pylist() == list(range(29999))
+
+
+@pytest.mark.parametrize("modifiers", ["ASC NULLS FIRST", "DESC NULLS LAST"])
+@pytest.mark.parametrize(
+    "key",
+    [
+        "(id % 3)::VARCHAR::ENUM('2', '0', '1')",
+        "[nullif(day, 1), id % 5][:id % 3]",
+        "{'score': score, 'urls': [url]}",
+        "array_value(nullif(day, 1), id % 5)",
+        "MAP {id % 2: score}",
+        "if(id % 2 = 0, day::BIGINT::UNION(a BIGINT, b VARCHAR), url::UNION(a BIGINT, b VARCHAR))",
+        "[age]",
+    ],
+)
+def test_retry_of_a_large_limit_has_the_order_of_duckdb(key, modifiers, pages_path, tmp_path, monkeypatch):
+    monkeypatch.setattr("tests.support.inline.QueryTask", partial(QueryTask, memory_failure_count=1))
+    query = f"SELECT id, url FROM '{pages_path}' ORDER BY if(id % 11 > 0, {key}, NULL) {modifiers}, id LIMIT 2500"
+    run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)", JobSettings(late_materialization="off"))
+    run_in_duckdb(f"COPY ({query}) TO '{tmp_path}/expected.parquet'")
+    assert pq.read_table(tmp_path / "output").to_pylist() == pq.read_table(tmp_path / "expected.parquet").to_pylist()

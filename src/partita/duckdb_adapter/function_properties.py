@@ -18,10 +18,12 @@ from partita.ir.types import (
     DataType,
     DecimalType,
     EnumType,
+    NestedType,
     ScalarType,
     contains_type,
     is_integer_widening,
     is_nested,
+    walk_type,
 )
 
 COMPARISONS = frozenset({"=", "<>", "<", "<=", ">", ">="})
@@ -79,6 +81,11 @@ def has_exact_equality(data_type: DataType) -> bool:
 def has_exact_sort_key(data_type: DataType) -> bool:
     """Whether create_sort_key compares values as SQL does. It does not normalize INTERVAL, for example."""
     return data_type in _EXACT_SORT_KEY_TYPES or isinstance(data_type, DecimalType)
+
+
+def is_merge_sortable(data_type: DataType) -> bool:
+    """Whether the executor can sort by create_sort_key, which encodes an ENUM's index and a nested value's members."""
+    return all(has_exact_sort_key(part) or isinstance(part, EnumType | NestedType) for part in walk_type(data_type))
 
 
 def is_normalized_for_sorting(data_type: DataType) -> bool:

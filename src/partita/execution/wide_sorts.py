@@ -43,7 +43,8 @@ def run_wide_sort(
     with cursor.reduce_sort_memory():
         rows = SpillFile(map(count_progress, run_query(sort.sql, sort.sorted_columns)), context.spill_directory)
     cursor.release_stream(sort.input_relation)
-    fields = [cursor.get_transport(sort.columns).schema.field(name) for name in sort.reference_names]
+    schema = cursor.get_transport(sort.columns).schema
+    fields = [schema.field(name) for name in (*sort.reference_names, *sort.reference_list_names)]
     load_rows = partial(_load_rows, rows, fields, values, context.budget.batch_bytes)
     define_view(sort.relation, sort.columns, lambda: map(count_progress, load_rows()))
 
@@ -80,15 +81,20 @@ def _load_rows(
 ) -> Iterator[pa.RecordBatch]:
     for batch in filter(len, rows.read_batches()):
         references = {field: batch[field.name].to_pylist() for field in fields}
-        sizes = compute_row_sizes(batch) + np.sum(
-            [list(map(parse_reference_length, r)) for r in references.values()], 0
-        )
+        sizes = compute_row_sizes(batch) + np.sum([list(map(_compute_value_size, r)) for r in references.values()], 0)
         for row_slice in cut_by_size(sizes, batch_bytes):
             result = batch[row_slice]
             for field, column in references.items():
-                array = _decode_values(values.read_values(column[row_slice]), field)
+                if pa.types.is_nested(batch[field.name].type):
+                    array = pa.array([item and values.read_values(item) for item in column[row_slice]], field.type)
+                else:
+                    array = _decode_values(values.read_values(column[row_slice]), field)
                 result = result.set_column(result.schema.get_field_index(field.name), field, array)
             yield result
+
+
+def _compute_value_size(references: bytes | list[bytes | None] | None) -> int:
+    return sum(map(parse_reference_length, references if isinstance(references, list) else [references]))
 
 
 def _decode_values(contents: Sequence[bytes | None], field: pa.Field) -> pa.Array:

@@ -393,6 +393,8 @@ class WideSort(Record, frozen=True):
     reference_names: tuple[str, ...]
     ranked_names: tuple[str, ...] = ()
     """The input columns that sql uses only as sort keys, so a task may replace their values by ranks."""
+    reference_list_names: tuple[str, ...] = ()
+    """The columns of type VARCHAR[] or BLOB[] for which sql returns a list of references."""
 
     @property
     def sorted_input_columns(self) -> tuple[Column, ...]:
@@ -400,7 +402,8 @@ class WideSort(Record, frozen=True):
 
     @property
     def sorted_columns(self) -> tuple[Column, ...]:
-        return tuple(Column(c.name, "BLOB") if c.name in self.reference_names else c for c in self.columns)
+        types = dict.fromkeys(self.reference_names, "BLOB") | dict.fromkeys(self.reference_list_names, "BLOB[]")
+        return tuple(Column(c.name, types[c.name]) if c.name in types else c for c in self.columns)
 
 
 class DividedSql(Record, frozen=True):

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from partita.duckdb_adapter.function_properties import has_exact_sort_key
+from partita.duckdb_adapter.function_properties import is_merge_sortable
 from partita.duckdb_adapter.printer import Select, build_select
 from partita.ir.context import PlanContext
 from partita.ir.expressions import TRUE, Attribute, SortKey, build_sort_key, find_attributes, format_list
@@ -438,7 +438,7 @@ def _format_sorted_query(select: Select, columns: NamedColumns, orders: Sequence
 
 
 def _format_unsorted_query(select: Select, columns: NamedColumns, orders: Sequence[SortKey]) -> str | None:
-    if not orders or not all(has_exact_sort_key(key.attribute.type) for key in orders):
+    if not orders or not all(is_merge_sortable(key.attribute.type) for key in orders):
         return None
     values = format_list([build_sort_key(orders), *(attribute for attribute, _ in columns)])
     return f"SELECT {values} FROM {select.format_source()}"

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from typing import TypeGuard
 
-from partita.duckdb_adapter.function_properties import is_volatile
+from partita.duckdb_adapter.function_properties import is_merge_sortable, is_volatile
 from partita.duckdb_adapter.function_registry import get_properties
 from partita.duckdb_adapter.printer import Select, build_select
 from partita.ir.context import PlanContext
@@ -23,7 +23,7 @@ from partita.ir.expressions import (
     find_attributes,
 )
 from partita.ir.operators import Operator, Project, TopK, Window
-from partita.ir.types import BLOB, VARCHAR, DataType, ScalarType, contains_type, get_fixed_width
+from partita.ir.types import BLOB, VARCHAR, DataType, ListType, ScalarType, contains_type, get_fixed_width
 from partita.ir.widths import is_wide_text
 from partita.model import thresholds
 from partita.model.plan import Column, WideSort
@@ -31,6 +31,7 @@ from partita.physical.opaque_columns import is_value_selection
 
 _VALUE_ARGUMENT_INDEXES = (0, 2)
 """The arguments that a call may return: its value, and the default of lag or lead."""
+_NULLS_LAST_SELECTIONS = ("arg_max_nulls_last", "arg_min_nulls_last")
 _RANK_PLACEHOLDER = Attribute(0, "rank", BLOB, 8)
 
 
@@ -120,6 +121,7 @@ def _describe_sort(
         _describe_columns(operator.attributes, context),
         tuple(a.sql for a in operator.attributes if a in references),
         tuple(a.sql for a in ranks.values()),
+        tuple(result.sql for result, call in calls.items() if _lists_wide_text(call)),
     )
 
 
@@ -150,8 +152,21 @@ def _selects_wide_value(call: WindowCall) -> bool:
         return False
     if is_value_selection(call):
         return all(map(is_stored, function.arguments[2:]))
-    is_selection = get_properties(function).selection is not None and not function.is_distinct
+    is_selection = _is_selection(function) and not function.is_distinct
     return value.type == call.type and (is_selection or _is_text_extremum(function))
+
+
+def _lists_wide_text(call: WindowCall) -> bool:
+    """Whether call returns a list of wide text from its first argument, as arg_max(text, key, n) does."""
+    function = call.function
+    if not _is_selection(function) or function.is_distinct or any(function.enclosure):
+        return False
+    return _is_wide_text(value := function.arguments[0]) and call.type == ListType(value.type)
+
+
+def _is_selection(function: AggregateCall) -> bool:
+    """The registry's selections skip rows with a NULL key, so they exclude the functions that sort those last."""
+    return get_properties(function).selection is not None or function.name in _NULLS_LAST_SELECTIONS
 
 
 def _replace_wide_operands(
@@ -162,8 +177,9 @@ def _replace_wide_operands(
     """Replaces the wide values that operator returns by references, and the wide text that it compares by ranks."""
 
     def replace_key(key: SortKey) -> SortKey:
-        is_ranked = key.attribute.type in (VARCHAR, BLOB) and _is_wide(key.attribute, operator)
-        return SortKey(define_rank(key)) if is_ranked else key
+        key_type = key.attribute.type
+        can_rank = is_merge_sortable(key_type) if is_large_limit(operator) else key_type in (VARCHAR, BLOB)
+        return SortKey(define_rank(key)) if can_rank and _is_wide(key.attribute, operator) else key
 
     def replace_compared_value(value: Expression) -> Expression:
         if not _is_wide_text(value):
@@ -180,10 +196,14 @@ def _replace_wide_operands(
                 define_reference(argument, call.type) if index in _VALUE_ARGUMENT_INDEXES else argument
                 for index, argument in enumerate(arguments)
             ]
+        elif _lists_wide_text(call):
+            arguments[0] = define_reference(arguments[0], arguments[0].type)
         # With DISTINCT, DuckDB requires the function's order keys to be among its arguments.
         if not (function.is_distinct and function.orders):
-            if (function.name == "count" and arguments) or (get_properties(function).selection and len(arguments) == 2):
-                arguments[-1] = replace_compared_value(arguments[-1])
+            if function.name == "count" and arguments:
+                arguments[0] = replace_compared_value(arguments[0])
+            elif _is_selection(function) and len(arguments) > 1:
+                arguments[1] = replace_compared_value(arguments[1])
             function = replace(function, orders=tuple(map(replace_key, function.orders)))
         function = replace(function, arguments=tuple(arguments))
         return replace(call, function=function, orders=tuple(map(replace_key, call.orders)))
