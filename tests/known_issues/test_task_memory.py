@@ -25,7 +25,7 @@ def count_result_rows(query, tmp_path, **settings):
 
 
 @pytest.mark.xfail(strict=True, raises=TaskMemoryError, reason="DuckDB sorts the wide values that a window inspects")
-@pytest.mark.parametrize("aggregate", ["string_agg(text)", "arg_max_nulls_last(text, id)", "arg_max(text, id, 2)"])
+@pytest.mark.parametrize("aggregate", ["string_agg(text)", "list(text)"])
 def test_window_aggregates_wide_text_of_a_hot_key(tmp_path, aggregate):
     run_in_duckdb(f"COPY ({ROWS}) TO '{tmp_path}/pages.parquet' (ROW_GROUP_SIZE 2048, COMPRESSION zstd)")
     call = f"{aggregate} OVER (PARTITION BY url ORDER BY id ROWS 1 PRECEDING)"
@@ -52,9 +52,8 @@ def test_snappy_page_larger_than_the_memory_limit(tmp_path):
 
 
 @pytest.mark.xfail(strict=True, raises=TaskMemoryError, reason="the executor's merge sort accepts no key of this type")
-@pytest.mark.parametrize("key", ["url::ENUM('hot', 'cold')", "[id % 7]"])
-def test_large_limit_orders_wide_rows_by_an_enum_or_a_nested_key(tmp_path, monkeypatch, key):
+def test_large_limit_orders_wide_rows_by_an_interval(tmp_path, monkeypatch):
     monkeypatch.setattr("tests.support.inline.QueryTask", partial(QueryTask, memory_failure_count=1))
     run_in_duckdb(f"COPY ({ROWS}) TO '{tmp_path}/pages.parquet' (ROW_GROUP_SIZE 2048, COMPRESSION zstd)")
-    query = f"FROM '{tmp_path}/pages.parquet' ORDER BY {key}, text LIMIT {ROW_COUNT - 1}"
+    query = f"FROM '{tmp_path}/pages.parquet' ORDER BY to_days(id % 7), text LIMIT {ROW_COUNT - 1}"
     assert count_result_rows(query, tmp_path) == ROW_COUNT - 1
