@@ -75,7 +75,7 @@ def pages_path(tmp_path_factory):
         f"SELECT id, arg_min_nulls_last(boilerplate, {SPARSE_ID}, 2) FILTER (day = 1) {NEARBY} FROM pages",
         f"SELECT id, arg_max(text, html, 2) {NEARBY}, arg_min_nulls_last(html, text, 2) {NEARBY} FROM pages",
         f"SELECT id, html, arg_max(tokens, id, 2) {NEARBY}, arg_max_nulls_last(html, text) {NEARBY} FROM pages",
-        f"SELECT id, html, arg_max(text, id, 2) {NEARBY}, string_agg(text) {NEARBY} FROM pages",
+        f"SELECT id, max(html) {NEARBY}, arg_max(text, id, 2) {NEARBY}, max(text, 2) {NEARBY} FROM pages",
     ],
 )
 def test_divided_sql_matches_duckdb(query, pages_path, tmp_path):
