@@ -29,3 +29,5 @@ common file, the script is bound once more.
 the doubled row after a report, and now requires the refusal, and that row under a new job id. Its
 local variant in `test_changed_retries.py` requires the refusal too. 56 loops of three nights ran on real
 processes, through the command and the Python API. Only the 8 that appended a growing directory without a filter were refused.
+
+Its regressions and gaps are in `bug-overlapping-append-regressions.md`.

@@ -8,7 +8,8 @@ then doubled its rows, although no file had changed since the commit.
 **Cause.** The output records the retry digest of the submission, which has the damaged file's size and modification time.
 
 **Fix.** A request is also compared with the job's listing and the replaced files of its resumption. It is refused if it has those
-versions and no new file. After `gc` has removed the listing, the replaced files alone refuse it, if the job is the query's latest.
+versions and no new file. After `gc` has removed the listing, an append is compared with its manifest, and the replaced
+files alone refuse an update, if the job is the query's latest.
 
 **Rejected.** Recording another digest at the resumption: the output takes it from the immutable specification.
 

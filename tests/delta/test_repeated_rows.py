@@ -1,6 +1,7 @@
 """An append without a job id reads files of an append whose submitter may have succeeded."""
 
 import os
+from pathlib import Path
 
 import duckdb
 import pytest
@@ -48,6 +49,8 @@ def test_retry_with_more_input_is_refused_after_an_interrupted_exit(path, monkey
     "query",
     [
         "FROM {new}",
+        "SELECT today AS id FROM (SELECT id AS today FROM {new})",
+        "FROM {new} UNION ALL FROM '{path}.empty.parquet'",
         "SELECT DISTINCT ON (id) id FROM {new} ANTI JOIN '{path}.lookup.parquet' USING (id)",
         "SELECT DISTINCT id FROM {new} WHERE id NOT IN (FROM '{path}.lookup.parquet')",
         "SELECT n.id FROM {new} JOIN '{path}.lookup.parquet' AS l ON n.id + 10 = l.id",
@@ -57,6 +60,7 @@ def test_retry_with_more_input_is_refused_after_an_interrupted_exit(path, monkey
 @pytest.mark.parametrize("change", ["added", "removed", "rewritten"])
 def test_retry_with_changed_input_is_refused_after_a_monitor_has_waited(cluster, session, path, query, change):
     write_file(f"{path}.lookup.parquet", "FROM range(10, 20)")
+    write_file(f"{path}.empty.parquet", "FROM range(0)")
     write_batches(path, 1, 2)
     session.get_job(job_id := commit_unreported_write(cluster, append_query, session, path, query)).wait()
     if change == "added":
@@ -86,6 +90,9 @@ def test_append_of_a_table_that_has_grown_is_refused(session, path):
         "FROM {new} WHERE id = (SELECT max(id) FROM {new})",
         "FROM {new} WHERE id > (SELECT max(id) FROM {own})",
         "FROM {new} QUALIFY id = max(id) OVER ()",
+        "FROM {new} QUALIFY row_number() OVER (PARTITION BY id > 0 ORDER BY id DESC) = 1",
+        "SELECT n.id FROM range(99, 100) ASOF JOIN {new} ON range >= n.id",
+        "FROM '{path}.selected.parquet' UNION ALL FROM '{path}.empty.parquet' UNION ALL SELECT 0 WHERE false",
         "FROM {new} ORDER BY id DESC LIMIT 1",
         "SELECT max(id) AS id FROM {new} GROUP BY id > 0",
         "FROM {new} SEMI JOIN '{path}.selected.parquet' USING (id)",
@@ -105,6 +112,33 @@ def test_nightly_append_of_other_rows_of_the_same_files_runs(session, path, quer
         write_file(f"{path}.processed.parquet", f"FROM range({night})")
         append_query(session, path, query)
     assert read_ids(path) == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize(("extension", "empty_text"), [("csv", "id\n"), ("json", "")])
+def test_text_file_is_repeated_only_if_it_has_rows(session, path, extension, empty_text):
+    query = f"SELECT id::INTEGER AS id FROM '{path}-*.{extension}'"
+    Path(f"{path}-empty.{extension}").write_text(empty_text)
+    for night in (1, 2):
+        write_file(f"{path}-batch.{extension}", f"SELECT {night}")
+        append_query(session, path, query)
+    write_file(f"{path}-late.{extension}", "SELECT 3")
+    with expect_refusal(reason=REASON):
+        append_query(session, path, query)
+    assert read_ids(path) == [1, 2]
+
+
+@pytest.mark.parametrize(
+    "query", ["FROM {new} WHERE is_new(id)", "SELECT id FROM (SELECT *, is_new(id) b FROM {new}) WHERE b"]
+)
+def test_function_may_select_the_new_rows(cluster, path, query):
+    watermark_path = Path(f"{path}.watermark")
+    for night in (1, 2):
+        write_batches(path, night)
+        watermark_path.write_text(str(night - 1))
+        with partita.connect(cluster.storage.directory) as session:
+            session.create_function("is_new", lambda n: n > int(watermark_path.read_text()), ["INTEGER"], "BOOLEAN")
+            append_query(session, path, query)
+    assert read_ids(path) == [1, 2]
 
 
 def test_loop_over_a_captured_parameter_may_read_the_same_files(cluster, path):

@@ -16,14 +16,16 @@ from tests.support.command import run_command
 __all__ = ["cluster", "path", "session"]
 
 
-def resume_after_repair(cluster, path, write_rows):
+def resume_after_repair(cluster, path, write_rows, has_listings):
     write_batches(path, 1, 2, 3)
     os.truncate(f"{path}-2.parquet", 20)
     with pytest.raises(partita.JobFailedError) as error:
         write_rows()
     write_batches(path, 2)
-    run_command("resume", error.value.status.job_id, "--storage", cluster.storage.directory)
-    return error.value.status.job_id
+    run_command("resume", job_id := error.value.status.job_id, "--storage", cluster.storage.directory)
+    if not has_listings:
+        cluster.storage.remove_file(f"{JobStore(cluster.storage, job_id).record_directory}/{LISTINGS_NAME}")
+    return job_id
 
 
 @pytest.mark.parametrize("has_listings", [False, True])
@@ -38,20 +40,19 @@ def test_resumed_write_is_applied_once(cluster, session, path, kind, has_listing
 
     output = NightlyOutput(session, path, kind != "parquet update")
     output.add_ids([0])
-    job_id = resume_after_repair(cluster, path, write_sum)
-    if not has_listings:
-        cluster.storage.remove_file(f"{JobStore(cluster.storage, job_id).record_directory}/{LISTINGS_NAME}")
+    job_id = resume_after_repair(cluster, path, write_sum, has_listings)
     with expect_refusal(job_id, "was resumed"):
         write_sum()
     assert output.read_ids() == [0, 6]
 
 
-def test_next_batch_runs_with_a_repaired_lookup_file(cluster, session, path):
+@pytest.mark.parametrize("has_listings", [False, True])
+def test_next_batch_runs_with_a_repaired_lookup_file(cluster, session, path, has_listings):
     def append_batch():
         append_query(session, path, "FROM '{path}.batch.parquet' ANTI JOIN {new} USING (id)")
 
     duckdb.execute(f"COPY (SELECT 7 AS id) TO '{path}.batch.parquet'")
-    resume_after_repair(cluster, path, append_batch)
+    resume_after_repair(cluster, path, append_batch, has_listings)
     duckdb.execute(f"COPY (SELECT 8 AS id) TO '{path}.batch.parquet'")
     append_batch()
     assert read_ids(path) == [7, 8]

@@ -7,6 +7,7 @@ from contextlib import suppress
 
 import pytest
 
+import partita
 from partita.model.errors import UsageError
 from tests.delta.test_overlapping_appends import append_query, write_batches
 from tests.delta.test_repeated_writes import cluster, commit_unreported_write, path, read_ids, session
@@ -26,13 +27,34 @@ def test_retry_over_a_copy_of_its_input_is_applied_once(cluster, session, path):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next night's append looks the same")
-@pytest.mark.parametrize("query", ["SELECT min(id) AS id FROM {new}", "FROM {new} WHERE id < year(current_date)"])
-def test_retry_with_an_aggregate_or_the_clock_is_applied_once_after_a_monitor_has_waited(cluster, session, path, query):
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT min(id) AS id FROM {new}",
+        "FROM {new} WHERE id < year(current_date)",
+        "FROM {new} QUALIFY row_number() OVER (PARTITION BY id % 2 ORDER BY id DESC) = 1",
+        "FROM {new} WHERE is_positive(id)",
+    ],
+)
+def test_retry_that_could_select_other_rows_is_applied_once_after_a_monitor_has_waited(cluster, path, query):
     write_batches(path, 1)
-    session.get_job(commit_unreported_write(cluster, append_query, session, path, query)).wait()
+    with partita.connect(cluster.storage.directory) as session:
+        session.create_function("is_positive", lambda value: value > 0, ["INTEGER"], "BOOLEAN")
+        session.get_job(commit_unreported_write(cluster, append_query, session, path, query)).wait()
+        write_batches(path, 2)
+        with suppress(UsageError):
+            append_query(session, path, query)
+    assert read_ids(path).count(1) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the manifest lists no input files")
+def test_retry_with_more_input_is_applied_once_after_an_append_without_a_retry_digest(session, path):
+    """An unnamed append of 0.5.0 records neither a retry digest nor its input, like this named one."""
+    write_batches(path, 1)
+    append_query(session, path, job_id="earlier-release")
     write_batches(path, 2)
     with suppress(UsageError):
-        append_query(session, path, query)
+        append_query(session, path)
     assert read_ids(path).count(1) == 1
 
 

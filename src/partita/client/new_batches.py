@@ -4,13 +4,16 @@ import os
 
 from partita.client.job import JobClient
 from partita.client.planning import PlannedRequest
+from partita.client.repeated_rows import find_common_paths
 from partita.duckdb_adapter.script import Script
 from partita.ir.operators import Join, Operator, Scan
 from partita.model.plan import InputFile
 from partita.model.plan_summary import ListedVersion
 from partita.planner.planner import open_logical_plan
+from partita.storage.committer import get_committer
 from partita.storage.interface import is_present, translate_storage_errors
 from partita.storage.layout import LISTINGS_NAME
+from partita.storage.output_path import open_mount
 
 
 def is_new_batch(job: JobClient, script: Script, planned: PlannedRequest) -> bool:
@@ -40,7 +43,11 @@ def may_repeat_resumed_job(job: JobClient, planned: PlannedRequest) -> bool:
     if any(versions.pop(path, None) != version for path, version in replaced_files.items()):
         return False
     if not has_listings(job):
-        return True
+        with open_mount(job.storage, job.spec.output_path) as location:
+            write = get_committer(job.spec.settings).find_write(*location, job.spec.job_id)
+        if not (write and write.manifest and write.manifest.inputs):
+            return True
+        return versions.keys() <= find_common_paths(planned, write.manifest) | write.manifest.skipped_files.keys()
     listed_files = {file.path: file for _, listing in job.store.read_submitted_inputs() for file in listing}
     return all(
         path in listed_files and (version is None or listed_files[path].is_unchanged(version, job.spec.submitted_at))

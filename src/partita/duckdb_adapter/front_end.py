@@ -354,7 +354,11 @@ def has_file_variable(script: Script) -> bool:
 
 
 def has_clock_call(script: Script) -> bool:
-    return bool(_list_script_names(script) & _CLOCK_NAMES)
+    names = _list_script_names(script) & _CLOCK_NAMES
+    if not names or names - {"ago", "now", "today"}:  # Without parentheses, these three are column names.
+        return bool(names)
+    tokens = (token for text in _list_script_texts(script) for token in tokenize(text) if token.kind != "comment")
+    return any(left.is_name and left.name.lower() in names and right.text == "(" for left, right in pairwise(tokens))
 
 
 def is_unrepeatable_variable(statement: SetupStatement, earlier_statements: Sequence[SetupStatement]) -> bool:
@@ -373,8 +377,11 @@ def _is_unrepeatable(script: Script) -> bool:
 
 def _list_script_names(script: Script) -> set[str]:
     """Looks at the text, because DuckDB evaluates some calls while it binds."""
-    texts = (*(output.query for output in script.outputs), *(statement.body for statement in script.setup_statements))
-    return {name for text in texts for name in _list_names(text)}
+    return {name for text in _list_script_texts(script) for name in _list_names(text)}
+
+
+def _list_script_texts(script: Script) -> tuple[str, ...]:
+    return (*(output.query for output in script.outputs), *(statement.body for statement in script.setup_statements))
 
 
 def _list_names(text: str) -> set[str]:

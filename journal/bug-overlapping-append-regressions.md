@@ -1,0 +1,19 @@
+# The check for repeated rows refused ordinary appends, and missed two retries
+
+**Found by** a tester of retries (a model).
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| An append of each key's latest row was refused | An ordered deduplication and an ASOF join were assumed to keep old rows | A new file exempts them |
+| So was a batch beside a CSV or JSON file without rows | Only Parquet files were checked for rows | The client reads one row |
+| So was a Python filter on a watermark | Equal code was assumed to select equal rows | A filter, join or unnest at or above a Python call is exempt |
+| So was every batch after `resume` with a repaired lookup file and `gc` | Without a listing, only replaced files were compared | An append's manifest is compared |
+| A retried `UNION ALL` doubled rows | Every branch had to repeat | One branch that reads files suffices |
+| So did a query with a column named `today` | The name counted as the clock | `today`, `now` and `ago` need parentheses |
+
+**Open** (`tests/known_issues/test_unrecognized_retries.py`). The retry of a newly exempt query equals the next night's run.
+An append of 0.5.0 recorded no input in its manifest, so the next one has nothing to compare. Its test uses a named append.
+
+**Limits** (from the code). An update's manifest may list no input, so it still needs one `--job-id` after such a `resume` and `gc`.
+
+**Cost.** Not measured. **Tests.** `tests/delta/test_repeated_rows.py` and `test_resumed_writes.py`.
